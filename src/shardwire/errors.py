@@ -1,0 +1,61 @@
+"""The public error hierarchy. Errors cross the network by class name."""
+
+
+class ShardwireError(Exception):
+    """Base class of every error that Shardwire raises."""
+
+
+class ArrayNotFoundError(ShardwireError):
+    """No array has the given name."""
+
+
+class ArrayExistsError(ShardwireError):
+    """An array already has the given name."""
+
+
+class InvalidRequestError(ShardwireError):
+    """The request is malformed, unsupported or past a documented limit."""
+
+
+class TransferConflictError(ShardwireError):
+    """The transfer ID already names a different request."""
+
+
+class TransferFailedError(ShardwireError):
+    """The transfer ended without publishing an array."""
+
+
+class InsufficientMemoryError(ShardwireError):
+    """The data does not fit in a node's memory budget."""
+
+
+class DataUnavailableError(ShardwireError):
+    """Rows, a node or the catalog cannot be reached."""
+
+
+class PermissionDeniedError(ShardwireError):
+    """The caller's credentials are missing, revoked or lack a grant."""
+
+
+class OutcomeUnknownError(ShardwireError):
+    """The request may or may not have taken effect."""
+
+
+class CatalogUnavailableError(DataUnavailableError):
+    """The catalog has no quorum, or lost its contents. The request had no effect."""
+
+
+class NodeUnreachableError(DataUnavailableError):
+    """A call failed in transit. The node may have executed it."""
+
+
+class OverloadedError(DataUnavailableError):
+    """The request was refused without effect and can be retried."""
+
+
+class CorruptDataError(DataUnavailableError):
+    """Bytes failed checksum or format validation."""
+
+
+class VersionMismatchError(ShardwireError):
+    """A block, catalog record or message has an unsupported format version."""

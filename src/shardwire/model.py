@@ -1,0 +1,55 @@
+"""Metadata that describes where an array's rows are stored."""
+
+import os
+
+from msgspec import Struct
+
+
+def generate_id() -> str:
+    """Return a random 128-bit identifier. Identifiers are never reused."""
+    return os.urandom(16).hex()
+
+
+class NodeAddress(Struct, frozen=True, array_like=True):
+    cluster: str
+    node: int
+    host: str
+    control_port: int
+    data_port: int
+
+
+class Extent(Struct, frozen=True, array_like=True, gc=False):
+    """An immutable run of rows, stored on each holder as one block per column."""
+
+    id: str
+    row_count: int
+    logical_bytes: int
+    stored_bytes: int
+    holders: tuple[int, ...]
+
+
+class Shard(Struct, frozen=True, array_like=True):
+    """A row range of a version. Its manifest lists the extents in row order."""
+
+    node: int
+    row_count: int = 0
+    logical_bytes: int = 0
+    stored_bytes: int = 0
+    # An empty shard has no manifest.
+    manifest_id: str | None = None
+    manifest_holders: tuple[int, ...] = ()
+    # The union of the extents' holders, so other nodes can skip the manifest.
+    extent_holders: tuple[int, ...] = ()
+
+
+class Version(Struct, frozen=True, kw_only=True):
+    """One immutable state of an array. Repair changes `shards` but never the rows."""
+
+    array: str
+    id: str
+    # The output of shardwire.schema.serialize_schema.
+    schema: bytes
+    replicas: int
+    shards: tuple[Shard, ...]
+    # The transfer whose pinned source snapshot still serves as the second copy.
+    pending_transfer: str | None = None

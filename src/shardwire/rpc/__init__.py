@@ -1,0 +1,1 @@
+"""Authenticated request and response calls on the control and data ports."""
