@@ -1,0 +1,99 @@
+"""Validation and serialization of array schemas."""
+
+from collections import Counter
+from functools import lru_cache
+
+import pyarrow as pa
+import zstandard
+
+from shardwire.errors import InvalidRequestError
+
+MAX_COLUMN_COUNT = 10_000
+MAX_COLUMN_NAME_BYTES = 1024
+# The compressed schema is part of each version record, which must fit in a catalog transaction.
+MAX_SERIALIZED_SCHEMA_BYTES = 256 * 1024
+_MAX_UNCOMPRESSED_SCHEMA_BYTES = 16 * 1024 * 1024
+
+_STRING_TYPE_IDS = frozenset(
+    data_type.id
+    for data_type in (
+        pa.string(),
+        pa.large_string(),
+        pa.string_view(),
+        pa.binary(),
+        pa.large_binary(),
+        pa.binary_view(),
+    )
+)
+
+
+def is_string_type(data_type: pa.DataType) -> bool:
+    """Return whether data_type is string or binary, in plain, large, view or dictionary form."""
+    if pa.types.is_dictionary(data_type):
+        data_type = data_type.value_type
+    return data_type.id in _STRING_TYPE_IDS
+
+
+def is_supported_type(data_type: pa.DataType) -> bool:
+    return bool(
+        pa.types.is_integer(data_type)
+        or pa.types.is_float32(data_type)
+        or pa.types.is_float64(data_type)
+        or pa.types.is_boolean(data_type)
+        or pa.types.is_timestamp(data_type)
+        or pa.types.is_date(data_type)
+        or pa.types.is_decimal(data_type)
+        or is_string_type(data_type)
+    )
+
+
+def validate_schema(schema: pa.Schema) -> None:
+    """Raise InvalidRequestError, naming the columns, if an array cannot have this schema."""
+    if not 1 <= len(schema) <= MAX_COLUMN_COUNT:
+        raise InvalidRequestError(
+            f"schema has {len(schema)} columns; an array needs 1 to {MAX_COLUMN_COUNT}"
+        )
+    duplicates = [name for name, count in Counter(schema.names).items() if count > 1]
+    if duplicates:
+        raise InvalidRequestError(f"schema has duplicate column names: {duplicates}")
+    for index, name in enumerate(schema.names):
+        if not 1 <= len(name.encode()) <= MAX_COLUMN_NAME_BYTES or "\0" in name:
+            raise InvalidRequestError(
+                f"column {index} has the name {name[:64]!r}; a column name needs 1 to "
+                f"{MAX_COLUMN_NAME_BYTES} bytes and no NUL character"
+            )
+    unsupported = [
+        f"column {field.name!r} has unsupported type {field.type}"
+        for field in schema
+        if not is_supported_type(field.type)
+    ]
+    if unsupported:
+        raise InvalidRequestError(
+            f"{'; '.join(unsupported)}. Supported types are integers, float32, float64, boolean, "
+            "string, binary, timestamp, date and decimal"
+        )
+    serialize_schema(schema)
+
+
+def serialize_schema(schema: pa.Schema) -> bytes:
+    """Return the schema, metadata included, as a zstd-compressed Arrow IPC message."""
+    message = schema.serialize()
+    data = zstandard.compress(message, 3)
+    if len(data) > MAX_SERIALIZED_SCHEMA_BYTES or message.size > _MAX_UNCOMPRESSED_SCHEMA_BYTES:
+        raise InvalidRequestError(
+            f"schema with its metadata takes {message.size} bytes ({len(data)} compressed); the "
+            f"limit is {_MAX_UNCOMPRESSED_SCHEMA_BYTES} ({MAX_SERIALIZED_SCHEMA_BYTES} compressed)"
+        )
+    return data
+
+
+@lru_cache(maxsize=256)
+def deserialize_schema(data: bytes) -> pa.Schema:
+    """Invert serialize_schema. Raises InvalidRequestError if data is malformed."""
+    try:
+        size = zstandard.frame_content_size(data)
+        if not 0 < size <= _MAX_UNCOMPRESSED_SCHEMA_BYTES:
+            raise ValueError(f"declared size is {size} bytes")
+        return pa.ipc.read_schema(pa.py_buffer(zstandard.decompress(data)))
+    except (zstandard.ZstdError, pa.ArrowException, OSError, ValueError) as error:
+        raise InvalidRequestError(f"serialized schema is malformed: {error}") from error

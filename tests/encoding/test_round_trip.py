@@ -1,0 +1,62 @@
+"""Seeded properties: every path from an array to an array preserves each bit."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from shardwire import encoding
+from tests.encoding.columns import (
+    ALL_TYPES,
+    ROW_COUNTS,
+    generate_column,
+    generate_indices,
+    list_exact_values,
+    select_values,
+)
+
+pytestmark = pytest.mark.parametrize("data_type", ALL_TYPES, ids=str)
+
+
+def generate_cases(data_type, case_count):
+    for seed in range(case_count):
+        rng = np.random.default_rng([seed, ALL_TYPES.index(data_type)])
+        yield seed, rng, generate_column(rng, data_type, rng.choice(ROW_COUNTS))
+
+
+def test_decode_returns_selected_rows(data_type):
+    for seed, rng, array in generate_cases(data_type, 60):
+        block = encoding.encode_column(array)
+        encoding.validate_block(block, len(array))
+        indices = generate_indices(rng, len(array))
+        decoded = encoding.decode_column(block, data_type, indices)
+        block[:] = 0xFF  # The result must not alias the block.
+        assert decoded.type == data_type
+        assert list_exact_values(decoded) == select_values(array, indices), f"{seed=}"
+
+
+def test_gather_concatenates_selected_rows(data_type):
+    for seed, rng, array in generate_cases(data_type, 50):
+        pieces, expected = [], []
+        for _ in range(rng.integers(1, 5)):
+            indices = generate_indices(rng, len(array))
+            block = encoding.encode_column(array)
+            block.flags.writeable = False
+            pieces.append(([block], indices))
+            expected += select_values(array, indices)
+            if rng.random() < 0.6:
+                array = generate_column(rng, data_type, rng.choice(ROW_COUNTS))
+        [block] = encoding.gather_blocks(pieces)
+        encoding.validate_block(block, len(expected))
+        batch = encoding.decode_batch([block], pa.schema({"column": data_type}))
+        assert list_exact_values(batch[0]) == expected, f"{seed=}"
+        assert encoding.get_statistics(block).null_count == expected.count(None)
+
+
+def test_decompress_restores_stored_form(data_type):
+    blocks = [encoding.encode_column(array) for _, _, array in generate_cases(data_type, 60)]
+    for effort in range(1, encoding.MAX_EFFORT + 1):
+        payload = b"".join(encoding.compress_blocks(blocks, effort))
+        outputs = [np.full_like(block, 0xAA) for block in blocks]
+        encoding.decompress_blocks(memoryview(payload), outputs)
+        for seed, (output, block) in enumerate(zip(outputs, blocks, strict=True)):
+            assert np.array_equal(output, block), f"{seed=}, {effort=}"
