@@ -1,0 +1,1 @@
+"""Counting and fetching the selected rows of a snapshot, for transfers and reads."""

@@ -1,0 +1,156 @@
+"""Counts the selected rows of a shard, using other holders for extents that are not local."""
+
+import threading
+from collections import defaultdict
+from collections.abc import Collection, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+
+from shardwire.arrays.manifests import load_manifest
+from shardwire.context import WorkerContext
+from shardwire.errors import DataUnavailableError
+from shardwire.model import Extent
+from shardwire.scan.fetch import get_count_timeout
+from shardwire.scan.messages import (
+    COUNT_EXTENTS,
+    COUNT_POLL_SECONDS,
+    CountExtentsRequest,
+    CountRequest,
+    CountResponse,
+    Piece,
+    RowRange,
+    Size,
+)
+from shardwire.scan.pieces import merge_runs, slice_piece
+from shardwire.scan.selection import Selection
+from shardwire.scan.tickets import compute_object_tag
+
+_BATCH_EXTENT_COUNT = 64
+_MAX_RUN_COUNT = 64
+_MAX_REMOTE_CALL_COUNT = 16
+
+
+class ShardCounter:
+    """One shard's count under one ticket. A failed count resumes on the next request."""
+
+    def __init__(self, context: WorkerContext, selection: Selection) -> None:
+        self._context = context
+        self._selection = selection
+        self._lock = threading.Lock()
+        self._result: Future[None] | None = None
+        self._extents: Sequence[Extent] = ()
+        self._sizes: dict[str, Size] = {}
+        self._failure_count = 0
+
+    def poll_count(self, request: CountRequest) -> CountResponse:
+        with self._lock:
+            if self._result is None:
+                self._result = Future()
+                threading.Thread(target=self._run, args=(request, self._result), daemon=True).start()
+            result = self._result
+        if not wait([result], COUNT_POLL_SECONDS).done:
+            return CountResponse(False, len(self._sizes))
+        if error := result.exception():
+            with self._lock:
+                if self._result is result:
+                    self._result = None
+                    self._failure_count += 1
+            raise error
+        sizes = [self._sizes[extent.id] for extent in self._extents]
+        pieces = self._list_pieces(sizes, request.start, request.stop)
+        return CountResponse(True, len(sizes), merge_runs(sizes, _MAX_RUN_COUNT), pieces)
+
+    def _list_pieces(self, sizes: list[Size], start: int, stop: int | None) -> tuple[Piece, ...]:
+        pieces = []
+        offset = 0
+        for extent, size in zip(self._extents, sizes, strict=True):
+            if stop is not None and offset >= stop:
+                break
+            first = max(start - offset, 0)
+            last = size.row_count if stop is None else min(stop - offset, size.row_count)
+            if first < last:
+                tag = compute_object_tag(self._context.signer, self._selection.ticket.id, extent.id)
+                rows = RowRange(extent.id, tag, 0, size.row_count)
+                piece = Piece(rows, size.logical_bytes, size.stored_bytes, extent.holders)
+                pieces.append(slice_piece(piece, first, last))
+            offset += size.row_count
+        return tuple(pieces)
+
+    def _run(self, request: CountRequest, result: Future[None]) -> None:
+        try:
+            self._extents = load_manifest(self._context, request.shard.shard)
+            self._count_local_extents()
+            self._count_remote_extents(request.ticket, set(request.suspects))
+        except Exception as error:
+            result.set_exception(error)
+        else:
+            result.set_result(None)
+
+    def _list_uncounted(self) -> list[Extent]:
+        return [extent for extent in self._extents if extent.id not in self._sizes]
+
+    def _count_local_extents(self) -> None:
+        def count_batch(extent_ids: Sequence[str]) -> None:
+            self._record_sizes(extent_ids, [self._selection.count_extent(i) for i in extent_ids])
+
+        config = self._context.config
+        batches = _split_batches([e.id for e in self._list_uncounted() if config.node in e.holders])
+        if len(batches) == 1:
+            # A small count must not queue behind bulk work.
+            count_batch(batches[0])
+            return
+        # One batch per core at a time lets other transfers' chunks interleave in the pool.
+        for index in range(0, len(batches), config.core_count):
+            group = batches[index : index + config.core_count]
+            list(self._context.bulk_pool.map(count_batch, group))
+
+    def _count_remote_extents(self, ticket: bytes, suspects: Collection[int]) -> None:
+        context = self._context
+
+        def is_suspect(node: int) -> bool:
+            return node in suspects or not context.directory.is_alive(node)
+
+        def count_on_node(node: int, extent_ids: list[str]) -> None:
+            for batch in _split_batches(extent_ids):
+                try:
+                    response, _ = context.rpc.call(
+                        context.directory.get_address(node),
+                        COUNT_EXTENTS,
+                        CountExtentsRequest(ticket, batch),
+                        timeout=get_count_timeout(self._failure_count),
+                    )
+                except DataUnavailableError:
+                    return
+                self._record_sizes(batch, response.sizes)
+
+        untried = {
+            extent: sorted(set(extent.holders) - {context.config.node}, key=is_suspect)
+            for extent in self._list_uncounted()
+        }
+        while extents := [extent for extent in untried if extent.id not in self._sizes]:
+            assignments = defaultdict(list)
+            for extent in extents:
+                if not untried[extent]:
+                    raise self._build_loss_error(extent)
+                assignments[untried[extent].pop(0)].append(extent.id)
+            with ThreadPoolExecutor(_MAX_REMOTE_CALL_COUNT) as pool:
+                list(pool.map(count_on_node, assignments, assignments.values()))
+
+    def _record_sizes(self, extent_ids: Sequence[str], sizes: Sequence[Size | None]) -> None:
+        for extent_id, size in zip(extent_ids, sizes, strict=True):
+            if size is not None:
+                self._sizes[extent_id] = size
+
+    def _build_loss_error(self, extent: Extent) -> DataUnavailableError:
+        start = sum(other.row_count for other in self._extents[: self._extents.index(extent)])
+        return DataUnavailableError(
+            f"shard rows [{start}, {start + extent.row_count}) of array "
+            f"{self._selection.ticket.array!r} are unreachable or lost on all their holders, "
+            f"nodes {list(extent.holders)}"
+        )
+
+
+def _split_batches(extent_ids: list[str]) -> list[tuple[str, ...]]:
+    return [
+        tuple(extent_ids[index : index + _BATCH_EXTENT_COUNT])
+        for index in range(0, len(extent_ids), _BATCH_EXTENT_COUNT)
+    ]

@@ -1,0 +1,137 @@
+"""The calling side of a scan: list a shard's pieces, and fetch verified chunks."""
+
+import time
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+
+from shardwire.checksum import compute_checksum
+from shardwire.encoding import Block, decompress_blocks, validate_block
+from shardwire.errors import CorruptDataError, DataUnavailableError, NodeUnreachableError
+from shardwire.model import NodeAddress
+from shardwire.rpc.data_client import CallHandle, DataClient
+from shardwire.scan.messages import (
+    COUNT_POLL_SECONDS,
+    COUNT_SHARD,
+    FETCH_CHUNK,
+    ChunkHeader,
+    ChunkRequest,
+    CountRequest,
+    Piece,
+    SignedShard,
+)
+
+_MAX_CHUNK_STORED_BYTES = 4 << 30
+
+
+@dataclass(frozen=True)
+class Chunk:
+    """Verified blocks, one per selected column, and how long each stage took."""
+
+    blocks: Sequence[Block]
+    checksums: list[int]
+    header: ChunkHeader
+    wire_bytes: int
+    header_seconds: float
+    receive_seconds: float
+    decode_seconds: float
+
+
+def compute_chunk_checksum(request: ChunkRequest, block_checksums: Sequence[int]) -> int:
+    identity = (request.ticket, request.ranges, block_checksums)
+    return compute_checksum(msgspec.msgpack.encode(identity))
+
+
+def allocate_blocks(block_sizes: Sequence[int]) -> Sequence[Block]:
+    return [np.empty(size, np.uint8) for size in block_sizes]
+
+
+def fetch_chunk(
+    client: DataClient,
+    address: NodeAddress,
+    request: ChunkRequest,
+    *,
+    timeout: float,
+    allocate: Callable[[Sequence[int]], Sequence[Block]] = allocate_blocks,
+    handle: CallHandle | None = None,
+) -> Chunk:
+    """Receive a chunk into the blocks that `allocate` returns, and verify what landed there."""
+    sender = f"node {address.node} of cluster {address.cluster!r}"
+    start_time = time.monotonic()
+    with client.open_call(address, FETCH_CHUNK, request, timeout=timeout, handle=handle) as call:
+        header_time = time.monotonic()
+        header, wire_bytes = call.response, call.payload_size
+        stored_bytes = sum(header.block_sizes)
+        if (
+            min(header.block_sizes, default=0) < 0
+            or max(stored_bytes, wire_bytes) > _MAX_CHUNK_STORED_BYTES
+            or (not header.effort and wire_bytes != stored_bytes)
+        ):
+            raise CorruptDataError(f"{sender} sent invalid sizes: {stored_bytes=}, {wire_bytes=}")
+        blocks = allocate(header.block_sizes)
+        buffers = allocate_blocks([wire_bytes]) if header.effort else blocks
+        for buffer in buffers:
+            call.read_into(buffer.data)
+    receive_time = time.monotonic()
+    if header.effort:
+        decompress_blocks(buffers[0].data, blocks)
+    checksums = [compute_checksum(block) for block in blocks]
+    if compute_chunk_checksum(request, checksums) != header.checksum:
+        raise CorruptDataError(f"a chunk from {sender} failed its checksum")
+    row_count = sum(rows.stop - rows.start for rows in request.ranges)
+    for block in blocks:
+        validate_block(block, row_count)
+    return Chunk(
+        blocks,
+        checksums,
+        header,
+        wire_bytes,
+        header_seconds=header_time - start_time,
+        receive_seconds=receive_time - header_time,
+        decode_seconds=time.monotonic() - receive_time,
+    )
+
+
+def get_count_timeout(failure_count: int) -> float:
+    """Start short to bypass a silent node, then grow so that a busy one can answer."""
+    return COUNT_POLL_SECONDS + min(1.0 + failure_count, 10.0)
+
+
+def list_pieces(
+    client: DataClient,
+    addresses: Mapping[int, NodeAddress],
+    ticket: bytes,
+    shard: SignedShard,
+    *,
+    start: int = 0,
+    stop: int | None = None,
+    suspects: Collection[int] = (),
+    failure_count: int = 0,
+) -> tuple[Piece, ...]:
+    """List the shard's selected rows [start, stop), trying each manifest holder once.
+
+    `failure_count` is the number of earlier calls that raised DataUnavailableError.
+    """
+    if shard.shard.manifest_id is None:
+        return ()
+    unreachable = set(suspects)
+    causes = []
+    holders = [node for node in shard.shard.manifest_holders if node in addresses]
+    for node in sorted(holders, key=unreachable.__contains__):
+        request = CountRequest(ticket, shard, start, stop, tuple(unreachable))
+        try:
+            while True:
+                response, _ = client.call(
+                    addresses[node], COUNT_SHARD, request, timeout=get_count_timeout(failure_count)
+                )
+                if response.is_complete:
+                    return response.pieces
+        except DataUnavailableError as error:
+            causes.append(str(error))
+            if isinstance(error, NodeUnreachableError):
+                unreachable.add(node)
+    raise DataUnavailableError(
+        f"the shard of node {shard.shard.node} is unavailable: {'; '.join(causes)}"
+    )

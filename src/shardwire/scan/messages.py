@@ -1,0 +1,119 @@
+"""Data-port messages that count and fetch the selected rows of one version."""
+
+from msgspec import Struct
+
+from shardwire.model import Shard
+from shardwire.rpc.endpoint import Access, Empty, Endpoint
+
+
+class ScanTicket(Struct, frozen=True, kw_only=True):
+    """The snapshot, columns and rows that `holder` may fetch. A control process signs it."""
+
+    # For a transfer this is the pin ID, which contains the attempt number.
+    id: str
+    # Caller.name of the user or destination cluster.
+    holder: str
+    array: str
+    version_id: str
+    schema: bytes
+    column_indices: tuple[int, ...]
+    where: str | None = None
+    # The most that one node sends to `holder`.
+    bytes_per_second: float | None = None
+
+
+class SignedShard(Struct, frozen=True, array_like=True):
+    """A shard, with the tag that proves that it belongs to a ticket's version."""
+
+    shard: Shard
+    tag: bytes
+
+
+class Size(Struct, frozen=True, array_like=True, gc=False):
+    """The size of a run of selected rows. The byte counts are estimates."""
+
+    row_count: int
+    logical_bytes: int
+    stored_bytes: int
+
+
+class RowRange(Struct, frozen=True, array_like=True, gc=False):
+    """Positions [start, stop) among the selected rows of one extent."""
+
+    extent_id: str
+    tag: bytes
+    start: int
+    stop: int
+
+
+class Piece(Struct, frozen=True, array_like=True, gc=False):
+    """A non-empty row range that any of `holders` can send."""
+
+    rows: RowRange
+    logical_bytes: int
+    stored_bytes: int
+    holders: tuple[int, ...]
+
+
+class CountRequest(Struct, frozen=True):
+    ticket: bytes
+    shard: SignedShard
+    # The reply lists pieces for the shard's selected rows [start, stop). None means the end.
+    start: int = 0
+    stop: int | None = None
+    # Nodes that the caller could not reach, which are asked last.
+    suspects: tuple[int, ...] = ()
+
+
+class CountResponse(Struct, frozen=True):
+    """An incomplete response reports progress, and the caller repeats the request."""
+
+    is_complete: bool
+    scanned_extent_count: int
+    # A bounded number of consecutive runs that sum to the shard's selection.
+    runs: tuple[Size, ...] = ()
+    pieces: tuple[Piece, ...] = ()
+
+
+class CountExtentsRequest(Struct, frozen=True):
+    ticket: bytes
+    extent_ids: tuple[str, ...]
+
+
+class CountExtentsResponse(Struct, frozen=True):
+    # None for an extent that the node does not hold.
+    sizes: tuple[Size | None, ...]
+
+
+class ChunkRequest(Struct, frozen=True):
+    ticket: bytes
+    ranges: tuple[RowRange, ...]
+    effort: int = 0
+
+
+class ChunkHeader(Struct, frozen=True):
+    """Describes the payload: the blocks as stored, or compressed if `effort` is positive."""
+
+    block_sizes: tuple[int, ...]
+    # Covers the ticket, the ranges and each block in stored form.
+    checksum: int
+    effort: int
+    queue_seconds: float
+    compute_seconds: float
+
+
+class RevokeRequest(Struct, frozen=True):
+    ticket_id: str
+
+
+_READERS = Access.USER | Access.NODE | Access.PEER
+COUNT_SHARD = Endpoint("count_shard", CountRequest, CountResponse, _READERS)
+COUNT_EXTENTS = Endpoint("count_extents", CountExtentsRequest, CountExtentsResponse, Access.NODE)
+FETCH_CHUNK = Endpoint("fetch_chunk", ChunkRequest, ChunkHeader, _READERS)
+REVOKE_TICKET = Endpoint("revoke_ticket", RevokeRequest, Empty, Access.NODE)
+
+# A node answers COUNT_SHARD within this time, so a longer silence indicates a fault.
+COUNT_POLL_SECONDS = 0.4
+MAX_CHUNK_RANGE_COUNT = 256
+# Applies to chunks of several ranges. A single range is bounded by its extent.
+MAX_CHUNK_LOGICAL_BYTES = 256 << 20

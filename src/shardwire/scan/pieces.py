@@ -1,0 +1,35 @@
+"""Pure arithmetic on pieces and run sizes."""
+
+from collections.abc import Sequence
+
+from shardwire.scan.messages import Piece, RowRange, Size
+
+
+def get_piece_row_count(piece: Piece) -> int:
+    return piece.rows.stop - piece.rows.start
+
+
+def slice_piece(piece: Piece, start: int, stop: int) -> Piece:
+    """Return rows [start, stop) of piece, with proportional byte estimates."""
+    rows, row_count = piece.rows, get_piece_row_count(piece)
+    return Piece(
+        RowRange(rows.extent_id, rows.tag, rows.start + start, rows.start + stop),
+        piece.logical_bytes * (stop - start) // row_count,
+        piece.stored_bytes * (stop - start) // row_count,
+        piece.holders,
+    )
+
+
+def sum_sizes(sizes: Sequence[Size]) -> Size:
+    return Size(
+        sum(size.row_count for size in sizes),
+        sum(size.logical_bytes for size in sizes),
+        sum(size.stored_bytes for size in sizes),
+    )
+
+
+def merge_runs(sizes: Sequence[Size], max_run_count: int) -> tuple[Size, ...]:
+    """Merge consecutive non-empty sizes into at most max_run_count runs."""
+    selected = [size for size in sizes if size.row_count]
+    step = max(1, -(-len(selected) // max_run_count))
+    return tuple(sum_sizes(selected[i : i + step]) for i in range(0, len(selected), step))

@@ -1,0 +1,83 @@
+"""Applies one ticket's filter and projection to the extents in the local store."""
+
+from collections.abc import Sequence
+from contextlib import ExitStack
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardwire.checksum import compute_checksum
+from shardwire.encoding import Block, gather_blocks, get_row_count, measure_selection
+from shardwire.errors import DataUnavailableError, InvalidRequestError
+from shardwire.expressions import Filter, compile_filter
+from shardwire.scan.messages import MAX_CHUNK_LOGICAL_BYTES, RowRange, ScanTicket, Size
+from shardwire.schema import deserialize_schema
+from shardwire.store import BlockStore, StoredObject
+
+Indices = NDArray[np.int32] | None
+
+
+@lru_cache(maxsize=128)
+def _compile_filter(where: str, schema: bytes) -> Filter:
+    return compile_filter(where, deserialize_schema(schema))
+
+
+class Selection:
+    def __init__(self, store: BlockStore, ticket: ScanTicket) -> None:
+        self.ticket = ticket
+        self._store = store
+        self._filter = None if ticket.where is None else _compile_filter(ticket.where, ticket.schema)
+
+    def count_extent(self, extent_id: str) -> Size | None:
+        """Return the size of the extent's selection, or None if there is no intact local copy."""
+        try:
+            with self._store.open(extent_id) as stored:
+                indices, selected_count = self._select_rows(stored)
+                if not selected_count:
+                    return Size(0, 0, 0)
+                return Size(selected_count, *measure_selection(self._get_blocks(stored), indices))
+        except DataUnavailableError:
+            return None
+
+    def gather_ranges(
+        self, ranges: Sequence[RowRange], resources: ExitStack
+    ) -> tuple[Sequence[Block], list[int]]:
+        """Return blocks and checksums for the ranges. They are valid until `resources` closes."""
+        pieces = []
+        for rows in ranges:
+            stored = resources.enter_context(self._store.open(rows.extent_id))
+            pieces.append((self._get_blocks(stored), self._select_range(stored, rows)))
+        if len(pieces) == 1 and pieces[0][1] is None:
+            # Reusing the stored checksums also detects corruption of the sender's memory.
+            return pieces[0][0], [int(stored.checksums[i]) for i in self.ticket.column_indices]
+        if len(pieces) > 1:
+            logical_bytes = sum(measure_selection(*piece)[0] for piece in pieces)
+            if logical_bytes > MAX_CHUNK_LOGICAL_BYTES:
+                raise InvalidRequestError(
+                    f"the chunk has {logical_bytes=}; the limit is {MAX_CHUNK_LOGICAL_BYTES}"
+                )
+        blocks = gather_blocks(pieces)
+        return blocks, [compute_checksum(block) for block in blocks]
+
+    def _get_blocks(self, stored: StoredObject) -> list[Block]:
+        return [stored.get_block(index) for index in self.ticket.column_indices]
+
+    def _select_rows(self, stored: StoredObject) -> tuple[Indices, int]:
+        filter_columns = self._filter.column_indices if self._filter else ()
+        any_column = next(iter(filter_columns or self.ticket.column_indices), 0)
+        row_count = get_row_count(stored.get_block(any_column))
+        indices = self._filter.select_rows(stored.get_block, row_count) if self._filter else None
+        return indices, row_count if indices is None else len(indices)
+
+    def _select_range(self, stored: StoredObject, rows: RowRange) -> Indices:
+        indices, selected_count = self._select_rows(stored)
+        if not 0 <= rows.start < rows.stop <= selected_count:
+            raise InvalidRequestError(
+                f"range [{rows.start}, {rows.stop}) is outside the {selected_count} selected rows"
+            )
+        if indices is not None:
+            return indices[rows.start : rows.stop]
+        if rows.stop - rows.start == selected_count:
+            return None
+        return np.arange(rows.start, rows.stop, dtype=np.int32)

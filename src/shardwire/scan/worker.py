@@ -1,0 +1,107 @@
+"""The sender: data-port handlers that count shards and serve chunks."""
+
+import threading
+import time
+from collections.abc import MutableMapping
+
+from cachetools import LRUCache, TTLCache
+
+from shardwire.context import WorkerContext
+from shardwire.encoding import MAX_EFFORT, compress_blocks
+from shardwire.errors import InvalidRequestError, PermissionDeniedError
+from shardwire.rpc.data_server import DataCall
+from shardwire.rpc.endpoint import Access, Caller, Empty
+from shardwire.scan import messages
+from shardwire.scan.admission import BandwidthLimiter, FairGate
+from shardwire.scan.count import ShardCounter
+from shardwire.scan.fetch import compute_chunk_checksum
+from shardwire.scan.selection import Selection
+from shardwire.scan.tickets import verify_object_tag
+
+
+class Sender:
+    def __init__(self, context: WorkerContext) -> None:
+        self._context = context
+        self._gate = FairGate(max(16, 3 * context.config.core_count))
+        self._limiter = BandwidthLimiter()
+        self._lock = threading.Lock()
+        self._selections: MutableMapping[bytes, Selection] = LRUCache(64)
+        # Receivers list their pieces shortly after the coordinator's count.
+        self._counters: MutableMapping[tuple[str, str], ShardCounter] = TTLCache(128, ttl=60)
+        self._revoked_tickets: MutableMapping[str, bool] = LRUCache(4096)
+
+    def count_shard(self, request: messages.CountRequest, call: DataCall) -> messages.CountResponse:
+        selection = self._get_selection(request.ticket, call.caller)
+        manifest_id = request.shard.shard.manifest_id
+        if manifest_id is None:
+            return messages.CountResponse(True, 0)
+        key = (selection.ticket.id, manifest_id)
+        verify_object_tag(self._context.signer, *key, request.shard.tag)
+        with self._lock:
+            counter = self._counters.get(key) or ShardCounter(self._context, selection)
+            self._counters[key] = counter
+        return counter.poll_count(request)
+
+    def count_extents(
+        self, request: messages.CountExtentsRequest, call: DataCall
+    ) -> messages.CountExtentsResponse:
+        selection = self._get_selection(request.ticket, call.caller)
+        return messages.CountExtentsResponse(tuple(map(selection.count_extent, request.extent_ids)))
+
+    def send_chunk(self, request: messages.ChunkRequest, call: DataCall) -> messages.ChunkHeader:
+        arrival_time = time.monotonic()
+        selection = self._get_selection(request.ticket, call.caller)
+        ticket = selection.ticket
+        if not 1 <= len(request.ranges) <= messages.MAX_CHUNK_RANGE_COUNT:
+            raise InvalidRequestError(
+                f"a chunk needs 1 to {messages.MAX_CHUNK_RANGE_COUNT} ranges, "
+                f"got {len(request.ranges)}"
+            )
+        for rows in request.ranges:
+            verify_object_tag(self._context.signer, ticket.id, rows.extent_id, rows.tag)
+        effort = min(max(request.effort, 0), MAX_EFFORT)
+
+        def build_chunk() -> tuple[tuple[int, ...], int]:
+            blocks, checksums = selection.gather_ranges(request.ranges, call.resources)
+            call.reply_payload = list(compress_blocks(blocks, effort) if effort else blocks)
+            return tuple(map(len, blocks)), compute_chunk_checksum(request, checksums)
+
+        call.resources.enter_context(self._gate.acquire_slot(ticket.holder, ticket.id))
+        admission_time = time.monotonic()
+        if call.caller.kind is Access.USER:
+            block_sizes, checksum = build_chunk()
+        else:
+            block_sizes, checksum = self._context.bulk_pool.submit(build_chunk).result()
+        compute_seconds = time.monotonic() - admission_time
+        if ticket.bytes_per_second is not None:
+            wire_bytes = sum(memoryview(buffer).nbytes for buffer in call.reply_payload)
+            self._limiter.wait_for_budget(ticket.holder, wire_bytes, ticket.bytes_per_second)
+        queue_seconds = time.monotonic() - arrival_time - compute_seconds
+        return messages.ChunkHeader(block_sizes, checksum, effort, queue_seconds, compute_seconds)
+
+    def revoke_ticket(self, request: messages.RevokeRequest, call: DataCall) -> Empty:
+        with self._lock:
+            self._revoked_tickets[request.ticket_id] = True
+        return Empty()
+
+    def _get_selection(self, signed_ticket: bytes, caller: Caller) -> Selection:
+        with self._lock:
+            selection = self._selections.get(signed_ticket)
+        if selection is None:
+            ticket = self._context.signer.verify(signed_ticket, messages.ScanTicket)
+            selection = Selection(self._context.store, ticket)
+            with self._lock:
+                self._selections[signed_ticket] = selection
+        if caller.kind is not Access.NODE and caller.name != selection.ticket.holder:
+            raise PermissionDeniedError(f"the scan ticket was not issued to {caller.name!r}")
+        if selection.ticket.id in self._revoked_tickets:
+            raise PermissionDeniedError("the source's operator cancelled this transfer")
+        return selection
+
+
+def register_worker(context: WorkerContext) -> None:
+    sender = Sender(context)
+    context.server.register(messages.COUNT_SHARD, sender.count_shard)
+    context.server.register(messages.COUNT_EXTENTS, sender.count_extents)
+    context.server.register(messages.FETCH_CHUNK, sender.send_chunk)
+    context.server.register(messages.REVOKE_TICKET, sender.revoke_ticket)

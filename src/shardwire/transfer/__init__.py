@@ -1,0 +1,1 @@
+"""Moving a filtered snapshot from a source cluster to this one."""

@@ -1,0 +1,262 @@
+"""Messages between clients, coordinators, receivers and the source cluster."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from shardwire.model import NodeAddress, Shard
+from shardwire.rpc.endpoint import Access, Empty, Endpoint
+from shardwire.scan.messages import SignedShard
+
+State = Literal["accepting", "counting", "streaming", "committed", "failed", "cancelled"]
+Milestone = Literal["accepted", "finished", "replicated"]
+FINAL_STATES = ("committed", "failed", "cancelled")
+
+
+class SliceSpec(Struct, frozen=True, kw_only=True):
+    """The parameters that a transfer ID names. A retry must repeat them."""
+
+    source_cluster: str
+    source_array: str
+    name: str
+    columns: tuple[str, ...] | None = None
+    where: str | None = None
+    partition: str | tuple[float, ...] = "bytes"
+    replicas: int | None = None
+    replace: bool = False
+
+
+class Flow(Struct, frozen=True):
+    """The bytes that one sender has delivered to one receiver."""
+
+    sender: int
+    receiver: int
+    wire_bytes: int
+
+
+class TransferStatus(Struct, frozen=True, kw_only=True):
+    id: str
+    request: SliceSpec
+    owner: str
+    state: State = "accepting"
+    attempt: int = 1
+    coordinator: int = 0
+    # Unix time at which the attempt was recorded.
+    start_time: float = 0.0
+    progress: float = 0.0
+    source_version: str | None = None
+    row_count: int = 0
+    logical_bytes: int = 0
+    wire_bytes: int = 0
+    resent_bytes: int = 0
+    peak_stream_count: int = 0
+    phase_seconds: dict[str, float] = {}
+    # True once the destination has all its copies and has tried to release the source's pin.
+    is_replicated: bool = False
+    error: str | None = None
+    error_type: str | None = None
+    # Reported only while the transfer streams.
+    flows: tuple[Flow, ...] = ()
+
+    def has_reached(self, milestone: Milestone) -> bool:
+        """Return whether the milestone has passed, or can no longer be reached."""
+        if milestone == "accepted":
+            return self.state != "accepting"
+        if milestone == "replicated" and self.state == "committed":
+            return self.is_replicated or self.error is not None
+        return self.state in FINAL_STATES
+
+
+class PullRequest(Struct, frozen=True, kw_only=True):
+    transfer_id: str
+    spec: SliceSpec
+    stall_timeout: float = 60.0
+    deadline: float | None = None
+    # These distinguish a repeated message from a user's retry, which starts a new attempt.
+    call_id: str
+    has_joined: bool = False
+
+
+class TransferReference(Struct, frozen=True):
+    transfer_id: str
+
+
+class StatusRequest(Struct, frozen=True):
+    transfer_id: str
+    milestone: Milestone = "finished"
+    wait_seconds: float = 0.0
+
+
+class TransferList(Struct, frozen=True):
+    transfers: tuple[TransferStatus, ...]
+
+
+class TransferIds(Struct, frozen=True):
+    transfer_ids: tuple[str, ...]
+
+
+class PlannedOverlap(Struct, frozen=True):
+    """Slice rows [start, stop), which go from the shard of `sender` to `receiver`."""
+
+    sender: int
+    receiver: int
+    start: int
+    stop: int
+
+
+class PlannedReceiver(Struct, frozen=True):
+    node: int
+    row_count: int
+    required_bytes: int
+    available_bytes: int
+
+
+class PullPlan(Struct, frozen=True, kw_only=True):
+    """The result of a dry run. Byte counts are estimates."""
+
+    source_version: str
+    row_count: int
+    logical_bytes: int
+    stored_bytes: int
+    fits: bool
+    receivers: tuple[PlannedReceiver, ...]
+    schedule: tuple[PlannedOverlap, ...]
+
+
+PULL = Endpoint("pull", PullRequest, TransferStatus, Access.USER)
+PLAN_PULL = Endpoint("plan_pull", SliceSpec, PullPlan, Access.USER)
+GET_TRANSFER = Endpoint("get_transfer", StatusRequest, TransferStatus, Access.USER | Access.NODE)
+LIST_TRANSFERS = Endpoint("list_transfers", Empty, TransferList, Access.USER)
+CANCEL_TRANSFER = Endpoint("cancel_transfer", TransferReference, TransferStatus, Access.USER)
+LIST_COORDINATED = Endpoint("list_coordinated", Empty, TransferIds, Access.NODE)
+
+
+class PinRequest(Struct, frozen=True, kw_only=True):
+    """Takes or renews a pin. A ttl of None makes the pin non-expiring."""
+
+    pin_key: str
+    transfer_id: str
+    array: str
+    version_id: str | None
+    columns: tuple[str, ...] | None
+    where: str | None
+    ttl: float | None
+
+
+class Snapshot(Struct, frozen=True, kw_only=True):
+    """A pinned version, with what a destination needs to scan it."""
+
+    version_id: str
+    # The schema after projection.
+    schema: bytes
+    ticket: bytes
+    shards: tuple[SignedShard, ...]
+    addresses: tuple[NodeAddress, ...]
+    suspects: tuple[int, ...]
+
+
+class UnpinRequest(Struct, frozen=True):
+    pin_key: str
+
+
+class OutboundPin(Struct, frozen=True, kw_only=True):
+    """A pin on this cluster. `transfer_id` is None for the pin of a read or query."""
+
+    pin_id: str
+    holder: str
+    array: str
+    version: str
+    transfer_id: str | None
+    is_expiring: bool
+
+
+class OutboundList(Struct, frozen=True):
+    pins: tuple[OutboundPin, ...]
+
+
+class PinReference(Struct, frozen=True):
+    pin_id: str
+
+
+class DestinationLimits(Struct, frozen=True):
+    """Caps on one destination cluster. None means no cap."""
+
+    cluster: str
+    # Applies to each source node separately.
+    node_mbit: float | None = None
+    max_transfers: int | None = None
+
+
+_DESTINATIONS = Access.PEER | Access.NODE
+PIN_SNAPSHOT = Endpoint("pin_snapshot", PinRequest, Snapshot, _DESTINATIONS)
+UNPIN_SNAPSHOT = Endpoint("unpin_snapshot", UnpinRequest, Empty, _DESTINATIONS)
+LIST_OUTBOUND = Endpoint("list_outbound", Empty, OutboundList, Access.USER)
+CANCEL_OUTBOUND = Endpoint("cancel_outbound", PinReference, Empty, Access.USER)
+LIMIT_DESTINATION = Endpoint("limit_destination", DestinationLimits, Empty, Access.USER)
+
+
+class Part(Struct, frozen=True, array_like=True):
+    """Slice rows [start, stop), assigned to one receiver. It becomes one shard."""
+
+    id: str
+    node: int
+    start: int
+    stop: int
+    stored_bytes: int
+
+
+class SourceRange(Struct, frozen=True, array_like=True):
+    """Positions [start, stop) among the selected rows of one source shard."""
+
+    shard: SignedShard
+    start: int
+    stop: int
+
+
+class Fence(Struct, frozen=True, array_like=True):
+    """Identifies an attempt, by its intent, and the epoch of its coordinator."""
+
+    intent_id: str
+    epoch: int
+
+
+class ReserveRequest(Struct, frozen=True):
+    fence: Fence
+    byte_count: int
+
+
+class Capacity(Struct, frozen=True):
+    available_bytes: int
+
+
+class ReceiveRequest(Struct, frozen=True, kw_only=True):
+    """Starts, resumes or polls a part. It is complete, so a restarted receiver needs no more."""
+
+    fence: Fence
+    transfer_id: str
+    part: Part
+    ticket: bytes
+    sources: tuple[SourceRange, ...]
+    addresses: tuple[NodeAddress, ...]
+    suspects: tuple[int, ...]
+
+
+class PartStatus(Struct, frozen=True, kw_only=True):
+    incarnation: str
+    row_count: int
+    wire_bytes: int
+    resent_bytes: int
+    peak_stream_count: int
+    sender_bytes: dict[int, int]
+    # None if nothing has arrived since the receiver started or resumed the part.
+    idle_seconds: float | None
+    # The latest fault that the receiver is retrying.
+    fault: str | None
+    # Set once the sealed extents tile the part.
+    shard: Shard | None
+
+
+RESERVE = Endpoint("reserve_transfer", ReserveRequest, Empty, Access.NODE)
+GET_CAPACITY = Endpoint("get_capacity", Empty, Capacity, Access.NODE)
+RECEIVE_PART = Endpoint("receive_part", ReceiveRequest, PartStatus, Access.NODE)
+DISCARD_ATTEMPT = Endpoint("discard_attempt", Fence, Empty, Access.NODE)
