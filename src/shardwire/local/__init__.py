@@ -1,0 +1,1 @@
+"""Whole clusters on one machine, for demonstrations, tests and benchmarks."""

@@ -1,0 +1,133 @@
+"""A process that removes registered resources on request, or when its parent exits.
+
+Normal shutdown and shutdown after SIGKILL run the same code. This file also runs as that
+process's script, so it imports only the standard library.
+"""
+
+import contextlib
+import json
+import os
+import select
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from pathlib import Path
+
+NAMESPACE_DIRECTORY = Path("/run/netns")
+_EXIT_TIMEOUT_SECONDS = 30.0
+_END_OF_INPUT = b"\0"
+
+
+class CleanupProcess:
+    """Register a resource before creating it, so that a crash at any point leaks nothing."""
+
+    def __init__(self) -> None:
+        parent_descriptor = os.pidfd_open(os.getpid())
+        try:
+            # A new session protects the process from signals sent to the parent's process group.
+            self._process = subprocess.Popen(
+                [sys.executable, "-I", "-S", __file__, str(parent_descriptor)],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.DEVNULL,
+                bufsize=0,
+                pass_fds=[parent_descriptor],
+                start_new_session=True,
+            )
+        finally:
+            os.close(parent_descriptor)
+
+    def register_session(self, session_id: int) -> None:
+        """Kill every process in the session `session_id`."""
+        self._register("session", str(session_id))
+
+    def register_namespace_prefix(self, prefix: str) -> None:
+        """Delete every network namespace whose name starts with `prefix`."""
+        self._register("namespace_prefix", prefix)
+
+    def register_path(self, path: Path) -> None:
+        """Remove the file or directory tree at `path`."""
+        self._register("path", str(path.absolute()))
+
+    def close(self) -> None:
+        """Remove all registered resources and wait until they are gone."""
+        self._process.communicate(_END_OF_INPUT)
+
+    def _register(self, kind: str, value: str) -> None:
+        assert self._process.stdin is not None
+        self._process.stdin.write(json.dumps([kind, value]).encode() + b"\n")
+
+
+def list_processes(predicate: Callable[[int], bool]) -> list[int]:
+    """Return the IDs of the live processes that satisfy `predicate`."""
+    pids = []
+    for pid in (int(name) for name in os.listdir("/proc") if name.isdigit()):
+        with contextlib.suppress(OSError):
+            if predicate(pid) and is_process_alive(pid):
+                pids.append(pid)
+    return pids
+
+
+def is_process_alive(pid: int) -> bool:
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+    except OSError:
+        return False
+    state, thread_count = fields[0], int(fields[17])
+    # A zombie main thread still holds descriptors until the other threads have exited.
+    return state not in b"ZX" or thread_count > 1
+
+
+def _kill_session(session_id: int) -> None:
+    deadline = time.monotonic() + _EXIT_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        pids = list_processes(lambda pid: os.getsid(pid) == session_id)
+        if not pids:
+            return
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        time.sleep(0.01)
+
+
+def _delete_namespaces(prefix: str) -> None:
+    commands = [f"netns delete {path.name}\n" for path in NAMESPACE_DIRECTORY.glob(f"{prefix}*")]
+    subprocess.run(["ip", "-force", "-batch", "-"], input="".join(commands), text=True, check=False)
+
+
+def _read_registrations(parent_descriptor: int) -> dict[str, list[str]]:
+    """Read standard input until it ends or the parent exits."""
+    received = b""
+    # A fork of the parent can keep the pipe open, so end of file alone is not sufficient.
+    while 0 in select.select([0, parent_descriptor], [], [])[0]:
+        data = os.read(0, 65536)
+        received += data
+        if not data or data.endswith(_END_OF_INPUT):
+            break
+    registrations = defaultdict(list)
+    for line in received.removesuffix(_END_OF_INPUT).splitlines():
+        kind, value = json.loads(line)
+        registrations[kind].append(value)
+    return registrations
+
+
+def main() -> None:
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    # select() accepts only descriptors below 1024, and dup() returns the lowest free one.
+    registrations = _read_registrations(os.dup(int(sys.argv[1])))
+    for session_id in registrations["session"]:
+        _kill_session(int(session_id))
+    for prefix in registrations["namespace_prefix"]:
+        _delete_namespaces(prefix)
+    for path in map(Path, reversed(registrations["path"])):
+        if path.is_dir():
+            shutil.rmtree(path, ignore_errors=True)
+        else:
+            path.unlink(missing_ok=True)
+
+
+if __name__ == "__main__":
+    main()
