@@ -1,0 +1,138 @@
+"""Allocates page-aligned ranges of a segment and returns idle ones to the operating system."""
+
+import threading
+import time
+from collections.abc import Iterable
+
+from shardwire.errors import InsufficientMemoryError
+from shardwire.store.ranges import Range, RangeSet, align_range, merge_ranges, round_up
+from shardwire.store.segment import HUGE_PAGE_BYTES, Segment
+
+# A freed range stays resident, for reuse, for one to two intervals.
+TRIM_INTERVAL = 1.0
+# Smaller allocations use small pages, so a node with little data stays small.
+_MIN_HUGE_ALLOCATION_BYTES = 256 << 10
+# Bounds how long releasing pages holds the lock.
+_TRIM_STEP_BYTES = 32 << 20
+
+
+class Arena:
+    """A thread-safe best-fit allocator that prefers ranges which are still resident."""
+
+    def __init__(self, segment: Segment, used_ranges: Iterable[Range]) -> None:
+        self._segment = segment
+        self._lock = threading.Lock()
+        bounds = [0, *(bound for used in merge_ranges(used_ranges) for bound in used)]
+        self._free = RangeSet(zip(bounds[::2], [*bounds[1::2], segment.capacity], strict=True))
+        # The free ranges that may be resident, and those of them that were so at the last trim.
+        self._resident = RangeSet(self._free.intersect(0, segment.file_size))
+        self._expiring = RangeSet()
+        self._trim_timer: threading.Timer | None = None
+        self._is_closed = False
+        self._schedule_trim()
+
+    def close(self) -> None:
+        self.trim_all()
+        with self._lock:
+            self._is_closed = True
+            if self._trim_timer is not None:
+                self._trim_timer.cancel()
+
+    def get_available_bytes(self) -> int:
+        """Return how much more the file system could hold now."""
+        with self._lock:
+            resident_bytes = sum(stop - start for start, stop in self._resident)
+            return self._segment.get_available_bytes() + resident_bytes
+
+    def allocate(self, size: int) -> int:
+        """Return the offset of `size` committed bytes. `size` is a multiple of the page size."""
+        offset = self._try_allocate(size)
+        if offset is None:
+            self.trim_all()
+            offset = self._try_allocate(size)
+        if offset is None:
+            raise InsufficientMemoryError(
+                f"shared memory is full: requested_bytes={size}, "
+                f"available_bytes={self._segment.get_available_bytes()}"
+            )
+        return offset
+
+    def free(self, ranges: Iterable[Range]) -> None:
+        with self._lock:
+            for start, stop in ranges:
+                self._free.add(start, stop)
+                self._resident.add(start, stop)
+            self._schedule_trim()
+
+    def trim_all(self) -> None:
+        """Return every free page to the operating system now."""
+        with self._lock:
+            self._expiring = RangeSet(self._resident)
+        self._release_expiring()
+
+    def _try_allocate(self, size: int) -> int | None:
+        with self._lock:
+            start = self._resident.find_best_fit(size)
+            is_resident = start is not None
+            if start is None:
+                start = self._free.find_best_fit(size)
+            if start is None:
+                return None
+            stop = start + size
+            for ranges in (self._free, self._resident, self._expiring):
+                ranges.remove(start, stop)
+            huge_start, huge_stop = align_range(start, stop, HUGE_PAGE_BYTES)
+            if huge_stop > self._segment.file_size:
+                self._segment.resize(huge_stop)
+        if not is_resident and size >= _MIN_HUGE_ALLOCATION_BYTES:
+            self._segment.request_huge_pages(huge_start, huge_stop)
+            with self._lock:
+                for excess in self._free.intersect(huge_start, huge_stop):
+                    self._resident.add(*excess)
+                self._schedule_trim()
+        # Residency is only a hint. This call is what rules out SIGBUS.
+        if self._segment.commit_pages(start, stop):
+            return start
+        self.free([(start, stop)])
+        return None
+
+    def _schedule_trim(self) -> None:
+        if self._resident and self._trim_timer is None and not self._is_closed:
+            self._expiring = RangeSet(self._resident)
+            self._trim_timer = threading.Timer(TRIM_INTERVAL, self._run_trim)
+            self._trim_timer.name = "store-trim"
+            self._trim_timer.daemon = True
+            self._trim_timer.start()
+
+    def _run_trim(self) -> None:
+        try:
+            self._release_expiring()
+        finally:
+            with self._lock:
+                self._trim_timer = None
+                self._schedule_trim()
+
+    def _release_expiring(self) -> None:
+        while True:
+            with self._lock:
+                if self._is_closed or not self._expiring:
+                    return
+                start, stop = next(iter(self._expiring))
+                self._release_range(start, min(stop, start + _TRIM_STEP_BYTES))
+            # Python's locks are not fair, so let a waiting allocation run.
+            time.sleep(0.0001)
+
+    def _release_range(self, start: int, stop: int) -> None:
+        # The kernel may keep a huge page that is released in parts, so include its free rest.
+        for free_range in self._free.intersect(*align_range(start, stop, HUGE_PAGE_BYTES)):
+            self._segment.release_pages(*free_range)
+            self._resident.remove(*free_range)
+            self._expiring.remove(*free_range)
+        if not self._resident:
+            self._truncate_free_tail()
+
+    def _truncate_free_tail(self) -> None:
+        start, stop = self._free.get_last()
+        file_size = round_up(start, HUGE_PAGE_BYTES)
+        if stop == self._segment.capacity and file_size < self._segment.file_size:
+            self._segment.resize(file_size)

@@ -1,0 +1,377 @@
+"""Immutable objects, each a list of checksummed blocks, under a memory budget.
+
+An object is in the index only while its memory is valid: sealing writes the blocks before the
+record, and freeing removes the record before the memory is reused. Free space is not stored; it
+is whatever no record covers, so a crash cannot leak memory.
+"""
+
+import fcntl
+import os
+import secrets
+import threading
+import time
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from shardwire.checksum import compute_checksum
+from shardwire.errors import DataUnavailableError
+from shardwire.store.arena import Arena
+from shardwire.store.budget import Budget, Usage
+from shardwire.store.index import Index, Record
+from shardwire.store.objects import (
+    DISCARDED_BLOCK,
+    Allocation,
+    Block,
+    BlockEntry,
+    ObjectInfo,
+    ObjectState,
+    StoredObject,
+    compute_layout,
+    compute_page_ranges,
+    pack_blocks,
+    unpack_blocks,
+)
+from shardwire.store.ranges import Range, RangeSet, merge_ranges
+from shardwire.store.segment import Segment
+
+# Address space is free, and this much of it makes fragmentation harmless.
+_ADDRESS_SPACE_FACTOR = 8
+_MAX_ADDRESS_SPACE_BYTES = 16 << 40
+_LOCK_TIMEOUT = 10.0
+
+
+class BlockStore:
+    """Thread-safe. Opening a directory re-attaches the objects that it holds."""
+
+    def __init__(self, directory: str | Path, budget_bytes: int) -> None:
+        directory = Path(directory)
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        capacity = min(_ADDRESS_SPACE_FACTOR * budget_bytes + (1 << 30), _MAX_ADDRESS_SPACE_BYTES)
+        with ExitStack() as resources:
+            resources.enter_context(_lock_directory(directory))
+            self._segment = Segment(directory / "segment", capacity)
+            resources.callback(self._segment.close)
+            self._index = Index(directory / "index")
+            resources.callback(self._index.close)
+            records = self._index.load(self._segment.file_size)
+            used_ranges = merge_ranges(pages for record in records for pages in record.ranges)
+            self._arena = Arena(self._segment, used_ranges)
+            resources.callback(self._arena.close)
+            self._resources = resources.pop_all()
+        self.incarnation = self._index.incarnation
+
+        # Readers take only `_lock`, so they never wait for the index file.
+        self._index_lock = threading.Lock()
+        self._lock = threading.Condition(threading.Lock())
+        self._budget = Budget(budget_bytes, sum(stop - start for start, stop in used_ranges))
+        self._objects = {record.id: ObjectState(record) for record in records}
+        # Includes objects that were freed but are still open.
+        self._sharing_groups: dict[int, tuple[ObjectState, ...]] = {}
+        for state in self._objects.values():
+            self._join_sharing_group(state)
+        self._corrupt: set[ObjectState] = set()
+        self._sequence = 0
+        self._reservation_sequences: dict[str, int] = {}
+
+    def close(self) -> None:
+        """Detach. The objects stay in shared memory."""
+        self._resources.close()
+
+    def get_usage(self) -> Usage:
+        with self._lock:
+            return self._budget.get_usage()
+
+    def get_sequence(self) -> int:
+        """Return a counter of the seals, retags and reservations made by this process."""
+        with self._lock:
+            return self._sequence
+
+    def wait_for_contents(self, timeout: float) -> bool:
+        """Return whether the store has an object or a reservation, waiting up to `timeout`."""
+        with self._lock:
+            return self._lock.wait_for(
+                lambda: bool(self._objects or self._reservation_sequences), timeout
+            )
+
+    def reserve(self, intent_id: str, byte_count: int) -> None:
+        """Set the intent's remaining reservation, or raise InsufficientMemoryError."""
+        available_bytes = self._arena.get_available_bytes()
+        with self._lock:
+            self._budget.reserve(intent_id, byte_count, available_bytes)
+            self._reservation_sequences[intent_id] = self._advance_sequence()
+
+    def release_reservation(self, intent_id: str) -> None:
+        with self._lock:
+            self._budget.release_reservation(intent_id)
+            self._reservation_sequences.pop(intent_id, None)
+
+    def list_reservations(self) -> dict[str, int]:
+        """Map each intent that has a reservation to the sequence number at which it was set."""
+        with self._lock:
+            return dict(self._reservation_sequences)
+
+    @contextmanager
+    def allocate(self, intent_id: str, block_sizes: Sequence[int]) -> Iterator[Allocation]:
+        """Provide uninitialized blocks, which are freed on exit unless they were sealed."""
+        relative_offsets, size = compute_layout(block_sizes)
+        with self._lock:
+            drawn_bytes = self._budget.charge(intent_id, size)
+        allocation = Allocation(intent_id, [], [], ())
+        try:
+            start = self._arena.allocate(size) if size else 0
+            allocation.ranges = ((start, start + size),) if size else ()
+            allocation.offsets = [start + offset for offset in relative_offsets]
+            allocation.blocks = [
+                self._segment.memory[offset : offset + int(block_size)]
+                for offset, block_size in zip(allocation.offsets, block_sizes, strict=True)
+            ]
+            yield allocation
+        finally:
+            if not allocation.is_sealed:
+                self._arena.free(allocation.ranges)
+                with self._lock:
+                    self._budget.credit(size)
+                    self._budget.restore_reservation(intent_id, drawn_bytes)
+
+    def seal(
+        self,
+        allocation: Allocation,
+        object_id: str,
+        checksums: Sequence[int | None],
+        metadata: bytes = b"",
+        *,
+        retag: bool = True,
+    ) -> None:
+        """Make an allocation an object. A checksum of None marks a discarded block.
+
+        An intact object with the same ID is kept instead. It takes the allocation's intent,
+        unless `retag` is False.
+        """
+        entries = _build_entries(allocation, checksums)
+        record = Record(
+            object_id,
+            allocation.intent_id,
+            metadata,
+            pack_blocks(entries),
+            allocation.ranges,
+            secrets.randbits(63),
+        )
+        allocation.is_sealed = self._insert(ObjectState(record, verified_mask=-1), retag)
+
+    def put(
+        self, intent_id: str, object_id: str, blocks: Sequence[Block], metadata: bytes = b""
+    ) -> None:
+        with self.allocate(intent_id, [len(block) for block in blocks]) as allocation:
+            self.seal(allocation, object_id, _copy_blocks(blocks, allocation), metadata)
+
+    def derive(
+        self, intent_id: str, object_id: str, base_id: str, replacements: Mapping[int, Block]
+    ) -> None:
+        """Create an object that shares the base's blocks, apart from `replacements`."""
+        blocks = list(replacements.values())
+        with (
+            self.open(base_id) as base,
+            self.allocate(intent_id, [len(block) for block in blocks]) as allocation,
+        ):
+            entries = unpack_blocks(base.record)
+            new_entries = _build_entries(allocation, _copy_blocks(blocks, allocation))
+            for index, entry in zip(replacements, new_entries, strict=True):
+                entries[index] = entry
+            record = Record(
+                object_id,
+                intent_id,
+                b"",
+                pack_blocks(entries),
+                compute_page_ranges(entries),
+                base.record.sharing_group,
+            )
+            allocation.is_sealed = self._insert(ObjectState(record), retag=True)
+
+    def retag(self, object_id: str, intent_id: str) -> bool:
+        """Tag an object with an intent. Return False if it is absent, corrupt or partial."""
+        with self._index_lock:
+            state = self._objects.get(object_id)
+            if state is None or state in self._corrupt or _list_discarded(state.record):
+                return False
+            self._retag(state, intent_id)
+            return True
+
+    @contextmanager
+    def open(self, object_id: str) -> Iterator[StoredObject]:
+        """Provide an object. Its memory is not reused before exit, even if it is freed."""
+        with self._lock:
+            state = self._objects.get(object_id)
+            if state is None:
+                raise DataUnavailableError(f"object {object_id} is not in this node's store")
+            state.reference_count += 1
+        try:
+            yield StoredObject(state, self._segment.read_only_memory, self._corrupt)
+        finally:
+            self._release(state)
+
+    def contains(self, object_id: str) -> bool:
+        """Return whether the object is present and not known to be corrupt."""
+        state = self._objects.get(object_id)
+        return state is not None and state not in self._corrupt
+
+    def describe_object(self, object_id: str) -> ObjectInfo | None:
+        with self._lock:
+            state = self._objects.get(object_id)
+            return None if state is None else state.describe()
+
+    def list_object_ids(self) -> set[str]:
+        """Return the ID of every object, including corrupt ones."""
+        with self._lock:
+            return set(self._objects)
+
+    def list_corrupt_ids(self) -> set[str]:
+        states = list(self._corrupt)
+        return {state.record.id for state in states if self._objects.get(state.record.id) is state}
+
+    def list_objects(self, intent_id: str | None = None) -> list[ObjectInfo]:
+        """Describe the objects that are not known to be corrupt."""
+        with self._lock:
+            states = list(self._objects.values())
+        return [
+            state.describe()
+            for state in states
+            if intent_id in (None, state.record.intent_id) and state not in self._corrupt
+        ]
+
+    def free(self, object_ids: Iterable[str], intent_id: str) -> None:
+        """Free those of the objects that are still tagged with `intent_id`."""
+        for object_id in object_ids:
+            with self._index_lock:
+                state = self._objects.get(object_id)
+                if state is None or state.record.intent_id != intent_id:
+                    continue
+                self._index.remove(object_id)
+                with self._lock:
+                    del self._objects[object_id]
+            self._release(state)
+        with self._index_lock:
+            self._index.compact()
+
+    def retain_blocks(self, object_id: str, intent_id: str, indices: Collection[int]) -> None:
+        """Discard the object's other blocks, if it is still tagged with `intent_id`."""
+        with self._index_lock:
+            state = self._objects.get(object_id)
+            if state is None or state.record.intent_id != intent_id:
+                return
+            entries = [
+                entry if index in indices else DISCARDED_BLOCK
+                for index, entry in enumerate(unpack_blocks(state.record))
+            ]
+            record = replace(
+                state.record, block_table=pack_blocks(entries), ranges=compute_page_ranges(entries)
+            )
+            if record.ranges != state.record.ranges:
+                self._publish(ObjectState(record, verified_mask=state.verified_mask))
+
+    def _insert(self, state: ObjectState, retag: bool) -> bool:
+        """Publish `state` and return True, or keep an equivalent existing object."""
+        with self._index_lock:
+            existing = self._objects.get(state.record.id)
+            if existing is not None:
+                if not retag:
+                    state.record = replace(state.record, intent_id=existing.record.intent_id)
+                has_blocks = _list_discarded(existing.record) <= _list_discarded(state.record)
+                if has_blocks and existing not in self._corrupt:
+                    self._retag(existing, state.record.intent_id)
+                    return False
+            self._publish(state)
+            return True
+
+    def _publish(self, state: ObjectState) -> None:
+        self._index.add(state.record)
+        with self._lock:
+            replaced = self._objects.get(state.record.id)
+            state.created_sequence = state.tagged_sequence = self._advance_sequence()
+            if replaced is not None:
+                state.created_sequence = replaced.created_sequence
+            self._objects[state.record.id] = state
+            self._join_sharing_group(state)
+        if replaced is not None:
+            self._release(replaced)
+
+    def _retag(self, state: ObjectState, intent_id: str) -> None:
+        record = replace(state.record, intent_id=intent_id)
+        if record != state.record:
+            self._index.add(record)
+        with self._lock:
+            state.record = record
+            state.tagged_sequence = self._advance_sequence()
+
+    def _advance_sequence(self) -> int:
+        self._sequence += 1
+        self._lock.notify_all()
+        return self._sequence
+
+    def _join_sharing_group(self, state: ObjectState) -> None:
+        group = state.record.sharing_group
+        self._sharing_groups[group] = (*self._sharing_groups.get(group, ()), state)
+
+    def _leave_sharing_group(self, state: ObjectState) -> Sequence[Range]:
+        """Return the pages that no other object uses."""
+        group = state.record.sharing_group
+        others = tuple(other for other in self._sharing_groups.pop(group) if other is not state)
+        if not others:
+            return state.record.ranges
+        self._sharing_groups[group] = others
+        unshared = RangeSet(state.record.ranges)
+        for pages in {pages for other in others for pages in other.record.ranges}:
+            unshared.remove(*pages)
+        return list(unshared)
+
+    def _release(self, state: ObjectState) -> None:
+        with self._lock:
+            state.reference_count -= 1
+            if state.reference_count:
+                return
+            self._corrupt.discard(state)
+            ranges = self._leave_sharing_group(state)
+            self._budget.credit(sum(stop - start for start, stop in ranges))
+        self._arena.free(ranges)
+
+
+def _copy_blocks(blocks: Sequence[Block], allocation: Allocation) -> list[int]:
+    for source, target in zip(blocks, allocation.blocks, strict=True):
+        target[:] = source
+    return [compute_checksum(block) for block in blocks]
+
+
+def _build_entries(allocation: Allocation, checksums: Sequence[int | None]) -> list[BlockEntry]:
+    return [
+        DISCARDED_BLOCK if checksum is None else (offset, len(block), checksum)
+        for offset, block, checksum in zip(
+            allocation.offsets, allocation.blocks, checksums, strict=True
+        )
+    ]
+
+
+def _list_discarded(record: Record) -> set[int]:
+    return {index for index, entry in enumerate(unpack_blocks(record)) if entry == DISCARDED_BLOCK}
+
+
+@contextmanager
+def _lock_directory(directory: Path) -> Iterator[None]:
+    """Exclude other processes. A killed predecessor holds the lock until it has exited."""
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    deadline = time.monotonic() + _LOCK_TIMEOUT
+    try:
+        while True:
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                if time.monotonic() > deadline:
+                    raise DataUnavailableError(
+                        f"store_directory {directory} is in use by another process"
+                    ) from None
+                time.sleep(0.02)
+        yield
+    finally:
+        os.close(descriptor)

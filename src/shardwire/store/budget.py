@@ -1,0 +1,67 @@
+"""Accounting of used and reserved bytes against a node's memory budget."""
+
+from msgspec import Struct
+
+from shardwire.errors import InsufficientMemoryError
+
+
+class Usage(Struct, frozen=True):
+    used_bytes: int
+    reserved_bytes: int
+    budget_bytes: int
+
+
+class Budget:
+    """Not thread-safe."""
+
+    def __init__(self, budget_bytes: int, used_bytes: int) -> None:
+        self._budget_bytes = budget_bytes
+        self._used_bytes = used_bytes
+        self._reservations: dict[str, int] = {}
+
+    def get_usage(self) -> Usage:
+        return Usage(self._used_bytes, sum(self._reservations.values()), self._budget_bytes)
+
+    def reserve(self, intent_id: str, byte_count: int, shared_memory_bytes: int) -> None:
+        """Set a reservation. `shared_memory_bytes` is the free space of the file system."""
+        added_bytes = byte_count - self._reservations.get(intent_id, 0)
+        if added_bytes > 0:
+            self._require_free_bytes(added_bytes)
+            reserved_bytes = self.get_usage().reserved_bytes
+            if reserved_bytes + added_bytes > shared_memory_bytes:
+                raise InsufficientMemoryError(
+                    f"shared memory is full: requested_bytes={added_bytes}, "
+                    f"available_bytes={shared_memory_bytes}, {reserved_bytes=}"
+                )
+        self._reservations[intent_id] = byte_count
+
+    def release_reservation(self, intent_id: str) -> None:
+        self._reservations.pop(intent_id, None)
+
+    def charge(self, intent_id: str, byte_count: int) -> int:
+        """Count bytes as used, and return how many of them came from the reservation."""
+        drawn_bytes = min(byte_count, self._reservations.get(intent_id, 0))
+        if byte_count > drawn_bytes:
+            self._require_free_bytes(byte_count - drawn_bytes)
+        if drawn_bytes:
+            self._reservations[intent_id] -= drawn_bytes
+        self._used_bytes += byte_count
+        return drawn_bytes
+
+    def credit(self, byte_count: int) -> None:
+        self._used_bytes -= byte_count
+
+    def restore_reservation(self, intent_id: str, drawn_bytes: int) -> None:
+        """Undo the draw of an abandoned allocation, unless the reservation was released."""
+        if intent_id in self._reservations:
+            self._reservations[intent_id] += drawn_bytes
+
+    def _require_free_bytes(self, requested_bytes: int) -> None:
+        usage = self.get_usage()
+        available_bytes = max(0, usage.budget_bytes - usage.used_bytes - usage.reserved_bytes)
+        if requested_bytes > available_bytes:
+            raise InsufficientMemoryError(
+                f"memory budget exceeded: {requested_bytes=}, {available_bytes=}, "
+                f"used_bytes={usage.used_bytes}, reserved_bytes={usage.reserved_bytes}, "
+                f"budget_bytes={usage.budget_bytes}"
+            )

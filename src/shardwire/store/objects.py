@@ -1,0 +1,142 @@
+"""The layout of an object's blocks, and the handles that the store gives to callers."""
+
+import struct
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from shardwire.checksum import compute_checksum
+from shardwire.errors import CorruptDataError, DataUnavailableError
+from shardwire.store.index import Record
+from shardwire.store.ranges import Range, align_range, merge_ranges, round_up
+from shardwire.store.segment import PAGE_BYTES
+
+Block = NDArray[np.uint8]
+# Offset in the segment, size and checksum.
+BlockEntry = tuple[int, int, int]
+BLOCK_ENTRY = struct.Struct("<qqQ")
+DISCARDED_BLOCK: BlockEntry = (-1, 0, 0)
+
+_BLOCK_ALIGNMENT = 64
+
+
+def compute_layout(block_sizes: Sequence[int]) -> tuple[list[int], int]:
+    """Return each block's offset within one allocation, and the size of that allocation."""
+    offsets, size = [], 0
+    for block_size in block_sizes:
+        if block_size < 0:
+            raise ValueError(f"block_size must not be negative: {block_size}")
+        offsets.append(size)
+        size += round_up(int(block_size), _BLOCK_ALIGNMENT)
+    return offsets, round_up(size, PAGE_BYTES)
+
+
+def pack_blocks(entries: Iterable[BlockEntry]) -> bytes:
+    return b"".join([BLOCK_ENTRY.pack(*entry) for entry in entries])
+
+
+def unpack_blocks(record: Record) -> list[BlockEntry]:
+    return list(BLOCK_ENTRY.iter_unpack(record.block_table))
+
+
+def compute_page_ranges(entries: Iterable[BlockEntry]) -> tuple[Range, ...]:
+    pages = (align_range(start, start + size, PAGE_BYTES) for start, size, _ in entries if size)
+    return tuple(merge_ranges(pages))
+
+
+class ObjectInfo(Struct, frozen=True, gc=False):
+    id: str
+    intent_id: str
+    metadata: bytes
+    stored_bytes: int
+    # The store's sequence number when the object was first sealed, and when it was last tagged.
+    created_sequence: int
+    tagged_sequence: int
+
+
+class ObjectState(Struct, eq=False, gc=False):
+    """What the process knows about an object in addition to its index record."""
+
+    record: Record
+    created_sequence: int = 0
+    tagged_sequence: int = 0
+    # Bit i is set once block i has matched its checksum in this process. -1 covers all blocks.
+    verified_mask: int = 0
+    # One for the index and one for each open handle.
+    reference_count: int = 1
+
+    def describe(self) -> ObjectInfo:
+        record = self.record
+        return ObjectInfo(
+            record.id,
+            record.intent_id,
+            record.metadata,
+            sum(size for _, size, _ in unpack_blocks(record)),
+            self.created_sequence,
+            self.tagged_sequence,
+        )
+
+
+@dataclass(slots=True)
+class Allocation:
+    """Writable memory for the blocks of one object."""
+
+    intent_id: str
+    blocks: list[Block]
+    offsets: list[int]
+    ranges: tuple[Range, ...]
+    is_sealed: bool = False
+
+
+class StoredObject:
+    """An open object. Its blocks are valid only until it is closed."""
+
+    def __init__(self, state: ObjectState, memory: Block, corrupt: set[ObjectState]) -> None:
+        self._state = state
+        self._memory = memory
+        self._corrupt = corrupt
+        self.block_count = len(state.record.block_table) // BLOCK_ENTRY.size
+
+    @property
+    def record(self) -> Record:
+        return self._state.record
+
+    @property
+    def checksums(self) -> list[int]:
+        return [checksum for _, _, checksum in unpack_blocks(self.record)]
+
+    def has_block(self, index: int) -> bool:
+        """Return False for a block that `BlockStore.retain_blocks` discarded."""
+        return self._get_entry(index) != DISCARDED_BLOCK
+
+    def get_block(self, index: int) -> Block:
+        offset, size, checksum = self._get_entry(index)
+        if offset < 0:
+            raise DataUnavailableError(
+                f"block {index} of object {self.record.id} was freed because no pin needs it"
+            )
+        block = self._memory[offset : offset + size]
+        if not self._state.verified_mask >> int(index) & 1:
+            actual_checksum = compute_checksum(block)
+            if actual_checksum != checksum:
+                self._corrupt.add(self._state)
+                raise CorruptDataError(
+                    f"block {index} of object {self.record.id} is corrupt: "
+                    f"expected checksum {checksum:#x}, actual {actual_checksum:#x}"
+                )
+            self._state.verified_mask |= 1 << int(index)
+        return block
+
+    def verify_blocks(self) -> int:
+        """Compute every checksum again and return the number of bytes read."""
+        self._state.verified_mask = 0
+        indices = filter(self.has_block, range(self.block_count))
+        return sum(len(self.get_block(index)) for index in indices)
+
+    def _get_entry(self, index: int) -> BlockEntry:
+        if not 0 <= index < self.block_count:
+            raise IndexError(f"block {index=} is out of range: block_count={self.block_count}")
+        return BLOCK_ENTRY.unpack_from(self.record.block_table, index * BLOCK_ENTRY.size)

@@ -1,0 +1,103 @@
+"""One sparse shared-memory file and its mapping.
+
+System calls go through ctypes, which releases the GIL; `mmap.madvise` holds it.
+"""
+
+import ctypes
+import errno
+import mmap
+import os
+from pathlib import Path
+
+import numpy as np
+
+from shardwire.store.ranges import round_up
+
+PAGE_BYTES = mmap.PAGESIZE
+HUGE_PAGE_BYTES = 2 << 20
+
+_MAP_FIXED = 0x10
+_MADV_COLLAPSE = 25
+_FALLOC_FL_KEEP_SIZE = 1
+_FALLOC_FL_PUNCH_HOLE = 2
+
+_libc = ctypes.CDLL(None, use_errno=True)
+_libc.mmap.restype = ctypes.c_void_p
+_libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_int64]
+_libc.madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+_libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
+
+
+def open_private_file(path: Path) -> int:
+    """Open or create a file that only this user can access, and return its descriptor."""
+    return os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+
+
+class Segment:
+    """Maps `capacity` bytes of address space. Only committed ranges may be accessed."""
+
+    def __init__(self, path: Path, capacity: int) -> None:
+        self._descriptor = open_private_file(path)
+        self.file_size = os.fstat(self._descriptor).st_size
+        self.capacity = round_up(max(capacity, self.file_size), HUGE_PAGE_BYTES)
+        # Huge pages need an aligned address, so the file is mapped over a larger placeholder.
+        # The placeholder unmaps both once the last view of `memory` is gone.
+        placeholder = mmap.mmap(
+            -1, self.capacity + HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE, prot=mmap.PROT_READ
+        )
+        self._address = round_up(np.frombuffer(placeholder, np.uint8).ctypes.data, HUGE_PAGE_BYTES)
+        mapped_address = _libc.mmap(
+            self._address,
+            self.capacity,
+            mmap.PROT_READ | mmap.PROT_WRITE,
+            mmap.MAP_SHARED | _MAP_FIXED,
+            self._descriptor,
+            0,
+        )
+        if mapped_address != self._address:
+            raise OSError(ctypes.get_errno(), f"cannot map {self.capacity} bytes of {path}")
+        buffer = (ctypes.c_uint8 * self.capacity).from_address(self._address)
+        vars(buffer)["placeholder"] = placeholder
+        self.memory = np.frombuffer(buffer, np.uint8)
+        self.read_only_memory = self.memory.view()
+        self.read_only_memory.flags.writeable = False
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+    def resize(self, file_size: int) -> None:
+        os.ftruncate(self._descriptor, file_size)
+        self.file_size = file_size
+
+    def get_available_bytes(self) -> int:
+        """Return the free space of the file system, which other processes share."""
+        status = os.fstatvfs(self._descriptor)
+        # A tmpfs without a size limit reports zero blocks.
+        return status.f_bavail * status.f_frsize if status.f_blocks else self.capacity
+
+    def commit_pages(self, start: int, stop: int) -> bool:
+        """Back a range with memory, so that access cannot raise SIGBUS. False if none is left."""
+        try:
+            self._call_fallocate(_FALLOC_FL_KEEP_SIZE, start, stop)
+        except OSError as error:
+            if error.errno in (errno.ENOSPC, errno.ENOMEM, errno.EDQUOT):
+                return False
+            raise
+        return True
+
+    def request_huge_pages(self, start: int, stop: int) -> None:
+        """Try to back an aligned range with huge pages. Its contents are preserved."""
+        # The kernel refuses to collapse a huge page that has no small page.
+        for offset in range(start, stop, HUGE_PAGE_BYTES):
+            if not self.commit_pages(offset, offset + PAGE_BYTES):
+                return
+        _libc.madvise(self._address + start, stop - start, _MADV_COLLAPSE)
+
+    def release_pages(self, start: int, stop: int) -> None:
+        self._call_fallocate(_FALLOC_FL_KEEP_SIZE | _FALLOC_FL_PUNCH_HOLE, start, stop)
+
+    def _call_fallocate(self, mode: int, start: int, stop: int) -> None:
+        while _libc.fallocate(self._descriptor, mode, start, stop - start):
+            code = ctypes.get_errno()
+            if code != errno.EINTR:
+                raise OSError(code, f"fallocate({mode=}, {start=}, {stop=}): {os.strerror(code)}")
