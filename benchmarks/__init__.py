@@ -1,0 +1,1 @@
+"""Benchmarks that compare Shardwire with Arrow Flight and MPI."""

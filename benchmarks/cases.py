@@ -1,0 +1,150 @@
+"""Benchmark cases, and the presets that define groups of them."""
+
+import os
+from collections.abc import Mapping, Sequence
+from fnmatch import fnmatch
+from itertools import product
+from typing import Any
+
+from msgspec import Struct
+
+from benchmarks.peers.fleet import PEERS
+
+SHARDWIRE = "shardwire"
+SYSTEMS = (SHARDWIRE, *PEERS)
+
+
+class Deployment(Struct, frozen=True):
+    """Cases with equal deployments share their processes."""
+
+    source_count: int
+    destination_count: int
+    tls: bool
+    core_count: int
+    is_pinned: bool
+
+
+class Source(Struct, frozen=True):
+    """Cases with equal sources share one load. replicas=None is Shardwire's default."""
+
+    table: str
+    gigabytes: float
+    replicas: int | None
+
+
+class Case(Struct, frozen=True):
+    deployment: Deployment
+    source: Source
+    slice: str
+    link_mbit: int | None
+    queue_kib: int
+    systems: tuple[str, ...]
+
+
+# Each option is a list. All except "systems" are dimensions of a Cartesian product.
+Options = Mapping[str, Sequence[Any]]
+
+DEFAULT_OPTIONS: Options = {
+    "nodes": [(64, 24)],
+    "tls": ["on"],
+    "cores": [None],
+    "table": ["events"],
+    "gigabytes": [6.1],
+    "replicas": [None],
+    "slice": ["scattered-30", "range"],
+    "link_mbit": [200],
+    "queue_kib": [1024],
+    "systems": ["*"],
+}
+
+# When the link is the limit, only the peers with the fewest wire bytes can be the fastest.
+_LINK_BOUND = [SHARDWIRE, "*-zstd-dict"]
+_OVERLAP = [SHARDWIRE, "flight-*", "mpi-*"]
+
+PRESETS: Mapping[str, Options] = {
+    "smoke": {"nodes": [(8, 3)], "gigabytes": [0.2], "link_mbit": [1000], "tls": ["on", "off"]},
+    "baseline": {"tls": ["on", "off"]},
+    "range": {"slice": ["range"], "link_mbit": [50], "systems": _LINK_BOUND},
+    "range-one-replica": {
+        "slice": ["range"],
+        "link_mbit": [50],
+        "replicas": [1],
+        "systems": _LINK_BOUND,
+    },
+    "range-scattered": {"slice": ["range-scattered"], "link_mbit": [20], "systems": _LINK_BOUND},
+    "cpu-bound": {
+        "slice": ["scattered-7.5", "scattered-30"],
+        "link_mbit": [1000, 0],
+        "systems": _OVERLAP,
+    },
+    "link-bound": {"slice": ["scattered-30"], "link_mbit": [50], "systems": _LINK_BOUND},
+    "incompressible": {
+        "table": ["incompressible"],
+        "gigabytes": [2.4],
+        "slice": ["all"],
+        "systems": [SHARDWIRE, "*-plain"],
+    },
+    "shapes": {
+        "nodes": [(48, 24), (64, 23), (61, 23), (64, 4), (5, 17)],
+        "gigabytes": [None],
+        "slice": ["all"],
+        "link_mbit": [50],
+        "queue_kib": [1024, 128],
+        "systems": [SHARDWIRE],
+    },
+    "one-to-one": {
+        "nodes": [(1, 1)],
+        "cores": [8],
+        "tls": ["on", "off"],
+        "slice": ["all"],
+        "link_mbit": [0],
+        "systems": _OVERLAP,
+    },
+    "latency": {"slice": ["100-rows"], "link_mbit": [1000], "systems": [SHARDWIRE, "*-plain"]},
+    "tables": {
+        "table": ["wide", "text", "high-entropy", "nulls", "skewed", "nycflights"],
+        "gigabytes": [3],
+        "slice": ["scattered-30"],
+        "link_mbit": [50],
+        "systems": [SHARDWIRE, "*-zstd*"],
+    },
+}
+# gigabytes=None gives each bottleneck link this share, so that all shapes take equally long.
+GIGABYTES_PER_LINK = 0.08
+
+
+def select_systems(patterns: Sequence[str], tls: bool) -> tuple[str, ...]:
+    for pattern in patterns:
+        if not any(fnmatch(name, pattern) for name in SYSTEMS):
+            raise ValueError(f"{pattern!r} matches none of the systems: {', '.join(SYSTEMS)}")
+    return tuple(
+        name
+        for name in SYSTEMS
+        if any(fnmatch(name, pattern) for pattern in patterns)
+        # MPI cannot encrypt, so it is compared only with tls=False.
+        and not (tls and name.startswith("mpi-"))
+    )
+
+
+def expand_cases(options: Options) -> list[Case]:
+    dimensions = {**DEFAULT_OPTIONS, **options}
+    patterns = dimensions.pop("systems")
+    cases = []
+    for combination in product(*dimensions.values()):
+        values = dict(zip(dimensions, combination, strict=True))
+        nodes, cores, tls = values["nodes"], values["cores"], values["tls"] == "on"
+        core_count = cores or max(1, len(os.sched_getaffinity(0)) // sum(nodes))
+        gigabytes = values["gigabytes"] or GIGABYTES_PER_LINK * min(nodes)
+        case = Case(
+            Deployment(*nodes, tls, core_count, is_pinned=cores is not None),
+            Source(values["table"], gigabytes, values["replicas"]),
+            values["slice"],
+            values["link_mbit"] or None,
+            values["queue_kib"],
+            select_systems(patterns, tls),
+        )
+        if case.systems:
+            cases.append(case)
+    if not cases:
+        raise ValueError(f"systems {' '.join(patterns)} need --tls off")
+    return cases

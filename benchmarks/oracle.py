@@ -1,0 +1,116 @@
+"""Expected results, computed with Arrow kernels and none of the measured systems' filter code."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import Executor
+from functools import partial
+from itertools import groupby
+from operator import itemgetter
+from pathlib import Path
+from typing import NamedTuple
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from benchmarks.dataset import map_shard
+from benchmarks.digest import compute_digest
+from benchmarks.slices import Predicate
+
+
+class WrongResultError(Exception):
+    """A system delivered rows that differ from the oracle's."""
+
+
+class RowRange(NamedTuple):
+    """Rows [start, stop) among the selected rows of one source shard."""
+
+    source: int
+    start: int
+    stop: int
+
+
+def filter_shard(directory: Path, predicate: Predicate, source: int) -> pa.Table:
+    table = map_shard(directory, source)
+    mask = pa.chunked_array([pa.repeat(True, table.num_rows)])
+    for interval in predicate:
+        column = table[interval.column]
+        for compare, value in ((pc.greater_equal, interval.start), (pc.less, interval.stop)):
+            if value is not None:
+                mask = pc.and_(mask, compare(column, pa.scalar(value, column.type)))
+    return table.filter(mask) if predicate else table
+
+
+def measure_slice(directory: Path, predicate: Predicate, source: int) -> tuple[int, int]:
+    """Return the row count and the Arrow bytes that predicate selects from one shard."""
+    table = filter_shard(directory, predicate, source)
+    return table.num_rows, table.nbytes if table.num_rows else 0
+
+
+def compute_expected_digests(
+    directory: Path, predicate: Predicate, ranges: Sequence[RowRange]
+) -> dict[RowRange, str]:
+    """Return the digests of ranges, which all have the same source."""
+    table = filter_shard(directory, predicate, ranges[0].source)
+    return {rows: compute_digest(table[rows.start : rows.stop].to_batches()) for rows in ranges}
+
+
+def merge_ranges(ranges: Iterable[RowRange]) -> list[RowRange]:
+    merged: list[RowRange] = []
+    for rows in ranges:
+        if merged and (merged[-1].source, merged[-1].stop) == (rows.source, rows.start):
+            merged[-1] = merged[-1]._replace(stop=rows.stop)
+        else:
+            merged.append(rows)
+    return merged
+
+
+class Oracle:
+    """Checks results for one slice. Expected digests are computed in parallel and cached."""
+
+    def __init__(self, pool: Executor, directory: Path, shard_count: int, predicate: Predicate):
+        self._pool = pool
+        self._compute_digests = partial(compute_expected_digests, directory, predicate)
+        self._digests: dict[RowRange, str] = {}
+        sizes = list(pool.map(partial(measure_slice, directory, predicate), range(shard_count)))
+        self._ranges = [
+            RowRange(source, 0, row_count)
+            for source, (row_count, _) in enumerate(sizes)
+            if row_count
+        ]
+        self.row_count, self.logical_bytes = map(sum, zip(*sizes, strict=True))
+
+    def check_digests(self, actual: Sequence[tuple[RowRange, str]]) -> None:
+        """Require that the ranges tile the slice in order and have the expected digests."""
+        ranges = [rows for rows, _ in actual]
+        if (merged := merge_ranges(ranges)) != self._ranges:
+            raise WrongResultError(f"expected row ranges {self._ranges}, got {merged}")
+        missing = [rows for rows in ranges if rows not in self._digests]
+        groups = [list(group) for _, group in groupby(missing, key=lambda rows: rows.source)]
+        for digests in self._pool.map(self._compute_digests, groups):
+            self._digests |= digests
+        for rows, digest in actual:
+            if digest != self._digests[rows]:
+                raise WrongResultError(f"{rows}: expected {self._digests[rows]}, got {digest}")
+
+    def check_stream(self, batches: Iterable[pa.RecordBatch]) -> None:
+        """Require that batches hold exactly the slice, in order."""
+        groups = groupby(self._split_by_source(batches), key=itemgetter(0))
+        self.check_digests(
+            [(rows, compute_digest(batch for _, batch in group)) for rows, group in groups]
+        )
+
+    def _split_by_source(
+        self, batches: Iterable[pa.RecordBatch]
+    ) -> Iterator[tuple[RowRange, pa.RecordBatch]]:
+        ranges = iter(self._ranges)
+        row_count = remaining_count = 0
+        for batch in batches:
+            row_count += batch.num_rows
+            while batch.num_rows and row_count <= self.row_count:
+                if remaining_count == 0:
+                    rows = next(ranges)
+                    remaining_count = rows.stop
+                head, batch = batch[:remaining_count], batch[remaining_count:]
+                remaining_count -= head.num_rows
+                yield rows, head
+        if row_count != self.row_count:
+            raise WrongResultError(f"expected {self.row_count} rows, got {row_count}")

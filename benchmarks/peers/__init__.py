@@ -1,0 +1,1 @@
+"""The peer systems: Arrow Flight and MPI transfers of the same slices."""

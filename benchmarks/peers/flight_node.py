@@ -1,0 +1,139 @@
+"""One Arrow Flight node. It serves only the requests in benchmarks.peers.messages."""
+
+import argparse
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import pyarrow as pa
+from pyarrow import flight
+
+from benchmarks.oracle import RowRange
+from benchmarks.peers.messages import REQUEST_TIMEOUT, Count, Receive, Request, Variant
+from benchmarks.peers.node import PeerNode, build_write_options
+
+TLS_HOSTNAME = "flight-benchmark"
+CERTIFICATE_FILE = "certificate.pem"
+KEY_FILE = "key.pem"
+CALL_OPTIONS = flight.FlightCallOptions(
+    timeout=REQUEST_TIMEOUT, read_options=pa.ipc.IpcReadOptions(use_threads=False)
+)
+
+
+def read_key_pair(tls_directory: Path) -> tuple[bytes, bytes]:
+    return (tls_directory / CERTIFICATE_FILE).read_bytes(), (tls_directory / KEY_FILE).read_bytes()
+
+
+def connect_node(address: str, tls_directory: Path | None) -> flight.FlightClient:
+    options = [
+        ("grpc.enable_http_proxy", 0),
+        # Without a local pool, clients of one address share a single TCP connection.
+        ("grpc.use_local_subchannel_pool", 1),
+        ("grpc.max_reconnect_backoff_ms", 200),
+    ]
+    if tls_directory is None:
+        return flight.connect(f"grpc://{address}", generic_options=options)
+    certificate, key = read_key_pair(tls_directory)
+    return flight.connect(
+        f"grpc+tls://{address}",
+        tls_root_certs=certificate,
+        cert_chain=certificate,
+        private_key=key,
+        override_hostname=TLS_HOSTNAME,
+        generic_options=options,
+    )
+
+
+class FlightNode(flight.FlightServerBase):
+    def __init__(
+        self, node: PeerNode, address: str, sources: list[str], tls_directory: Path | None
+    ):
+        self._node = node
+        self._sources = sources
+        self._tls_directory = tls_directory
+        self._idle_clients: list[list[flight.FlightClient]] = [[] for _ in sources]
+        # Threads start on demand, one for each concurrent stream.
+        self._pool = ThreadPoolExecutor(1024)
+        self._serial_condition = threading.Condition()
+        self._serial_offset = 0
+        if tls_directory is None:
+            super().__init__(f"grpc://{address}")
+        else:
+            certificate, key = read_key_pair(tls_directory)
+            super().__init__(
+                f"grpc+tls://{address}",
+                tls_certificates=[(certificate, key)],
+                verify_client=True,
+                root_certificates=certificate,
+            )
+
+    def do_action(self, context: flight.ServerCallContext, action: flight.Action) -> list[bytes]:
+        request = msgspec.json.decode(action.body, type=Request)
+        if isinstance(request, Count):
+            self._serial_offset = 0
+        handle = (
+            self._receive_streams if isinstance(request, Receive) else self._node.handle_request
+        )
+        return [msgspec.json.encode(handle(request))]
+
+    def do_get(
+        self, context: flight.ServerCallContext, ticket: flight.Ticket
+    ) -> flight.RecordBatchStream:
+        rows, variant = msgspec.json.decode(ticket.ticket, type=tuple[RowRange, Variant])
+        batches = self._node.shard.gather_rows(rows, variant.has_dictionaries)
+        if variant.schedule == "serial":
+            batches = self._send_in_order(rows, batches)
+        schema = self._node.shard.get_batches(variant.has_dictionaries)[0].schema
+        reader = pa.RecordBatchReader.from_batches(schema, batches)
+        return flight.RecordBatchStream(reader, options=build_write_options(variant))
+
+    def _send_in_order(
+        self, rows: RowRange, batches: Iterator[pa.RecordBatch]
+    ) -> Iterator[pa.RecordBatch]:
+        """Serve this node's overlaps one at a time in ascending order, as Arkouda does."""
+        with self._serial_condition:
+            self._serial_condition.wait_for(
+                lambda: self._serial_offset == rows.start, REQUEST_TIMEOUT
+            )
+        yield from batches
+        with self._serial_condition:
+            self._serial_offset = rows.stop
+            self._serial_condition.notify_all()
+
+    def _receive_streams(self, request: Receive) -> None:
+        map_ranges = map if request.variant.schedule == "serial" else self._pool.map
+        ranges = [stream.rows for stream in request.streams]
+        tables = map_ranges(partial(self._fetch_rows, request.variant), ranges)
+        self._node.received = dict(zip(ranges, tables, strict=True))
+
+    def _fetch_rows(self, variant: Variant, rows: RowRange) -> pa.Table:
+        idle_clients = self._idle_clients[rows.source]
+        try:
+            client = idle_clients.pop()
+        except IndexError:
+            client = connect_node(self._sources[rows.source], self._tls_directory)
+        ticket = flight.Ticket(msgspec.json.encode((rows, variant)))
+        table = client.do_get(ticket, CALL_OPTIONS).read_all()
+        idle_clients.append(client)
+        return table
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--listen", required=True, metavar="HOST:PORT")
+    parser.add_argument("--sources", required=True, nargs="+", metavar="HOST:PORT")
+    parser.add_argument("--cores", type=int, default=1)
+    parser.add_argument("--data-directory", type=Path, help="default: generate the shard")
+    parser.add_argument(
+        "--tls-directory", type=Path, help=f"mutual TLS with {CERTIFICATE_FILE} and {KEY_FILE}"
+    )
+    arguments = parser.parse_args()
+    node = PeerNode(arguments.data_directory, arguments.cores)
+    FlightNode(node, arguments.listen, arguments.sources, arguments.tls_directory).serve()
+
+
+if __name__ == "__main__":
+    main()

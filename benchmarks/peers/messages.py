@@ -1,0 +1,68 @@
+"""The fixed set of requests that a peer node serves."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from benchmarks.dataset import Dataset
+from benchmarks.oracle import RowRange
+from benchmarks.slices import Predicate
+
+REQUEST_TIMEOUT = 600
+START_TIMEOUT = 180
+
+
+class Variant(Struct, frozen=True):
+    """One configuration of a peer."""
+
+    codec: Literal["lz4", "zstd"] | None = None
+    has_dictionaries: bool = False
+    schedule: Literal["overlap", "mesh", "serial"] = "overlap"
+
+
+class Stream(Struct, frozen=True, array_like=True):
+    """Rows that move between two processes, which are identified by their index in the fleet."""
+
+    rows: RowRange
+    sender: int
+    receiver: int
+
+
+class Load(Struct, tag=True):
+    """Load a source shard and build its statistics and dictionaries."""
+
+    dataset: Dataset
+    shard_index: int
+
+
+class Count(Struct, tag=True):
+    """Evaluate the predicate, keep the selection and return its row count."""
+
+    predicate: Predicate
+
+
+class Send(Struct, tag=True):
+    streams: list[Stream]
+    variant: Variant
+
+
+class Receive(Struct, tag=True):
+    streams: list[Stream]
+    variant: Variant
+
+
+class Scan(Struct, tag=True):
+    """Aggregate every column of the received rows."""
+
+
+class Release(Struct, tag=True):
+    """Free the received rows and return a Receipt for each stream."""
+
+
+class Receipt(Struct):
+    rows: RowRange
+    digest: str
+    byte_count: int
+
+
+Request = Load | Count | Send | Receive | Scan | Release

@@ -1,0 +1,60 @@
+"""The transport-independent part of a peer's node."""
+
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pyarrow as pa
+
+from benchmarks.dataset import generate_shard, map_shard
+from benchmarks.digest import compute_digest
+from benchmarks.oracle import RowRange
+from benchmarks.peers.messages import Count, Load, Receipt, Release, Request, Scan, Variant
+from benchmarks.peers.shard import SourceShard
+from benchmarks.scan import scan_table
+
+
+def build_write_options(variant: Variant) -> pa.ipc.IpcWriteOptions:
+    codec = pa.Codec(variant.codec, compression_level=1) if variant.codec else None
+    # Each core has its own stream, so a thread pool would only add context switches.
+    return pa.ipc.IpcWriteOptions(compression=codec, use_threads=False)
+
+
+def build_receipt(rows: RowRange, table: pa.Table) -> Receipt:
+    # Table.nbytes would count a shared dictionary once per batch.
+    byte_count = sum(
+        (chunk.indices if pa.types.is_dictionary(chunk.type) else chunk).nbytes
+        for column in table.columns
+        for chunk in column.chunks
+    )
+    return Receipt(rows, compute_digest(table.to_batches()), byte_count)
+
+
+class PeerNode:
+    """Holds a source shard or received rows. Without data_directory it generates its shard."""
+
+    shard: SourceShard
+
+    def __init__(self, data_directory: Path | None, core_count: int):
+        pa.set_cpu_count(core_count)
+        pa.set_io_thread_count(core_count)
+        self._data_directory = data_directory
+        self._pool = ThreadPoolExecutor(core_count)
+        self.received: dict[RowRange, pa.Table] = {}
+
+    def handle_request(self, request: Request) -> object:
+        match request:
+            case Load(dataset, shard_index):
+                if self._data_directory is None:
+                    table = pa.Table.from_batches(generate_shard(dataset, shard_index))
+                else:
+                    table = map_shard(self._data_directory, shard_index)
+                self.shard = SourceShard(table)
+                return None
+            case Count(predicate):
+                return self.shard.apply_predicate(predicate)
+            case Scan():
+                return len(list(self._pool.map(scan_table, self.received.values())))
+            case Release():
+                received, self.received = self.received, {}
+                return list(self._pool.map(build_receipt, received, received.values()))
+        raise ValueError(f"this transport does not serve {type(request).__name__} requests")

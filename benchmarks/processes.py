@@ -1,0 +1,96 @@
+"""Starting, pinning and measuring processes."""
+
+import contextlib
+import multiprocessing
+import os
+import subprocess
+import threading
+import time
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import pyarrow as pa
+
+REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
+MAX_POOL_SIZE = 16
+
+
+@contextlib.contextmanager
+def run_processes(
+    commands: Iterable[Sequence[str]], environment: Mapping[str, str]
+) -> Iterator[list[subprocess.Popen]]:
+    """Run commands until the context exits or the calling thread dies."""
+    environment = {**os.environ, "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", **environment}
+    processes = []
+    try:
+        for command in commands:
+            arguments = ["setpriv", "--pdeathsig", "KILL", *command]
+            processes.append(
+                subprocess.Popen(
+                    arguments, cwd=REPOSITORY_ROOT, env=environment, stdin=subprocess.DEVNULL
+                )
+            )
+        yield processes
+    finally:
+        for process in processes:
+            process.kill()
+        for process in processes:
+            process.wait()
+
+
+def check_running(processes: Iterable[subprocess.Popen]) -> None:
+    for process in processes:
+        if process.poll() is not None:
+            raise subprocess.CalledProcessError(process.returncode, process.args[:12])
+
+
+def initialize_pool_worker() -> None:
+    def exit_with_parent() -> None:
+        multiprocessing.parent_process().join()
+        os._exit(1)
+
+    pa.set_cpu_count(1)
+    threading.Thread(target=exit_with_parent, daemon=True).start()
+
+
+def create_process_pool() -> ProcessPoolExecutor:
+    """Return the pool that generates shards and computes expected digests."""
+    return ProcessPoolExecutor(
+        min(MAX_POOL_SIZE, len(os.sched_getaffinity(0))),
+        multiprocessing.get_context("spawn"),
+        initialize_pool_worker,
+    )
+
+
+def pin_nodes(node_pids: Sequence[Sequence[int]], core_count: int) -> None:
+    """Give each node core_count cores of its own, if the machine has enough cores."""
+    cores = sorted(os.sched_getaffinity(0))
+    if len(node_pids) * core_count > len(cores):
+        return
+    for index, pids in enumerate(node_pids):
+        node_cores = cores[index * core_count : (index + 1) * core_count]
+        for pid in pids:
+            for thread_id in os.listdir(f"/proc/{pid}/task"):
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread_id), node_cores)
+
+
+def read_cpu_seconds(pids: Iterable[int]) -> float:
+    # This is the ID that clock_getcpuclockid returns. /proc/PID/stat has only 10 ms resolution.
+    return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
+
+
+def reset_peak_memory(pids: Iterable[int]) -> None:
+    for pid in pids:
+        Path(f"/proc/{pid}/clear_refs").write_text("5")
+
+
+def read_peak_memory(pids: Iterable[int]) -> int:
+    """Return the sum of the peak resident bytes, with shared memory and without libraries."""
+    kibibytes = 0
+    for pid in pids:
+        lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+        fields = {line.split()[0]: int(line.split()[1]) for line in lines if line.endswith("kB")}
+        kibibytes += fields["VmHWM:"] - fields["RssFile:"]
+    return kibibytes << 10

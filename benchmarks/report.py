@@ -1,0 +1,136 @@
+"""Formats results: a table for each case, and a compact summary."""
+
+from collections.abc import Sequence
+
+from benchmarks.cases import DEFAULT_OPTIONS, SHARDWIRE, Case
+from benchmarks.results import CaseResult, Run
+
+MAX_SUMMARY_LENGTH = 1_900
+CASE_HEADER = (
+    "system|median s|(warm-up) runs|wire MB|ratio|bound|busiest|imbalance|CPU s/GB|"
+    "peak GB src/dst|scan s"
+)
+SUMMARY_HEADER = (
+    "SUMMARY (all verified). Shardwire | best peer: median s, share of link bound, CPU s/GB"
+    " | speedup (with scan)"
+)
+
+
+def get_median_run(runs: Sequence[Run]) -> Run:
+    """Return the timed run with the median duration; of two, the slower."""
+    timed_runs = sorted((run for run in runs if not run.is_warmup), key=lambda run: run.seconds)
+    return timed_runs[len(timed_runs) // 2]
+
+
+def format_optional(value: float | None, specification: str) -> str:
+    return "-" if value is None else format(value, specification)
+
+
+def format_cpu_cost(run: Run, result: CaseResult) -> str:
+    cpu_seconds = run.source_cpu_seconds + run.destination_cpu_seconds
+    return f"{cpu_seconds * 1e9 / result.logical_bytes:.2f}"
+
+
+def format_setup(case: Case) -> str:
+    deployment, source = case.deployment, case.source
+    return (
+        f"{deployment.source_count}->{deployment.destination_count} "
+        f"tls={'on' if deployment.tls else 'off'} cores={deployment.core_count} "
+        f"{source.table} {source.gigabytes:g}GB"
+        + (f" replicas={source.replicas}" if source.replicas else "")
+    )
+
+
+def format_conditions(case: Case) -> str:
+    link = f"{case.link_mbit}Mbit" if case.link_mbit else "unshaped"
+    queue = "" if case.queue_kib in DEFAULT_OPTIONS["queue_kib"] else f" {case.queue_kib}KiB"
+    return f"{case.slice} {link}{queue}"
+
+
+def format_table(rows: Sequence[Sequence[str]]) -> list[str]:
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return ["  ".join(map(str.ljust, row, widths)).rstrip() for row in rows]
+
+
+def format_system_row(name: str, result: CaseResult) -> list[str]:
+    runs = result.runs[name]
+    median = get_median_run(runs)
+    memory = (median.source_peak_memory_bytes, median.destination_peak_memory_bytes)
+    return [
+        name,
+        f"{median.seconds:.3f}",
+        " ".join(("({:.3f})" if run.is_warmup else "{:.3f}").format(run.seconds) for run in runs),
+        f"{median.wire_bytes / 1e6:.1f}",
+        f"{result.logical_bytes / median.wire_bytes:.2f}",
+        format_optional(median.link_bound_share, ".0%"),
+        format_optional(median.busiest_link_share, ".0%"),
+        f"{median.receiver_imbalance:.1%}",
+        format_cpu_cost(median, result),
+        "/".join(f"{byte_count / 1e9:.1f}" for byte_count in memory),
+        format_optional(median.scan_seconds, ".3f"),
+    ]
+
+
+def format_shardwire_details(result: CaseResult) -> list[str]:
+    lines = []
+    for run in result.runs[SHARDWIRE]:
+        status = run.details["status"]
+        phases = " ".join(f"{name}={value:.3f}" for name, value in status["phase_seconds"].items())
+        lines.append(
+            f"shardwire {'warm-up' if run.is_warmup else 'run'}: "
+            f"accepted {run.details['accepted_seconds']:.3f}, visible {run.seconds:.3f}, "
+            f"replicated {run.details['replicated_seconds']:.3f}, "
+            f"scan {format_optional(run.scan_seconds, '.3f')}, "
+            f"CPU src/dst {run.source_cpu_seconds:.2f}/{run.destination_cpu_seconds:.2f} s; "
+            f"phases {phases}"
+        )
+    load = result.load
+    lines.append(
+        f"shardwire write: {load.logical_bytes / load.seconds / 1e9:.2f} GB/s, "
+        f"{load.used_bytes / load.logical_bytes:.2f} GB of memory per logical GB with replicas"
+    )
+    return lines
+
+
+def format_case(result: CaseResult) -> str:
+    """Return every run's time, and the other figures of each system's median run."""
+    title = (
+        f"== {format_setup(result.case)}, {format_conditions(result.case)}: "
+        f"{result.row_count:,} rows, {result.logical_bytes / 1e6:,.1f} MB"
+    )
+    rows = [format_system_row(name, result) for name in result.runs]
+    details = format_shardwire_details(result) if SHARDWIRE in result.runs else []
+    return "\n".join([title, *format_table([CASE_HEADER.split("|"), *rows]), *details, ""])
+
+
+def summarize_case(result: CaseResult) -> str:
+    def summarize_run(run: Run) -> str:
+        share = format_optional(run.link_bound_share, ".0%")
+        return f"{run.seconds:.3f} {share} {format_cpu_cost(run, result)}"
+
+    medians = {name: get_median_run(runs) for name, runs in result.runs.items()}
+    shardwire = medians.pop(SHARDWIRE, None)
+    parts = [summarize_run(shardwire) if shardwire else "-"]
+    if medians:
+        name, peer = min(medians.items(), key=lambda item: item[1].seconds)
+        parts.append(f"{name} {summarize_run(peer)}")
+        if shardwire:
+            parts.append(f"{peer.seconds / shardwire.seconds:.2f}x")
+            if shardwire.scan_seconds is not None:
+                total_seconds = shardwire.seconds + shardwire.scan_seconds
+                parts[-1] += f" ({(peer.seconds + peer.scan_seconds) / total_seconds:.2f}x)"
+    return f" {format_conditions(result.case)}: {' | '.join(parts)}"
+
+
+def format_summary(results: Sequence[CaseResult]) -> str:
+    """Return one line for each case, in fewer than 2,000 characters."""
+    summary = SUMMARY_HEADER
+    previous_setup = None
+    for index, result in enumerate(results):
+        setup = format_setup(result.case)
+        entry = ("" if setup == previous_setup else f"\n{setup}") + f"\n{summarize_case(result)}"
+        if len(summary) + len(entry) > MAX_SUMMARY_LENGTH:
+            return f"{summary}\n{len(results) - index} more cases are in the tables above"
+        summary += entry
+        previous_setup = setup
+    return summary

@@ -1,0 +1,102 @@
+"""Drives Shardwire through its public client, with default transfer settings."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count
+from pathlib import Path
+
+import msgspec
+
+import shardwire
+from benchmarks.dataset import Dataset, map_shard
+from benchmarks.oracle import Oracle
+from benchmarks.results import LoadResult
+from benchmarks.scan import format_scan_query
+from benchmarks.slices import Predicate, format_where
+from benchmarks.system import Topology
+
+SOURCE_CLUSTER = "mother"
+DESTINATION_CLUSTER = "lab"
+SOURCE_ARRAY = "source"
+TRANSFER_TIMEOUT = 600
+COLLECTION_TIMEOUT = 120
+
+
+def get_used_bytes(client: "shardwire.Client") -> int:
+    return sum(node.used_bytes for node in client.get_status().nodes)
+
+
+def wait_until_empty(client: "shardwire.Client") -> None:
+    deadline = time.monotonic() + COLLECTION_TIMEOUT
+    while used_bytes := get_used_bytes(client):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{used_bytes=} remain {COLLECTION_TIMEOUT} s after the drop")
+        time.sleep(0.1)
+
+
+class ShardwireSystem:
+    """Implements benchmarks.system.System."""
+
+    def __init__(
+        self, platform: "shardwire.LocalPlatform", source_count: int, destination_count: int
+    ):
+        self._nodes = [platform.get_node(SOURCE_CLUSTER, i) for i in range(source_count)]
+        self._nodes += [platform.get_node(DESTINATION_CLUSTER, i) for i in range(destination_count)]
+        hosts_by_namespace = {host.namespace: host for host in platform.network.hosts}
+        hosts = [hosts_by_namespace[node.namespace] for node in self._nodes]
+        self.topology = Topology(platform.network, hosts[:source_count], hosts[source_count:])
+        self._source = platform.connect(SOURCE_CLUSTER)
+        self._destination = platform.connect(DESTINATION_CLUSTER)
+        self._result_names = (f"result_{index}" for index in count())
+        self._replication_pool = ThreadPoolExecutor(1)
+
+    def load_dataset(self, directory: Path, dataset: Dataset, replicas: int | None) -> LoadResult:
+        if SOURCE_ARRAY in self._source.list_arrays():
+            self._source.drop(SOURCE_ARRAY)
+            wait_until_empty(self._source)
+        shards = [map_shard(directory, index) for index in range(dataset.shard_count)]
+        self._schema = shards[0].schema
+        start_time = time.perf_counter()
+        self._source.write_shards(SOURCE_ARRAY, shards, replicas=replicas)
+        seconds = time.perf_counter() - start_time
+        logical_bytes = sum(shard.nbytes for shard in shards)
+        return LoadResult(seconds, logical_bytes, get_used_bytes(self._source))
+
+    def list_node_pids(self) -> list[list[int]]:
+        return [list(node.pids) for node in self._nodes]
+
+    def transfer_slice(self, predicate: Predicate) -> None:
+        self._result_name = next(self._result_names)
+        start_time = time.perf_counter()
+        transfer = self._destination.pull(
+            SOURCE_CLUSTER, SOURCE_ARRAY, name=self._result_name, where=format_where(predicate)
+        )
+        accepted_seconds = time.perf_counter() - start_time
+        transfer.wait(TRANSFER_TIMEOUT)
+
+        def wait_until_replicated() -> dict[str, object]:
+            status = transfer.wait(TRANSFER_TIMEOUT, replicated=True)
+            return {
+                "accepted_seconds": accepted_seconds,
+                "replicated_seconds": time.perf_counter() - start_time,
+                "status": msgspec.to_builtins(status),
+            }
+
+        # The first scan runs during replication, as a user's would.
+        self._details = self._replication_pool.submit(wait_until_replicated)
+
+    def scan_result(self) -> None:
+        self._destination.query(format_scan_query(self._result_name, self._schema))
+
+    def collect_details(self) -> dict[str, object]:
+        return self._details.result()
+
+    def verify_result(self, oracle: Oracle) -> list[int]:
+        network = self.topology.network
+        link_mbit = network.link_mbit
+        network.set_link_rate(None)
+        oracle.check_stream(self._destination.read(self._result_name))
+        shards = self._destination.describe(self._result_name).shards
+        self._destination.drop(self._result_name)
+        network.set_link_rate(link_mbit)
+        return [shard.logical_bytes for shard in shards]
