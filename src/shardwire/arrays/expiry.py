@@ -1,0 +1,98 @@
+"""Expiry of pins, intents, retired versions and tombstones.
+
+Records hold no timestamps. A record's age is the time for which this node has seen it at one
+revision, so clock skew and a change of the expiring node can only postpone expiry. Each deletion
+compares that revision, so it is safe for several nodes to expire records at once.
+"""
+
+import time
+from collections.abc import Callable, Iterator, Sequence
+from functools import reduce
+from operator import or_
+
+from shardwire.arrays.pins import PIN_PREFIX, TOMBSTONE_PREFIX, Pin, build_release_pin
+from shardwire.arrays.records import (
+    INTENT_PREFIX,
+    RETIRED_PREFIX,
+    RETIREMENT_GRACE_SECONDS,
+    Intent,
+    Retirement,
+    get_version_key,
+)
+from shardwire.catalog import Catalog, Entry, Transaction, decode_record
+from shardwire.catalog.catalog import MAX_OPERATION_COUNT
+from shardwire.errors import ShardwireError
+
+# Far longer than the timeout of any request that acquires a pin.
+TOMBSTONE_TTL_SECONDS = 600.0
+# Each deletion writes at most two keys.
+_BATCH_SIZE = MAX_OPERATION_COUNT // 2
+
+
+class RecordExpiry:
+    def __init__(self, catalog: Catalog, get_time: Callable[[], float] = time.monotonic) -> None:
+        self._catalog = catalog
+        self._get_time = get_time
+        self._first_seen_times: dict[Entry, float] = {}
+        self._tombstones: list[str] = []
+        self._tombstone_scan_time = get_time()
+
+    def reset_ages(self) -> None:
+        self._first_seen_times = {}
+
+    async def expire_records(self) -> None:
+        """Delete the pins and intents past their ttl, and the retired versions without a pin."""
+        start_time = self._get_time()
+        try:
+            entries = await self._catalog.list_prefixes([PIN_PREFIX, INTENT_PREFIX, RETIRED_PREFIX])
+        except ShardwireError:
+            # Holders cannot renew during an outage, so it must not count against them.
+            self.reset_ages()
+            raise
+        now = self._get_time()
+        self._first_seen_times = {
+            entry: self._first_seen_times.get(entry, now) for entry in entries
+        }
+        ages = {entry: start_time - seen for entry, seen in self._first_seen_times.items()}
+        await self._commit_batches(list(_plan_deletions(ages)))
+
+    async def expire_tombstones(self) -> None:
+        """Delete the tombstones that a scan saw at least TOMBSTONE_TTL_SECONDS ago."""
+        if self._get_time() - self._tombstone_scan_time < TOMBSTONE_TTL_SECONDS:
+            return
+        await self._commit_batches([Transaction(deletes=[key]) for key in self._tombstones])
+        entries = self._catalog.scan_prefix(TOMBSTONE_PREFIX, keys_only=True)
+        self._tombstones = [entry.key async for entry in entries]
+        self._tombstone_scan_time = self._get_time()
+
+    async def _commit_batches(self, deletions: Sequence[Transaction]) -> None:
+        # A batch that loses to a renewal is planned again by the next pass.
+        for start in range(0, len(deletions), _BATCH_SIZE):
+            await self._catalog.commit(reduce(or_, deletions[start : start + _BATCH_SIZE]))
+
+
+def _plan_deletions(ages: dict[Entry, float]) -> Iterator[Transaction]:
+    """`ages` holds every pin, intent and retirement marker of one snapshot."""
+    pins = {
+        entry.key: decode_record(entry.value, Pin)
+        for entry in ages
+        if entry.key.startswith(PIN_PREFIX)
+    }
+    pinned_version_ids = {pin.version_id for pin in pins.values()}
+    for entry, age in ages.items():
+        deletion = Transaction({entry.key: entry.revision}, deletes=[entry.key])
+        if pin := pins.get(entry.key):
+            if _is_expired(age, pin.ttl):
+                yield deletion | build_release_pin(pin.id)
+        elif entry.key.startswith(INTENT_PREFIX):
+            if _is_expired(age, decode_record(entry.value, Intent).ttl):
+                yield deletion
+        elif _is_expired(age, RETIREMENT_GRACE_SECONDS):
+            retirement = decode_record(entry.value, Retirement)
+            if retirement.version_id not in pinned_version_ids:
+                version_key = get_version_key(retirement.array, retirement.version_id)
+                yield deletion | Transaction(deletes=[version_key])
+
+
+def _is_expired(age: float, ttl: float | None) -> bool:
+    return ttl is not None and age >= ttl

@@ -1,0 +1,164 @@
+"""Catalog records of arrays, versions and intents: their keys, loaders and transactions.
+
+arrays/NAME          the ID of the array's current version
+versions/NAME/ID     a Version; its blocks are kept for as long as this key exists
+retired/NAME/ID      marks a version that is deleted once it has no pin
+intents/ID           an open writer; its blocks are kept for as long as this key exists
+"""
+
+from msgspec import Struct
+
+from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
+from shardwire.catalog.backend import ABSENT
+from shardwire.errors import ArrayNotFoundError, CorruptDataError
+from shardwire.limits import suggest_name
+from shardwire.model import Version
+
+ARRAY_PREFIX = "arrays/"
+VERSION_PREFIX = "versions/"
+RETIRED_PREFIX = "retired/"
+INTENT_PREFIX = "intents/"
+
+# How long a retired version stays readable without a pin.
+RETIREMENT_GRACE_SECONDS = 2.0
+
+
+class ArrayPointer(Struct, frozen=True):
+    version_id: str
+
+
+class Retirement(Struct, frozen=True):
+    array: str
+    version_id: str
+
+
+class Intent(Struct, frozen=True):
+    array: str
+    # Seconds without renewal after which the intent is aborted. None never expires.
+    ttl: float | None
+
+
+class ArrayState(Struct, frozen=True):
+    """An array name as one snapshot saw it. `version` is None if the name was absent."""
+
+    name: str
+    version: Version | None = None
+    pointer_revision: int = ABSENT
+    version_revision: int = ABSENT
+
+
+def get_array_key(array: str) -> str:
+    return ARRAY_PREFIX + array
+
+
+def get_version_key(array: str, version_id: str) -> str:
+    return f"{VERSION_PREFIX}{array}/{version_id}"
+
+
+def get_retired_key(array: str, version_id: str) -> str:
+    return f"{RETIRED_PREFIX}{array}/{version_id}"
+
+
+def get_intent_key(intent_id: str) -> str:
+    return INTENT_PREFIX + intent_id
+
+
+async def load_array(catalog: Catalog, name: str) -> ArrayState:
+    pointer = await catalog.get(get_array_key(name))
+    while pointer is not None:
+        version_key = get_version_key(name, decode_record(pointer.value, ArrayPointer).version_id)
+        latest_pointer, entry = await catalog.get_many([pointer.key, version_key])
+        if latest_pointer == pointer:
+            if entry is None:
+                raise CorruptDataError(f"array {name!r} refers to the missing record {version_key}")
+            version = decode_record(entry.value, Version)
+            return ArrayState(name, version, pointer.revision, entry.revision)
+        pointer = latest_pointer
+    return ArrayState(name)
+
+
+async def require_array(catalog: Catalog, name: str) -> Version:
+    """Return the current version, or raise ArrayNotFoundError with the nearest name."""
+    version = (await load_array(catalog, name)).version
+    if version is None:
+        suggestion = suggest_name(name, await list_array_names(catalog))
+        raise ArrayNotFoundError(f"array {name!r} does not exist{suggestion}")
+    return version
+
+
+async def load_version(catalog: Catalog, array: str, version_id: str) -> tuple[Version, int] | None:
+    """Return a current or retired version and the revision of its record."""
+    entry = await catalog.get(get_version_key(array, version_id))
+    return None if entry is None else (decode_record(entry.value, Version), entry.revision)
+
+
+async def list_array_names(catalog: Catalog) -> list[str]:
+    entries = await catalog.list_prefix(ARRAY_PREFIX, keys_only=True)
+    return [entry.key.removeprefix(ARRAY_PREFIX) for entry in entries]
+
+
+async def list_current_versions(catalog: Catalog) -> list[Version]:
+    entries = await catalog.list_prefixes([VERSION_PREFIX, RETIRED_PREFIX])
+    keys = {entry.key for entry in entries}
+    return [
+        decode_record(entry.value, Version)
+        for entry in entries
+        if entry.key.startswith(VERSION_PREFIX)
+        and RETIRED_PREFIX + entry.key.removeprefix(VERSION_PREFIX) not in keys
+    ]
+
+
+def build_publish(state: ArrayState, version: Version) -> Transaction:
+    """Make `version` current and retire its predecessor, if the array still has `state`."""
+    version_key = get_version_key(version.array, version.id)
+    return _build_supersede(state) | Transaction(
+        {version_key: ABSENT},
+        {
+            get_array_key(state.name): encode_record(ArrayPointer(version.id)),
+            version_key: encode_record(version),
+        },
+    )
+
+
+def build_drop(state: ArrayState) -> Transaction:
+    return _build_supersede(state) | Transaction(deletes=[get_array_key(state.name)])
+
+
+def _build_supersede(state: ArrayState) -> Transaction:
+    expected = {get_array_key(state.name): state.pointer_revision}
+    if state.version is None:
+        return Transaction(expected)
+    # A successor shares objects with the record that its writer read. After a relocation
+    # those objects may have been collected, so the record must be unchanged too.
+    expected[get_version_key(state.name, state.version.id)] = state.version_revision
+    return Transaction(expected) | build_mark_retired(state.name, state.version.id)
+
+
+def build_mark_retired(array: str, version_id: str) -> Transaction:
+    marker = encode_record(Retirement(array, version_id))
+    return Transaction(puts={get_retired_key(array, version_id): marker})
+
+
+def build_relocate(version: Version, revision: int) -> Transaction:
+    """Replace the record at `revision` by `version`, which holds the same rows."""
+    key = get_version_key(version.array, version.id)
+    return Transaction({key: revision}, {key: encode_record(version)})
+
+
+def build_open_intent(intent_id: str, array: str, ttl: float | None) -> Transaction:
+    """Register a writer. `intent_id` must be new: an aborted intent's blocks may be freed."""
+    return Transaction(puts={get_intent_key(intent_id): encode_record(Intent(array, ttl))})
+
+
+def build_close_intent(intent_id: str, revision: int | None = None) -> Transaction:
+    """Delete the intent. A commit passes `revision`, so that it fails after an abort."""
+    key = get_intent_key(intent_id)
+    return Transaction({} if revision is None else {key: revision}, deletes=[key])
+
+
+async def renew_intent(catalog: Catalog, intent_id: str) -> bool:
+    """Restart the intent's ttl. Return False if it was closed or aborted."""
+    while entry := await catalog.get(get_intent_key(intent_id)):
+        if await catalog.transact({entry.key: entry.revision}, {entry.key: entry.value}):
+            return True
+    return False

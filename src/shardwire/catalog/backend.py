@@ -1,0 +1,75 @@
+"""The two operations that a catalog backend implements: snapshot reads and transactions."""
+
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from msgspec import Struct
+
+# Leaves a node time to answer "unavailable" within 2 s.
+REQUEST_TIMEOUT_SECONDS = 1.7
+
+ABSENT = 0
+_UNSATISFIABLE = -1
+
+
+class Entry(Struct, frozen=True, array_like=True, gc=False):
+    key: str
+    value: bytes
+    # The revision of the transaction that last wrote the key.
+    revision: int
+
+
+@dataclass(frozen=True)
+class Transaction:
+    """Writes that apply atomically if every key in `expected` has that revision (0: absent)."""
+
+    expected: Mapping[str, int] = field(default_factory=dict)
+    puts: Mapping[str, bytes] = field(default_factory=dict)
+    deletes: Collection[str] = ()
+
+    def __or__(self, other: "Transaction") -> "Transaction":
+        """Require the comparisons of both. Where both write a key, `other` wins."""
+        expected = dict(self.expected)
+        for key, revision in other.expected.items():
+            if expected.setdefault(key, revision) != revision:
+                expected[key] = _UNSATISFIABLE
+        puts = {key: value for key, value in self.puts.items() if key not in other.deletes}
+        deletes = {key for key in self.deletes if key not in other.puts}
+        return Transaction(expected, {**puts, **other.puts}, sorted({*deletes, *other.deletes}))
+
+
+class KeyRange(Struct, frozen=True):
+    """The keys from `start` up to but excluding `stop`, or only `start` if `stop` is None."""
+
+    start: str
+    stop: str | None = None
+    keys_only: bool = False
+    min_revision: int = 0
+    limit: int | None = None
+
+
+def get_prefix_stop(prefix: str) -> str:
+    """Return the first key that sorts after every key with `prefix`."""
+    return prefix[:-1] + chr(ord(prefix[-1]) + 1) if prefix else "\U0010ffff"
+
+
+class Snapshot(Struct, frozen=True):
+    revision: int
+    # One list for each requested range, in key order.
+    ranges: list[list[Entry]]
+
+
+class Backend(Protocol):
+    async def read(self, ranges: Sequence[KeyRange]) -> Snapshot:
+        """Read all `ranges` at one revision that includes every acknowledged transaction."""
+
+    async def commit(self, transaction: Transaction) -> int | None:
+        """Return the new revision, or None if a comparison failed.
+
+        Raises:
+            CatalogUnavailableError: The transaction had no effect and never will.
+            OutcomeUnknownError: The transaction may have applied, or may apply later.
+        """
+
+    async def close(self) -> None: ...

@@ -1,0 +1,98 @@
+"""Hedged requests to the JSON gateways of an etcd cluster."""
+
+import asyncio
+import random
+import ssl
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import aiohttp
+
+from shardwire.errors import CatalogUnavailableError
+
+# A paused member accepts connections and never answers, so silence triggers another attempt.
+# Earlier attempts stay open: a cluster that is merely slow still answers before the deadline.
+_HEDGE_DELAY_SECONDS = 0.25
+_RETRY_DELAY_SECONDS = 0.05
+# With this header a member without a leader refuses a request at once, before proposing it.
+_HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
+_REFUSALS = (b"etcdserver: no leader", b"etcdserver: too many requests")
+
+
+@dataclass
+class GatewayRequest:
+    """A transaction that is safe to deliver more than once."""
+
+    body: bytes
+    # On the event loop's clock.
+    deadline: float
+    # Attempts that a member may have received, and whose result is unknown.
+    unresolved_count: int = 0
+
+
+class EtcdGateway:
+    def __init__(self, endpoints: Sequence[str], ssl_context: ssl.SSLContext | None) -> None:
+        self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
+        self._preferred_index = random.randrange(len(endpoints))
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=ssl_context or True, limit=0, limit_per_host=32),
+            headers=_HEADERS,
+            cookie_jar=aiohttp.DummyCookieJar(),
+        )
+
+    async def send(self, request: GatewayRequest) -> bytes:
+        """Return the first response from any member, or raise CatalogUnavailableError."""
+        loop = asyncio.get_running_loop()
+        attempts: dict[asyncio.Task[bytes | None], int] = {}
+        failures: dict[str, str] = {}
+        index = self._preferred_index
+        next_attempt_time = loop.time()
+        try:
+            while (now := loop.time()) < request.deadline:
+                if now >= next_attempt_time:
+                    attempt = self._post(self._endpoints[index], request, failures)
+                    attempts[asyncio.create_task(attempt)] = index
+                    index = (index + 1) % len(self._endpoints)
+                    next_attempt_time = now + _HEDGE_DELAY_SECONDS
+                timeout = min(next_attempt_time, request.deadline) - now
+                if not attempts:
+                    await asyncio.sleep(timeout)
+                    continue
+                finished, _ = await asyncio.wait(
+                    attempts, timeout=timeout, return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in finished:
+                    endpoint_index = attempts.pop(task)
+                    if (body := task.result()) is not None:
+                        self._preferred_index = endpoint_index
+                        return body
+                    next_attempt_time = min(next_attempt_time, now + _RETRY_DELAY_SECONDS)
+        finally:
+            for task in attempts:
+                task.cancel()
+        details = "; ".join(f"{endpoint}: {reason}" for endpoint, reason in failures.items())
+        raise CatalogUnavailableError(f"the etcd catalog is unavailable ({details})")
+
+    async def _post(
+        self, endpoint: str, request: GatewayRequest, failures: dict[str, str]
+    ) -> bytes | None:
+        """Return the response body, or None after recording the reason in `failures`."""
+        failures.setdefault(endpoint, "no response")
+        request.unresolved_count += 1
+        try:
+            async with self._session.post(f"{endpoint}/v3/kv/txn", data=request.body) as response:
+                body = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            if isinstance(error, aiohttp.ClientConnectorError):
+                request.unresolved_count -= 1
+            failures[endpoint] = repr(error.__cause__ or error)
+            return None
+        if response.ok or any(refusal in body for refusal in _REFUSALS):
+            request.unresolved_count -= 1
+        if response.ok:
+            return body
+        failures[endpoint] = f"HTTP {response.status} {body[:120].decode(errors='replace')}"
+        return None
+
+    async def close(self) -> None:
+        await self._session.close()

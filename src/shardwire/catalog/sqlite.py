@@ -1,0 +1,124 @@
+"""A catalog backend in one SQLite file, shared by the node processes of one machine."""
+
+import asyncio
+import fcntl
+import sqlite3
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import chain
+from pathlib import Path
+from typing import TypeVar
+
+from shardwire.catalog.backend import (
+    REQUEST_TIMEOUT_SECONDS,
+    Entry,
+    KeyRange,
+    Snapshot,
+    Transaction,
+)
+from shardwire.errors import CatalogUnavailableError
+
+Result = TypeVar("Result")
+
+# Every transaction writes the row with the empty key, which holds the current revision.
+# The triggers let one INSERT statement delete keys (NULL values) and report its revision.
+_SCHEMA = """
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = NORMAL;
+PRAGMA temp_store = MEMORY;
+CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, revision INTEGER NOT NULL, value BLOB);
+CREATE TEMP TABLE last_commit AS SELECT 0 AS revision;
+CREATE TEMP TRIGGER delete_entry AFTER INSERT ON entries WHEN new.value IS NULL
+BEGIN DELETE FROM entries WHERE key = new.key; END;
+CREATE TEMP TRIGGER record_revision AFTER INSERT ON entries WHEN new.key = ''
+BEGIN UPDATE last_commit SET revision = new.revision; END;
+"""
+_REVISION_OF_KEY = "coalesce((SELECT revision FROM entries WHERE key = ?), 0)"
+
+
+class SqliteBackend:
+    def __init__(self, path: Path) -> None:
+        # Separate connections keep reads from queueing behind a write that waits for the lock.
+        self._reader = _ConnectionThread(path)
+        self._writer = _ConnectionThread(path)
+
+    async def read(self, ranges: Sequence[KeyRange]) -> Snapshot:
+        return await self._reader.run(lambda connection: _read_snapshot(connection, ranges))
+
+    async def commit(self, transaction: Transaction) -> int | None:
+        return await self._writer.run(
+            lambda connection: _apply_transaction(connection, transaction)
+        )
+
+    async def close(self) -> None:
+        await self._reader.close()
+        await self._writer.close()
+
+
+class _ConnectionThread:
+    """A connection that is used only on its own thread, off the event loop."""
+
+    def __init__(self, path: Path) -> None:
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="catalog")
+        self._connection = self._executor.submit(_open_connection, path)
+
+    async def run(self, operation: Callable[[sqlite3.Connection], Result]) -> Result:
+        try:
+            return await asyncio.get_running_loop().run_in_executor(
+                self._executor, lambda: operation(self._connection.result())
+            )
+        except sqlite3.OperationalError as error:
+            raise CatalogUnavailableError(f"the SQLite catalog is unavailable: {error}") from error
+
+    async def close(self) -> None:
+        await self.run(sqlite3.Connection.close)
+        self._executor.shutdown(wait=False)
+
+
+def _open_connection(path: Path) -> sqlite3.Connection:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    # Concurrent switches to WAL mode fail without consulting the busy timeout.
+    with open(f"{path}.lock", "w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        connection = sqlite3.connect(path, timeout=REQUEST_TIMEOUT_SECONDS, isolation_level=None)
+        connection.executescript(_SCHEMA)
+    return connection
+
+
+def _read_snapshot(connection: sqlite3.Connection, ranges: Sequence[KeyRange]) -> Snapshot:
+    connection.execute("BEGIN")
+    with connection:
+        (revision,) = connection.execute(f"SELECT {_REVISION_OF_KEY}", [""]).fetchone()
+        return Snapshot(revision, [_read_range(connection, key_range) for key_range in ranges])
+
+
+def _read_range(connection: sqlite3.Connection, key_range: KeyRange) -> list[Entry]:
+    value_column = "x''" if key_range.keys_only else "value"
+    stop_operator = "<=" if key_range.stop is None else "<"
+    rows = connection.execute(
+        f"SELECT key, {value_column}, revision FROM entries"
+        f" WHERE key >= ? AND key {stop_operator} ? AND key != '' AND revision >= ?"
+        " ORDER BY key LIMIT ?",
+        (
+            key_range.start,
+            key_range.stop or key_range.start,
+            key_range.min_revision,
+            key_range.limit or -1,
+        ),
+    )
+    return [Entry(*row) for row in rows]
+
+
+def _apply_transaction(connection: sqlite3.Connection, transaction: Transaction) -> int | None:
+    """Compare and write in one statement, so the write lock is never held waiting for the GIL."""
+    writes = {"": b"", **transaction.puts, **dict.fromkeys(transaction.deletes)}
+    rows = ", ".join(["(?, ?)"] * len(writes))
+    comparisons = f" AND {_REVISION_OF_KEY} = ?" * len(transaction.expected)
+    cursor = connection.execute(
+        f"INSERT OR REPLACE INTO entries SELECT column1, {_REVISION_OF_KEY} + 1, column2"
+        f" FROM (VALUES {rows}) WHERE 1{comparisons}",
+        ["", *chain(*writes.items(), *transaction.expected.items())],
+    )
+    if cursor.rowcount == 0:
+        return None
+    return int(connection.execute("SELECT revision FROM last_commit").fetchone()[0])

@@ -1,0 +1,42 @@
+"""Client commands for a cluster's status and its operation."""
+
+import time
+
+from shardwire.client.session import Session
+from shardwire.cluster import messages
+from shardwire.cluster.messages import ClusterStatus, DrainRequest, NodeRequest
+from shardwire.rpc.endpoint import Empty
+
+_DRAIN_POLL_SECONDS = 0.25
+
+
+class ClusterCommands:
+    _session: Session
+
+    def get_status(self) -> ClusterStatus:
+        """Return each node's liveness and current memory usage, and the cluster's pin count."""
+        return self._session.control.call(messages.GET_STATUS, Empty())
+
+    def drain_node(self, node: int, *, timeout: float = 3600) -> None:
+        """Stop placing data on `node`, and wait until other nodes hold all of its data.
+
+        Raises:
+            TimeoutError: Data remains after `timeout` seconds. The drain continues.
+        """
+        deadline = time.monotonic() + timeout
+        control = self._session.control
+        while arrays := control.call(messages.DRAIN_NODE, DrainRequest(node)).remaining_arrays:
+            if time.monotonic() >= deadline:
+                raise TimeoutError(
+                    f"node {node} still holds data of arrays {arrays} after {timeout} s; "
+                    "the other nodes need free memory and one failure domain for each replica"
+                )
+            time.sleep(_DRAIN_POLL_SECONDS)
+
+    def cancel_drain(self, node: int) -> None:
+        """Place new data on `node` again."""
+        self._session.control.call(messages.DRAIN_NODE, DrainRequest(node, is_draining=False))
+
+    def remove_node(self, node: int) -> None:
+        """Remove a stopped node that holds no data from the cluster's members."""
+        self._session.control.call(messages.REMOVE_NODE, NodeRequest(node), is_mutation=True)

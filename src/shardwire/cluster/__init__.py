@@ -1,0 +1,1 @@
+"""Cluster membership, failure detection, status and catalog recovery."""

@@ -1,0 +1,53 @@
+"""Draining and removing nodes. Repair moves the data; this module marks nodes and reports."""
+
+from shardwire.arrays.records import VERSION_PREFIX
+from shardwire.catalog import decode_record
+from shardwire.cluster.messages import DrainProgress, DrainRequest, NodeRequest
+from shardwire.context import ControlContext
+from shardwire.errors import InvalidRequestError
+from shardwire.model import Version
+from shardwire.rpc.endpoint import Caller, Empty
+
+
+async def drain_node(
+    context: ControlContext, request: DrainRequest, caller: Caller
+) -> DrainProgress:
+    await context.authorizer.require(caller, "admin", "*")
+    await context.membership.refresh()
+    member = context.membership.get_member(request.node)
+    if member is None or member.is_draining != request.is_draining:
+        await context.membership.set_draining(request.node, request.is_draining)
+        context.audit.record(
+            caller, "drain_node", "*", target_node=request.node, is_draining=request.is_draining
+        )
+    return DrainProgress(await _list_arrays_on_node(context, request.node))
+
+
+async def remove_node(context: ControlContext, request: NodeRequest, caller: Caller) -> Empty:
+    await context.authorizer.require(caller, "admin", "*")
+    await context.membership.refresh()
+    if context.membership.get_member(request.node) is None:
+        return Empty()
+    if context.membership.is_alive(request.node):
+        raise InvalidRequestError(f"node {request.node} is running: drain and stop it first")
+    if arrays := await _list_arrays_on_node(context, request.node):
+        raise InvalidRequestError(
+            f"node {request.node} still holds data of arrays {arrays}: wait for repair, "
+            "or drop the arrays whose only copy it held"
+        )
+    await context.membership.remove_member(request.node)
+    context.audit.record(caller, "remove_node", "*", target_node=request.node)
+    return Empty()
+
+
+async def _list_arrays_on_node(context: ControlContext, node: int) -> list[str]:
+    entries = await context.catalog.list_prefix(VERSION_PREFIX)
+    versions = (decode_record(entry.value, Version) for entry in entries)
+    return sorted(
+        {
+            version.array
+            for version in versions
+            for shard in version.shards
+            if node in shard.extent_holders or node in shard.manifest_holders
+        }
+    )

@@ -1,0 +1,52 @@
+"""Member records, and the lookups that a node's control and worker processes share."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Mapping
+from pathlib import Path
+
+from msgspec import Struct
+
+from shardwire.errors import NodeUnreachableError
+from shardwire.model import NodeAddress
+
+
+class Member(Struct, frozen=True, gc=False):
+    address: NodeAddress
+    failure_domain: str
+    # A hint for placement and scheduling. No promise depends on it.
+    is_alive: bool = True
+    is_draining: bool = False
+    # Removal keeps the record, so that incremental readers learn of it.
+    is_removed: bool = False
+    # The catalog revision of the record. It changes whenever the node restarts.
+    revision: int = 0
+
+    @property
+    def node(self) -> int:
+        return self.address.node
+
+
+def get_view_path(state_directory: str) -> Path:
+    """Return the file through which the control process shares its view with the worker."""
+    return Path(state_directory, "members")
+
+
+class MemberView(ABC):
+    @abstractmethod
+    def _get_members(self) -> Mapping[int, Member]:
+        """Return the members in order of node ID."""
+
+    def list_members(self) -> list[Member]:
+        return list(self._get_members().values())
+
+    def get_member(self, node: int) -> Member | None:
+        return self._get_members().get(node)
+
+    def get_address(self, node: int) -> NodeAddress:
+        if (member := self.get_member(node)) is None:
+            raise NodeUnreachableError(f"node {node} is not a member of the cluster")
+        return member.address
+
+    def is_alive(self, node: int) -> bool:
+        member = self.get_member(node)
+        return member is not None and member.is_alive

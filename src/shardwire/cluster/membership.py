@@ -1,0 +1,131 @@
+"""The control process's cached view of the member records, and changes to those records.
+
+Records change only when a node starts, fails, drains or leaves, so an idle cluster writes nothing.
+Every change also writes one shared key. A refresh reads that key, then only the changed records.
+"""
+
+import asyncio
+from collections.abc import Mapping
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
+from shardwire.catalog.backend import ABSENT
+from shardwire.catalog.state_files import load_state_file, save_state_file
+from shardwire.cluster.members import Member, MemberView, get_view_path
+from shardwire.config import NodeConfig
+from shardwire.errors import (
+    CatalogUnavailableError,
+    CorruptDataError,
+    InvalidRequestError,
+    OutcomeUnknownError,
+)
+
+__all__ = ["Member", "Membership"]
+
+MEMBER_PREFIX = "members/"
+CHANGE_KEY = "members-changed"
+
+
+class Membership(MemberView):
+    def __init__(self, config: NodeConfig, catalog: Catalog) -> None:
+        self._config = config
+        self._catalog = catalog
+        self._view_path = get_view_path(config.state_directory)
+        self._refresh_lock = asyncio.Lock()
+        # The epochs of the catalog that the view reflects, and that has this process's record.
+        self._view_epoch: str | None = None
+        self._registration_epoch: str | None = None
+        self.revision = ABSENT
+        self.is_started = False
+        # The saved view lets a node that restarts without a catalog reach the other nodes.
+        self._members: dict[int, Member] = {}
+        with suppress(CorruptDataError):
+            self._members = load_state_file(self._view_path, dict[int, Member]) or {}
+
+    def _get_members(self) -> Mapping[int, Member]:
+        return self._members
+
+    @property
+    def is_registered(self) -> bool:
+        return self._registration_epoch == self._catalog.identity.epoch
+
+    def is_leader(self) -> bool:
+        """Return whether this is the lowest live node. Two nodes can briefly both believe so."""
+        live_nodes = (node for node, member in self._members.items() if member.is_alive)
+        return next(live_nodes, None) == self._config.node
+
+    async def start(self) -> None:
+        """Announce this node. Without a catalog, the failure detector does so later."""
+        with suppress(CatalogUnavailableError, OutcomeUnknownError):
+            await self.register()
+        self.is_started = True
+
+    async def register(self) -> None:
+        key = _get_member_key(self._config.node)
+        while True:
+            entry = await self._catalog.get(key)
+            is_draining = entry is not None and decode_record(entry.value, Member).is_draining
+            member = Member(self._config.address, self._config.failure_domain, True, is_draining)
+            if await self._catalog.commit(
+                _build_update(replace(member, revision=entry.revision if entry else ABSENT))
+            ):
+                break
+        self._registration_epoch = self._catalog.identity.epoch
+        await self.refresh()
+
+    async def refresh(self) -> None:
+        """Bring the view, and the worker's copy of it, up to date."""
+        change = await self._catalog.get(CHANGE_KEY)
+        epoch = self._catalog.identity.epoch
+        async with self._refresh_lock:
+            known_revision = self.revision if epoch == self._view_epoch else ABSENT
+            if change is None or change.revision <= known_revision:
+                return
+            entries = await self._catalog.list_prefix(
+                MEMBER_PREFIX, min_revision=known_revision + 1
+            )
+            members = dict(self._members) if known_revision else {}
+            for entry in entries:
+                member = decode_record(entry.value, Member)
+                members[member.node] = replace(member, revision=entry.revision)
+            members = {node: item for node, item in sorted(members.items()) if not item.is_removed}
+            await asyncio.to_thread(save_state_file, self._view_path, members, is_durable=False)
+            self._members, self._view_epoch, self.revision = members, epoch, change.revision
+
+    async def report_failure(self, suspect: Member) -> None:
+        """Mark `suspect` as dead, unless it restarted or this node was marked dead meanwhile."""
+        reporter = self._members.get(self._config.node)
+        if reporter is not None and reporter.is_alive:
+            await self._catalog.commit(
+                _build_update(replace(suspect, is_alive=False))
+                | Transaction({_get_member_key(reporter.node): reporter.revision})
+            )
+
+    async def set_draining(self, node: int, is_draining: bool) -> None:
+        await self._update_member(node, is_draining=is_draining)
+
+    async def remove_member(self, node: int) -> None:
+        await self._update_member(node, is_removed=True, is_alive=False, is_draining=False)
+
+    async def _update_member(self, node: int, **changes: bool) -> None:
+        revision = None
+        await self.refresh()
+        while revision is None:
+            if node not in self._members:
+                raise InvalidRequestError(
+                    f"node {node} is not a member of cluster {self._config.cluster!r}"
+                )
+            member = replace(self._members[node], **changes)
+            revision = await self._catalog.commit(_build_update(member))
+            await self.refresh()
+
+
+def _get_member_key(node: int) -> str:
+    return f"{MEMBER_PREFIX}{node}"
+
+
+def _build_update(member: Member) -> Transaction:
+    key = _get_member_key(member.node)
+    return Transaction({key: member.revision}, {key: encode_record(member), CHANGE_KEY: b""})

@@ -1,0 +1,68 @@
+"""Messages for membership, cluster status and catalog recovery."""
+
+from msgspec import Struct
+
+from shardwire.model import NodeAddress
+from shardwire.rpc.endpoint import Access, Empty, Endpoint
+
+
+class NodeUsage(Struct, frozen=True):
+    used_bytes: int = 0
+    reserved_bytes: int = 0
+    budget_bytes: int = 0
+
+
+class NodeStatus(NodeUsage, frozen=True, kw_only=True):
+    """The byte counts of a node that is not alive are unknown, and reported as 0."""
+
+    node: int
+    address: NodeAddress
+    failure_domain: str
+    is_alive: bool
+    is_draining: bool
+
+
+class ClusterStatus(Struct, frozen=True, kw_only=True):
+    cluster: str
+    nodes: list[NodeStatus]
+    pin_count: int
+    under_replicated_bytes: int
+
+
+class ProbeRequest(Struct, frozen=True):
+    address: NodeAddress
+
+
+class UsageRequest(Struct, frozen=True):
+    # The callee refreshes its view if that is older.
+    membership_revision: int
+    # Further nodes that the callee asks on the caller's behalf, within `timeout` seconds.
+    relayed: list[NodeAddress]
+    timeout: float
+
+
+class UsageReport(Struct, frozen=True):
+    nodes: dict[int, NodeUsage]
+
+
+class NodeRequest(Struct, frozen=True):
+    node: int
+
+
+class DrainRequest(NodeRequest, frozen=True):
+    is_draining: bool = True
+
+
+class DrainProgress(Struct, frozen=True):
+    # Arrays with a version, current or pinned, that still has data on the node.
+    remaining_arrays: list[str]
+
+
+GET_STATUS = Endpoint("cluster.get_status", Empty, ClusterStatus, Access.USER)
+DRAIN_NODE = Endpoint("cluster.drain_node", DrainRequest, DrainProgress, Access.USER)
+REMOVE_NODE = Endpoint("cluster.remove_node", NodeRequest, Empty, Access.USER)
+
+PING = Endpoint("cluster.ping", Empty, Empty, Access.NODE)
+PROBE_NODE = Endpoint("cluster.probe_node", ProbeRequest, Empty, Access.NODE)
+COLLECT_USAGE = Endpoint("cluster.collect_usage", UsageRequest, UsageReport, Access.NODE)
+GET_WORKER_USAGE = Endpoint("cluster.get_worker_usage", Empty, NodeUsage, Access.NODE)

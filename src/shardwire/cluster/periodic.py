@@ -1,0 +1,27 @@
+"""Background loops that outlive faults."""
+
+import asyncio
+import logging
+import random
+from collections.abc import Awaitable, Callable
+
+from shardwire.errors import ShardwireError
+
+logger = logging.getLogger(__name__)
+
+
+async def run_periodically(step: Callable[[], Awaitable[object]], interval: float) -> None:
+    """Run `step` about every `interval` seconds. Log only the first of consecutive failures."""
+    is_failing = False
+    while True:
+        # Jitter keeps nodes that started together from calling the catalog together.
+        await asyncio.sleep(interval * random.uniform(0.8, 1.2))
+        try:
+            await step()
+            is_failing = False
+        except Exception as error:
+            if not is_failing:
+                is_unexpected = not isinstance(error, ShardwireError)
+                name = getattr(step, "__qualname__", "periodic task")
+                logger.warning("%s failed: %s", name, error, exc_info=is_unexpected)
+            is_failing = True

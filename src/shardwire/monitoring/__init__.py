@@ -1,0 +1,1 @@
+"""Metrics, the health endpoint and the status page."""

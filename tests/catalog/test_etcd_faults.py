@@ -1,0 +1,113 @@
+"""The etcd backend under member faults, lost responses and delayed requests."""
+
+import asyncio
+from dataclasses import replace
+
+import pytest
+
+from shardwire.catalog import Entry
+from shardwire.catalog.etcd_gateway import EtcdGateway
+from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
+
+pytestmark = pytest.mark.parametrize("harness", ["etcd"], indirect=True)
+
+
+@pytest.fixture(autouse=True)
+def restore_members(etcd):
+    yield
+    for member in etcd.members:
+        member.resume()
+    etcd.start()
+    etcd.wait_until_ready()
+
+
+def intercept_next_request(monkeypatch, handle_request):
+    """Lose the next response. `handle_request` receives a function that delivers the request."""
+    post = EtcdGateway._post
+
+    async def intercept(gateway, endpoint, request, failures):
+        monkeypatch.setattr(EtcdGateway, "_post", post)
+        original = replace(request)
+        request.unresolved_count += 1
+        await handle_request(lambda: post(gateway, endpoint, original, {}))
+
+    monkeypatch.setattr(EtcdGateway, "_post", intercept)
+
+
+async def test_commit_with_a_lost_response_applies_once(harness, catalog, monkeypatch):
+    other = await harness.open(node=1)
+    await catalog.transact({}, {"key": b"initial"})
+    entries = []
+
+    async def deliver_and_overwrite(deliver):
+        await deliver()
+        entries.append(await other.get("key"))
+        await other.transact({}, {"key": b"later"})
+
+    monkeypatch.setattr("shardwire.catalog.etcd_gateway._HEDGE_DELAY_SECONDS", 60)
+    intercept_next_request(monkeypatch, deliver_and_overwrite)
+    revision = await catalog.transact({}, {"key": b"earlier"})
+
+    assert entries == [Entry("key", b"earlier", revision)]
+    assert (await catalog.get("key")).value == b"later"
+
+
+async def test_delayed_request_cannot_apply_after_a_reported_conflict(
+    harness, catalog, monkeypatch
+):
+    other = await harness.open(node=1)
+    await catalog.transact({}, {"key": b"initial"})
+    deliveries = asyncio.Queue()
+    intercept_next_request(monkeypatch, deliveries.put)
+    assert await catalog.transact({"key": 0}, {"key": b"delayed"}) is None
+    await other.transact({}, {}, ["key"])
+
+    await deliveries.get_nowait()()
+
+    assert await catalog.get("key") is None
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+async def test_increments_are_exact_across_the_loss_of_the_leader(etcd, catalog, fault):
+    await catalog.transact({}, {"counter": b""})
+    leader = etcd.find_leader()
+    outcomes = {"acknowledged": 0, "unknown": 0}
+
+    async def increment():
+        while outcomes["acknowledged"] < 30:
+            try:
+                entry = await catalog.get("counter")
+                if await catalog.transact(
+                    {entry.key: entry.revision}, {entry.key: entry.value + b"."}
+                ):
+                    outcomes["acknowledged"] += 1
+                    if outcomes["acknowledged"] == 10:
+                        getattr(leader, fault)()
+            except OutcomeUnknownError:
+                outcomes["unknown"] += 1
+            except CatalogUnavailableError:
+                continue
+
+    await asyncio.gather(*(increment() for _ in range(4)))
+
+    actual_count = len((await catalog.get("counter")).value)
+    assert outcomes["acknowledged"] <= actual_count <= sum(outcomes.values())
+
+
+async def test_write_without_quorum_is_unknown_only_if_a_member_may_have_it(etcd, catalog):
+    await catalog.transact({}, {"key": b"initial"})
+    for member in etcd.members[:2]:
+        member.pause()
+    with pytest.raises(OutcomeUnknownError):
+        await catalog.transact({}, {"ambiguous": b""})
+
+    for member in etcd.members[:2]:
+        member.kill()
+    with pytest.raises(CatalogUnavailableError, match="unavailable"):
+        await catalog.get("key")
+    with pytest.raises(CatalogUnavailableError, match="no leader"):
+        await catalog.transact({}, {"key": b"refused"})
+
+    etcd.start()
+    etcd.wait_until_ready()
+    assert (await catalog.get("key")).value == b"initial"
