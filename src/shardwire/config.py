@@ -1,0 +1,116 @@
+"""The configuration of one node."""
+
+import os
+from pathlib import Path
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct, field
+
+from shardwire.errors import InvalidRequestError
+from shardwire.limits import suggest_name, validate_name
+from shardwire.model import NodeAddress
+from shardwire.toml_files import load_toml, save_toml
+
+# The node ID in a seed address, where any node of the cluster may answer.
+ANY_NODE = -1
+
+Port = Annotated[int, Meta(ge=1, le=65535)]
+PositiveInt = Annotated[int, Meta(ge=1)]
+
+
+class CatalogConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Either a SQLite file or etcd URLs, with the TLS files that etcd requires."""
+
+    sqlite_path: str | None = None
+    etcd_endpoints: tuple[str, ...] = ()
+    ca_file: str | None = None
+    certificate_file: str | None = None
+    key_file: str | None = None
+
+    def __post_init__(self) -> None:
+        if bool(self.sqlite_path) == bool(self.etcd_endpoints):
+            raise InvalidRequestError("catalog needs exactly one of sqlite_path and etcd_endpoints")
+
+
+class CredentialsConfig(Struct, frozen=True, kw_only=True):
+    ca_file: str
+    certificate_file: str
+    key_file: str
+    secret_file: str
+    # Authenticates the user "admin" until the catalog has a record for that user.
+    admin_token_hash: str
+
+
+class PeerConfig(Struct, frozen=True, kw_only=True):
+    """A trusted cluster. `addresses` are "host:control_port" seeds."""
+
+    cluster: str
+    ca_file: str
+    addresses: Annotated[tuple[str, ...], Meta(min_length=1)]
+    # Patterns that the peer may read until the catalog has a record of its grants.
+    initial_read_grants: tuple[str, ...] = ()
+
+    def __post_init__(self) -> None:
+        validate_name("cluster", self.cluster)
+        for address in self.addresses:
+            parse_address(self.cluster, address)
+
+
+class NodeConfig(Struct, frozen=True, kw_only=True):
+    cluster: str
+    node: Annotated[int, Meta(ge=0)]
+    host: str
+    control_port: Port
+    data_port: Port
+    failure_domain: str
+    memory_bytes: PositiveInt
+    core_count: PositiveInt = field(default_factory=lambda: len(os.sched_getaffinity(0)))
+    store_directory: str
+    state_directory: str
+    # False leaves bulk data unencrypted. Every connection still authenticates with TLS.
+    tls: bool = True
+    log_level: Literal["debug", "info", "warning", "error"] = "info"
+    catalog: CatalogConfig
+    credentials: CredentialsConfig
+    peers: tuple[PeerConfig, ...] = ()
+
+    def __post_init__(self) -> None:
+        validate_name("cluster", self.cluster)
+        clusters = [self.cluster, *(peer.cluster for peer in self.peers)]
+        if len(set(clusters)) < len(clusters):
+            raise InvalidRequestError(f"cluster and peers must have distinct names: {clusters}")
+
+    @property
+    def address(self) -> NodeAddress:
+        return NodeAddress(self.cluster, self.node, self.host, self.control_port, self.data_port)
+
+    def get_peer(self, cluster: str) -> PeerConfig:
+        peers = {peer.cluster: peer for peer in self.peers}
+        if cluster not in peers:
+            raise InvalidRequestError(
+                f"unknown cluster {cluster!r}: {self.cluster!r} trusts {sorted(peers)}"
+                f"{suggest_name(cluster, peers)}"
+            )
+        return peers[cluster]
+
+    def get_peer_addresses(self, cluster: str) -> list[NodeAddress]:
+        """Return control-port seeds. This node is the seed of its own cluster."""
+        if cluster == self.cluster:
+            return [self.address]
+        return [parse_address(cluster, address) for address in self.get_peer(cluster).addresses]
+
+
+def parse_address(cluster: str, address: str) -> NodeAddress:
+    """Convert "host:control_port" to a seed address, which has no node ID or data port."""
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or not 0 < int(port) < 65536:
+        raise InvalidRequestError(f"invalid address {address!r}: expected 'host:port'")
+    return NodeAddress(cluster, ANY_NODE, host.strip("[]"), int(port), 0)
+
+
+def load_config(path: str | Path) -> NodeConfig:
+    return load_toml(path, NodeConfig)
+
+
+def save_config(config: NodeConfig, path: str | Path) -> None:
+    save_toml(path, config)

@@ -1,0 +1,71 @@
+"""What a node's two processes hand to each service package."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+from collections.abc import Coroutine
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Any, TypeVar
+
+if TYPE_CHECKING:
+    from concurrent.futures import ThreadPoolExecutor
+
+    from shardwire.catalog import Catalog
+    from shardwire.cluster.directory import Directory
+    from shardwire.cluster.membership import Membership
+    from shardwire.config import NodeConfig
+    from shardwire.rpc.async_client import AsyncClient
+    from shardwire.rpc.control_server import ControlServer
+    from shardwire.rpc.data_client import DataClient
+    from shardwire.rpc.data_server import DataServer
+    from shardwire.security.audit import AuditLog
+    from shardwire.security.authorizer import Authorizer
+    from shardwire.security.signer import Signer
+    from shardwire.store import BlockStore
+
+logger = logging.getLogger(__name__)
+
+Result = TypeVar("Result")
+
+
+@dataclass(eq=False, kw_only=True)
+class ControlContext:
+    config: NodeConfig
+    catalog: Catalog
+    membership: Membership
+    rpc: AsyncClient
+    authorizer: Authorizer
+    audit: AuditLog
+    signer: Signer
+    server: ControlServer
+    # The event loop holds only weak references to tasks.
+    _tasks: set[asyncio.Task[Any]] = field(default_factory=set, init=False)
+
+    def start_task(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
+        """Run `coroutine` in the background and log the exception if it raises one."""
+        task = asyncio.create_task(coroutine, name=coroutine.__qualname__)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
+        return task
+
+    async def cancel_tasks(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _finish_task(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()):
+            logger.error("background task %s failed", task.get_name(), exc_info=error)
+
+
+@dataclass(eq=False, kw_only=True)
+class WorkerContext:
+    config: NodeConfig
+    store: BlockStore
+    directory: Directory
+    rpc: DataClient
+    signer: Signer
+    server: DataServer
+    bulk_pool: ThreadPoolExecutor

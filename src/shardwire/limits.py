@@ -1,0 +1,55 @@
+"""Input limits and name validation. docs/limits.md lists the same values."""
+
+import difflib
+import re
+from collections.abc import Iterable
+
+from shardwire.errors import InvalidRequestError
+
+MAX_NAME_LENGTH = 255
+MAX_COLUMN_NAME_LENGTH = 1024
+MAX_COLUMN_COUNT = 16_384
+MAX_VALUE_BYTES = 1 << 30
+MAX_FILTER_LENGTH = 256 << 10
+MAX_FILTER_DEPTH = 64
+MAX_QUERY_LENGTH = 256 << 10
+
+MAX_REQUEST_BYTES = 16 << 20
+MAX_MESSAGE_BYTES = 64 << 20
+MAX_PAYLOAD_BYTES = 2 << 30
+MAX_BUFFERED_PAYLOAD_BYTES = 4 << 30
+
+# Each connection limit applies to one port of one node.
+MAX_CONNECTIONS = 8192
+MAX_UNAUTHENTICATED_CONNECTIONS = 1024
+MAX_CONNECTIONS_PER_USER = 1024
+MAX_REQUESTS_PER_SECOND = 2000
+
+MAX_TOKENS_PER_USER = 64
+MAX_GRANTS_PER_PRINCIPAL = 1024
+
+_NAME_PATTERN = re.compile(r"\w[\w.:@+=-]*")
+
+
+def validate_name(kind: str, name: str) -> None:
+    """Reject a name that is unsafe in a catalog key. `kind` is, for example, "array"."""
+    if not isinstance(name, str):
+        raise InvalidRequestError(f"{kind} name must be a string, not {type(name).__name__}")
+    check_limit(f"{kind} name length", len(name), MAX_NAME_LENGTH)
+    if not _NAME_PATTERN.fullmatch(name):
+        raise InvalidRequestError(
+            f"invalid {kind} name {name!r}: a name starts with a letter, a digit or '_' "
+            "and continues with those or any of '.:@+=-'"
+        )
+
+
+def check_limit(quantity: str, value: int, limit: int) -> None:
+    if value > limit:
+        raise InvalidRequestError(f"{quantity} is {value:,}, above the limit of {limit:,}")
+
+
+def suggest_name(name: str, candidates: Iterable[str]) -> str:
+    """Return an error message suffix with the nearest candidate, or "" if none is near."""
+    by_folded_name = {candidate.casefold(): candidate for candidate in candidates}
+    matches = difflib.get_close_matches(name[:MAX_NAME_LENGTH].casefold(), by_folded_name, n=1)
+    return f"; did you mean {by_folded_name[matches[0]]!r}?" if matches else ""

@@ -1,0 +1,1 @@
+"""The control and worker processes of one node."""

@@ -1,0 +1,38 @@
+"""Structured logs: one JSON object a line on standard error."""
+
+import json
+import logging
+from datetime import UTC, datetime
+
+from shardwire.config import NodeConfig
+
+_STANDARD_FIELDS = {*vars(logging.makeLogRecord({})), "message", "asctime"}
+
+
+class JsonFormatter(logging.Formatter):
+    """Includes the fields of a record's `extra`, such as transfer_id."""
+
+    def __init__(self, **common_fields: object) -> None:
+        super().__init__()
+        self._common_fields = common_fields
+
+    def format(self, record: logging.LogRecord) -> str:
+        fields = {
+            "time": datetime.fromtimestamp(record.created, UTC).isoformat(),
+            "level": record.levelname.lower(),
+            **self._common_fields,
+            "logger": record.name,
+            "message": record.getMessage(),
+            **{key: value for key, value in vars(record).items() if key not in _STANDARD_FIELDS},
+        }
+        if record.exc_info:
+            fields["exception"] = self.formatException(record.exc_info)
+        return json.dumps(fields, default=str)
+
+
+def configure_logging(config: NodeConfig, process: str) -> None:
+    handler = logging.StreamHandler()
+    handler.setFormatter(JsonFormatter(cluster=config.cluster, node=config.node, process=process))
+    logging.basicConfig(handlers=[handler], force=True)
+    logging.getLogger("shardwire").setLevel(config.log_level.upper())
+    logging.captureWarnings(True)

@@ -1,0 +1,94 @@
+"""The control process: starts the worker, then serves the control port."""
+
+import asyncio
+import logging
+import os
+import resource
+import signal
+from collections.abc import Callable
+from contextlib import AsyncExitStack, suppress
+from pathlib import Path
+
+import uvloop
+
+from shardwire.catalog.factory import open_catalog
+from shardwire.cluster.membership import Membership
+from shardwire.config import NodeConfig
+from shardwire.context import ControlContext
+from shardwire.errors import CatalogUnavailableError
+from shardwire.node.logs import configure_logging
+from shardwire.node.services import CONTROL_SERVICES
+from shardwire.node.supervisor import WorkerSupervisor
+from shardwire.rpc.async_client import AsyncClient
+from shardwire.rpc.control_server import ControlServer
+from shardwire.rpc.node_credentials import NodeCredentials
+from shardwire.security.audit import AuditLog
+from shardwire.security.authorizer import Authorizer
+from shardwire.security.registry import PrincipalRegistry
+from shardwire.security.signer import load_signer
+
+logger = logging.getLogger(__name__)
+
+
+def run_node(config: NodeConfig, on_ready: Callable[[], object] | None = None) -> None:
+    """Run a node until SIGTERM or SIGINT. The calling process must have no other threads."""
+    configure_logging(config, "control")
+    os.umask(0o077)
+    _, max_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptors, max_descriptors))
+    Path(config.state_directory).mkdir(parents=True, exist_ok=True)
+    supervisor = WorkerSupervisor(config)
+    try:
+        with suppress(asyncio.CancelledError):
+            uvloop.run(_serve(config, supervisor, on_ready))
+    finally:
+        supervisor.stop()
+    logger.info("node stopped")
+
+
+async def _serve(
+    config: NodeConfig, supervisor: WorkerSupervisor, on_ready: Callable[[], object] | None
+) -> None:
+    main_task = asyncio.current_task()
+    assert main_task is not None
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, main_task.cancel)
+
+    async with AsyncExitStack() as resources:
+        context = await _create_context(config, resources)
+        # A node must start without a catalog, so that an operator can recover the catalog from it.
+        with suppress(CatalogUnavailableError):
+            await context.membership.refresh()
+        await supervisor.wait_until_ready()
+        for register_control in CONTROL_SERVICES:
+            register_control(context)
+        listener = context.server.listen(config.host, config.control_port)
+        serving = context.start_task(listener.serve_forever())
+        supervising = context.start_task(supervisor.restart_on_exit())
+        await context.membership.start()
+        logger.info("node is ready at %s:%d", config.host, config.control_port)
+        if on_ready is not None:
+            on_ready()
+        await asyncio.gather(serving, supervising)
+
+
+async def _create_context(config: NodeConfig, resources: AsyncExitStack) -> ControlContext:
+    credentials = NodeCredentials(config)
+    signer = load_signer(config.credentials.secret_file)
+    catalog = await open_catalog(config)
+    resources.push_async_callback(catalog.close)
+    audit = AuditLog(config.state_directory, config.node)
+    authorizer = Authorizer(PrincipalRegistry(config, catalog), audit)
+    context = ControlContext(
+        config=config,
+        catalog=catalog,
+        membership=Membership(config, catalog),
+        rpc=AsyncClient(credentials),
+        authorizer=authorizer,
+        audit=audit,
+        signer=signer,
+        server=ControlServer(credentials, authorizer.authenticate_token),
+    )
+    resources.push_async_callback(context.rpc.close)
+    resources.push_async_callback(context.cancel_tasks)
+    return context

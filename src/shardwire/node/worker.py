@@ -1,0 +1,77 @@
+"""The worker process, which owns the block store and the data port."""
+
+import ctypes
+import os
+import signal
+import socket
+import sys
+from typing import NoReturn
+
+import msgspec
+
+from shardwire.cluster.directory import Directory
+from shardwire.config import NodeConfig
+from shardwire.context import WorkerContext
+from shardwire.encoding import warm_up
+from shardwire.node.logs import configure_logging
+from shardwire.node.services import WORKER_SERVICES
+from shardwire.rpc.data_client import DataClient
+from shardwire.rpc.data_listener import DataListener
+from shardwire.rpc.data_server import DataServer
+from shardwire.rpc.node_credentials import NodeCredentials
+from shardwire.rpc.protocol import describe_error
+from shardwire.security.signer import load_signer
+from shardwire.security.token_verifier import TokenVerifier
+from shardwire.store import BlockStore
+from shardwire.threads import create_bulk_pool
+
+# The worker's only message to its control process is this line, or a line with an ErrorMessage.
+READY_LINE = b"ready\n"
+
+_PR_SET_PDEATHSIG = 1
+
+
+def run_worker(config: NodeConfig, channel: socket.socket, control_pid: int) -> NoReturn:
+    """Serve until killed. The store needs no shutdown, so SIGKILL is the only way to stop."""
+    try:
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
+        # A terminal sends SIGINT to both processes.
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
+        configure_logging(config, "worker")
+        # The control process may have exited before the prctl call.
+        if os.getppid() == control_pid:
+            listener = _start_services(config)
+            channel.sendall(READY_LINE)
+            listener.thread.join()
+    except Exception as error:
+        channel.sendall(msgspec.json.encode(describe_error("worker start", error)) + b"\n")
+    finally:
+        # A forked child must not return into the code that called run_node.
+        os._exit(1)
+
+
+def _start_services(config: NodeConfig) -> DataListener:
+    credentials = NodeCredentials(config)
+    warm_up()
+    context = WorkerContext(
+        config=config,
+        store=BlockStore(config.store_directory, config.memory_bytes),
+        directory=Directory(config),
+        rpc=DataClient(credentials),
+        signer=load_signer(config.credentials.secret_file),
+        server=DataServer(credentials, TokenVerifier(config, credentials).authenticate_token),
+        bulk_pool=create_bulk_pool(config.core_count),
+    )
+    for register_worker in WORKER_SERVICES:
+        register_worker(context)
+    return context.server.listen(config.host, config.data_port)
+
+
+def main() -> NoReturn:
+    """Start a replacement worker. Standard input is the channel, and carries the configuration."""
+    config = msgspec.json.decode(sys.stdin.buffer.readline(), type=NodeConfig)
+    run_worker(config, socket.socket(fileno=sys.stdin.fileno()), control_pid=int(sys.argv[1]))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,57 @@
+"""A blocking data-port connection, as both its ends use it."""
+
+import os
+import ssl
+from collections.abc import Callable, Sequence
+
+from shardwire.limits import MAX_MESSAGE_BYTES
+from shardwire.rpc import frames
+from shardwire.rpc.payload import Buffer, PayloadReader, send_payload, view_bytes
+
+
+class Connection:
+    """Payloads are unencrypted only if both ends set `tls` to False."""
+
+    def __init__(self, stream: ssl.SSLSocket, *, tls: bool) -> None:
+        self.stream = stream
+        self._accepts_plaintext = not tls
+        self._sends_plaintext = False
+
+    def send_frame(self, name: str, message: object, payload: Sequence[Buffer] = ()) -> None:
+        views = [view_bytes(buffer) for buffer in payload]
+        size = sum(map(len, views))
+        key = os.urandom(frames.KEY_BYTES) if size and not self._sends_plaintext else b""
+        self.stream.sendall(
+            frames.encode_frame(
+                name,
+                message,
+                payload_size=size,
+                payload_key=key,
+                accepts_plaintext=self._accepts_plaintext,
+            )
+        )
+        if size:
+            send_payload(self.stream, views, key)
+
+    def receive_frame(self, max_message_bytes: int = MAX_MESSAGE_BYTES) -> frames.Frame:
+        """Receive a frame up to its payload, which the caller reads through open_payload."""
+        prefix = frames.parse_prefix(self._receive_bytes(frames.PREFIX_BYTES), max_message_bytes)
+        if prefix.payload_size and not prefix.key_size and not self._accepts_plaintext:
+            raise ConnectionError("received an unencrypted payload although tls is enabled")
+        self._sends_plaintext = self._accepts_plaintext and prefix.accepts_plaintext
+        return frames.parse_body(prefix, self._receive_bytes(prefix.body_size))
+
+    def open_payload(
+        self, frame: frames.Frame, on_progress: Callable[[int], None] = lambda byte_count: None
+    ) -> PayloadReader:
+        return PayloadReader(self.stream, frame.payload_size, frame.payload_key, on_progress)
+
+    def _receive_bytes(self, size: int) -> bytearray:
+        content = bytearray(size)
+        unfilled = memoryview(content)
+        while unfilled:
+            count = self.stream.recv_into(unfilled)
+            if not count:
+                raise ConnectionResetError("connection closed")
+            unfilled = unfilled[count:]
+        return content

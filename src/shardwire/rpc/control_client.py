@@ -1,0 +1,180 @@
+"""Blocking control-port calls that fail over between the nodes of one cluster."""
+
+import http.client
+import random
+import ssl
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from shardwire.errors import (
+    CatalogUnavailableError,
+    DataUnavailableError,
+    InvalidRequestError,
+    NodeUnreachableError,
+    OutcomeUnknownError,
+    OverloadedError,
+    PermissionDeniedError,
+)
+from shardwire.limits import MAX_REQUEST_BYTES, check_limit
+from shardwire.model import NodeAddress
+from shardwire.rpc import protocol
+from shardwire.rpc.control_connection import ControlConnection
+from shardwire.rpc.credentials import Credentials
+from shardwire.rpc.endpoint import Endpoint, Request, Response
+from shardwire.rpc.pool import ConnectionPool
+
+# Four heartbeat intervals. It grows after each timeout, so an overloaded cluster still answers.
+_INITIAL_INACTIVITY_TIMEOUT = 1.0
+_INACTIVITY_TIMEOUT_FACTOR = 1.5
+_INITIAL_RETRY_DELAY = 0.01
+_MAX_RETRY_DELAY = 0.5
+# One node may be partitioned from the catalog. If this many are, the catalog has no quorum.
+_MAX_CATALOG_FAILURES = 3
+
+_RETRYABLE_ERRORS = (
+    NodeUnreachableError,
+    OverloadedError,
+    CatalogUnavailableError,
+    OutcomeUnknownError,
+)
+
+
+@dataclass
+class _Call:
+    """The state that the attempts of one call share."""
+
+    endpoint_name: str
+    body: bytes
+    deadline: float
+    inactivity_timeout: float
+    may_have_executed: bool = False
+
+    def get_timeout(self) -> float:
+        """Return the timeout for the next socket operation."""
+        remaining = self.deadline - time.monotonic()
+        if remaining <= 0:
+            raise TimeoutError("timed out")
+        return min(self.inactivity_timeout, remaining)
+
+
+class ControlClient:
+    """Thread-safe. Uses one node until it fails; retries require idempotent endpoints."""
+
+    def __init__(
+        self, addresses: Sequence[NodeAddress], credentials: Credentials, timeout: float = 60.0
+    ) -> None:
+        self.set_addresses(addresses)
+        self._address = random.choice(self._addresses)
+        self._credentials = credentials
+        self._timeout = timeout
+        self._pool = ConnectionPool[ControlConnection](ControlConnection.close)
+        self._headers = {"Content-Type": "application/json", protocol.HEARTBEAT_HEADER: "1"}
+        if credentials.token:
+            self._headers["Authorization"] = f"Bearer {credentials.token}"
+
+    def set_addresses(self, addresses: Sequence[NodeAddress]) -> None:
+        """Replace the nodes to fail over to."""
+        if not addresses:
+            raise InvalidRequestError("addresses must name at least one node")
+        self._addresses = tuple(dict.fromkeys(addresses))
+
+    def close(self) -> None:
+        self._pool.close()
+
+    def call(
+        self,
+        endpoint: Endpoint[Request, Response],
+        request: Request,
+        *,
+        timeout: float | None = None,
+        is_mutation: bool = False,
+    ) -> Response:
+        """Call `endpoint` on any node, retrying for at most `timeout` seconds.
+
+        With is_mutation=True, raises OutcomeUnknownError if an attempt may have taken effect
+        and no later attempt got an answer.
+        """
+        body = protocol.encode_json(request)
+        check_limit("request size in bytes", len(body), MAX_REQUEST_BYTES)
+        deadline = time.monotonic() + (self._timeout if timeout is None else timeout)
+        call = _Call(endpoint.name, body, deadline, _INITIAL_INACTIVITY_TIMEOUT)
+        try:
+            return protocol.decode_json(self._retry_call(call), endpoint.response_type)
+        except (DataUnavailableError, PermissionDeniedError) as error:
+            if is_mutation and call.may_have_executed:
+                raise OutcomeUnknownError(
+                    f"{endpoint.name} may or may not have taken effect: {error}"
+                ) from error
+            raise
+
+    def _retry_call(self, call: _Call) -> bytes:
+        failed: set[NodeAddress] = set()
+        untrusted: set[NodeAddress] = set()
+        catalog_failure_count = 0
+        retry_delay = _INITIAL_RETRY_DELAY
+        while True:
+            address = self._address
+            try:
+                return self._attempt_call(address, call)
+            except _RETRYABLE_ERRORS as error:
+                if isinstance(error.__cause__, ssl.SSLCertVerificationError):
+                    untrusted.add(address)
+                    if untrusted.issuperset(self._addresses):
+                        raise PermissionDeniedError(str(error)) from error
+                failed.add(address)
+                if failed.issuperset(self._addresses) or isinstance(error, OverloadedError):
+                    failed = {address}
+                    time.sleep(max(0, min(retry_delay, call.deadline - time.monotonic())))
+                    retry_delay = min(2 * retry_delay, _MAX_RETRY_DELAY)
+                self._fail_over(failed)
+                catalog_failure_count += isinstance(error, CatalogUnavailableError)
+                # After an ambiguous attempt, use the whole timeout to learn the outcome.
+                has_no_quorum = catalog_failure_count >= _MAX_CATALOG_FAILURES
+                is_final = has_no_quorum and not call.may_have_executed
+                if is_final or time.monotonic() >= call.deadline:
+                    raise
+
+    def _fail_over(self, failed: set[NodeAddress]) -> None:
+        candidates = [address for address in self._addresses if address not in failed]
+        # Another thread may already have selected a different node.
+        if candidates and self._address in failed:
+            self._address = random.choice(candidates)
+
+    def _attempt_call(self, address: NodeAddress, call: _Call) -> bytes:
+        try:
+            status, body = self._exchange(address, call)
+        except (OSError, http.client.HTTPException) as cause:
+            if isinstance(cause, TimeoutError):
+                call.inactivity_timeout *= _INACTIVITY_TIMEOUT_FACTOR
+            raise protocol.build_unreachable_error(
+                address, address.control_port, call.endpoint_name, cause
+            ) from cause
+        if status == http.HTTPStatus.OK:
+            return body
+        error = protocol.decode_json(body, protocol.ErrorMessage).to_exception()
+        call.may_have_executed |= isinstance(error, OutcomeUnknownError)
+        raise error
+
+    def _exchange(self, address: NodeAddress, call: _Call) -> tuple[int, bytes]:
+        connection = self._acquire_connection(address, call)
+        try:
+            result = connection.post(
+                protocol.get_endpoint_path(call.endpoint_name),
+                call.body,
+                self._headers,
+                call.get_timeout,
+            )
+        except BaseException:
+            call.may_have_executed = True
+            connection.close()
+            raise
+        self._pool.release(address, connection)
+        return result
+
+    def _acquire_connection(self, address: NodeAddress, call: _Call) -> ControlConnection:
+        while connection := self._pool.acquire(address):
+            if connection.is_open():
+                return connection
+            connection.close()
+        return ControlConnection(address, self._credentials, call.get_timeout())

@@ -1,0 +1,96 @@
+"""Accepts control-port connections, and counts each from before its TLS handshake."""
+
+import asyncio
+import logging
+import socket
+import ssl
+import time
+from collections.abc import Awaitable, Callable
+
+from aiohttp import web
+
+from shardwire.rpc.admission import EXPIRY_INTERVAL, ConnectionTable
+from shardwire.rpc.protocol import SERVER_IDLE_TIMEOUT
+
+logger = logging.getLogger(__name__)
+
+# aiohttp logs the bytes of a malformed request, which may include a token.
+_http_logger = logging.getLogger(f"{__name__}.http")
+_http_logger.disabled = True
+
+_ACCEPT_RETRY_DELAY = 0.05
+
+HttpHandler = Callable[[web.BaseRequest, socket.socket], Awaitable[web.StreamResponse]]
+
+
+class _HttpConnection(web.RequestHandler):
+    def __init__(self, server: web.Server, stream: socket.socket, table: ConnectionTable) -> None:
+        super().__init__(
+            server,
+            loop=asyncio.get_running_loop(),
+            keepalive_timeout=SERVER_IDLE_TIMEOUT,
+            logger=_http_logger,
+            access_log=None,
+            auto_decompress=False,
+        )
+        self.stream = stream
+        self._table = table
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        self._table.remove(self.stream)
+        super().connection_lost(exc)
+
+
+class ControlListener:
+    def __init__(
+        self,
+        listener: socket.socket,
+        context: ssl.SSLContext,
+        table: ConnectionTable,
+        handle_request: HttpHandler,
+    ) -> None:
+        self._listener = listener
+        self._context = context
+        self._table = table
+        self._handle_request = handle_request
+        self._server = web.Server(self._dispatch_request)
+
+    async def serve_forever(self) -> None:
+        loop = asyncio.get_running_loop()
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._expire_connections())
+                while True:
+                    try:
+                        stream, _ = await loop.sock_accept(self._listener)
+                    except OSError as error:
+                        logger.warning("cannot accept a control connection: %s", error)
+                        await asyncio.sleep(_ACCEPT_RETRY_DELAY)
+                        continue
+                    self._table.add(stream, time.monotonic())
+                    tasks.create_task(self._start_tls(stream))
+        finally:
+            self._listener.close()
+            for connection in self._server.connections:
+                if connection.transport is not None:
+                    connection.transport.abort()
+
+    async def _start_tls(self, stream: socket.socket) -> None:
+        try:
+            await asyncio.get_running_loop().connect_accepted_socket(
+                lambda: _HttpConnection(self._server, stream, self._table),
+                stream,
+                ssl=self._context,
+            )
+        except Exception as error:
+            logger.debug("control handshake failed: %s", error)
+            self._table.remove(stream)
+
+    async def _dispatch_request(self, request: web.BaseRequest) -> web.StreamResponse:
+        assert isinstance(request.protocol, _HttpConnection)
+        return await self._handle_request(request, request.protocol.stream)
+
+    async def _expire_connections(self) -> None:
+        while True:
+            await asyncio.sleep(EXPIRY_INTERVAL)
+            self._table.expire_unauthenticated(time.monotonic())

@@ -1,0 +1,198 @@
+"""Authenticates control-port requests (JSON over HTTPS) and dispatches them to coroutines."""
+
+import asyncio
+import base64
+import socket
+import time
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+import msgspec
+from aiohttp import web
+
+from shardwire import errors
+from shardwire.errors import InvalidRequestError, OverloadedError, PermissionDeniedError
+from shardwire.limits import MAX_REQUEST_BYTES, check_limit, suggest_name
+from shardwire.rpc import protocol
+from shardwire.rpc.admission import ConnectionTable, RateLimiter
+from shardwire.rpc.control_listener import ControlListener
+from shardwire.rpc.endpoint import Access, Caller, Endpoint, Request, Response
+from shardwire.rpc.node_credentials import NodeCredentials
+from shardwire.rpc.sockets import create_listener
+
+_HTTP_STATUSES = (
+    (errors.InvalidRequestError | errors.VersionMismatchError, 400),
+    (errors.PermissionDeniedError, 403),
+    (errors.ArrayNotFoundError, 404),
+    (errors.ArrayExistsError | errors.TransferConflictError, 409),
+    (errors.OverloadedError, 429),
+    (errors.DataUnavailableError, 503),
+    (errors.InsufficientMemoryError, 507),
+    (Exception, 500),
+)
+
+
+class TokenAuthenticator(Protocol):
+    async def __call__(self, token: str, *, needs_catalog: bool) -> Caller: ...
+
+
+@dataclass(frozen=True)
+class Route:
+    name: str
+    method: str
+    access: Access
+    needs_catalog: bool
+    content_type: str
+    respond: Callable[[bytes, Caller], Awaitable[bytes]]
+
+
+class ControlServer:
+    def __init__(
+        self, credentials: NodeCredentials, authenticate_token: TokenAuthenticator
+    ) -> None:
+        self.endpoints: dict[str, Endpoint[Any, Any]] = {}
+        # Called after each request with the endpoint name, the seconds and the error's name.
+        self.observers: list[Callable[[str, float, str | None], None]] = []
+        self.routes: dict[str, Route] = {}
+        self._credentials = credentials
+        self._authenticate_token = authenticate_token
+        self._table = ConnectionTable()
+        self._rate_limiter = RateLimiter()
+
+    def register(
+        self,
+        endpoint: Endpoint[Request, Response],
+        handler: Callable[[Request, Caller], Awaitable[Response]],
+        *,
+        needs_catalog: bool = True,
+    ) -> None:
+        """With needs_catalog=False, a node without a catalog accepts its last known tokens."""
+
+        async def respond(body: bytes, caller: Caller) -> bytes:
+            request = protocol.decode_json(body, endpoint.request_type)
+            return msgspec.json.encode(await handler(request, caller))
+
+        route = Route(
+            endpoint.name, "POST", endpoint.access, needs_catalog, "application/json", respond
+        )
+        self._add_route(protocol.get_endpoint_path(endpoint.name), route)
+        self.endpoints[endpoint.name] = endpoint
+
+    def register_page(
+        self, path: str, content_type: str, render: Callable[[Caller], Awaitable[bytes]]
+    ) -> None:
+        """Serve GET `path` to users, also while the catalog is unavailable."""
+        route = Route(
+            path, "GET", Access.USER, False, content_type, lambda _, caller: render(caller)
+        )
+        self._add_route(path, route)
+
+    def listen(self, host: str, port: int) -> ControlListener:
+        """Bind the port. The caller runs serve_forever on the result."""
+        context = self._credentials.create_server_context()
+        return ControlListener(
+            create_listener(host, port), context, self._table, self._handle_request
+        )
+
+    def _add_route(self, path: str, route: Route) -> None:
+        if path in self.routes:
+            raise ValueError(f"control path {path!r} is already registered")
+        self.routes[path] = route
+
+    async def _handle_request(
+        self, request: web.BaseRequest, stream: socket.socket
+    ) -> web.Response:
+        start_time, error_name = time.monotonic(), None
+        route = self.routes.get(request.path)
+        try:
+            with _send_heartbeats(request):
+                response = await self._route_request(request, stream, route)
+        except Exception as error:
+            error_name = type(error).__name__
+            response = _build_error_response(request, error)
+        if route is not None:
+            for observe in self.observers:
+                observe(route.name, time.monotonic() - start_time, error_name)
+        return response
+
+    async def _route_request(
+        self, request: web.BaseRequest, stream: socket.socket, route: Route | None
+    ) -> web.Response:
+        caller = await self._authenticate(request, route is None or route.needs_catalog)
+        self._table.assign_caller(stream, caller)
+        if caller.kind is Access.USER:
+            self._rate_limiter.admit_request(caller.name, time.monotonic())
+        if route is None:
+            version = request.path.removeprefix("/v").partition("/")[0]
+            if version.isdecimal():
+                protocol.check_version(version)
+            suggestion = suggest_name(request.path, self.routes)
+            raise InvalidRequestError(f"unknown path {request.path!r}{suggestion}")
+        protocol.check_access(request.path, route.access, caller)
+        if request.method != route.method:
+            raise InvalidRequestError(f"{request.path} takes {route.method}, not {request.method}")
+        body = await route.respond(await _read_body(request), caller)
+        return web.Response(body=body, headers={"Content-Type": route.content_type})
+
+    async def _authenticate(self, request: web.BaseRequest, needs_catalog: bool) -> Caller:
+        if token := _get_token(request):
+            return await self._authenticate_token(token, needs_catalog=needs_catalog)
+        session = request.get_extra_info("ssl_object")
+        if session is not None and (certificate := session.getpeercert(binary_form=True)):
+            return self._credentials.identify_node(certificate)
+        raise PermissionDeniedError("the request has neither a token nor a node certificate")
+
+
+def _get_token(request: web.BaseRequest) -> str:
+    """Return the bearer token, or the Basic password that a browser sends instead."""
+    scheme, _, value = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() == "basic":
+        with suppress(ValueError):
+            return base64.b64decode(value).decode().partition(":")[2]
+    return value
+
+
+def _build_error_response(request: web.BaseRequest, error: Exception) -> web.Response:
+    status = next(code for kind, code in _HTTP_STATUSES if isinstance(error, kind))
+    headers = {"Content-Type": "application/json"}
+    if isinstance(error, PermissionDeniedError) and request.method == "GET":
+        # Makes a browser prompt for the token.
+        status, headers["WWW-Authenticate"] = 401, 'Basic realm="Shardwire"'
+    body = msgspec.json.encode(protocol.describe_error(request.path, error))
+    return web.Response(status=status, body=body, headers=headers)
+
+
+async def _read_body(request: web.BaseRequest) -> bytes:
+    if not request.body_exists:
+        return b""
+    size = request.content_length
+    if size is None:
+        raise InvalidRequestError("a request with a body needs a Content-Length header")
+    check_limit("request size in bytes", size, MAX_REQUEST_BYTES)
+    try:
+        async with asyncio.timeout(protocol.SERVER_IDLE_TIMEOUT):
+            return await request.content.readexactly(size)
+    except (OSError, EOFError, web.RequestPayloadError):
+        raise OverloadedError(f"the request body of {size} bytes did not arrive") from None
+
+
+@contextmanager
+def _send_heartbeats(request: web.BaseRequest) -> Iterator[None]:
+    if protocol.HEARTBEAT_HEADER not in request.headers:
+        yield
+        return
+    loop = asyncio.get_running_loop()
+
+    def send_heartbeat() -> None:
+        nonlocal timer
+        if request.transport is not None and not request.transport.is_closing():
+            request.transport.write(protocol.HEARTBEAT_RESPONSE)
+            timer = loop.call_later(protocol.HEARTBEAT_INTERVAL, send_heartbeat)
+
+    timer = loop.call_later(protocol.HEARTBEAT_INTERVAL, send_heartbeat)
+    try:
+        yield
+    finally:
+        timer.cancel()

@@ -1,0 +1,66 @@
+"""What a caller needs to verify a node and to authenticate to it."""
+
+import ssl
+from dataclasses import dataclass, field
+from functools import cached_property
+from pathlib import Path
+from typing import Protocol
+
+from shardwire.config import ANY_NODE
+from shardwire.errors import InvalidRequestError
+
+
+class Credentials(Protocol):
+    """Implemented by ClientCredentials for users and by NodeCredentials for nodes."""
+
+    @property
+    def token(self) -> str | None: ...
+
+    @property
+    def tls(self) -> bool: ...
+
+    def get_client_context(self, cluster: str) -> ssl.SSLContext: ...
+
+
+@dataclass(frozen=True)
+class ClientCredentials:
+    """A user's credentials. `ca_certificate` is the cluster's CA certificate as PEM text."""
+
+    cluster: str
+    ca_certificate: str = field(repr=False)
+    token: str | None = field(repr=False)
+    tls: bool = True
+
+    def __post_init__(self) -> None:
+        if self.token and not (self.token.isascii() and self.token.isprintable()):
+            raise InvalidRequestError("token must contain only printable ASCII characters")
+
+    def get_client_context(self, cluster: str) -> ssl.SSLContext:
+        return self._context
+
+    @cached_property
+    def _context(self) -> ssl.SSLContext:
+        return create_tls_context(ssl.PROTOCOL_TLS_CLIENT, self.ca_certificate)
+
+
+def create_tls_context(protocol: int, ca_certificates: str) -> ssl.SSLContext:
+    """Create a TLS 1.3 context that trusts only `ca_certificates` (PEM text)."""
+    context = ssl.SSLContext(protocol)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    try:
+        context.load_verify_locations(cadata=ca_certificates)
+    except (ssl.SSLError, TypeError, ValueError) as error:
+        raise InvalidRequestError(f"the CA certificate is not valid PEM text: {error}") from None
+    return context
+
+
+def get_server_name(node: int) -> str:
+    """Return the name to verify in a node's certificate. It is never resolved through DNS."""
+    return "node.shardwire.internal" if node == ANY_NODE else f"node-{node}.shardwire.internal"
+
+
+def read_credential(path: str | Path) -> str:
+    try:
+        return Path(path).read_text(encoding="ascii").strip()
+    except (OSError, UnicodeDecodeError) as error:
+        raise InvalidRequestError(f"cannot read credential file {path}: {error}") from None

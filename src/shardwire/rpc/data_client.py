@@ -1,0 +1,171 @@
+"""Blocking calls to data ports, for workers and for users' clients."""
+
+import socket
+import ssl
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from functools import partial
+from typing import Generic
+
+from shardwire.errors import NodeUnreachableError
+from shardwire.model import NodeAddress
+from shardwire.rpc.connection import Connection
+from shardwire.rpc.credentials import Credentials, get_server_name
+from shardwire.rpc.endpoint import Empty, Endpoint, Request, Response
+from shardwire.rpc.frames import Frame, decode_response
+from shardwire.rpc.payload import Buffer, PayloadReader
+from shardwire.rpc.pool import ConnectionPool
+from shardwire.rpc.protocol import AUTHENTICATE, TokenMessage, build_unreachable_error
+from shardwire.rpc.sockets import abort_socket, create_socket
+
+_MIN_TIMEOUT = 0.001
+
+
+class CallHandle:
+    """Lets another thread observe or abort a call."""
+
+    def __init__(self) -> None:
+        self.received_bytes = 0
+        self.is_aborted = False
+        self._lock = threading.Lock()
+        self._stream: socket.socket | None = None
+
+    def abort(self) -> None:
+        """Fail the current call, and any later one, with NodeUnreachableError."""
+        with self._lock:
+            self.is_aborted = True
+            if self._stream is not None:
+                abort_socket(self._stream)
+
+    def _attach(self, stream: socket.socket) -> None:
+        with self._lock:
+            if self.is_aborted:
+                raise ConnectionAbortedError("the call was aborted")
+            self._stream = stream
+
+    def _detach(self) -> None:
+        with self._lock:
+            self._stream = None
+
+    def _count_bytes(self, byte_count: int) -> None:
+        self.received_bytes += byte_count
+
+
+class OpenCall(Generic[Response]):
+    """A response whose payload is still to be read."""
+
+    def __init__(
+        self,
+        response: Response,
+        reader: PayloadReader,
+        build_error: Callable[[OSError], NodeUnreachableError],
+    ) -> None:
+        self.response = response
+        self.payload_size = reader.remaining_bytes
+        self._reader = reader
+        self._build_error = build_error
+
+    def read_into(self, buffer: Buffer) -> None:
+        """Fill `buffer` with the next bytes of the payload."""
+        try:
+            self._reader.read_into(buffer)
+        except OSError as error:
+            raise self._build_error(error) from error
+
+
+class DataClient:
+    """Thread-safe. A request that fails on a pooled connection is repeated on a new one."""
+
+    def __init__(self, credentials: Credentials) -> None:
+        self._credentials = credentials
+        self._pool = ConnectionPool[Connection](lambda connection: connection.stream.close())
+
+    def close(self) -> None:
+        self._pool.close()
+
+    def call(
+        self,
+        address: NodeAddress,
+        endpoint: Endpoint[Request, Response],
+        request: Request,
+        *,
+        timeout: float,
+        payload: Sequence[Buffer] = (),
+        handle: CallHandle | None = None,
+    ) -> tuple[Response, memoryview]:
+        with self.open_call(
+            address, endpoint, request, timeout=timeout, payload=payload, handle=handle
+        ) as call:
+            reply_payload = memoryview(bytearray(call.payload_size))
+            call.read_into(reply_payload)
+            return call.response, reply_payload
+
+    @contextmanager
+    def open_call(
+        self,
+        address: NodeAddress,
+        endpoint: Endpoint[Request, Response],
+        request: Request,
+        *,
+        timeout: float,
+        payload: Sequence[Buffer] = (),
+        handle: CallHandle | None = None,
+    ) -> Iterator[OpenCall[Response]]:
+        """Call `endpoint`. `timeout` limits inactivity, not the duration of the call."""
+        handle = handle or CallHandle()
+        build_error = partial(build_unreachable_error, address, address.data_port, endpoint.name)
+
+        def exchange_frames(connection: Connection) -> Frame:
+            connection.send_frame(endpoint.name, request, payload)
+            return connection.receive_frame()
+
+        try:
+            connection, frame = self._start_call(address, exchange_frames, timeout, handle)
+        except OSError as error:
+            raise build_error(error) from error
+        reader = connection.open_payload(frame, handle._count_bytes)
+        try:
+            yield OpenCall(decode_response(frame, endpoint.response_type), reader, build_error)
+        finally:
+            handle._detach()
+            if reader.remaining_bytes or handle.is_aborted:
+                connection.stream.close()
+            else:
+                self._pool.release(address, connection)
+
+    def _start_call(
+        self,
+        address: NodeAddress,
+        exchange_frames: Callable[[Connection], Frame],
+        timeout: float,
+        handle: CallHandle,
+    ) -> tuple[Connection, Frame]:
+        pooled = self._pool.acquire(address)
+        while True:
+            connection = pooled or self._create_connection(address)
+            try:
+                connection.stream.settimeout(max(timeout, _MIN_TIMEOUT))
+                handle._attach(connection.stream)
+                if pooled is None:
+                    self._connect(connection, address)
+                return connection, exchange_frames(connection)
+            except BaseException as error:
+                handle._detach()
+                connection.stream.close()
+                is_stale = pooled is not None and isinstance(error, ConnectionError | ssl.SSLError)
+                if not is_stale or handle.is_aborted:
+                    raise
+                pooled = None
+
+    def _create_connection(self, address: NodeAddress) -> Connection:
+        stream = self._credentials.get_client_context(address.cluster).wrap_socket(
+            create_socket(address.host), server_hostname=get_server_name(address.node)
+        )
+        return Connection(stream, tls=self._credentials.tls)
+
+    def _connect(self, connection: Connection, address: NodeAddress) -> None:
+        connection.stream.connect((address.host, address.data_port))
+        if token := self._credentials.token:
+            connection.send_frame(AUTHENTICATE.name, TokenMessage(token))
+            decode_response(connection.receive_frame(), Empty)

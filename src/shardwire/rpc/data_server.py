@@ -1,0 +1,140 @@
+"""Authenticates data-port requests and dispatches them to blocking handlers."""
+
+from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+
+from shardwire.errors import InvalidRequestError, PermissionDeniedError, ShardwireError
+from shardwire.rpc.admission import ConnectionTable, PayloadBudget
+from shardwire.rpc.data_listener import AcceptedConnection, DataListener
+from shardwire.rpc.endpoint import Caller, Empty, Endpoint, Request, Response
+from shardwire.rpc.frames import FAILURE, SUCCESS, Frame
+from shardwire.rpc.node_credentials import NodeCredentials
+from shardwire.rpc.payload import Buffer, PayloadReader, view_bytes
+from shardwire.rpc.protocol import (
+    AUTHENTICATE,
+    TokenMessage,
+    check_access,
+    decode_msgpack,
+    describe_error,
+)
+from shardwire.rpc.sockets import create_listener
+
+_MAX_UNAUTHENTICATED_MESSAGE_BYTES = 16 << 10
+
+
+@dataclass(slots=True)
+class DataCall:
+    caller: Caller
+    payload: memoryview
+    # Closed after the reply is sent, so it can keep the memory of `reply_payload` valid.
+    resources: ExitStack
+    reply_payload: list[Buffer] = field(default_factory=list)
+
+
+class DataServer:
+    """`authenticate_token` runs on each request of a user, so revocation covers open sockets."""
+
+    def __init__(
+        self, credentials: NodeCredentials, authenticate_token: Callable[[str], Caller]
+    ) -> None:
+        self.endpoints: dict[str, Endpoint[Any, Any]] = {}
+        self._handlers: dict[str, Callable[[Any, DataCall], object]] = {}
+        self._credentials = credentials
+        self._authenticate_token = authenticate_token
+        self._table = ConnectionTable()
+        self._payload_budget = PayloadBudget()
+        self.register(AUTHENTICATE, lambda request, call: Empty())
+
+    def register(
+        self,
+        endpoint: Endpoint[Request, Response],
+        handler: Callable[[Request, DataCall], Response],
+    ) -> None:
+        if endpoint.name in self.endpoints:
+            raise ValueError(f"data endpoint {endpoint.name!r} is already registered")
+        self.endpoints[endpoint.name] = endpoint
+        self._handlers[endpoint.name] = handler
+
+    def listen(self, host: str, port: int) -> DataListener:
+        """Serve on background threads until the returned listener is closed."""
+        return DataListener(
+            create_listener(host, port), self._credentials, self._table, self._serve_request
+        )
+
+    def _serve_request(self, connection: AcceptedConnection) -> bool:
+        try:
+            frame = self._receive_frame(connection)
+        except ShardwireError as error:
+            # The offset of the next frame is unknown, so the connection cannot be reused.
+            connection.send_frame(FAILURE, describe_error("frame", error))
+            return False
+        reader = connection.open_payload(frame)
+        with ExitStack() as resources:
+            try:
+                caller = self._authenticate(connection, frame)
+                request = self._decode_request(frame, caller)
+                call = DataCall(caller, self._receive_payload(reader, resources), resources)
+            except ShardwireError as error:
+                # The caller reads the error only after it has sent its whole payload.
+                reader.discard()
+                connection.send_frame(FAILURE, describe_error(frame.name, error))
+                return connection.caller is not None
+            self._run_handler(connection, frame.name, request, call)
+        return True
+
+    def _receive_frame(self, connection: AcceptedConnection) -> Frame:
+        if connection.caller is None:
+            certificate = connection.stream.getpeercert(binary_form=True)
+            if certificate is None:
+                return connection.receive_frame(_MAX_UNAUTHENTICATED_MESSAGE_BYTES)
+            self._assign_caller(connection, self._credentials.identify_node(certificate))
+        return connection.receive_frame()
+
+    def _authenticate(self, connection: AcceptedConnection, frame: Frame) -> Caller:
+        if connection.caller is None and frame.name == AUTHENTICATE.name:
+            connection.token = decode_msgpack(frame.message, TokenMessage).token
+        if connection.token is not None:
+            self._assign_caller(connection, self._authenticate_token(connection.token))
+        if connection.caller is None:
+            raise PermissionDeniedError("the connection has neither a token nor a node certificate")
+        return connection.caller
+
+    def _assign_caller(self, connection: AcceptedConnection, caller: Caller) -> None:
+        self._table.assign_caller(connection.stream, caller)
+        connection.caller = caller
+
+    def _decode_request(self, frame: Frame, caller: Caller) -> object:
+        endpoint = self.endpoints.get(frame.name)
+        if endpoint is None:
+            raise InvalidRequestError(f"unknown data endpoint {frame.name!r}")
+        check_access(endpoint.name, endpoint.access, caller)
+        return decode_msgpack(frame.message, endpoint.request_type)
+
+    def _receive_payload(self, reader: PayloadReader, resources: ExitStack) -> memoryview:
+        size = reader.remaining_bytes
+        if not size:
+            return memoryview(b"")
+        self._payload_budget.acquire(size)
+        resources.callback(self._payload_budget.release, size)
+        # np.empty commits no pages, so a declared size costs memory only as its bytes arrive.
+        payload = view_bytes(np.empty(size, np.uint8))
+        reader.read_into(payload)
+        return payload
+
+    def _run_handler(
+        self, connection: AcceptedConnection, name: str, request: object, call: DataCall
+    ) -> None:
+        try:
+            response = self._handlers[name](request, call)
+        except Exception as error:
+            connection.send_frame(FAILURE, describe_error(name, error))
+            return
+        try:
+            connection.send_frame(SUCCESS, response, call.reply_payload)
+        except InvalidRequestError as error:
+            # The response is above a size limit, and no byte of it was sent.
+            connection.send_frame(FAILURE, describe_error(name, error))

@@ -1,0 +1,143 @@
+"""Bulk payloads, which follow their frame on the TCP stream but bypass the TLS record layer.
+
+The ssl module makes system calls and reacquires the GIL for every 16 KiB record. A payload is
+instead encrypted with AES-256-GCM in larger segments. Its key is random, is used for that payload
+only, and travels with the payload size inside TLS. A segment's nonce is its index, so a modified,
+reordered, replayed or truncated segment fails. journal/payload-encryption.md has the measurements.
+"""
+
+import socket
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, TypeAlias
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+# Any C-contiguous object with the buffer protocol. Python 3.11 has no type for it.
+Buffer: TypeAlias = Any
+
+# Small enough that a segment stays in the L2 cache between the cipher and the socket.
+SEGMENT_BYTES = 256 << 10
+_TAG_BYTES = 16
+_NONCE_BYTES = 12
+_EMPTY = memoryview(b"")
+
+
+def view_bytes(buffer: Buffer) -> memoryview:
+    view = memoryview(buffer)
+    return view.cast("B") if view.nbytes else _EMPTY
+
+
+def send_payload(stream: socket.socket, views: Sequence[memoryview], key: bytes) -> None:
+    """Send the concatenation of `views`, unencrypted if `key` is empty."""
+    if not key:
+        for segment in _split_segments(views):
+            _send_all(stream, segment)
+        return
+    cipher = AESGCM(key)
+    scratch = _allocate_scratch(sum(map(len, views)))
+    for index, segment in enumerate(_split_segments(views)):
+        ciphertext = scratch[: len(segment) + _TAG_BYTES]
+        cipher.encrypt_into(index.to_bytes(_NONCE_BYTES), segment, None, ciphertext)
+        _send_all(stream, ciphertext)
+
+
+class PayloadReader:
+    """Reads one payload. `on_progress` receives the byte count of each socket read."""
+
+    def __init__(
+        self, stream: socket.socket, size: int, key: bytes, on_progress: Callable[[int], None]
+    ) -> None:
+        self.remaining_bytes = size
+        self._stream = stream
+        self._on_progress = on_progress
+        self._cipher = AESGCM(key) if key else None
+        self._segment_index = 0
+        self._ciphertext = self._plaintext = self._unread = _EMPTY
+
+    def read_into(self, buffer: Buffer) -> None:
+        """Fill `buffer` with the next bytes of the payload."""
+        output = view_bytes(buffer)
+        if len(output) > self.remaining_bytes:
+            raise ConnectionError(
+                f"payload has {self.remaining_bytes} bytes left, expected {len(output)}"
+            )
+        if self._cipher is None:
+            self._receive_all(output)
+            self.remaining_bytes -= len(output)
+            return
+        while output:
+            count = self._decrypt_next(self._cipher, output)
+            self.remaining_bytes -= count
+            output = output[count:]
+
+    def discard(self) -> None:
+        scratch = _allocate_scratch(self.remaining_bytes)
+        while self.remaining_bytes:
+            self.read_into(scratch[: min(self.remaining_bytes, SEGMENT_BYTES)])
+
+    def _decrypt_next(self, cipher: AESGCM, output: memoryview) -> int:
+        """Write at most one segment to `output` and return the byte count."""
+        if not self._unread:
+            size = min(self.remaining_bytes, SEGMENT_BYTES)
+            if size <= len(output):
+                self._receive_segment(cipher, output[:size])
+                return size
+            self._plaintext = self._plaintext or _allocate_scratch(size)
+            self._receive_segment(cipher, self._plaintext[:size])
+            self._unread = self._plaintext[:size]
+        count = min(len(output), len(self._unread))
+        output[:count] = self._unread[:count]
+        self._unread = self._unread[count:]
+        return count
+
+    def _receive_segment(self, cipher: AESGCM, output: memoryview) -> None:
+        self._ciphertext = self._ciphertext or _allocate_scratch(len(output))
+        ciphertext = self._ciphertext[: len(output) + _TAG_BYTES]
+        self._receive_all(ciphertext)
+        index = self._segment_index
+        try:
+            cipher.decrypt_into(index.to_bytes(_NONCE_BYTES), ciphertext, None, output)
+        except InvalidTag:
+            raise ConnectionError(f"payload segment {index} failed authentication") from None
+        self._segment_index += 1
+
+    def _receive_all(self, output: memoryview) -> None:
+        # The base class reads the TCP stream. OpenSSL has not consumed these bytes, because the
+        # ssl module leaves read-ahead disabled.
+        while output:
+            count = socket.socket.recv_into(self._stream, output)
+            if not count:
+                raise ConnectionResetError("connection closed inside a payload")
+            self._on_progress(count)
+            output = output[count:]
+
+
+def _allocate_scratch(payload_size: int) -> memoryview:
+    return memoryview(bytearray(min(payload_size, SEGMENT_BYTES) + _TAG_BYTES))
+
+
+def _send_all(stream: socket.socket, content: memoryview) -> None:
+    # sendall would apply the timeout to the whole buffer instead of to inactivity.
+    while content:
+        content = content[socket.socket.send(stream, content) :]
+
+
+def _split_segments(views: Sequence[memoryview]) -> Iterator[memoryview]:
+    """Yield SEGMENT_BYTES at a time, copying only the segments that span several views."""
+    pieces: list[memoryview] = []
+    free_bytes = SEGMENT_BYTES
+    for view in views:
+        while view:
+            pieces.append(view[:free_bytes])
+            view = view[free_bytes:]
+            free_bytes -= len(pieces[-1])
+            if not free_bytes:
+                yield _join_views(pieces)
+                pieces, free_bytes = [], SEGMENT_BYTES
+    if pieces:
+        yield _join_views(pieces)
+
+
+def _join_views(views: Sequence[memoryview]) -> memoryview:
+    return views[0] if len(views) == 1 else memoryview(b"".join(views))

@@ -1,0 +1,126 @@
+"""The parts of the wire protocol that the control and data ports share."""
+
+import logging
+from functools import cache
+from typing import Any, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from shardwire import errors
+from shardwire.config import ANY_NODE
+from shardwire.errors import (
+    InvalidRequestError,
+    NodeUnreachableError,
+    PermissionDeniedError,
+    ShardwireError,
+    VersionMismatchError,
+)
+from shardwire.model import NodeAddress
+from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
+
+logger = logging.getLogger(__name__)
+
+Message = TypeVar("Message")
+
+PROTOCOL_VERSION = 1
+
+# A client that sends this header gets an interim response at each interval while its request
+# runs, which distinguishes a slow request from a paused or partitioned node.
+HEARTBEAT_HEADER = "Shardwire-Heartbeat"
+HEARTBEAT_RESPONSE = b"HTTP/1.1 102 Processing\r\n\r\n"
+HEARTBEAT_INTERVAL = 0.25
+
+# Clients close idle connections first, so a request rarely races with the server's close.
+CLIENT_IDLE_TIMEOUT = 15.0
+SERVER_IDLE_TIMEOUT = 20.0
+
+_MAX_ERROR_LENGTH = 8192
+_ERROR_TYPES = {
+    name: value
+    for name, value in vars(errors).items()
+    if isinstance(value, type) and issubclass(value, ShardwireError)
+}
+
+
+class ErrorMessage(Struct, frozen=True):
+    error: str
+    message: str
+
+    def to_exception(self) -> ShardwireError:
+        return _ERROR_TYPES.get(self.error, ShardwireError)(self.message)
+
+
+class TokenMessage(Struct, frozen=True):
+    token: str
+
+
+# A user's first call on a data connection.
+AUTHENTICATE = Endpoint("authenticate", TokenMessage, Empty, Access.USER)
+
+
+def describe_error(endpoint_name: str, error: Exception) -> ErrorMessage:
+    """Convert a handler's exception to its wire form, and log it if it is unexpected."""
+    if not isinstance(error, ShardwireError):
+        logger.error("endpoint %s failed", endpoint_name, exc_info=error)
+        error = ShardwireError(f"internal error in {endpoint_name}: {error!r}")
+    name = next(base.__name__ for base in type(error).__mro__ if base.__name__ in _ERROR_TYPES)
+    message = str(error)[:_MAX_ERROR_LENGTH].encode(errors="replace").decode()
+    return ErrorMessage(name, message)
+
+
+def check_version(version: str) -> None:
+    if version != str(PROTOCOL_VERSION):
+        raise VersionMismatchError(
+            f"received protocol version {version}, but only {PROTOCOL_VERSION} is supported"
+        )
+
+
+def check_access(endpoint_name: str, access: Access, caller: Caller) -> None:
+    if caller.kind not in access:
+        raise PermissionDeniedError(f"{describe_caller(caller)} may not call {endpoint_name}")
+
+
+def describe_caller(caller: Caller) -> str:
+    return f"{'user' if caller.kind is Access.USER else 'cluster'} {caller.name!r}"
+
+
+def get_endpoint_path(endpoint_name: str) -> str:
+    return f"/v{PROTOCOL_VERSION}/{endpoint_name}"
+
+
+def build_unreachable_error(
+    address: NodeAddress, port: int, endpoint_name: str, cause: BaseException
+) -> NodeUnreachableError:
+    node = "a node" if address.node == ANY_NODE else f"node {address.node}"
+    return NodeUnreachableError(
+        f"{endpoint_name} failed on {node} of {address.cluster!r} at {address.host}:{port}: "
+        f"{str(cause) or type(cause).__name__}"
+    )
+
+
+_get_json_decoder = cache(msgspec.json.Decoder)
+_get_msgpack_decoder = cache(msgspec.msgpack.Decoder)
+
+
+def decode_json(content: bytes | bytearray, message_type: type[Message]) -> Message:
+    return _decode_message(_get_json_decoder, content, message_type)
+
+
+def decode_msgpack(content: bytes | memoryview, message_type: type[Message]) -> Message:
+    return _decode_message(_get_msgpack_decoder, content, message_type)
+
+
+def _decode_message(get_decoder: Any, content: object, message_type: type[Message]) -> Message:
+    try:
+        message: Message = get_decoder(message_type).decode(content)
+    except (msgspec.MsgspecError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidRequestError(f"malformed {message_type.__name__}: {error}") from None
+    return message
+
+
+def encode_json(message: object) -> bytes:
+    try:
+        return msgspec.json.encode(message)
+    except (TypeError, ValueError, OverflowError) as error:
+        raise InvalidRequestError(f"invalid {type(message).__name__}: {error}") from None

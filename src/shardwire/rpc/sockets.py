@@ -1,0 +1,45 @@
+"""TCP socket options and life cycle."""
+
+import socket
+from contextlib import suppress
+
+from shardwire.errors import InvalidRequestError
+
+_LISTEN_BACKLOG = 4096
+
+
+def create_listener(host: str, port: int) -> socket.socket:
+    family = _get_family(host)
+    try:
+        listener = socket.create_server((host, port), family=family, backlog=_LISTEN_BACKLOG)
+    except OSError as error:
+        raise InvalidRequestError(f"cannot listen on {host}:{port}: {error}") from None
+    # Accepted sockets inherit the options.
+    _set_options(listener)
+    listener.setblocking(False)
+    return listener
+
+
+def create_socket(host: str) -> socket.socket:
+    """Create a socket that can connect to `host`."""
+    stream = socket.socket(_get_family(host))
+    _set_options(stream)
+    return stream
+
+
+def abort_socket(stream: socket.socket) -> None:
+    """Fail every pending and future operation on `stream`. Its owner still closes it."""
+    # SSLSocket.shutdown would also remove the TLS layer while another thread is using it.
+    with suppress(OSError):
+        socket.socket.shutdown(stream, socket.SHUT_RDWR)
+
+
+def _get_family(host: str) -> socket.AddressFamily:
+    return socket.AF_INET6 if ":" in host else socket.AF_INET
+
+
+def _set_options(stream: socket.socket) -> None:
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    # CUBIC needs less sender CPU than BBR. The kernel may not permit it for this user.
+    with suppress(OSError):
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")

@@ -1,0 +1,1 @@
+"""Credentials, users, grants, capabilities and the audit log."""

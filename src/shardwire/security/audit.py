@@ -1,0 +1,65 @@
+"""One node's audit log: a JSON line for each change, pull and denial that the node handled."""
+
+import logging
+import os
+from collections import deque
+from contextlib import suppress
+from datetime import UTC, datetime
+from pathlib import Path
+
+import msgspec
+
+from shardwire.limits import MAX_NAME_LENGTH
+from shardwire.rpc.endpoint import Access, Caller
+from shardwire.security.messages import AuditEvent, AuditRequest
+from shardwire.security.principals import PrincipalKind
+
+logger = logging.getLogger(__name__)
+
+_decoder = msgspec.json.Decoder(AuditEvent)
+
+
+def get_principal_kind(caller: Caller) -> PrincipalKind:
+    return "user" if caller.kind is Access.USER else "cluster"
+
+
+class AuditLog:
+    def __init__(self, state_directory: str | Path, node: int) -> None:
+        self._path = Path(state_directory) / "audit.jsonl"
+        self._node = node
+
+    def record(self, caller: Caller, action: str, array: str | None, /, **details: object) -> None:
+        event = AuditEvent(
+            time=datetime.now(UTC),
+            node=self._node,
+            kind=get_principal_kind(caller),
+            name=caller.name,
+            action=action,
+            # A denied request can carry any string as the name.
+            array=array and array[: MAX_NAME_LENGTH + 1],
+            details=details,
+        )
+        line = msgspec.json.encode(event, enc_hook=str) + b"\n"
+        try:
+            # Opening the file for each event lets logrotate rename it without a signal.
+            with open(self._path, "ab", opener=_open_private) as file:
+                file.write(line)
+        except OSError as error:
+            # The action already took effect, so the request must not report a failure.
+            logger.error("cannot write audit event %s: %s", line.decode().strip(), error)
+
+    def read_events(self, request: AuditRequest) -> list[AuditEvent]:
+        """Return the latest matching events, oldest first."""
+        events = deque[AuditEvent](maxlen=request.limit)
+        with suppress(FileNotFoundError), open(self._path, "rb") as file:
+            for line in file:
+                # A power loss or a full disk can leave a partial line.
+                with suppress(msgspec.DecodeError):
+                    event = _decoder.decode(line)
+                    if request.array in (None, event.array) and request.name in (None, event.name):
+                        events.append(event)
+        return list(events)
+
+
+def _open_private(path: str, flags: int) -> int:
+    return os.open(path, flags, 0o600)

@@ -1,0 +1,148 @@
+"""Control-port handlers for users, tokens, grants and the audit log."""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+
+from shardwire.context import ControlContext
+from shardwire.errors import DataUnavailableError, InvalidRequestError
+from shardwire.model import NodeAddress
+from shardwire.rpc.endpoint import Caller, Empty
+from shardwire.rpc.protocol import TokenMessage
+from shardwire.security import messages
+from shardwire.security.messages import AuditEvent, AuditReport, AuditRequest
+from shardwire.security.principals import ALL_ARRAYS, Grant, Principal
+from shardwire.security.tokens import get_token_id
+
+_AUDIT_READ_TIMEOUT = 10.0
+_AUDIT_READ_CONCURRENCY = 32
+
+_UserRequest = messages.TokenRequest | messages.RevokeTokenRequest | messages.DropUserRequest
+
+
+class PrincipalService:
+    def __init__(self, context: ControlContext) -> None:
+        self._config = context.config
+        self._authorizer = context.authorizer
+        self._registry = context.authorizer.registry
+        self._audit = context.audit
+
+    async def create_user(self, request: messages.TokenRequest, caller: Caller) -> Empty:
+        await self._authorizer.require(caller, "admin", ALL_ARRAYS)
+        # Pins and tickets identify their holder, a user or a cluster, by name alone.
+        if request.user in (self._config.cluster, *(peer.cluster for peer in self._config.peers)):
+            raise InvalidRequestError(f"user name {request.user!r} is the name of a cluster")
+        await self._registry.update_principal(
+            "user", request.user, request.request_id, lambda user: user.create(request.token_hash)
+        )
+        token_id = get_token_id(request.token_hash)
+        self._audit.record(caller, "create_user", None, user=request.user, token_id=token_id)
+        return Empty()
+
+    async def drop_user(self, request: messages.DropUserRequest, caller: Caller) -> Empty:
+        await self._update_user(request, caller, Principal.drop)
+        self._audit.record(caller, "drop_user", None, user=request.user)
+        return Empty()
+
+    async def create_token(self, request: messages.TokenRequest, caller: Caller) -> Empty:
+        await self._update_user(request, caller, lambda user: user.add_token(request.token_hash))
+        token_id = get_token_id(request.token_hash)
+        self._audit.record(caller, "create_token", None, user=request.user, token_id=token_id)
+        return Empty()
+
+    async def revoke_token(self, request: messages.RevokeTokenRequest, caller: Caller) -> Empty:
+        token_id = request.token_id
+        await self._update_user(request, caller, lambda user: user.remove_token(token_id))
+        self._audit.record(caller, "revoke_token", None, user=request.user, token_id=token_id)
+        return Empty()
+
+    async def change_grants(
+        self,
+        action: str,
+        change: Callable[[Principal, Grant], Principal],
+        request: messages.GrantRequest,
+        caller: Caller,
+    ) -> Empty:
+        kind, name, grant = request.kind, request.name, request.grant
+        await self._authorizer.require(caller, "admin", grant.pattern)
+        await self._registry.check_exists(kind, name, request.request_id)
+        await self._registry.update_principal(
+            kind, name, request.request_id, lambda principal: change(principal, grant)
+        )
+        self._audit.record(
+            caller, action, grant.pattern, permission=grant.permission, grantee=f"{kind} {name}"
+        )
+        return Empty()
+
+    async def list_principals(self, request: Empty, caller: Caller) -> messages.PrincipalList:
+        """List every principal for a cluster admin, and only the caller for other users."""
+        is_admin = await self._authorizer.is_allowed(caller, "admin", ALL_ARRAYS)
+        return messages.PrincipalList(
+            [
+                messages.PrincipalInfo(
+                    item.kind, item.name, tuple(map(get_token_id, item.token_hashes)), item.grants
+                )
+                for item in await self._registry.list_principals()
+                if is_admin or (item.kind, item.name) == ("user", caller.name)
+            ]
+        )
+
+    async def verify_token(self, request: TokenMessage, caller: Caller) -> Empty:
+        # The worker caches the result, and two caches in series would double the staleness.
+        await self._authorizer.authenticate_token(
+            request.token, needs_catalog=False, use_cache=False
+        )
+        return Empty()
+
+    async def _update_user(
+        self, request: _UserRequest, caller: Caller, change: Callable[[Principal], Principal]
+    ) -> None:
+        await self._authorizer.require(caller, "admin", ALL_ARRAYS)
+        await self._registry.check_exists("user", request.user, request.request_id)
+        await self._registry.update_principal("user", request.user, request.request_id, change)
+
+
+async def read_node_audit_log(
+    context: ControlContext, request: AuditRequest, caller: Caller
+) -> AuditReport:
+    return AuditReport(await asyncio.to_thread(context.audit.read_events, request))
+
+
+async def read_audit_log(
+    context: ControlContext, request: AuditRequest, caller: Caller
+) -> AuditReport:
+    await context.authorizer.require(caller, "admin", request.array or ALL_ARRAYS)
+    events: list[AuditEvent] = []
+    unreachable_nodes: list[int] = []
+    semaphore = asyncio.Semaphore(_AUDIT_READ_CONCURRENCY)
+
+    async def merge_events(address: NodeAddress) -> None:
+        try:
+            async with semaphore:
+                report = await context.rpc.call_control(
+                    address, messages.READ_NODE_AUDIT_LOG, request, timeout=_AUDIT_READ_TIMEOUT
+                )
+        except DataUnavailableError:
+            unreachable_nodes.append(address.node)
+            return
+        events[:] = sorted(events + report.events, key=lambda event: event.time)[-request.limit :]
+
+    members = context.membership.list_members()
+    await asyncio.gather(*(merge_events(member.address) for member in members))
+    return AuditReport(events, tuple(sorted(unreachable_nodes)))
+
+
+def register_control(context: ControlContext) -> None:
+    service, register = PrincipalService(context), context.server.register
+    register(messages.CREATE_USER, service.create_user)
+    register(messages.DROP_USER, service.drop_user)
+    register(messages.CREATE_TOKEN, service.create_token)
+    register(messages.REVOKE_TOKEN, service.revoke_token)
+    register(messages.GRANT_ACCESS, partial(service.change_grants, "grant", Principal.add_grant))
+    register(
+        messages.REVOKE_ACCESS, partial(service.change_grants, "revoke", Principal.remove_grant)
+    )
+    register(messages.LIST_PRINCIPALS, service.list_principals)
+    register(messages.VERIFY_TOKEN, service.verify_token)
+    register(messages.READ_AUDIT_LOG, partial(read_audit_log, context))
+    register(messages.READ_NODE_AUDIT_LOG, partial(read_node_audit_log, context))

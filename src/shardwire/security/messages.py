@@ -1,0 +1,88 @@
+"""Endpoints for users, tokens, grants and the audit log."""
+
+from datetime import datetime
+from typing import Annotated, Any
+
+from msgspec import Meta, Struct
+
+from shardwire.rpc.endpoint import Access, Empty, Endpoint
+from shardwire.rpc.protocol import TokenMessage
+from shardwire.security.principals import Grant, PrincipalKind
+
+# A process reuses a principal's record for this long after it began to read it. Every change
+# waits this long before it is acknowledged, so it is then in effect on both ports of every node.
+PRINCIPAL_CACHE_SECONDS = 0.5
+
+RequestId = Annotated[str, Meta(min_length=1, max_length=64)]
+
+
+class TokenRequest(Struct, frozen=True):
+    """The client generates the token, so that a retry names the same one."""
+
+    request_id: RequestId
+    user: str
+    token_hash: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+
+
+class RevokeTokenRequest(Struct, frozen=True):
+    request_id: RequestId
+    user: str
+    token_id: str
+
+
+class DropUserRequest(Struct, frozen=True):
+    request_id: RequestId
+    user: str
+
+
+class GrantRequest(Struct, frozen=True):
+    request_id: RequestId
+    kind: PrincipalKind
+    name: str
+    grant: Grant
+
+
+class PrincipalInfo(Struct, frozen=True):
+    kind: PrincipalKind
+    name: str
+    token_ids: tuple[str, ...]
+    grants: tuple[Grant, ...]
+
+
+class PrincipalList(Struct, frozen=True):
+    principals: list[PrincipalInfo]
+
+
+class AuditEvent(Struct, frozen=True):
+    time: datetime
+    node: int
+    kind: PrincipalKind
+    name: str
+    action: str
+    array: str | None
+    details: dict[str, Any]
+
+
+class AuditRequest(Struct, frozen=True):
+    array: str | None = None
+    name: str | None = None
+    limit: Annotated[int, Meta(ge=1, le=10_000)] = 100
+
+
+class AuditReport(Struct, frozen=True):
+    """The latest matching events, oldest first. Those on `unreachable_nodes` are missing."""
+
+    events: list[AuditEvent]
+    unreachable_nodes: tuple[int, ...] = ()
+
+
+CREATE_USER = Endpoint("create_user", TokenRequest, Empty, Access.USER)
+DROP_USER = Endpoint("drop_user", DropUserRequest, Empty, Access.USER)
+CREATE_TOKEN = Endpoint("create_token", TokenRequest, Empty, Access.USER)
+REVOKE_TOKEN = Endpoint("revoke_token", RevokeTokenRequest, Empty, Access.USER)
+GRANT_ACCESS = Endpoint("grant_access", GrantRequest, Empty, Access.USER)
+REVOKE_ACCESS = Endpoint("revoke_access", GrantRequest, Empty, Access.USER)
+LIST_PRINCIPALS = Endpoint("list_principals", Empty, PrincipalList, Access.USER)
+READ_AUDIT_LOG = Endpoint("read_audit_log", AuditRequest, AuditReport, Access.USER)
+READ_NODE_AUDIT_LOG = Endpoint("read_node_audit_log", AuditRequest, AuditReport, Access.NODE)
+VERIFY_TOKEN = Endpoint("verify_token", TokenMessage, Empty, Access.NODE)

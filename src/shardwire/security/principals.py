@@ -1,0 +1,105 @@
+"""Users and trusted clusters with their tokens and grants, as pure values."""
+
+from typing import Literal, Self, get_args
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from shardwire import limits
+from shardwire.errors import InvalidRequestError
+from shardwire.security.tokens import ADMIN_USER, get_token_id
+
+# Each permission includes the ones before it.
+Permission = Literal["read", "write", "admin"]
+PERMISSIONS: tuple[Permission, ...] = get_args(Permission)
+PrincipalKind = Literal["user", "cluster"]
+
+ALL_ARRAYS = "*"
+
+
+class Grant(Struct, frozen=True):
+    """`pattern` is an array name, or a name prefix followed by "*"."""
+
+    permission: Permission
+    pattern: str
+
+    def __post_init__(self) -> None:
+        if self.permission not in PERMISSIONS:
+            raise InvalidRequestError(
+                f"unknown permission {self.permission!r}: expected one of {PERMISSIONS}"
+                f"{limits.suggest_name(str(self.permission), PERMISSIONS)}"
+            )
+        if self.pattern != ALL_ARRAYS:
+            limits.validate_name("array", self.pattern.removesuffix("*"))
+
+    def allows(self, permission: Permission, target: str) -> bool:
+        """`target` is an array name, or a pattern all of whose names must be covered."""
+        if PERMISSIONS.index(permission) > PERMISSIONS.index(self.permission):
+            return False
+        if self.pattern.endswith("*"):
+            return target.startswith(self.pattern[:-1])
+        return target == self.pattern
+
+
+CLUSTER_ADMIN = Grant("admin", ALL_ARRAYS)
+
+
+class Principal(Struct, frozen=True):
+    kind: PrincipalKind
+    name: str
+    token_hashes: tuple[str, ...] = ()
+    grants: tuple[Grant, ...] = ()
+    # A dropped user keeps its record, so that a delayed retry cannot create it again.
+    exists: bool = True
+    # The latest applied changes. A retry of one of them has no effect.
+    request_ids: tuple[str, ...] = ()
+
+    def allows(self, permission: Permission, target: str) -> bool:
+        return any(grant.allows(permission, target) for grant in self.grants)
+
+    def create(self, token_hash: str) -> Self:
+        if self.exists:
+            raise InvalidRequestError(f"user {self.name!r} already exists")
+        return replace(self, exists=True, token_hashes=(token_hash,), grants=())
+
+    def drop(self) -> Self:
+        return self._update(exists=False, token_hashes=(), grants=())
+
+    def add_token(self, token_hash: str) -> Self:
+        limits.check_limit("token count", len(self.token_hashes) + 1, limits.MAX_TOKENS_PER_USER)
+        return self._update(token_hashes=(*self.token_hashes, token_hash))
+
+    def remove_token(self, token_id: str) -> Self:
+        token_ids = [get_token_id(token_hash) for token_hash in self.token_hashes]
+        if token_id not in token_ids:
+            # The message omits token_id, in case the caller passed a token by mistake.
+            raise InvalidRequestError(f"unknown token ID: user {self.name!r} has {token_ids}")
+        return self._update(
+            token_hashes=tuple(item for item in self.token_hashes if get_token_id(item) != token_id)
+        )
+
+    def add_grant(self, grant: Grant) -> Self:
+        if self.kind == "cluster" and grant.permission != "read":
+            raise InvalidRequestError(
+                f"cluster {self.name!r} can be granted only 'read', not {grant.permission!r}"
+            )
+        grants = tuple(dict.fromkeys((*self.grants, grant)))
+        limits.check_limit("grant count", len(grants), limits.MAX_GRANTS_PER_PRINCIPAL)
+        return self._update(grants=grants)
+
+    def remove_grant(self, grant: Grant) -> Self:
+        # Succeeding would hide that a wider grant still allows the access.
+        if grant not in self.grants:
+            raise InvalidRequestError(
+                f"{self.kind} {self.name!r} has no {grant}; its grants are {list(self.grants)}"
+            )
+        return self._update(grants=tuple(item for item in self.grants if item != grant))
+
+    def _update(self, **changes: object) -> Self:
+        updated = replace(self, **changes)
+        is_usable_admin = updated.token_hashes and CLUSTER_ADMIN in updated.grants
+        if (self.kind, self.name) == ("user", ADMIN_USER) and not is_usable_admin:
+            raise InvalidRequestError(
+                f"user {ADMIN_USER!r} must keep one token and the admin grant on {ALL_ARRAYS!r}"
+            )
+        return updated

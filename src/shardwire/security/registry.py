@@ -1,0 +1,82 @@
+"""Principals in the catalog. The node configuration supplies those that have no record."""
+
+import asyncio
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from shardwire.catalog import Catalog, Entry, decode_record, encode_record
+from shardwire.catalog.backend import ABSENT
+from shardwire.config import NodeConfig
+from shardwire.errors import InvalidRequestError
+from shardwire.limits import suggest_name, validate_name
+from shardwire.security.messages import PRINCIPAL_CACHE_SECONDS
+from shardwire.security.principals import CLUSTER_ADMIN, Grant, Principal, PrincipalKind
+from shardwire.security.tokens import ADMIN_USER
+
+_KEY_PREFIX = "principals/"
+_REMEMBERED_REQUEST_COUNT = 64
+# Covers timer resolution and clock rate differences between nodes.
+_CACHE_EXPIRY_MARGIN = 0.02
+
+
+class PrincipalRegistry:
+    def __init__(self, config: NodeConfig, catalog: Catalog) -> None:
+        self._catalog = catalog
+        self._initial = {(item.kind, item.name): item for item in _list_initial_principals(config)}
+
+    def get_initial(self, kind: PrincipalKind, name: str) -> Principal:
+        return self._initial.get((kind, name), Principal(kind, name, exists=False))
+
+    async def load_principal(self, kind: PrincipalKind, name: str) -> Principal:
+        return self._decode_entry(kind, name, await self._catalog.get(_get_key(kind, name)))
+
+    async def list_principals(self) -> list[Principal]:
+        entries = await self._catalog.list_prefix(_KEY_PREFIX)
+        stored = (decode_record(entry.value, Principal) for entry in entries)
+        principals = self._initial | {(item.kind, item.name): item for item in stored}
+        return [principals[key] for key in sorted(principals) if principals[key].exists]
+
+    async def check_exists(self, kind: PrincipalKind, name: str, request_id: str) -> None:
+        principal = await self.load_principal(kind, name)
+        if not principal.exists and request_id not in principal.request_ids:
+            names = [item.name for item in await self.list_principals() if item.kind == kind]
+            raise InvalidRequestError(f"unknown {kind} {name!r}{suggest_name(name, names)}")
+
+    async def update_principal(
+        self,
+        kind: PrincipalKind,
+        name: str,
+        request_id: str,
+        change: Callable[[Principal], Principal],
+    ) -> None:
+        """Apply `change` once for `request_id`, and wait until no node caches the old record."""
+        key = _get_key(kind, name)
+        while True:
+            entry = await self._catalog.get(key)
+            principal = self._decode_entry(kind, name, entry)
+            if request_id in principal.request_ids:
+                break
+            request_ids = (*principal.request_ids, request_id)[-_REMEMBERED_REQUEST_COUNT:]
+            record = encode_record(replace(change(principal), request_ids=request_ids))
+            revision = entry.revision if entry else ABSENT
+            if await self._catalog.transact({key: revision}, {key: record}):
+                break
+        await asyncio.sleep(PRINCIPAL_CACHE_SECONDS + _CACHE_EXPIRY_MARGIN)
+
+    def _decode_entry(self, kind: PrincipalKind, name: str, entry: Entry | None) -> Principal:
+        return decode_record(entry.value, Principal) if entry else self.get_initial(kind, name)
+
+
+def _get_key(kind: PrincipalKind, name: str) -> str:
+    validate_name(kind, name)
+    return f"{_KEY_PREFIX}{kind}/{name}"
+
+
+def _list_initial_principals(config: NodeConfig) -> list[Principal]:
+    admin = Principal("user", ADMIN_USER, (config.credentials.admin_token_hash,), (CLUSTER_ADMIN,))
+    principals = [admin]
+    for peer in config.peers:
+        grants = tuple(Grant("read", pattern) for pattern in peer.initial_read_grants)
+        principals.append(Principal("cluster", peer.cluster, grants=grants))
+    return principals
