@@ -1,0 +1,141 @@
+"""Arithmetic on numbers and times. Integers and decimals are exact, and overflow is an error."""
+
+from collections.abc import Callable
+from functools import partial
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from shardwire.expressions.casts import build_cast, unify_operands
+from shardwire.expressions.data_types import (
+    MAX_DECIMAL128_PRECISION,
+    MAX_DECIMAL_PRECISION,
+    Kind,
+    OperandError,
+    find_common_type,
+    get_kind,
+    widen_to_decimal,
+)
+from shardwire.expressions.expression import Expression, build_call, build_null, require_kind
+
+
+def _divide_or_null(name: str, dividend: pa.Array, divisor: pa.Array) -> pa.Array:
+    is_zero = pc.equal(divisor, pa.scalar(0, divisor.type))
+    divisor = pc.if_else(is_zero, pa.scalar(None, divisor.type), divisor)
+    return pc.call_function(name, [dividend, divisor])
+
+
+_EXACT_FUNCTIONS: dict[str, Callable[..., pa.Array]] = {
+    "+": pc.add_checked,
+    "-": pc.subtract_checked,
+    "*": pc.multiply_checked,
+    "//": partial(_divide_or_null, "divide_checked"),
+    "%": partial(_divide_or_null, "remainder"),
+}
+_FLOAT_FUNCTIONS: dict[str, Callable[..., pa.Array]] = {
+    "+": pc.add,
+    "-": pc.subtract,
+    "*": pc.multiply,
+    "/": pc.divide,
+    "%": pc.remainder,
+}
+
+
+def build_arithmetic(symbol: str, left: Expression, right: Expression) -> Expression:
+    if symbol in ("+", "-") and Kind.TIME in (get_kind(left.type), get_kind(right.type)):
+        return _build_time_arithmetic(symbol, left, right)
+    left, right = _promote_integer(left, right), _promote_integer(right, left)
+    common_type = find_common_type([left.type, right.type])
+    if symbol == "//" and not pa.types.is_integer(common_type):
+        raise OperandError(
+            f"type mismatch: // needs a common integer type, got {left.type} and {right.type}"
+        )
+    if symbol == "/" and not pa.types.is_floating(common_type):
+        common_type = pa.float64()
+    if pa.types.is_decimal(common_type):
+        return _build_decimal_arithmetic(symbol, left, right)
+    functions = _FLOAT_FUNCTIONS if pa.types.is_floating(common_type) else _EXACT_FUNCTIONS
+    operands = build_cast(left, common_type), build_cast(right, common_type)
+    return build_call(functions[symbol], common_type, *operands)
+
+
+def build_negation(operand: Expression) -> Expression:
+    operand = promote_number(operand)
+    if operand.type == pa.uint64():
+        operand = build_cast(operand, widen_to_decimal(operand.type))
+    return build_call(pc.negate_checked, operand.type, operand)
+
+
+def promote_number(operand: Expression) -> Expression:
+    """Widen an integer or an untyped NULL to 64 bits."""
+    require_kind(operand, Kind.NUMBER)
+    is_narrow = pa.types.is_integer(operand.type) and operand.type.bit_width < 64
+    return build_cast(operand, pa.int64()) if is_narrow or operand.type == pa.null() else operand
+
+
+def _promote_integer(operand: Expression, other: Expression) -> Expression:
+    """Like promote_number, but keep uint64 arithmetic unsigned where that loses nothing."""
+    if other.type == pa.uint64() and pa.types.is_integer(operand.type):
+        is_natural_constant = operand.constant is not None and (operand.constant.as_py() or 0) >= 0
+        is_unsigned = is_natural_constant or pa.types.is_unsigned_integer(operand.type)
+        if is_unsigned and other.constant is None:
+            return build_cast(operand, pa.uint64())
+    return promote_number(operand)
+
+
+def _get_decimal_type(operand: Expression) -> pa.DataType:
+    if operand.constant is not None and pa.types.is_integer(operand.type):
+        return pa.decimal128(len(str(abs(operand.constant.as_py() or 0))), 0)
+    return widen_to_decimal(operand.type)
+
+
+def _build_decimal_arithmetic(symbol: str, left: Expression, right: Expression) -> Expression:
+    # Arrow derives the result's precision from the operands' and refuses more than the maximum.
+    # Narrowing the operands instead fails only on values that are really that large.
+    types = [_get_decimal_type(left), _get_decimal_type(right)]
+    if symbol == "*":
+        precisions = [data_type.precision for data_type in types]
+        while sum(precisions) >= MAX_DECIMAL_PRECISION:
+            precisions[precisions.index(max(precisions))] -= 1
+        result_precision = sum(precisions) + 1
+    else:
+        types = [find_common_type(types)] * 2
+        precisions = [min(types[0].precision, MAX_DECIMAL_PRECISION - 1)] * 2
+        result_precision = precisions[0] + 1
+    build_type = pa.decimal128 if result_precision <= MAX_DECIMAL128_PRECISION else pa.decimal256
+    operands = [
+        build_cast(operand, build_type(precision, data_type.scale))
+        for operand, precision, data_type in zip((left, right), precisions, types, strict=True)
+    ]
+    return _build_inferred_call(_EXACT_FUNCTIONS[symbol], *operands)
+
+
+def _build_time_arithmetic(symbol: str, left: Expression, right: Expression) -> Expression:
+    function = _EXACT_FUNCTIONS[symbol]
+    if symbol == "+" and get_kind(left.type) is not Kind.TIME:
+        left, right = right, left
+    if pa.null() in (left.type, right.type):
+        return build_null(pa.null())
+    if pa.types.is_date(left.type) and pa.types.is_integer(right.type):
+        days = build_cast(build_arithmetic(symbol, _count_epoch_days(left), right), pa.int32())
+        return build_call(lambda values: values.view(pa.date32()), pa.date32(), days)
+    if get_kind(right.type) is Kind.INTERVAL:
+        if pa.types.is_date(left.type):
+            left = build_cast(left, pa.timestamp("us"))
+        return _build_inferred_call(function, left, right)
+    if symbol == "+":
+        raise OperandError(f"type mismatch: cannot add {left.type} and {right.type}")
+    left, right = unify_operands([left, right])
+    if pa.types.is_date(left.type):
+        return build_arithmetic(symbol, _count_epoch_days(left), _count_epoch_days(right))
+    return _build_inferred_call(function, left, right)
+
+
+def _count_epoch_days(date: Expression) -> Expression:
+    date = build_cast(date, pa.date32())
+    return build_call(lambda values: values.view(pa.int32()), pa.int32(), date)
+
+
+def _build_inferred_call(function: Callable[..., pa.Array], *operands: Expression) -> Expression:
+    result_type = function(*(pa.nulls(0, operand.type) for operand in operands)).type
+    return build_call(function, result_type, *operands)

@@ -1,0 +1,210 @@
+"""Comparisons and IN, and the prediction of their results from block statistics."""
+
+import math
+import operator
+from bisect import bisect_left
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from fractions import Fraction
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from shardwire.expressions.casts import build_cast, interpret_string_literal, unify_operands
+from shardwire.expressions.data_types import (
+    Kind,
+    OperandError,
+    get_kind,
+    get_physical_range,
+    get_unit,
+    view_physical_values,
+)
+from shardwire.expressions.expression import (
+    Expression,
+    GetStatistics,
+    Outcomes,
+    build_call,
+    build_null,
+    collect_outcomes,
+    share_result,
+)
+from shardwire.expressions.literals import build_physical_array, get_exact_value
+from shardwire.expressions.logic import build_and, build_is_null, build_is_true, build_or
+from shardwire.expressions.masks import pack_mask
+
+# Keyed by the name of the Arrow function.
+_OPERATORS: dict[str, Callable[[Any, Any], Any]] = {
+    "equal": operator.eq,
+    "not_equal": operator.ne,
+    "less": operator.lt,
+    "less_equal": operator.le,
+    "greater": operator.gt,
+    "greater_equal": operator.ge,
+}
+_MIRRORED_NAMES = {
+    "less": "greater",
+    "less_equal": "greater_equal",
+    "greater": "less",
+    "greater_equal": "less_equal",
+}
+_NUMERIC_KINDS = (Kind.NUMBER, Kind.TIME, Kind.INTERVAL)
+# Up to this many vectorized comparisons are cheaper than one hash lookup per row.
+_MAX_UNROLLED_LIST_LENGTH = 8
+
+
+def build_comparison(name: str, left: Expression, right: Expression) -> Expression:
+    """Build the comparison that the Arrow function `name` computes."""
+    if left.constant is not None and right.constant is None:
+        return build_comparison(_MIRRORED_NAMES.get(name, name), right, left)
+    left = interpret_string_literal(left, get_kind(right.type))
+    right = _make_comparable(right, left.type)
+    if left.is_null or right.is_null or pa.null() in (left.type, right.type):
+        return build_null(pa.bool_())
+    if right.constant is not None and get_kind(left.type) in _NUMERIC_KINDS:
+        return _compare_with_constant(name, left, _convert_to_physical(right, left.type))
+    return build_call(getattr(pc, name), pa.bool_(), *unify_operands([left, right]))
+
+
+def build_not_distinct(left: Expression, right: Expression) -> Expression:
+    left, right = share_result(left), share_result(right)
+    both_null = build_and([build_is_null(left), build_is_null(right)])
+    return build_or([build_is_true(build_comparison("equal", left, right)), both_null])
+
+
+def build_in(operand: Expression, candidates: Sequence[Expression]) -> Expression:
+    if not candidates:
+        raise OperandError("IN needs at least one value")
+    operand = share_result(operand)
+    constants: list[Expression] = []
+    others: list[Expression] = []
+    for candidate in candidates:
+        is_constant = candidate.constant is not None and not candidate.is_null
+        (constants if is_constant else others).append(_make_comparable(candidate, operand.type))
+    kind = get_kind(operand.type)
+    max_unrolled_length = _MAX_UNROLLED_LIST_LENGTH if kind in _NUMERIC_KINDS else 1
+    if kind is Kind.NULL or len(constants) <= max_unrolled_length:
+        return build_or([build_comparison("equal", operand, each) for each in candidates])
+    comparisons = [build_comparison("equal", operand, other) for other in others]
+    return build_or([_build_set_lookup(operand, constants), *comparisons])
+
+
+def _make_comparable(operand: Expression, other_type: pa.DataType) -> Expression:
+    other_kind = get_kind(other_type)
+    operand = interpret_string_literal(operand, other_kind)
+    if other_kind is not Kind.NULL and get_kind(operand.type) not in (other_kind, Kind.NULL):
+        raise OperandError(f"type mismatch: cannot compare {other_type} with {operand.type}")
+    return operand
+
+
+def _convert_to_physical(constant: Expression, data_type: pa.DataType) -> Fraction | int | float:
+    """Express a constant in the physical unit of `data_type`. Only a float type rounds it."""
+    if pa.types.is_floating(data_type) and not pa.types.is_floating(constant.type):
+        constant = build_cast(constant, data_type)
+    value, unit = get_exact_value(constant.constant), get_unit(data_type)
+    if unit == 1 or not math.isfinite(value):
+        return value
+    # The shortest decimal form makes the float 1e-1 equal to the decimal 0.1.
+    return Fraction(repr(value) if isinstance(value, float) else value) / unit
+
+
+def _compare_with_constant(
+    name: str, operand: Expression, value: Fraction | int | float
+) -> Expression:
+    """Compare in the operand's own type, so that no row is converted or rounded."""
+    compare = _OPERATORS[name]
+    bound = _find_equivalent_bound(name, value, operand.type)
+    if bound is None:
+        outcome = compare(0, value)
+        result = build_call(
+            lambda values: pack_mask(np.full(len(values), outcome), values), pa.bool_(), operand
+        )
+        return _add_prediction(result, operand, lambda *_: {outcome}, name == "not_equal")
+
+    def compare_values(values: pa.Array) -> pa.Array:
+        if pa.types.is_decimal(values.type):
+            return pc.call_function(name, [values, build_physical_array([bound], values.type)[0]])
+        return pack_mask(compare(view_physical_values(values), bound), values)
+
+    def predict_range(minimum: float, maximum: float) -> set[bool]:
+        nearest = min(max(bound, minimum), maximum)
+        return {compare(minimum, bound), compare(nearest, bound), compare(maximum, bound)}
+
+    result = build_call(compare_values, pa.bool_(), operand)
+    return _add_prediction(result, operand, predict_range, name == "not_equal")
+
+
+def _find_equivalent_bound(
+    name: str, value: Fraction | int | float, data_type: pa.DataType
+) -> int | float | None:
+    """Return a physical value of `data_type` that gives the same comparison results as `value`.
+
+    Returns None if the comparison has the same result for every value of the type.
+    """
+    if math.isnan(value):
+        return None
+    if pa.types.is_float64(data_type):
+        return float(value)
+    below: int | float
+    above: int | float
+    if pa.types.is_float32(data_type):
+        with np.errstate(over="ignore", under="ignore"):
+            nearest = np.float32(value)
+            below = float(nearest if float(nearest) <= value else np.nextafter(nearest, -np.inf))
+            above = float(nearest if float(nearest) >= value else np.nextafter(nearest, np.inf))
+    else:
+        minimum, maximum = get_physical_range(data_type)
+        if not minimum <= value <= maximum:
+            return None
+        below, above = math.floor(value), math.ceil(value)
+    if name in ("equal", "not_equal"):
+        return below if below == above else None
+    return above if name in ("less", "greater_equal") else below
+
+
+def _build_set_lookup(operand: Expression, constants: Sequence[Expression]) -> Expression:
+    data_type = operand.type
+    members: list[int | float] = []
+    if get_kind(data_type) in _NUMERIC_KINDS:
+        values = (_convert_to_physical(constant, data_type) for constant in constants)
+        bounds = (_find_equivalent_bound("equal", value, data_type) for value in values)
+        members = sorted(bound for bound in bounds if bound is not None)
+        # The lookup compares bits, which differ between the two zeros.
+        zeros = [0.0, -0.0] if pa.types.is_floating(data_type) and 0 in members else []
+        value_set = build_physical_array([*members, *zeros], data_type)
+    else:
+        value_set = pa.array([constant.constant for constant in constants], data_type)
+
+    def look_up_values(values: pa.Array) -> pa.Array:
+        is_member = pc.is_in(values, value_set)
+        return pc.if_else(values.is_valid(), is_member, None) if values.null_count else is_member
+
+    def predict_range(minimum: float, maximum: float) -> set[bool]:
+        index = bisect_left(members, minimum)
+        return {False, index < len(members) and members[index] <= maximum}
+
+    result = build_call(look_up_values, pa.bool_(), operand)
+    return _add_prediction(result, operand, predict_range, False) if members else result
+
+
+def _add_prediction(
+    predicate: Expression,
+    operand: Expression,
+    predict_range: Callable[[float, float], set[bool]],
+    nan_outcome: bool,
+) -> Expression:
+    index = operand.column_index
+    if index is None:
+        return predicate
+
+    def predict_outcomes(get_statistics: GetStatistics) -> Outcomes:
+        statistics = get_statistics(index)
+        if statistics.minimum is None or statistics.maximum is None:
+            return collect_outcomes(statistics, True, True)
+        outcomes = predict_range(statistics.minimum, statistics.maximum)
+        if statistics.has_nan:
+            outcomes.add(nan_outcome)
+        return collect_outcomes(statistics, True in outcomes, False in outcomes)
+
+    return replace(predicate, predict_outcomes=predict_outcomes)

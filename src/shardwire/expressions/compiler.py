@@ -1,0 +1,248 @@
+"""Type-checks a syntax tree and turns it into an Expression. Unknown syntax is refused."""
+
+from collections.abc import Callable
+from functools import partial
+
+import pyarrow as pa
+from sqlglot import exp
+
+from shardwire.errors import InvalidRequestError
+from shardwire.expressions import functions, literals, logic, strings
+from shardwire.expressions.arithmetic import build_arithmetic, build_negation
+from shardwire.expressions.casts import build_cast, coerce_operand, interpret_string_literal
+from shardwire.expressions.columns import ColumnResolver
+from shardwire.expressions.comparisons import build_comparison, build_in, build_not_distinct
+from shardwire.expressions.data_types import (
+    MAX_DECIMAL_PRECISION,
+    Kind,
+    OperandError,
+    build_decimal_type,
+    get_compute_type,
+)
+from shardwire.expressions.expression import (
+    Expression,
+    build_column,
+    build_constant,
+    share_result,
+)
+from shardwire.expressions.parsing import build_unsupported_error, check_arguments, quote_sql
+from shardwire.limits import MAX_FILTER_DEPTH, check_limit
+
+_BINARY_OPERATORS: dict[type[exp.Expr], Callable[[Expression, Expression], Expression]] = {
+    exp.EQ: partial(build_comparison, "equal"),
+    exp.NEQ: partial(build_comparison, "not_equal"),
+    exp.LT: partial(build_comparison, "less"),
+    exp.LTE: partial(build_comparison, "less_equal"),
+    exp.GT: partial(build_comparison, "greater"),
+    exp.GTE: partial(build_comparison, "greater_equal"),
+    exp.NullSafeEQ: build_not_distinct,
+    exp.NullSafeNEQ: lambda left, right: logic.build_not(build_not_distinct(left, right)),
+    exp.Add: partial(build_arithmetic, "+"),
+    exp.Sub: partial(build_arithmetic, "-"),
+    exp.Mul: partial(build_arithmetic, "*"),
+    exp.Div: partial(build_arithmetic, "/"),
+    exp.IntDiv: partial(build_arithmetic, "//"),
+    exp.Mod: partial(build_arithmetic, "%"),
+    exp.DPipe: strings.build_concatenation,
+}
+_CAST_TYPES = {
+    "BOOLEAN": pa.bool_(),
+    "TINYINT": pa.int8(),
+    "SMALLINT": pa.int16(),
+    "INT": pa.int32(),
+    "BIGINT": pa.int64(),
+    "UTINYINT": pa.uint8(),
+    "USMALLINT": pa.uint16(),
+    "UINT": pa.uint32(),
+    "UBIGINT": pa.uint64(),
+    "FLOAT": pa.float32(),
+    "DOUBLE": pa.float64(),
+    "TEXT": pa.string(),
+    "VARBINARY": pa.binary(),
+    "DATE": pa.date32(),
+    "DATETIME": pa.timestamp("us"),
+    "TIMESTAMP": pa.timestamp("us"),
+    "TIMESTAMPNTZ": pa.timestamp("us"),
+    "TIMESTAMPTZ": pa.timestamp("us", "UTC"),
+    "TIMESTAMP_S": pa.timestamp("s"),
+    "TIMESTAMP_MS": pa.timestamp("ms"),
+    "TIMESTAMP_NS": pa.timestamp("ns"),
+}
+# TypeError is a call with a missing argument. The others arise when constants are folded.
+_OPERAND_ERRORS = (OperandError, TypeError, ValueError, ArithmeticError, pa.ArrowException)
+
+
+class Compiler:
+    """Compiles expressions over one schema and records the columns that they read."""
+
+    def __init__(self, schema: pa.Schema) -> None:
+        self.schema = schema
+        self.column_indices: set[int] = set()
+        self._resolver = ColumnResolver(schema)
+        self._depth = 0
+
+    def compile_node(self, node: exp.Expr, target: pa.DataType | None = None) -> Expression:
+        """Compile `node` and convert it implicitly to `target`, if that is given."""
+        while isinstance(node, exp.Paren):
+            node = node.this
+        check_limit("expression depth", self._depth, MAX_FILTER_DEPTH)
+        self._depth += 1
+        try:
+            result = self._build_expression(node)
+            return result if target is None else coerce_operand(result, target)
+        except _OPERAND_ERRORS as error:
+            raise InvalidRequestError(f"{str(error)[:256]}, in {quote_sql(node)}") from None
+        finally:
+            self._depth -= 1
+
+    def _build_expression(self, node: exp.Expr) -> Expression:
+        compile_node = self.compile_node
+        if build_binary := _BINARY_OPERATORS.get(type(node)):
+            return build_binary(compile_node(node.this), compile_node(node.expression))
+        if type(node) in functions.FUNCTIONS:
+            return self._build_function(node)
+        if (scalar := _parse_literal(node)) is not None:
+            return build_constant(scalar)
+        match node:
+            case exp.Column(this=exp.Identifier()):
+                return self._build_column(node)
+            case exp.And():
+                return logic.build_and(
+                    [compile_node(term, pa.bool_()) for term in split_terms(node, exp.And)]
+                )
+            case exp.Or():
+                return logic.build_or(
+                    [compile_node(term, pa.bool_()) for term in split_terms(node, exp.Or)]
+                )
+            case exp.Not():
+                return logic.build_not(compile_node(node.this))
+            case exp.Neg():
+                return build_negation(compile_node(node.this))
+            case exp.Is():
+                return self._build_is(node)
+            case exp.Between():
+                return self._build_between(node)
+            case exp.In():
+                if subquery := node.args.get("query"):
+                    raise build_unsupported_error(subquery)
+                check_arguments(node, "this", "expressions")
+                return build_in(compile_node(node.this), list(map(compile_node, node.expressions)))
+            case exp.Like() | exp.ILike():
+                return self._build_like(node, None)
+            case exp.Escape(this=exp.Like() | exp.ILike()):
+                escape = strings.get_string_constant(compile_node(node.expression))
+                return self._build_like(node.this, escape)
+            case exp.Case():
+                return self._build_case(node)
+            case exp.Cast() if not isinstance(node, exp.TryCast):
+                return self._build_cast(node)
+            case exp.Extract():
+                return functions.build_time_part(node.name, compile_node(node.expression))
+            case exp.Year() | exp.Month() | exp.Day() | exp.Hour() | exp.Minute() | exp.Second():
+                return functions.build_time_part(node.key, compile_node(node.this))
+            case exp.TimestampTrunc() | exp.DateTrunc():
+                return functions.build_time_truncation(node.text("unit"), compile_node(node.this))
+            case exp.Count() | exp.Sum() | exp.Min() | exp.Max() | exp.Avg():
+                raise OperandError("an aggregate function is not allowed here")
+        raise build_unsupported_error(node)
+
+    def _build_column(self, node: exp.Column) -> Expression:
+        index = self._resolver.get_index(".".join(part.name for part in node.parts))
+        self.column_indices.add(index)
+        return build_column(index, get_compute_type(self.schema.field(index).type))
+
+    def _build_function(self, node: exp.Expr) -> Expression:
+        build_function, argument_names = functions.FUNCTIONS[type(node)]
+        check_arguments(node, *argument_names)
+        arguments = []
+        for name in argument_names:
+            value = node.args.get(name) or []
+            arguments += value if isinstance(value, list) else [value]
+        return build_function(*map(self.compile_node, arguments))
+
+    def _build_is(self, node: exp.Is) -> Expression:
+        operand = self.compile_node(node.this)
+        if isinstance(node.expression, exp.Null):
+            result = logic.build_is_null(operand)
+        elif isinstance(node.expression, exp.Boolean):
+            result = logic.build_is_true(
+                operand if node.expression.this else logic.build_not(operand)
+            )
+        else:
+            raise OperandError("IS needs NULL, TRUE, FALSE or DISTINCT FROM")
+        return logic.build_not(result) if node.args.get("negate") else result
+
+    def _build_between(self, node: exp.Between) -> Expression:
+        check_arguments(node, "this", "low", "high")
+        operand = share_result(self.compile_node(node.this))
+        above_low = build_comparison("greater_equal", operand, self.compile_node(node.args["low"]))
+        below_high = build_comparison("less_equal", operand, self.compile_node(node.args["high"]))
+        return logic.build_and([above_low, below_high])
+
+    def _build_like(self, node: exp.Expr, escape: str | None) -> Expression:
+        operand, pattern = self.compile_node(node.this), self.compile_node(node.expression)
+        result = strings.build_like(operand, pattern, escape, isinstance(node, exp.ILike))
+        return logic.build_not(result) if node.args.get("negate") else result
+
+    def _build_case(self, node: exp.Case) -> Expression:
+        branches = node.args["ifs"]
+        conditions = [self.compile_node(branch.this) for branch in branches]
+        if node.this is not None:
+            operand = share_result(self.compile_node(node.this))
+            conditions = [build_comparison("equal", operand, value) for value in conditions]
+        results = [branch.args["true"] for branch in branches]
+        results.append(node.args.get("default") or exp.Null())
+        return logic.build_case(conditions, list(map(self.compile_node, results)))
+
+    def _build_cast(self, node: exp.Cast) -> Expression:
+        check_arguments(node, "this", "to")
+        operand, target = self.compile_node(node.this), _parse_type(node.to)
+        if node.this.is_string and pa.types.is_timestamp(target) and target.unit == "us":
+            # A literal keeps its nanoseconds, so that it compares exactly with any column.
+            operand = interpret_string_literal(operand, Kind.TIME)
+            if operand.type == pa.timestamp("ns"):
+                target = pa.timestamp("ns", target.tz)
+        return build_cast(operand, target)
+
+
+def split_terms(node: exp.Expr, connective: type[exp.Expr]) -> list[exp.Expr]:
+    """Return the operands of a chain of ANDs or ORs, so that its length is not depth."""
+    terms, stack = [], [node]
+    while stack:
+        node = stack.pop()
+        if isinstance(node, exp.Paren):
+            stack.append(node.this)
+        elif isinstance(node, connective):
+            stack += [node.expression, node.this]
+        else:
+            terms.append(node)
+    return terms
+
+
+def _parse_literal(node: exp.Expr) -> pa.Scalar | None:
+    match node:
+        case exp.Literal(is_string=True):
+            return pa.scalar(node.this, pa.string())
+        case exp.Literal():
+            return literals.parse_number(node.this)
+        case exp.Neg(this=exp.Literal(is_string=False)):
+            return literals.parse_number(f"-{node.this.this}")
+        case exp.Boolean():
+            return pa.scalar(node.this, pa.bool_())
+        case exp.Null():
+            return pa.scalar(None, pa.null())
+        case exp.Interval(this=exp.Literal()):
+            return literals.parse_interval(node.this.this, node.text("unit"))
+    return None
+
+
+def _parse_type(node: exp.DataType) -> pa.DataType:
+    name = node.this.name
+    if name == "DECIMAL":
+        precision, scale, *_ = [*(int(parameter.name) for parameter in node.expressions), 0]
+        if not 0 <= scale <= precision <= MAX_DECIMAL_PRECISION:
+            raise OperandError(f"invalid decimal type with {precision=}, {scale=}")
+        return build_decimal_type(precision, scale)
+    if name not in _CAST_TYPES or node.expressions:
+        raise OperandError(f"type {quote_sql(node)} is not supported")
+    return _CAST_TYPES[name]

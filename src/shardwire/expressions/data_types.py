@@ -1,0 +1,135 @@
+"""Type classes, promotion rules and lossless conversions."""
+
+from collections.abc import Sequence
+from enum import Enum
+from fractions import Fraction
+from functools import lru_cache
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from shardwire.schema import is_string_type
+
+MAX_DECIMAL128_PRECISION = 38
+MAX_DECIMAL_PRECISION = 76
+NANOSECONDS_PER_UNIT = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
+NANOSECONDS_PER_DAY = 86_400 * 10**9
+
+
+class OperandError(Exception):
+    """An operand has the wrong type or value. The compiler adds the expression's text."""
+
+
+class Kind(Enum):
+    """Values of one kind are comparable with each other."""
+
+    NULL = "null"
+    BOOLEAN = "boolean"
+    NUMBER = "number"
+    STRING = "string"
+    BINARY = "binary"
+    TIME = "date or timestamp"
+    INTERVAL = "interval"
+
+
+def get_kind(data_type: pa.DataType) -> Kind:
+    if pa.types.is_null(data_type):
+        return Kind.NULL
+    if pa.types.is_boolean(data_type):
+        return Kind.BOOLEAN
+    if pa.types.is_string(data_type):
+        return Kind.STRING
+    if pa.types.is_binary(data_type):
+        return Kind.BINARY
+    if pa.types.is_duration(data_type):
+        return Kind.INTERVAL
+    return Kind.TIME if pa.types.is_temporal(data_type) else Kind.NUMBER
+
+
+def get_compute_type(stored_type: pa.DataType) -> pa.DataType:
+    """Return the type in which expressions see a column. Physical values keep their unit."""
+    if pa.types.is_dictionary(stored_type):
+        stored_type = stored_type.value_type
+    if is_string_type(stored_type):
+        is_text = stored_type in (pa.string(), pa.large_string(), pa.string_view())
+        return pa.string() if is_text else pa.binary()
+    if pa.types.is_decimal(stored_type):
+        return build_decimal_type(stored_type.precision, stored_type.scale)
+    return stored_type
+
+
+def build_decimal_type(precision: int, scale: int) -> pa.DataType:
+    if precision <= MAX_DECIMAL128_PRECISION:
+        return pa.decimal128(precision, scale)
+    return pa.decimal256(min(precision, MAX_DECIMAL_PRECISION), scale)
+
+
+def widen_to_decimal(data_type: pa.DataType) -> pa.DataType:
+    if pa.types.is_decimal(data_type):
+        scale = max(data_type.scale, 0)
+        return build_decimal_type(max(data_type.precision - data_type.scale, 0) + scale, scale)
+    return pa.decimal128(len(str(get_physical_range(data_type)[1])), 0)
+
+
+def get_unit(data_type: pa.DataType) -> Fraction | int:
+    """Return the value of the physical integer 1. Times and intervals count nanoseconds."""
+    if pa.types.is_decimal(data_type):
+        return Fraction(10) ** -int(data_type.scale)
+    if pa.types.is_date(data_type):
+        return NANOSECONDS_PER_DAY if data_type == pa.date32() else NANOSECONDS_PER_UNIT["ms"]
+    return NANOSECONDS_PER_UNIT[data_type.unit] if pa.types.is_temporal(data_type) else 1
+
+
+def get_physical_range(data_type: pa.DataType) -> tuple[int, int]:
+    if pa.types.is_decimal(data_type):
+        return 1 - 10**data_type.precision, 10**data_type.precision - 1
+    if pa.types.is_unsigned_integer(data_type):
+        return 0, (1 << data_type.bit_width) - 1
+    return -(1 << data_type.bit_width - 1), (1 << data_type.bit_width - 1) - 1
+
+
+def find_common_type(data_types: Sequence[pa.DataType]) -> pa.DataType:
+    """Return the type that holds the values of all `data_types`. Floats absorb exact numbers."""
+    types = [data_type for data_type in dict.fromkeys(data_types) if data_type != pa.null()]
+    if len(types) <= 1:
+        return types[0] if types else pa.null()
+    kind = get_kind(types[0])
+    for other in types:
+        if get_kind(other) is not kind:
+            raise OperandError(f"type mismatch: {types[0]} and {other} are not compatible")
+    if kind is Kind.NUMBER:
+        return _find_common_number_type(types)
+    timed_types = [data_type for data_type in types if not pa.types.is_date(data_type)]
+    return min(timed_types or types, key=get_unit)
+
+
+def _find_common_number_type(types: Sequence[pa.DataType]) -> pa.DataType:
+    for float_type in (pa.float64(), pa.float32()):
+        if float_type in types:
+            return float_type
+    if all(map(pa.types.is_integer, types)) and pa.uint64() not in types:
+        return pa.int64()
+    if all(map(pa.types.is_unsigned_integer, types)):
+        return pa.uint64()
+    decimals = list(map(widen_to_decimal, types))
+    scale = max(decimal.scale for decimal in decimals)
+    integer_digits = max(decimal.precision - decimal.scale for decimal in decimals)
+    return build_decimal_type(integer_digits + scale, scale)
+
+
+@lru_cache(maxsize=256)
+def _get_physical_dtype(data_type: pa.DataType) -> np.dtype[Any]:
+    if pa.types.is_floating(data_type):
+        return np.dtype(f"f{data_type.byte_width}")
+    sign = "u" if pa.types.is_unsigned_integer(data_type) else "i"
+    return np.dtype(f"{sign}{data_type.byte_width}")
+
+
+def view_physical_values(array: pa.Array) -> NDArray[Any]:
+    """Return the values of an integer, float or time array. Those of null rows are arbitrary."""
+    dtype = _get_physical_dtype(array.type)
+    return np.frombuffer(
+        array.buffers()[1] or b"", dtype, len(array), array.offset * dtype.itemsize
+    )

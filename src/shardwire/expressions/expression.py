@@ -1,0 +1,118 @@
+"""The compiled form of an expression, and its basic constructors."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, replace
+
+import pyarrow as pa
+
+from shardwire.encoding import Statistics
+from shardwire.errors import InvalidRequestError
+from shardwire.expressions.data_types import Kind, OperandError, get_kind
+from shardwire.expressions.rows import Rows
+from shardwire.limits import MAX_VALUE_BYTES, check_limit
+
+GetStatistics = Callable[[int], Statistics]
+# The values that a predicate may have on some row of a block. None stands for NULL.
+Outcomes = frozenset[bool | None]
+ANY_OUTCOME: Outcomes = frozenset({True, False, None})
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Expression:
+    type: pa.DataType
+    evaluate: Callable[[Rows], pa.Array]
+    # Set if the value is the same on every row.
+    constant: pa.Scalar | None = None
+    # Set if the expression is a bare column, to which block statistics apply.
+    column_index: int | None = None
+    predict_outcomes: Callable[[GetStatistics], Outcomes] = lambda _: ANY_OUTCOME
+
+    @property
+    def is_null(self) -> bool:
+        return self.constant is not None and not self.constant.is_valid
+
+
+def build_constant(value: pa.Scalar) -> Expression:
+    def repeat_value(rows: Rows) -> pa.Array:
+        check_string_size(rows.row_count, value)
+        return pa.repeat(value, rows.row_count)
+
+    if not pa.types.is_boolean(value.type):
+        return Expression(value.type, repeat_value, value)
+    outcomes = frozenset({value.as_py()})
+    return Expression(value.type, repeat_value, value, predict_outcomes=lambda _: outcomes)
+
+
+def build_null(data_type: pa.DataType) -> Expression:
+    return build_constant(pa.scalar(None, data_type))
+
+
+def build_column(index: int, data_type: pa.DataType) -> Expression:
+    def predict_outcomes(get_statistics: GetStatistics) -> Outcomes:
+        statistics = get_statistics(index)
+        return collect_outcomes(statistics, statistics.maximum != 0, statistics.minimum != 1)
+
+    column = Expression(data_type, lambda rows: rows.get_column(index), column_index=index)
+    return replace(column, predict_outcomes=predict_outcomes) if data_type == pa.bool_() else column
+
+
+def build_call(
+    function: Callable[..., pa.Array], result_type: pa.DataType, *operands: Expression
+) -> Expression:
+    """Apply an element-wise function, at once if all operands are constant.
+
+    At least one argument of `function` is an array. The others may be scalars.
+    """
+    if all(operand.constant is not None for operand in operands):
+        return build_constant(function(*(pa.repeat(each.constant, 1) for each in operands))[0])
+
+    def evaluate(rows: Rows) -> pa.Array:
+        return function(
+            *[each.evaluate(rows) if each.constant is None else each.constant for each in operands]
+        )
+
+    return Expression(result_type, evaluate)
+
+
+def share_result(operand: Expression) -> Expression:
+    """Evaluate an operand that is used repeatedly only once, so nesting is not exponential."""
+    if operand.constant is not None or operand.column_index is not None:
+        return operand
+    return replace(operand, evaluate=lambda rows: rows.evaluate_once(operand.evaluate))
+
+
+def collect_outcomes(statistics: Statistics, may_be_true: bool, may_be_false: bool) -> Outcomes:
+    """Return the outcomes of a predicate that is NULL exactly where its column is."""
+    has_values = statistics.null_count < statistics.row_count
+    outcomes: list[bool | None] = [None] if statistics.null_count else []
+    if has_values and may_be_true:
+        outcomes.append(True)
+    if has_values and may_be_false:
+        outcomes.append(False)
+    return frozenset(outcomes)
+
+
+def require_kind(operand: Expression, kind: Kind) -> None:
+    if get_kind(operand.type) not in (kind, Kind.NULL):
+        raise OperandError(f"type mismatch: expected a {kind.value}, got {operand.type}")
+
+
+def check_string_size(row_count: int, *values: pa.Array | pa.Scalar) -> None:
+    """Refuse to build a string array from `values` if it would be unreasonably large."""
+    byte_count = 0
+    for value in values:
+        if isinstance(value, pa.Array):
+            byte_count += value.nbytes
+        elif isinstance(value, pa.BinaryScalar) and value.is_valid:
+            byte_count += row_count * value.as_buffer().size
+    check_limit("byte count of a string expression on one block", byte_count, MAX_VALUE_BYTES)
+
+
+@contextmanager
+def report_evaluation_errors(description: str) -> Iterator[None]:
+    """Turn overflows and failed conversions into InvalidRequestError."""
+    try:
+        yield
+    except (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowCapacityError) as error:
+        raise InvalidRequestError(f"cannot evaluate {description}: {str(error)[:256]}") from None

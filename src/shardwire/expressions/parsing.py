@@ -1,0 +1,106 @@
+"""Parses SQL text within limits on its length, depth and parsing work."""
+
+import sys
+
+from sqlglot import exp
+from sqlglot.dialects.duckdb import DuckDB
+from sqlglot.errors import ParseError
+from sqlglot.tokens import Token, TokenType
+
+from shardwire.errors import InvalidRequestError
+from shardwire.limits import MAX_FILTER_DEPTH, check_limit
+
+_DIALECT = DuckDB()
+_MAX_EXCERPT_LENGTH = 80
+# The parser backtracks, which takes exponential time on some nested inputs.
+_MAX_BACKTRACKED_NODE_COUNT = 4096
+_PARSER_FRAMES_PER_LEVEL = 40
+
+sys.setrecursionlimit(
+    max(sys.getrecursionlimit(), 1000 + MAX_FILTER_DEPTH * _PARSER_FRAMES_PER_LEVEL)
+)
+
+
+def parse_sql(text: str, kind: str, max_length: int) -> exp.Expr:
+    """Parse one expression or statement. `kind` names it in errors, for example "filter"."""
+    check_limit(f"{kind} length", len(text), max_length)
+    try:
+        tokens = _DIALECT.tokenize(text)
+        _check_nesting(tokens, kind)
+        parser = _DIALECT.parser(max_nodes=_MAX_BACKTRACKED_NODE_COUNT + 2 * len(tokens))
+        statements = [node for node in parser.parse(tokens, text) if node is not None]
+    except InvalidRequestError:
+        raise
+    except Exception as error:
+        # Some malformed function calls raise built-in exceptions inside the parser.
+        raise InvalidRequestError(
+            f"cannot parse {kind} {_shorten(text)!r}: {_describe_syntax_error(error)}"
+        ) from None
+    statements = [node for node in statements if not isinstance(node, exp.Semicolon)]
+    if len(statements) != 1:
+        raise InvalidRequestError(
+            f"{kind} {_shorten(text)!r} has {len(statements)} statements, expected 1"
+        )
+    return statements[0]
+
+
+def format_sql(node: exp.Expr) -> str:
+    return node.sql(_DIALECT, normalize_functions="lower", comments=False)
+
+
+def quote_sql(node: exp.Expr) -> str:
+    """Return a short excerpt of `node` for an error message."""
+    return f"`{_shorten(format_sql(node))}`"
+
+
+def build_unsupported_error(node: exp.Expr) -> InvalidRequestError:
+    if isinstance(node, exp.Anonymous):
+        feature = f"function {node.name}"
+    elif isinstance(node, exp.Query | exp.Exists):
+        feature = "subquery"
+    elif isinstance(node, exp.Window):
+        feature = "window function (OVER)"
+    elif isinstance(node, exp.Func):
+        name = format_sql(node).partition("(")[0]
+        feature = f"function {(name if name.isidentifier() else node.sql_name()).lower()}"
+    else:
+        feature = node.key.upper()
+    return InvalidRequestError(f"{feature} is not supported: {quote_sql(node)}")
+
+
+def check_arguments(node: exp.Expr, *supported: str) -> None:
+    """Refuse a node with a modifier outside `supported`, which would otherwise be ignored."""
+    for name, value in node.args.items():
+        if value and name not in supported:
+            raise InvalidRequestError(f"{name.upper()} is not supported in {quote_sql(node)}")
+
+
+def _check_nesting(tokens: list[Token], kind: str) -> None:
+    depth = 0
+    for token in tokens:
+        if token.token_type is TokenType.L_PAREN:
+            depth += 1
+            check_limit(f"{kind} depth", depth, MAX_FILTER_DEPTH)
+        elif token.token_type is TokenType.R_PAREN:
+            depth -= 1
+        elif token.token_type in (TokenType.L_BRACKET, TokenType.L_BRACE):
+            raise InvalidRequestError(
+                f"lists, structs and subscripts are not supported: {token.text!r} "
+                f"at line {token.line}, column {token.col} of the {kind}"
+            )
+
+
+def _describe_syntax_error(error: Exception) -> str:
+    if isinstance(error, ParseError) and error.errors:
+        detail = error.errors[0]
+        if detail["description"].startswith("Maximum"):
+            return f"it is nested too deeply; the depth limit is {MAX_FILTER_DEPTH}"
+        return (
+            f"syntax error near {_shorten(detail['highlight'] or '')!r} "
+            f"at line {detail['line']}, column {detail['col']}"
+        )
+    return f"syntax error ({_shorten(str(error.__cause__ or error))})"
+
+
+def _shorten(text: str) -> str:
+    return text if len(text) <= _MAX_EXCERPT_LENGTH else text[:_MAX_EXCERPT_LENGTH] + "..."

@@ -1,0 +1,63 @@
+"""Lazily loaded columns that expressions are evaluated on."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Hashable
+
+import pyarrow as pa
+
+from shardwire.encoding import Block, Indices, decode_column
+from shardwire.expressions.data_types import get_compute_type
+
+GetBlock = Callable[[int], Block]
+
+
+class Rows:
+    """A batch of rows. Each column, and each shared subexpression, is computed at most once."""
+
+    def __init__(self, row_count: int, load_column: Callable[[int], pa.Array]) -> None:
+        self.row_count = row_count
+        self._load_column = load_column
+        self._arrays: dict[Hashable, pa.Array] = {}
+        self._parent: tuple[Rows, Indices] | None = None
+
+    @classmethod
+    def from_blocks(
+        cls, schema: pa.Schema, get_block: GetBlock, row_count: int, indices: Indices | None = None
+    ) -> Rows:
+        """Wrap the rows at `indices` (all if None) of an extent that has `row_count` rows."""
+
+        def load_column(index: int) -> pa.Array:
+            stored_type = schema.field(index).type
+            compute_type = get_compute_type(stored_type)
+            if pa.types.is_decimal(stored_type):
+                return decode_column(get_block(index), stored_type, indices).cast(compute_type)
+            return decode_column(get_block(index), compute_type, indices)
+
+        return cls(row_count if indices is None else len(indices), load_column)
+
+    @classmethod
+    def from_table(cls, table: pa.Table) -> Rows:
+        return cls(table.num_rows, lambda index: table.column(index).combine_chunks())
+
+    def get_column(self, index: int) -> pa.Array:
+        if index not in self._arrays:
+            self._arrays[index] = self._load_column(index)
+        return self._arrays[index]
+
+    def evaluate_once(self, evaluate: Callable[[Rows], pa.Array]) -> pa.Array:
+        if evaluate not in self._arrays:
+            if self._parent and evaluate in self._parent[0]._arrays:
+                parent, indices = self._parent
+                self._arrays[evaluate] = parent._arrays[evaluate].take(indices)
+            else:
+                self._arrays[evaluate] = evaluate(self)
+        return self._arrays[evaluate]
+
+    def take_rows(self, indices: Indices) -> Rows:
+        """Return the subset at the sorted, distinct `indices`."""
+        if len(indices) == self.row_count:
+            return self
+        subset = Rows(len(indices), lambda index: self.get_column(index).take(indices))
+        subset._parent = (self, indices)
+        return subset
