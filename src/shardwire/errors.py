@@ -59,3 +59,27 @@ class CorruptDataError(DataUnavailableError):
 
 class VersionMismatchError(ShardwireError):
     """A block, catalog record or message has an unsupported format version."""
+
+
+class TransferLimitError(DataUnavailableError):
+    """The source is at its cap on concurrent transfers. The pull can be retried later."""
+
+
+class TransferCancelledError(TransferFailedError):
+    """The transfer was cancelled."""
+
+
+class TransferMemoryError(TransferFailedError, InsufficientMemoryError):
+    """The transfer was refused because the slice does not fit on the destination."""
+
+
+class TransferNameError(TransferFailedError, ArrayExistsError):
+    """The transfer failed because another array took its name before it committed."""
+
+
+class StaleEpochError(ShardwireError):
+    """Another coordinator, a cancellation or a retry has superseded the caller."""
+
+
+class WaitTimeoutError(OutcomeUnknownError, TimeoutError):
+    """The timeout of Transfer.wait passed. The transfer continues."""

@@ -40,6 +40,8 @@ class Shard(Struct, frozen=True, array_like=True):
     manifest_holders: tuple[int, ...] = ()
     # The union of the extents' holders, so other nodes can skip the manifest.
     extent_holders: tuple[int, ...] = ()
+    # The fewest holders that any extent has.
+    copy_count: int = 0
 
 
 class Version(Struct, frozen=True, kw_only=True):

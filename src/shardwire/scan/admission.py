@@ -79,6 +79,8 @@ class BandwidthLimiter:
             now = time.monotonic()
             delay = max(0.0, self._next_send_times.get(destination, now) - now)
             if delay > _MAX_WAIT_SECONDS:
-                raise OverloadedError(f"{destination!r} is at its cap of {bytes_per_second=}; retry")
+                raise OverloadedError(
+                    f"{destination!r} is at its cap of {bytes_per_second=}; retry"
+                )
             self._next_send_times[destination] = now + delay + byte_count / bytes_per_second
         time.sleep(delay)

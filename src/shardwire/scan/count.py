@@ -45,7 +45,9 @@ class ShardCounter:
         with self._lock:
             if self._result is None:
                 self._result = Future()
-                threading.Thread(target=self._run, args=(request, self._result), daemon=True).start()
+                threading.Thread(
+                    target=self._run, args=(request, self._result), daemon=True
+                ).start()
             result = self._result
         if not wait([result], COUNT_POLL_SECONDS).done:
             return CountResponse(False, len(self._sizes))

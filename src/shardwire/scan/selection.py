@@ -27,12 +27,17 @@ class Selection:
     def __init__(self, store: BlockStore, ticket: ScanTicket) -> None:
         self.ticket = ticket
         self._store = store
-        self._filter = None if ticket.where is None else _compile_filter(ticket.where, ticket.schema)
+        self._filter = (
+            None if ticket.where is None else _compile_filter(ticket.where, ticket.schema)
+        )
 
     def count_extent(self, extent_id: str) -> Size | None:
         """Return the size of the extent's selection, or None if there is no intact local copy."""
         try:
             with self._store.open(extent_id) as stored:
+                if self.ticket.where is not None and stored.is_excluded_by(self.ticket.where):
+                    # Collection has freed the blocks, because the pin does not need them.
+                    return Size(0, 0, 0)
                 indices, selected_count = self._select_rows(stored)
                 if not selected_count:
                     return Size(0, 0, 0)

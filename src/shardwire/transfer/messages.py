@@ -234,6 +234,7 @@ class ReceiveRequest(Struct, frozen=True, kw_only=True):
 
     fence: Fence
     transfer_id: str
+    source_cluster: str
     part: Part
     ticket: bytes
     sources: tuple[SourceRange, ...]

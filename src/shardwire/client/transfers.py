@@ -1,0 +1,233 @@
+"""Client calls that start, follow and cancel transfers."""
+
+import math
+import time
+from collections.abc import Sequence
+
+import msgspec
+
+from shardwire import errors
+from shardwire.client.session import Session
+from shardwire.model import generate_id
+from shardwire.rpc.endpoint import Empty, Request
+from shardwire.transfer import messages
+from shardwire.transfer.messages import OutboundPin, PullPlan, SliceSpec, TransferStatus
+
+_POLL_SECONDS = 0.7
+_RETRY_SECONDS = 0.1
+_FAILURE_TYPES: dict[str | None, type[errors.TransferFailedError]] = {
+    errors.InsufficientMemoryError.__name__: errors.TransferMemoryError,
+    errors.ArrayExistsError.__name__: errors.TransferNameError,
+}
+
+
+class Transfer:
+    """A handle to a transfer, which runs on the cluster whether or not this client lives."""
+
+    def __init__(self, session: Session, status: TransferStatus) -> None:
+        self.id = status.id
+        #: The status that this handle saw last.
+        self.last_status = status
+        self._session = session
+
+    def __repr__(self) -> str:
+        return f"Transfer(id={self.id!r}, state={self.last_status.state!r})"
+
+    def get_status(self) -> TransferStatus:
+        request = messages.StatusRequest(self.id)
+        self.last_status = status = self._session.control.call(messages.GET_TRANSFER, request)
+        return status
+
+    def cancel(self) -> TransferStatus:
+        """Cancel the transfer and return its final status. One that has ended is unchanged."""
+        self.last_status = status = self._session.control.call(
+            messages.CANCEL_TRANSFER, messages.TransferReference(self.id), is_mutation=True
+        )
+        return status
+
+    def wait(self, timeout: float | None = None, *, replicated: bool = False) -> TransferStatus:
+        """Return the status once the array is visible or, with replicated=True, has all copies.
+
+        Raises:
+            TransferFailedError: The transfer failed or was cancelled.
+            WaitTimeoutError: `timeout` seconds passed. The transfer continues.
+            OutcomeUnknownError: The cluster did not answer within the client's timeout.
+        """
+        milestone: messages.Milestone = "replicated" if replicated else "finished"
+        contact_time = time.monotonic()
+        end_time = contact_time + (math.inf if timeout is None else timeout)
+        while True:
+            remaining = max(0.0, end_time - time.monotonic())
+            request = messages.StatusRequest(self.id, milestone, min(remaining, _POLL_SECONDS))
+            try:
+                self.last_status = status = self._session.control.call(
+                    messages.GET_TRANSFER,
+                    request,
+                    timeout=min(remaining + _POLL_SECONDS, self._session.timeout),
+                )
+            except errors.DataUnavailableError as error:
+                if time.monotonic() - contact_time >= self._session.timeout:
+                    raise errors.OutcomeUnknownError(
+                        f"the outcome of transfer {self.id!r} is unknown: {error}"
+                    ) from error
+                time.sleep(_RETRY_SECONDS)
+            else:
+                contact_time = time.monotonic()
+                if status.has_reached(milestone):
+                    return _require_success(status, replicated)
+            if time.monotonic() >= end_time:
+                raise errors.WaitTimeoutError(
+                    f"transfer {self.id!r} was last seen {self.last_status.state} "
+                    f"after {timeout=} s; it continues"
+                )
+
+
+class TransferCommands:
+    _session: Session
+
+    def pull(
+        self,
+        source_cluster: str,
+        source_array: str,
+        *,
+        name: str | None = None,
+        columns: Sequence[str] | None = None,
+        where: str | None = None,
+        partition: str | Sequence[float] = "bytes",
+        replicas: int | None = None,
+        replace: bool = False,
+        transfer_id: str | None = None,
+        stall_timeout: float = 60,
+        deadline: float | None = None,
+    ) -> Transfer:
+        """Start copying a slice of the source's array, and return once its snapshot is pinned.
+
+        Repeating the call with the same transfer_id joins the transfer, or retries a failed one
+        on its original snapshot.
+        """
+        spec = _build_spec(
+            source_cluster, source_array, name, columns, where, partition, replicas, replace
+        )
+        request = _build_message(
+            messages.PullRequest,
+            transfer_id=generate_id() if transfer_id is None else transfer_id,
+            spec=spec,
+            stall_timeout=stall_timeout,
+            deadline=deadline,
+            call_id=generate_id(),
+        )
+        end_time = time.monotonic() + self._session.timeout
+        while (remaining := end_time - time.monotonic()) > 0:
+            try:
+                status = self._session.control.call(
+                    messages.PULL, request, timeout=remaining, is_mutation=True
+                )
+            except errors.DataUnavailableError as error:
+                if not request.has_joined or isinstance(error, errors.TransferLimitError):
+                    raise
+                time.sleep(_RETRY_SECONDS)
+                continue
+            except errors.OutcomeUnknownError:
+                break
+            if status.has_reached("accepted"):
+                if status.state == "failed" and "accept" not in status.phase_seconds:
+                    _require_success(status)
+                return Transfer(self._session, status)
+            request = msgspec.structs.replace(request, has_joined=True)
+        raise errors.OutcomeUnknownError(
+            "the pull may or may not have been accepted; "
+            f"repeat it with transfer_id={request.transfer_id!r}"
+        )
+
+    def plan_pull(
+        self,
+        source_cluster: str,
+        source_array: str,
+        *,
+        name: str | None = None,
+        columns: Sequence[str] | None = None,
+        where: str | None = None,
+        partition: str | Sequence[float] = "bytes",
+        replicas: int | None = None,
+    ) -> PullPlan:
+        """Return the size and schedule of a pull, and whether it fits, without moving rows."""
+        spec = _build_spec(
+            source_cluster, source_array, name, columns, where, partition, replicas, False
+        )
+        return self._session.control.call(messages.PLAN_PULL, spec)
+
+    def get_transfer(self, transfer_id: str) -> Transfer:
+        request = _build_message(messages.StatusRequest, transfer_id=transfer_id)
+        return Transfer(self._session, self._session.control.call(messages.GET_TRANSFER, request))
+
+    def list_transfers(self) -> list[Transfer]:
+        """Return the caller's transfers among the cluster's latest 1,000, oldest first."""
+        response = self._session.control.call(messages.LIST_TRANSFERS, Empty())
+        return [Transfer(self._session, status) for status in response.transfers]
+
+    def list_outbound(self) -> list[OutboundPin]:
+        """Return this cluster's pins: outbound transfers, and long reads. Needs admin."""
+        return list(self._session.control.call(messages.LIST_OUTBOUND, Empty()).pins)
+
+    def cancel_outbound(self, pin_id: str) -> None:
+        """Release a pin, which fails its transfer if that has not committed. Needs admin."""
+        request = _build_message(messages.PinReference, pin_id=pin_id)
+        self._session.control.call(messages.CANCEL_OUTBOUND, request, is_mutation=True)
+
+    def limit_destination(
+        self, cluster: str, *, node_mbit: float | None = None, max_transfers: int | None = None
+    ) -> None:
+        """Cap the rate at which each node sends to `cluster`, and its concurrent transfers."""
+        request = _build_message(
+            messages.DestinationLimits,
+            cluster=cluster,
+            node_mbit=node_mbit,
+            max_transfers=max_transfers,
+        )
+        self._session.control.call(messages.LIMIT_DESTINATION, request, is_mutation=True)
+
+
+def _require_success(status: TransferStatus, replicated: bool = False) -> TransferStatus:
+    if status.state == "cancelled":
+        raise errors.TransferCancelledError(f"transfer {status.id!r} was {status.error}")
+    if status.state == "failed":
+        error_type = _FAILURE_TYPES.get(status.error_type, errors.TransferFailedError)
+        raise error_type(f"transfer {status.id!r} failed: {status.error}")
+    if replicated and not status.is_replicated:
+        raise errors.DataUnavailableError(f"transfer {status.id!r} committed, but {status.error}")
+    return status
+
+
+def _build_spec(
+    source_cluster: str,
+    source_array: str,
+    name: str | None,
+    columns: Sequence[str] | None,
+    where: str | None,
+    partition: str | Sequence[float],
+    replicas: int | None,
+    replace: bool,
+) -> SliceSpec:
+    if not isinstance(partition, str):
+        try:
+            partition = [float(weight) for weight in partition]
+        except (TypeError, ValueError) as error:
+            raise errors.InvalidRequestError(f"partition has an invalid weight: {error}") from error
+    return _build_message(
+        SliceSpec,
+        source_cluster=source_cluster,
+        source_array=source_array,
+        name=source_array if name is None else name,
+        columns=columns,
+        where=where,
+        partition=partition,
+        replicas=replicas,
+        replace=replace,
+    )
+
+
+def _build_message(message_type: type[Request], **fields: object) -> Request:
+    try:
+        return msgspec.convert(fields, message_type)
+    except msgspec.ValidationError as error:
+        raise errors.InvalidRequestError(f"invalid argument: {error}") from error

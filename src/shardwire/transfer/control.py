@@ -1,0 +1,268 @@
+"""The destination's control endpoints: pull, status, list and cancel."""
+
+import asyncio
+import math
+import time
+from contextlib import suppress
+
+from msgspec.structs import asdict
+
+from shardwire.arrays.placement import resolve_replicas
+from shardwire.arrays.records import build_close_intent, build_open_intent, get_array_key
+from shardwire.cluster.periodic import run_periodically
+from shardwire.context import ControlContext
+from shardwire.errors import (
+    DataUnavailableError,
+    InvalidRequestError,
+    PermissionDeniedError,
+    StaleEpochError,
+    TransferConflictError,
+)
+from shardwire.limits import MAX_COLUMN_COUNT, MAX_FILTER_LENGTH, check_limit, validate_name
+from shardwire.model import generate_id
+from shardwire.rpc.endpoint import Access, Caller, Empty
+from shardwire.transfer import messages
+from shardwire.transfer.assignment import validate_partition
+from shardwire.transfer.dry_run import compute_plan
+from shardwire.transfer.messages import FINAL_STATES, PullRequest, SliceSpec, TransferStatus
+from shardwire.transfer.outbound import register_outbound
+from shardwire.transfer.phases import build_exists_error
+from shardwire.transfer.records import (
+    LOG_PREFIX,
+    TransferRecord,
+    load_record,
+    load_records,
+    save_record,
+)
+from shardwire.transfer.supervisor import WATCH_SECONDS, Supervisor
+
+_MAX_WAIT_SECONDS = 1.0
+_POLL_SECONDS = 0.05
+_MAX_CALL_ID_COUNT = 16
+_MAX_LISTED_COUNT = 1000
+_LIST_PAGE_SIZE = 100
+_EXPIRY_SECONDS = 3600
+
+
+class TransferService:
+    def __init__(self, context: ControlContext, supervisor: Supervisor) -> None:
+        self._context = context
+        self._supervisor = supervisor
+
+    async def start_pull(self, request: PullRequest, caller: Caller) -> TransferStatus:
+        """Start or join the transfer. The client repeats the call while it is "accepting"."""
+        context, spec = self._context, request.spec
+        await self._authorize_slice(spec, caller)
+        validate_name("transfer", request.transfer_id)
+        _validate_seconds("stall_timeout", request.stall_timeout)
+        _validate_seconds("deadline", request.deadline)
+        while True:
+            # The name is read first, or this transfer's own commit could look like a collision.
+            pointer, _ = await asyncio.gather(
+                context.catalog.get(get_array_key(spec.name)), context.membership.refresh()
+            )
+            previous = await load_record(context.catalog, request.transfer_id)
+            if previous is not None:
+                await self._require_owner(previous.status, caller)
+                _require_same_request(previous.status, spec)
+                is_repeated = request.has_joined or request.call_id in previous.call_ids
+                if previous.status.state != "failed" or is_repeated:
+                    return await self._wait_for_acceptance(previous)
+            if pointer is not None and not spec.replace:
+                raise build_exists_error(spec)
+            record = self._build_record(request, caller, previous)
+            with suppress(StaleEpochError):
+                intent = build_open_intent(record.intent_id, spec.name, None)
+                record = await save_record(context.catalog, record, intent)
+                self._supervisor.start_coordinator(record)
+                context.audit.record(
+                    caller, "pull", spec.name, transfer_id=request.transfer_id, request=asdict(spec)
+                )
+                return await self._wait_for_acceptance(record)
+
+    async def plan_pull(self, spec: SliceSpec, caller: Caller) -> messages.PullPlan:
+        await self._authorize_slice(spec, caller)
+        replicas = self._resolve_placement(spec)
+        source = self._supervisor.get_source(spec.source_cluster)
+        return await compute_plan(self._context, source, spec, replicas)
+
+    async def get_transfer(self, request: messages.StatusRequest, caller: Caller) -> TransferStatus:
+        wait_seconds = min(max(request.wait_seconds, 0.0), _MAX_WAIT_SECONDS)
+        coordinator = self._supervisor.coordinators.get(request.transfer_id)
+        if coordinator is not None:
+            await self._require_owner(coordinator.attempt.record.status, caller)
+            await coordinator.wait_for_milestone(request.milestone, wait_seconds)
+            status = coordinator.attempt.record.status
+            # Any other state may be stale, because another epoch may have taken over.
+            if status.state == "committed" and status.has_reached(request.milestone):
+                return status
+        record = await self._require_record(request.transfer_id, caller)
+        if coordinator is not None and coordinator.attempt.record.revision == record.revision:
+            return coordinator.get_status()
+        if caller.kind is Access.USER and record.is_active and coordinator is None:
+            return await self._ask_coordinator(record, request)
+        return record.status
+
+    async def list_transfers(self, request: Empty, caller: Caller) -> messages.TransferList:
+        """Return the caller's transfers among the most recent ones, oldest first."""
+        catalog = self._context.catalog
+        entries = await catalog.list_prefix(LOG_PREFIX, keys_only=True)
+        transfer_ids = [entry.key.rpartition("/")[2] for entry in entries[-_MAX_LISTED_COUNT:]]
+        records = [
+            record
+            for index in range(0, len(transfer_ids), _LIST_PAGE_SIZE)
+            for record in await load_records(catalog, transfer_ids[index : index + _LIST_PAGE_SIZE])
+            if await self._is_owner(record.status, caller)
+        ]
+        statuses = await asyncio.gather(
+            *(self._ask_coordinator(r, messages.StatusRequest(r.status.id)) for r in records)
+        )
+        return messages.TransferList(tuple(statuses))
+
+    async def cancel_transfer(
+        self, request: messages.TransferReference, caller: Caller
+    ) -> TransferStatus:
+        context = self._context
+        while True:
+            record = await self._require_record(request.transfer_id, caller)
+            if record.status.state in FINAL_STATES:
+                return record.status
+            record = record.assign_coordinator(context.config.node).update_status(
+                state="cancelled", error=f"cancelled by user {caller.name!r}"
+            )
+            with suppress(StaleEpochError):
+                close_intent = build_close_intent(record.intent_id)
+                record = await save_record(context.catalog, record, close_intent)
+                name = record.status.request.name
+                context.audit.record(caller, "cancel", name, transfer_id=request.transfer_id)
+                coordinator = self._supervisor.start_coordinator(record)
+                await coordinator.wait_for_milestone("finished", _MAX_WAIT_SECONDS)
+                return record.status
+
+    async def list_coordinated(self, request: Empty, caller: Caller) -> messages.TransferIds:
+        return messages.TransferIds(tuple(self._supervisor.coordinators))
+
+    async def _authorize_slice(self, spec: SliceSpec, caller: Caller) -> None:
+        context = self._context
+        validate_name("array", spec.name)
+        validate_name("array", spec.source_array)
+        await context.authorizer.require(caller, "write", spec.name)
+        if spec.source_cluster == context.config.cluster:
+            await context.authorizer.require(caller, "read", spec.source_array)
+        context.config.get_peer_addresses(spec.source_cluster)
+        check_limit("filter length", len(spec.where or ""), MAX_FILTER_LENGTH)
+        check_limit("column count", len(spec.columns or ()), MAX_COLUMN_COUNT)
+
+    def _resolve_placement(self, spec: SliceSpec) -> int:
+        """Validate the partition, and return the number of copies."""
+        members = self._context.membership.list_members()
+        validate_partition(spec.partition, len(members))
+        return resolve_replicas(members, spec.replicas)
+
+    def _build_record(
+        self, request: PullRequest, caller: Caller, previous: TransferRecord | None
+    ) -> TransferRecord:
+        context, now, intent_id = self._context, time.time(), generate_id()
+        status = TransferStatus(
+            id=request.transfer_id,
+            request=request.spec,
+            owner=previous.status.owner if previous else caller.name,
+            attempt=previous.status.attempt + 1 if previous else 1,
+            coordinator=context.config.node,
+            start_time=now,
+            # A retry never delivers newer rows than the first accepted attempt.
+            source_version=previous.status.source_version if previous else None,
+        )
+        pin_key = f"{context.catalog.cluster_uuid}/{status.id}/{status.attempt}/{intent_id[:8]}"
+        call_ids = previous.call_ids[1 - _MAX_CALL_ID_COUNT :] if previous else ()
+        return TransferRecord(
+            status=status,
+            creation_time=previous.creation_time if previous else int(now),
+            stall_timeout=request.stall_timeout,
+            deadline=request.deadline,
+            replicas=self._resolve_placement(request.spec),
+            call_ids=(*call_ids, request.call_id),
+            intent_id=intent_id,
+            epoch=previous.epoch + 1 if previous else 1,
+            pin_keys=(*(previous.pin_keys if previous else ()), pin_key),
+            revision=previous.revision if previous else 0,
+        )
+
+    async def _wait_for_acceptance(self, record: TransferRecord) -> TransferStatus:
+        if record.status.has_reached("accepted"):
+            return record.status
+        coordinator = self._supervisor.coordinators.get(record.status.id)
+        if coordinator is None or coordinator.attempt.record.fence != record.fence:
+            await asyncio.sleep(_POLL_SECONDS)
+            return record.status
+        await coordinator.wait_for_milestone("accepted", _MAX_WAIT_SECONDS)
+        if coordinator.rejection is not None:
+            raise coordinator.rejection
+        return coordinator.get_status()
+
+    async def _ask_coordinator(
+        self, record: TransferRecord, request: messages.StatusRequest
+    ) -> TransferStatus:
+        """Return the live status, or the recorded one if the coordinator does not answer."""
+        context, status = self._context, record.status
+        if status.state in FINAL_STATES and not request.wait_seconds:
+            return status
+        with suppress(DataUnavailableError):
+            if context.membership.is_alive(status.coordinator):
+                status = await context.rpc.call_control(
+                    context.membership.get_address(status.coordinator),
+                    messages.GET_TRANSFER,
+                    request,
+                    timeout=min(request.wait_seconds, _MAX_WAIT_SECONDS) + 0.4,
+                )
+        if request.wait_seconds and not status.has_reached(request.milestone):
+            # Without a coordinator the reply is immediate, and the client would spin.
+            await asyncio.sleep(_POLL_SECONDS / 5)
+        return status
+
+    async def _require_record(self, transfer_id: str, caller: Caller) -> TransferRecord:
+        validate_name("transfer", transfer_id)
+        record = await load_record(self._context.catalog, transfer_id)
+        if record is None:
+            raise InvalidRequestError(f"transfer {transfer_id!r} does not exist")
+        await self._require_owner(record.status, caller)
+        return record
+
+    async def _is_owner(self, status: TransferStatus, caller: Caller) -> bool:
+        if caller.kind is Access.NODE or caller.name == status.owner:
+            return True
+        return await self._context.authorizer.is_allowed(caller, "admin", status.request.name)
+
+    async def _require_owner(self, status: TransferStatus, caller: Caller) -> None:
+        if not await self._is_owner(status, caller):
+            raise PermissionDeniedError(
+                f"user {caller.name!r} is neither the owner of transfer {status.id!r} nor an admin"
+            )
+
+
+def _validate_seconds(name: str, seconds: float | None) -> None:
+    if seconds is not None and not 0 < seconds < math.inf:
+        raise InvalidRequestError(f"{name}={seconds} must be a positive, finite number of seconds")
+
+
+def _require_same_request(status: TransferStatus, spec: SliceSpec) -> None:
+    recorded = asdict(status.request)
+    for name, value in asdict(spec).items():
+        if value != recorded[name]:
+            raise TransferConflictError(
+                f"transfer {status.id!r} was requested with {name}={recorded[name]!r}, not {value!r}"
+            )
+
+
+def register_control(context: ControlContext) -> None:
+    supervisor = Supervisor(context)
+    service = TransferService(context, supervisor)
+    context.server.register(messages.PULL, service.start_pull)
+    context.server.register(messages.PLAN_PULL, service.plan_pull)
+    context.server.register(messages.GET_TRANSFER, service.get_transfer)
+    context.server.register(messages.LIST_TRANSFERS, service.list_transfers)
+    context.server.register(messages.CANCEL_TRANSFER, service.cancel_transfer)
+    context.server.register(messages.LIST_COORDINATED, service.list_coordinated)
+    register_outbound(context)
+    context.start_task(run_periodically(supervisor.adopt_orphans, WATCH_SECONDS))
+    context.start_task(run_periodically(supervisor.expire_records, _EXPIRY_SECONDS))

@@ -1,0 +1,218 @@
+"""Runs one attempt under one epoch: retries its phases, enforces its timeouts and cleans up."""
+
+import asyncio
+import logging
+import time
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from shardwire import errors
+from shardwire.arrays.records import build_close_intent
+from shardwire.transfer import phases
+from shardwire.transfer.attempt import PIN_RENEWAL_SECONDS, Attempt
+from shardwire.transfer.delivery import Delivery
+from shardwire.transfer.messages import FINAL_STATES, Milestone, TransferStatus
+from shardwire.transfer.receivers import finish_attempt
+from shardwire.transfer.records import build_delete_record, load_record
+from shardwire.transfer.tasks import gather_results, run_until_first
+
+logger = logging.getLogger(__name__)
+
+_TRANSIENT_ERRORS = (errors.DataUnavailableError, errors.OutcomeUnknownError)
+# The source answered and refused. Before acceptance these leave no record.
+_REJECTIONS = (
+    errors.ArrayNotFoundError,
+    errors.InvalidRequestError,
+    errors.PermissionDeniedError,
+    errors.TransferLimitError,
+    errors.VersionMismatchError,
+)
+_RETRY_SECONDS = 0.1
+_MAX_RETRY_SECONDS = 2.0
+_ACCEPT_TIMEOUT_SECONDS = 15.0
+_CLEAN_UP_WAIT_SECONDS = 0.5
+
+
+class Coordinator:
+    def __init__(self, attempt: Attempt) -> None:
+        self.attempt = attempt
+        self.rejection: Exception | None = None
+        self._delivery = Delivery(attempt)
+        self._ended = asyncio.Event()
+        record = attempt.record
+        # Only a takeover depends on the wall clock.
+        elapsed_seconds = max(0.0, time.time() - record.status.start_time)
+        self._deadline_time = time.monotonic() + (record.deadline or float("inf")) - elapsed_seconds
+
+    def get_status(self) -> TransferStatus:
+        status = self.attempt.record.status
+        if status.state in FINAL_STATES:
+            return status
+        return self._delivery.add_statistics(status, with_flows=True)
+
+    async def wait_for_milestone(self, milestone: Milestone, timeout: float) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                while not (
+                    self.attempt.record.status.has_reached(milestone) or self._ended.is_set()
+                ):
+                    await self.attempt.record_changed.wait()
+                # Callers expect the memory and the pin to be free once they hear the outcome.
+                is_aborted = self.attempt.record.status.state in ("failed", "cancelled")
+                if is_aborted or milestone == "replicated":
+                    await asyncio.wait_for(self._ended.wait(), _CLEAN_UP_WAIT_SECONDS)
+
+    async def run(self) -> None:
+        """Return when nothing is owed any more, or another epoch has taken over."""
+        attempt = self.attempt
+        fence = attempt.record.fence
+        failure_count = 0
+        try:
+            while attempt.record.is_active and self.rejection is None:
+                try:
+                    if failure_count:
+                        # A write with an unknown outcome may have applied.
+                        record = await load_record(
+                            attempt.context.catalog, attempt.record.status.id
+                        )
+                        if record is None or record.fence != fence:
+                            return
+                        attempt.set_record(record)
+                    await self._run_stage()
+                    failure_count = 0
+                except Exception as error:
+                    self._log_error(error)
+                    await asyncio.sleep(min(_RETRY_SECONDS * failure_count, 0.5))
+                    failure_count += 1
+        finally:
+            self._ended.set()
+            attempt.notify_waiters()
+
+    async def _run_stage(self) -> None:
+        record = self.attempt.record
+        if record.status.state not in FINAL_STATES:
+            await self._commit_or_abort()
+        elif record.is_replicating:
+            await self._replicate()
+        elif record.is_active:
+            await self._clean_up()
+
+    async def _commit_or_abort(self) -> None:
+        try:
+            self._check_timeouts()
+            await run_until_first(self._run_phases(), self._watch_timeouts(), self._renew_pin())
+        except errors.StaleEpochError:
+            raise
+        except Exception as error:
+            if self.attempt.record.status.state not in FINAL_STATES:
+                await self._abort(error)
+
+    async def _run_phases(self) -> None:
+        """Retry here and not in run(), so that a failing phase does not interrupt pin renewal."""
+        attempt = self.attempt
+        while True:
+            try:
+                if attempt.record.status.state == "accepting":
+                    await phases.accept_transfer(attempt)
+                if attempt.record.status.state == "counting":
+                    await phases.plan_transfer(attempt)
+                return await phases.stream_and_commit(attempt, self._delivery)
+            except _REJECTIONS:
+                raise
+            except _TRANSIENT_ERRORS as error:
+                attempt.progress.fault = str(error)
+                await asyncio.sleep(_RETRY_SECONDS)
+
+    async def _watch_timeouts(self) -> None:
+        while True:
+            await asyncio.sleep(min(_RETRY_SECONDS, self._deadline_time - time.monotonic()))
+            self._check_timeouts()
+
+    def _check_timeouts(self) -> None:
+        record, progress = self.attempt.record, self.attempt.progress
+        state, idle_seconds = record.status.state, progress.get_idle_seconds()
+        cause = f": {progress.fault}" if progress.fault else ""
+        if time.monotonic() >= self._deadline_time:
+            raise errors.TransferFailedError(f"deadline={record.deadline} s passed while {state}")
+        if idle_seconds > record.stall_timeout:
+            raise errors.TransferFailedError(
+                f"no progress for stall_timeout={record.stall_timeout} s while {state}{cause}"
+            )
+        if state == "accepting" and idle_seconds > _ACCEPT_TIMEOUT_SECONDS:
+            raise errors.TransferFailedError(f"the source cluster is unavailable{cause}")
+
+    async def _renew_pin(self) -> None:
+        attempt = self.attempt
+        while True:
+            await asyncio.sleep(max(_RETRY_SECONDS, PIN_RENEWAL_SECONDS - attempt.get_pin_age()))
+            if attempt.record.status.state != "accepting":
+                with suppress(*_TRANSIENT_ERRORS):
+                    await attempt.pin_snapshot()
+
+    async def _abort(self, error: Exception) -> None:
+        """Compete with the commit transaction, which compares the same record."""
+        attempt, record = self.attempt, self.attempt.record
+        self._log_error(error)
+        close_intent = build_close_intent(record.intent_id)
+        is_new = record.status.state == "accepting" and record.status.attempt == 1
+        if is_new and isinstance(error, _REJECTIONS):
+            if not await attempt.context.catalog.commit(build_delete_record(record) | close_intent):
+                raise errors.StaleEpochError(f"transfer {record.status.id!r} changed concurrently")
+            self.rejection = error
+            return
+        status = replace(
+            self._delivery.add_statistics(record.status),
+            state="failed",
+            error=str(error),
+            error_type=type(error).__name__,
+        )
+        await attempt.save_record(replace(record, status=status), close_intent)
+
+    async def _replicate(self) -> None:
+        try:
+            await run_until_first(
+                phases.replicate_array(self.attempt, self._delivery), self._renew_pin()
+            )
+        except (errors.TransferFailedError, errors.PermissionDeniedError) as error:
+            # The source's operator released the pin or revoked the grant.
+            await phases.finish_replication(
+                self.attempt,
+                error=f"replication continues without the source's copy: {error}",
+                error_type=type(error).__name__,
+            )
+
+    async def _clean_up(self) -> None:
+        attempt, record = self.attempt, self.attempt.record
+        is_committed = record.status.state == "committed"
+        await gather_results(
+            [
+                finish_attempt(attempt.context, record.fence, is_committed),
+                *map(self._release_pin, record.pin_keys),
+            ]
+        )
+        await attempt.save_record(replace(record, pin_keys=(), source_row_counts=(), parts=()))
+
+    async def _release_pin(self, pin_key: str) -> None:
+        delay = _RETRY_SECONDS
+        while True:
+            try:
+                return await self.attempt.source.release_pin(pin_key)
+            except _REJECTIONS as error:
+                # The source no longer serves this cluster, so only its operator can release.
+                return self._log_error(error)
+            except _TRANSIENT_ERRORS:
+                await asyncio.sleep(delay)
+                delay = min(2 * delay, _MAX_RETRY_SECONDS)
+
+    def _log_error(self, error: Exception) -> None:
+        status = self.attempt.record.status
+        is_expected = isinstance(error, errors.ShardwireError)
+        logger.log(
+            logging.WARNING if is_expected else logging.ERROR,
+            "error in state %s: %s",
+            status.state,
+            error,
+            exc_info=None if is_expected else error,
+            extra={"transfer_id": status.id},
+        )

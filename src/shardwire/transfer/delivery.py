@@ -1,0 +1,192 @@
+"""Drives an attempt's receivers until every part is sealed, replacing those that are lost."""
+
+import asyncio
+import time
+from collections import Counter
+from contextlib import suppress
+from itertools import accumulate
+
+from msgspec.structs import replace
+
+from shardwire.arrays.placement import is_writable
+from shardwire.errors import DataUnavailableError, InsufficientMemoryError
+from shardwire.model import Shard
+from shardwire.planning import intersect_range
+from shardwire.transfer.assignment import compute_reservations, exclude_members, reassign_part
+from shardwire.transfer.attempt import Attempt
+from shardwire.transfer.messages import (
+    RECEIVE_PART,
+    Flow,
+    Part,
+    PartStatus,
+    ReceiveRequest,
+    Snapshot,
+    SourceRange,
+    TransferStatus,
+)
+from shardwire.transfer.receivers import CALL_TIMEOUT_SECONDS, get_free_bytes, set_reservations
+from shardwire.transfer.tasks import gather_results
+
+_RETRY_SECONDS = 0.1
+# A restarted receiver keeps its sealed chunks, so waiting for it beats pulling its share again.
+_RESTART_WAIT_SECONDS = 10.0
+# A receiver may restart empty after it reports, so an older report is confirmed before commit.
+_MAX_REPORT_AGE_SECONDS = 0.05
+
+
+class Delivery:
+    def __init__(self, attempt: Attempt) -> None:
+        self._attempt = attempt
+        self._context = attempt.context
+        self._statuses: dict[Part, PartStatus] = {}
+        self._report_times: dict[Part, float] = {}
+        self._unreachable_since: dict[int, float] = {}
+        self._lost_wire_bytes = 0
+        self._replan_lock = asyncio.Lock()
+        self._is_resumed = bool(attempt.record.parts)
+
+    def add_statistics(self, status: TransferStatus, with_flows: bool = False) -> TransferStatus:
+        reports = self._statuses.values()
+        if not reports:
+            return status
+        flows: Counter[tuple[int, int]] = Counter()
+        for part, report in self._statuses.items() if with_flows else ():
+            flows.update({(sender, part.node): n for sender, n in report.sender_bytes.items()})
+        received_fraction = sum(report.row_count for report in reports) / status.row_count
+        wire_bytes = self._lost_wire_bytes + sum(report.wire_bytes for report in reports)
+        resent_bytes = self._lost_wire_bytes + sum(report.resent_bytes for report in reports)
+        stream_count = sum(report.peak_stream_count for report in reports)
+        return replace(
+            status,
+            progress=max(status.progress, received_fraction),
+            wire_bytes=max(status.wire_bytes, wire_bytes),
+            resent_bytes=max(status.resent_bytes, resent_bytes),
+            peak_stream_count=max(status.peak_stream_count, stream_count),
+            flows=tuple(Flow(*nodes, byte_count) for nodes, byte_count in flows.items()),
+        )
+
+    async def deliver_parts(self) -> None:
+        await gather_results(map(self._deliver_part, self._list_parts()))
+
+    async def confirm_shards(self) -> tuple[Shard, ...]:
+        """Return the shards once each receiver has recently confirmed its whole part."""
+        while True:
+            await gather_results(map(self._confirm_part, self._list_parts()))
+            if all(map(self._get_shard, self._list_parts())):
+                return tuple(
+                    self._get_shard(p) or Shard(p.node) for p in self._attempt.record.parts
+                )
+            await self.deliver_parts()
+
+    def _list_parts(self) -> list[Part]:
+        return [part for part in self._attempt.record.parts if part.start < part.stop]
+
+    def _get_shard(self, part: Part) -> Shard | None:
+        is_reported = part in self._statuses and part.node not in self._unreachable_since
+        return self._statuses[part].shard if is_reported else None
+
+    async def _confirm_part(self, part: Part) -> None:
+        if time.monotonic() - self._report_times.get(part, 0) > _MAX_REPORT_AGE_SECONDS:
+            await self._poll_part(part)
+
+    async def _deliver_part(self, part: Part) -> None:
+        restart_wait = min(_RESTART_WAIT_SECONDS, self._attempt.record.stall_timeout / 3)
+        while True:
+            await self._poll_part(part)
+            if self._get_shard(part) is not None:
+                return
+            failure_time = self._unreachable_since.get(part.node)
+            if failure_time is None:
+                continue
+            is_lost = time.monotonic() - failure_time > restart_wait
+            if is_lost and (successors := await self._replace_receiver(part)):
+                await gather_results(map(self._deliver_part, successors))
+                return
+            await asyncio.sleep(_RETRY_SECONDS * (10 if is_lost else 1))
+
+    async def _poll_part(self, part: Part) -> None:
+        request = self._build_request(part, await self._attempt.get_snapshot())
+        start_time = time.monotonic()
+        try:
+            address = self._context.membership.get_address(part.node)
+            status = await self._context.rpc.call_data(
+                address, RECEIVE_PART, request, timeout=CALL_TIMEOUT_SECONDS
+            )
+        except DataUnavailableError as error:
+            self._unreachable_since.setdefault(part.node, start_time)
+            self._attempt.progress.fault = f"destination node {part.node} is unreachable: {error}"
+            return
+        self._record_report(part, status)
+        if self._unreachable_since.pop(part.node, None) is not None:
+            # Reservations do not survive a restart. Without one, chunks use the free budget.
+            byte_count = self._compute_reservations(self._attempt.record.parts)[part.node]
+            with suppress(InsufficientMemoryError):
+                await set_reservations(self._context, request.fence, {part.node: byte_count})
+
+    def _record_report(self, part: Part, status: PartStatus) -> None:
+        progress = self._attempt.progress
+        previous = self._statuses.get(part)
+        self._statuses[part], self._report_times[part] = status, time.monotonic()
+        if previous is not None and previous.incarnation != status.incarnation:
+            self._lost_wire_bytes += previous.wire_bytes
+        if status.row_count > (previous.row_count if previous else 0):
+            progress.record_progress()
+        elif status.fault and not status.shard:
+            progress.fault = f"destination node {part.node}: {status.fault}"
+        if self._is_resumed and len(self._statuses) == len(self._list_parts()):
+            # A takeover must not restart the stall timer.
+            self._is_resumed = False
+            reports = self._statuses.values()
+            if not all(report.shard for report in reports):
+                progress.record_progress(min(report.idle_seconds or 0 for report in reports))
+
+    def _build_request(self, part: Part, snapshot: Snapshot) -> ReceiveRequest:
+        record = self._attempt.record
+        offsets = [0, *accumulate(record.source_row_counts)]
+        sources = tuple(
+            SourceRange(snapshot.shards[index], start - offsets[index], stop - offsets[index])
+            for index, start, stop in intersect_range(offsets, part.start, part.stop)
+        )
+        shards = [source.shard.shard for source in sources]
+        nodes = {node for s in shards for node in (*s.manifest_holders, *s.extent_holders)}
+        return ReceiveRequest(
+            fence=record.fence,
+            transfer_id=record.status.id,
+            source_cluster=self._attempt.spec.source_cluster,
+            part=part,
+            ticket=snapshot.ticket,
+            sources=sources,
+            addresses=tuple(address for address in snapshot.addresses if address.node in nodes),
+            suspects=tuple(nodes & {*snapshot.suspects, *self._attempt.counter.suspects}),
+        )
+
+    def _compute_reservations(self, parts: tuple[Part, ...]) -> Counter[int]:
+        members = exclude_members(self._context.membership.list_members(), self._unreachable_since)
+        return compute_reservations(parts, members, self._attempt.record.replicas)
+
+    async def _replace_receiver(self, lost: Part) -> list[Part]:
+        """Move the part to the survivors and return its successors, or [] if it does not fit."""
+        attempt, context = self._attempt, self._context
+        async with self._replan_lock:
+            members = exclude_members(context.membership.list_members(), self._unreachable_since)
+            free_bytes = await get_free_bytes(context, [m.node for m in members if is_writable(m)])
+            old_parts, fence = attempt.record.parts, attempt.record.fence
+
+            async def reserve_parts(parts: tuple[Part, ...]) -> None:
+                reservations = self._compute_reservations(parts)
+                await set_reservations(context, fence, {n: reservations[n] for n in free_bytes})
+
+            if not free_bytes:
+                return []
+            parts = reassign_part(old_parts, lost, free_bytes)
+            try:
+                await reserve_parts(parts)
+            except InsufficientMemoryError as error:
+                attempt.progress.fault = f"destination node {lost.node} is lost, and {error}"
+                with suppress(InsufficientMemoryError):
+                    await reserve_parts(old_parts)
+                return []
+            await attempt.save_record(replace(attempt.record, parts=parts))
+            if report := self._statuses.pop(lost, None):
+                self._lost_wire_bytes += report.wire_bytes
+            return [part for part in parts if part not in old_parts]

@@ -1,0 +1,197 @@
+"""The source's side of a transfer: authorize, pin and release, and the operator's controls."""
+
+import asyncio
+import math
+from functools import lru_cache
+
+import pyarrow as pa
+
+from shardwire.arrays.pins import acquire_pin, list_pins, load_pin, release_pin
+from shardwire.arrays.records import require_array
+from shardwire.catalog import decode_record, encode_record
+from shardwire.context import ControlContext
+from shardwire.errors import ArrayNotFoundError, InvalidRequestError, TransferLimitError
+from shardwire.expressions import compile_filter, resolve_columns
+from shardwire.limits import MAX_COLUMN_COUNT, MAX_FILTER_LENGTH, check_limit, validate_name
+from shardwire.rpc.endpoint import Access, Caller, Empty
+from shardwire.scan.messages import REVOKE_TICKET, RevokeRequest, ScanTicket
+from shardwire.scan.tickets import sign_shards
+from shardwire.schema import deserialize_schema, serialize_schema
+from shardwire.transfer import messages
+from shardwire.transfer.messages import DestinationLimits, PinRequest, Snapshot
+
+_LIMITS_PREFIX = "destination-limits/"
+_MAX_PIN_KEY_LENGTH = 512
+
+
+@lru_cache(maxsize=64)
+def _resolve_slice(
+    serialized_schema: bytes, columns: tuple[str, ...] | None, where: str | None
+) -> tuple[tuple[int, ...], bytes]:
+    """Validate the slice, and return its column indices and schema."""
+    schema = deserialize_schema(serialized_schema)
+    if where is not None:
+        compile_filter(where, schema)
+    indices = tuple(resolve_columns(schema, columns))
+    if columns is None:
+        return indices, serialized_schema
+    return indices, serialize_schema(pa.schema(map(schema.field, indices), schema.metadata))
+
+
+def _get_pin_id(caller: Caller, pin_key: str) -> str:
+    """The prefix keeps a cluster from renewing or releasing another cluster's pin."""
+    check_limit("pin_key length", len(pin_key), _MAX_PIN_KEY_LENGTH)
+    return f"transfer/{caller.name}/{pin_key}"
+
+
+class OutboundService:
+    def __init__(self, context: ControlContext) -> None:
+        self._context = context
+
+    async def pin_snapshot(self, request: PinRequest, caller: Caller) -> Snapshot:
+        context = self._context
+        validate_name("array", request.array)
+        # Within one cluster, the coordinator has checked the user's own grant.
+        if caller.kind is Access.PEER:
+            await context.authorizer.require(caller, "read", request.array)
+        validate_name("transfer", request.transfer_id)
+        check_limit("filter length", len(request.where or ""), MAX_FILTER_LENGTH)
+        check_limit("column count", len(request.columns or ()), MAX_COLUMN_COUNT)
+        pin_id = _get_pin_id(caller, request.pin_key)
+        limits, existing = await asyncio.gather(
+            self._load_limits(caller.name), load_pin(context.catalog, pin_id)
+        )
+        if existing and (existing.columns, existing.where) != (request.columns, request.where):
+            raise InvalidRequestError(f"pin {pin_id!r} was taken for a different slice")
+        try:
+            version = await acquire_pin(
+                context.catalog,
+                pin_id,
+                request.array,
+                version_id=request.version_id,
+                ttl=request.ttl,
+                holder=caller.name,
+                transfer_id=request.transfer_id,
+                columns=request.columns,
+                where=request.where,
+            )
+        except ArrayNotFoundError:
+            if request.version_id is None:
+                # Its error suggests a name, which only a reader of every array may see.
+                if await context.authorizer.is_allowed(caller, "read", "*"):
+                    await require_array(context.catalog, request.array)
+            raise
+        try:
+            column_indices, schema = await asyncio.to_thread(
+                _resolve_slice, version.schema, request.columns, request.where
+            )
+            if existing is None:
+                await self._check_transfer_count(limits)
+        except (InvalidRequestError, TransferLimitError):
+            await release_pin(context.catalog, pin_id)
+            raise
+        if existing is None:
+            context.audit.record(
+                caller,
+                "send",
+                request.array,
+                transfer_id=request.transfer_id,
+                version=version.id,
+                columns=request.columns,
+                where=request.where,
+            )
+        ticket = ScanTicket(
+            id=pin_id,
+            holder=caller.name,
+            array=version.array,
+            version_id=version.id,
+            schema=version.schema,
+            column_indices=column_indices,
+            where=request.where,
+            bytes_per_second=limits.node_mbit and limits.node_mbit * 1e6 / 8,
+        )
+        members = context.membership.list_members()
+        return Snapshot(
+            version_id=version.id,
+            schema=schema,
+            ticket=context.signer.sign(ticket),
+            shards=sign_shards(context.signer, pin_id, version),
+            addresses=tuple(member.address for member in members),
+            suspects=tuple(member.node for member in members if not member.is_alive),
+        )
+
+    async def unpin_snapshot(self, request: messages.UnpinRequest, caller: Caller) -> Empty:
+        await release_pin(self._context.catalog, _get_pin_id(caller, request.pin_key))
+        return Empty()
+
+    async def list_outbound(self, request: Empty, caller: Caller) -> messages.OutboundList:
+        await self._context.authorizer.require(caller, "admin", "*")
+        return messages.OutboundList(
+            tuple(
+                messages.OutboundPin(
+                    pin_id=pin.id,
+                    holder=pin.holder,
+                    array=pin.array,
+                    version=pin.version_id,
+                    transfer_id=pin.transfer_id,
+                    is_expiring=pin.ttl is not None,
+                )
+                for pin in await list_pins(self._context.catalog)
+            )
+        )
+
+    async def cancel_outbound(self, request: messages.PinReference, caller: Caller) -> Empty:
+        context = self._context
+        await context.authorizer.require(caller, "admin", "*")
+        pin = await load_pin(context.catalog, request.pin_id)
+        if pin is None:
+            return Empty()
+        await release_pin(context.catalog, pin.id)
+        context.audit.record(caller, "cancel_outbound", pin.array, pin_id=pin.id)
+        # A node that misses this stops sending when the destination fails to renew the pin.
+        await asyncio.gather(
+            *(
+                context.rpc.call_data(m.address, REVOKE_TICKET, RevokeRequest(pin.id), timeout=1)
+                for m in context.membership.list_members()
+            ),
+            return_exceptions=True,
+        )
+        return Empty()
+
+    async def limit_destination(self, limits: DestinationLimits, caller: Caller) -> Empty:
+        context = self._context
+        await context.authorizer.require(caller, "admin", "*")
+        context.config.get_peer_addresses(limits.cluster)
+        if limits.node_mbit is not None and not 1 <= limits.node_mbit < math.inf:
+            raise InvalidRequestError(f"node_mbit={limits.node_mbit} must be at least 1")
+        if limits.max_transfers is not None and limits.max_transfers < 0:
+            raise InvalidRequestError(f"max_transfers={limits.max_transfers} must not be negative")
+        await context.catalog.transact({}, {_LIMITS_PREFIX + limits.cluster: encode_record(limits)})
+        context.audit.record(caller, "limit_destination", "*", limits=repr(limits))
+        return Empty()
+
+    async def _load_limits(self, cluster: str) -> DestinationLimits:
+        entry = await self._context.catalog.get(_LIMITS_PREFIX + cluster)
+        return (
+            decode_record(entry.value, DestinationLimits) if entry else DestinationLimits(cluster)
+        )
+
+    async def _check_transfer_count(self, limits: DestinationLimits) -> None:
+        if limits.max_transfers is None:
+            return
+        pins = await list_pins(self._context.catalog)
+        transfer_ids = {pin.transfer_id for pin in pins if pin.holder == limits.cluster} - {None}
+        if len(transfer_ids) > limits.max_transfers:
+            raise TransferLimitError(
+                f"the source allows cluster {limits.cluster!r} "
+                f"max_transfers={limits.max_transfers} at a time; retry later"
+            )
+
+
+def register_outbound(context: ControlContext) -> None:
+    service = OutboundService(context)
+    context.server.register(messages.PIN_SNAPSHOT, service.pin_snapshot)
+    context.server.register(messages.UNPIN_SNAPSHOT, service.unpin_snapshot)
+    context.server.register(messages.LIST_OUTBOUND, service.list_outbound)
+    context.server.register(messages.CANCEL_OUTBOUND, service.cancel_outbound)
+    context.server.register(messages.LIMIT_DESTINATION, service.limit_destination)

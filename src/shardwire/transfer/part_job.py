@@ -1,0 +1,275 @@
+"""Pulls one part into the local store."""
+
+from __future__ import annotations
+
+import logging
+import threading
+import time
+from collections import Counter
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import dataclass
+
+from shardwire.arrays.manifests import save_manifest
+from shardwire.context import WorkerContext
+from shardwire.encoding import Block, get_logical_bytes
+from shardwire.errors import CorruptDataError, DataUnavailableError, ShardwireError
+from shardwire.model import Shard, generate_id
+from shardwire.rpc.data_client import CallHandle
+from shardwire.scan.fetch import Chunk, fetch_chunk, list_pieces
+from shardwire.scan.messages import ChunkRequest, Piece
+from shardwire.scan.pieces import get_piece_row_count
+from shardwire.store import Allocation
+from shardwire.transfer.ledger import LedgerEntry, encode_entry, list_part_extents, load_ledger
+from shardwire.transfer.messages import PartStatus, ReceiveRequest, SourceRange
+from shardwire.transfer.scheduler import ChunkScheduler, Fetch, build_tasks
+from shardwire.transfer.streams import StreamPool
+from shardwire.transfer.tuning import ChunkSample
+
+logger = logging.getLogger(__name__)
+
+_FETCH_TIMEOUT_SECONDS = 10.0
+_TICK_SECONDS = 0.05
+_RETRY_SECONDS = 0.2
+_MAX_LISTING_THREAD_COUNT = 16
+
+
+@dataclass
+class _Stream:
+    handle: CallHandle
+    activity_time: float
+    observed_bytes: int = 0
+
+
+class PartJob:
+    """The stream pool's lock guards all mutable state."""
+
+    def __init__(
+        self,
+        context: WorkerContext,
+        pool: StreamPool,
+        request: ReceiveRequest,
+        predecessor: PartJob | None,
+    ) -> None:
+        self.request = request
+        self.finished = threading.Event()
+        self._context = context
+        self._pool = pool
+        self._addresses = {address.node: address for address in request.addresses}
+        self._tuner = pool.get_tuner(request.source_cluster)
+        self._scheduler: ChunkScheduler | None = None
+        self._streams: dict[Fetch, _Stream] = {}
+        self._entries: list[LedgerEntry] = []
+        self._streaming_ended = threading.Event()
+        self._is_stopped = False
+        self._shard: Shard | None = None
+        self._fault: str | None = None
+        self._progress_time: float | None = None
+        self._row_count = self._sealed_wire_bytes = self._peak_stream_count = 0
+        self._resent_bytes: int = predecessor._resent_bytes if predecessor else 0
+        self._sender_bytes: Counter[int] = Counter()
+        threading.Thread(target=self._run, daemon=True).start()
+
+    def stop(self) -> None:
+        """End the job. It seals nothing after this returns."""
+        with self._pool.lock:
+            self._is_stopped = True
+            for stream in self._streams.values():
+                stream.handle.abort()
+        self._streaming_ended.set()
+        self.finished.set()
+
+    def has_lost_extents(self) -> bool:
+        """Return whether the store discarded a corrupt extent after the part was complete."""
+        contains = self._context.store.contains
+        return self._shard is not None and not all(contains(e.extent_id) for e in self._entries)
+
+    def get_status(self) -> PartStatus:
+        with self._pool.lock:
+            return PartStatus(
+                incarnation=self._context.store.incarnation,
+                row_count=self._row_count,
+                wire_bytes=self._sealed_wire_bytes + self._resent_bytes,
+                resent_bytes=self._resent_bytes,
+                peak_stream_count=self._peak_stream_count,
+                sender_bytes=dict(self._sender_bytes),
+                idle_seconds=self._progress_time and time.monotonic() - self._progress_time,
+                fault=self._fault,
+                shard=self._shard,
+            )
+
+    def count_streams(self) -> tuple[int, int]:
+        return sum(not fetch.is_hedged for fetch in self._streams), len(self._streams)
+
+    def start_stream(self) -> bool:
+        if self._is_stopped or self._scheduler is None:
+            return False
+        now = time.monotonic()
+        fetch = self._scheduler.start_fetch(now, self._tuner.get_chunk_bytes())
+        if fetch is None:
+            return False
+        stream = self._streams[fetch] = _Stream(CallHandle(), now)
+        self._peak_stream_count = max(self._peak_stream_count, len(self._streams))
+        self._pool.executor.submit(self._run_fetch, self._scheduler, fetch, stream.handle)
+        return True
+
+    def _run(self) -> None:
+        failure_count = 0
+        while not self.finished.is_set():
+            try:
+                if self._scheduler is None:
+                    self._stream_rows(failure_count)
+                if self._is_stopped:
+                    return
+                part = self.request.part
+                extents = list_part_extents(self._entries, part)
+                # Replication copies the manifest later, together with the extents.
+                intent_id = self.request.fence.intent_id
+                self._shard = save_manifest(self._context, intent_id, part.node, extents, 1)
+                self.finished.set()
+            except Exception as error:
+                self._record_fault(error)
+                failure_count += 1
+                self.finished.wait(_RETRY_SECONDS)
+
+    def _stream_rows(self, failure_count: int) -> None:
+        request, part = self.request, self.request.part
+        entries = load_ledger(self._context.store, request.fence.intent_id, part)
+        with self._pool.lock:
+            self._entries = entries
+            self._row_count = sum(entry.stop - entry.start for entry in entries)
+            self._sealed_wire_bytes = sum(entry.wire_bytes for entry in entries)
+        if self._row_count == part.stop - part.start:
+            return
+        sealed_ranges = [(entry.start, entry.stop) for entry in entries]
+        tasks = build_tasks(part.start, self._list_pieces(failure_count), sealed_ranges)
+        self._scheduler = ChunkScheduler(tasks, request.suspects, time.monotonic())
+        with self._pool.attach_job(self):
+            while not self._streaming_ended.wait(_TICK_SECONDS):
+                with self._pool.lock:
+                    self._hedge_slow_fetches(self._scheduler)
+                    self._pool.start_streams()
+
+    def _list_pieces(self, failure_count: int) -> list[Piece]:
+        def list_source(source: SourceRange) -> tuple[Piece, ...]:
+            pieces = list_pieces(
+                self._context.rpc,
+                self._addresses,
+                self.request.ticket,
+                source.shard,
+                start=source.start,
+                stop=source.stop,
+                suspects=self.request.suspects,
+                failure_count=failure_count,
+            )
+            row_count, expected = sum(map(get_piece_row_count, pieces)), source.stop - source.start
+            if row_count != expected:
+                raise CorruptDataError(f"the source listed {row_count} rows; {expected=}")
+            return pieces
+
+        with ThreadPoolExecutor(_MAX_LISTING_THREAD_COUNT) as executor:
+            return [p for pieces in executor.map(list_source, self.request.sources) for p in pieces]
+
+    def _hedge_slow_fetches(self, scheduler: ChunkScheduler) -> None:
+        now = time.monotonic()
+        for fetch, stream in self._streams.items():
+            if stream.handle.received_bytes != stream.observed_bytes:
+                stream.observed_bytes, stream.activity_time = stream.handle.received_bytes, now
+            is_slow = self._tuner.should_hedge(now - stream.activity_time, now - fetch.start_time)
+            if is_slow and not fetch.is_hedged:
+                scheduler.hedge_fetch(fetch, now)
+                self._fault = f"{_describe_fetch(fetch)}: node {fetch.holder} does not respond"
+
+    def _run_fetch(self, scheduler: ChunkScheduler, fetch: Fetch, handle: CallHandle) -> None:
+        try:
+            self._receive_chunk(scheduler, fetch, handle)
+        except Exception as error:
+            with self._pool.lock:
+                self._resent_bytes += handle.received_bytes
+                if self._is_stopped or fetch.is_obsolete:
+                    scheduler.discard_fetch(fetch)
+                else:
+                    scheduler.fail_fetch(fetch, time.monotonic())
+                    self._record_fault(error, f"{_describe_fetch(fetch)}: ")
+        with self._pool.lock:
+            del self._streams[fetch]
+            if not scheduler.remaining_row_count and not self._streams:
+                self._streaming_ended.set()
+            self._pool.start_streams()
+
+    def _receive_chunk(self, scheduler: ChunkScheduler, fetch: Fetch, handle: CallHandle) -> None:
+        if fetch.holder not in self._addresses:
+            raise DataUnavailableError(f"node {fetch.holder} has no known address")
+        ranges = tuple(task.piece.rows for task in fetch.tasks)
+        request = ChunkRequest(self.request.ticket, ranges, self._tuner.effort)
+        # Each fetch has its own allocation, so late bytes never touch sealed rows.
+        allocations: list[Allocation] = []
+        with ExitStack() as resources:
+
+            def allocate(block_sizes: Sequence[int]) -> Sequence[Block]:
+                allocation = self._context.store.allocate(self.request.fence.intent_id, block_sizes)
+                allocations.append(resources.enter_context(allocation))
+                return allocations[0].blocks
+
+            chunk = fetch_chunk(
+                self._context.rpc,
+                self._addresses[fetch.holder],
+                request,
+                timeout=_FETCH_TIMEOUT_SECONDS,
+                allocate=allocate,
+                handle=handle,
+            )
+            entry = LedgerEntry(
+                self.request.part.id,
+                fetch.tasks[0].start,
+                fetch.tasks[-1].stop,
+                generate_id(),
+                sum(map(get_logical_bytes, chunk.blocks)),
+                sum(chunk.header.block_sizes),
+                chunk.wire_bytes,
+            )
+            with self._pool.lock:
+                self._tuner.record_chunk(_build_sample(chunk))
+                if self._is_stopped or fetch.is_obsolete:
+                    raise DataUnavailableError("the chunk is no longer needed")
+                self._context.store.seal(
+                    allocations[0], entry.extent_id, chunk.checksums, encode_entry(entry)
+                )
+                scheduler.complete_fetch(fetch)
+                self._record_entry(entry, fetch)
+
+    def _record_entry(self, entry: LedgerEntry, winner: Fetch) -> None:
+        self._entries.append(entry)
+        self._row_count += entry.stop - entry.start
+        self._sealed_wire_bytes += entry.wire_bytes
+        self._sender_bytes[winner.holder] += entry.wire_bytes
+        self._progress_time = time.monotonic()
+        for fetch, stream in self._streams.items():
+            if fetch is not winner and fetch.is_obsolete:
+                stream.handle.abort()
+
+    def _record_fault(self, error: Exception, prefix: str = "") -> None:
+        self._fault = f"{prefix}{error}"
+        if not isinstance(error, ShardwireError):
+            extra = {"transfer_id": self.request.transfer_id}
+            logger.error("receiving a part failed", exc_info=error, extra=extra)
+
+
+def _describe_fetch(fetch: Fetch) -> str:
+    first = fetch.tasks[0]
+    return f"slice rows [{first.start}, {first.stop}) on source nodes {list(first.piece.holders)}"
+
+
+def _build_sample(chunk: Chunk) -> ChunkSample:
+    header = chunk.header
+    service_seconds = header.queue_seconds + header.compute_seconds
+    return ChunkSample(
+        effort=header.effort,
+        wire_bytes=chunk.wire_bytes,
+        stored_bytes=sum(header.block_sizes),
+        round_trip_seconds=max(0.0, chunk.header_seconds - service_seconds),
+        compute_seconds=header.compute_seconds + chunk.decode_seconds,
+        receive_seconds=chunk.receive_seconds,
+        total_seconds=chunk.header_seconds + chunk.receive_seconds + chunk.decode_seconds,
+    )

@@ -1,0 +1,103 @@
+"""The coordinator's calls that reserve and free memory on its own cluster's nodes."""
+
+import asyncio
+import random
+from collections.abc import Callable, Iterable, Mapping
+
+from shardwire.context import ControlContext
+from shardwire.errors import DataUnavailableError, InsufficientMemoryError, ShardwireError
+from shardwire.rpc.endpoint import Empty, Endpoint, Request, Response
+from shardwire.transfer.messages import (
+    DISCARD_ATTEMPT,
+    GET_CAPACITY,
+    RESERVE,
+    Fence,
+    ReserveRequest,
+)
+from shardwire.transfer.tasks import gather_results
+
+CALL_TIMEOUT_SECONDS = 2.0
+_RESERVE_TRY_COUNT = 5
+_MAX_BACKOFF_SECONDS = 0.1
+
+
+async def _call_nodes(
+    context: ControlContext,
+    nodes: Iterable[int],
+    endpoint: Endpoint[Request, Response],
+    build_request: Callable[[int], Request],
+) -> dict[int, Response | ShardwireError]:
+    async def call_node(node: int) -> tuple[int, Response | ShardwireError]:
+        try:
+            address = context.membership.get_address(node)
+            return node, await context.rpc.call_data(
+                address, endpoint, build_request(node), timeout=CALL_TIMEOUT_SECONDS
+            )
+        except ShardwireError as error:
+            return node, error
+
+    return dict(await gather_results(map(call_node, nodes)))
+
+
+async def get_free_bytes(context: ControlContext, nodes: Iterable[int]) -> dict[int, int]:
+    """Return the unused and unreserved budget of those nodes that answer."""
+    results = await _call_nodes(context, nodes, GET_CAPACITY, lambda _: Empty())
+    return {
+        node: result.available_bytes
+        for node, result in results.items()
+        if not isinstance(result, ShardwireError)
+    }
+
+
+async def set_reservations(
+    context: ControlContext, fence: Fence, reservations: Mapping[int, int]
+) -> set[int]:
+    """Set each node's total for the attempt, and return the nodes that could not be reached."""
+    results = await _call_nodes(
+        context, reservations, RESERVE, lambda node: ReserveRequest(fence, reservations[node])
+    )
+    for node, result in results.items():
+        if isinstance(result, InsufficientMemoryError):
+            raise InsufficientMemoryError(
+                f"the slice needs {sum(reservations.values())} bytes with its copies, and its "
+                f"share does not fit on destination node {node}: {result}"
+            )
+        if isinstance(result, ShardwireError) and not isinstance(result, DataUnavailableError):
+            raise result
+    return {node for node, result in results.items() if isinstance(result, ShardwireError)}
+
+
+async def reserve_atomically(
+    context: ControlContext, fence: Fence, reservations: Mapping[int, int]
+) -> set[int]:
+    """Like set_reservations, but all or nothing.
+
+    Racing transfers can each take some of the nodes. A random backoff lets one take all.
+    """
+    try_count = 0
+    while True:
+        try:
+            unreachable = await set_reservations(context, fence, reservations)
+        except InsufficientMemoryError:
+            await release_reservations(context, fence, reservations)
+            try_count += 1
+            if try_count == _RESERVE_TRY_COUNT:
+                raise
+            await asyncio.sleep(random.uniform(0, _MAX_BACKOFF_SECONDS))
+        else:
+            if unreachable:
+                await release_reservations(context, fence, reservations.keys() - unreachable)
+            return unreachable
+
+
+async def release_reservations(context: ControlContext, fence: Fence, nodes: Iterable[int]) -> None:
+    await _call_nodes(context, nodes, RESERVE, lambda _: ReserveRequest(fence, 0))
+
+
+async def finish_attempt(context: ControlContext, fence: Fence, is_committed: bool) -> None:
+    """Free the attempt's spare memory now. Collection frees it on nodes that miss the call."""
+    nodes = [member.node for member in context.membership.list_members() if member.is_alive]
+    if is_committed:
+        await release_reservations(context, fence, nodes)
+    else:
+        await _call_nodes(context, nodes, DISCARD_ATTEMPT, lambda _: fence)

@@ -1,0 +1,101 @@
+"""A transfer's catalog records.
+
+transfers/ID           the TransferRecord; commit, abort and takeover compete for its revision
+active-transfers/ID    the coordinator's node ID, for as long as work or a release is owed
+transfer-log/TIME/ID   an index by creation time, for listing and expiry
+"""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
+from shardwire.catalog.backend import ABSENT
+from shardwire.errors import StaleEpochError
+from shardwire.transfer.messages import Fence, Part, TransferStatus
+
+RECORD_PREFIX = "transfers/"
+ACTIVE_PREFIX = "active-transfers/"
+LOG_PREFIX = "transfer-log/"
+
+
+class TransferRecord(Struct, frozen=True, kw_only=True):
+    status: TransferStatus
+    creation_time: int
+    stall_timeout: float
+    deadline: float | None
+    replicas: int
+    # The pull calls that started the most recent attempts.
+    call_ids: tuple[str, ...]
+    # Unique to the attempt. It also becomes the ID of the published version.
+    intent_id: str
+    # Increases with each takeover, cancellation and retry.
+    epoch: int = 1
+    # Source pins that this cluster must still release. The last is the current attempt's.
+    pin_keys: tuple[str, ...] = ()
+    # The plan: selected rows per source shard, and the destination's partition.
+    source_row_counts: tuple[int, ...] = ()
+    parts: tuple[Part, ...] = ()
+    # The catalog revision at which this was read. It is not stored.
+    revision: int = ABSENT
+
+    @property
+    def fence(self) -> Fence:
+        return Fence(self.intent_id, self.epoch)
+
+    @property
+    def is_active(self) -> bool:
+        return bool(self.pin_keys)
+
+    @property
+    def is_replicating(self) -> bool:
+        return self.status.state == "committed" and not self.status.has_reached("replicated")
+
+    def update_status(self, **changes: object) -> "TransferRecord":
+        return replace(self, status=replace(self.status, **changes))
+
+    def assign_coordinator(self, node: int) -> "TransferRecord":
+        return replace(self.update_status(coordinator=node), epoch=self.epoch + 1)
+
+
+def get_log_key(creation_time: int, transfer_id: str) -> str:
+    return f"{LOG_PREFIX}{creation_time:012d}/{transfer_id}"
+
+
+async def load_records(catalog: Catalog, transfer_ids: list[str]) -> list[TransferRecord]:
+    entries = await catalog.get_many(RECORD_PREFIX + transfer_id for transfer_id in transfer_ids)
+    return [
+        replace(decode_record(entry.value, TransferRecord), revision=entry.revision)
+        for entry in entries
+        if entry is not None
+    ]
+
+
+async def load_record(catalog: Catalog, transfer_id: str) -> TransferRecord | None:
+    return next(iter(await load_records(catalog, [transfer_id])), None)
+
+
+async def save_record(
+    catalog: Catalog, record: TransferRecord, extra: Transaction | None = None
+) -> TransferRecord:
+    """Write `record` and `extra` atomically, or raise StaleEpochError if a comparison fails."""
+    transfer_id = record.status.id
+    key, active_key = RECORD_PREFIX + transfer_id, ACTIVE_PREFIX + transfer_id
+    puts = {key: encode_record(replace(record, revision=ABSENT))}
+    if record.revision == ABSENT:
+        puts[get_log_key(record.creation_time, transfer_id)] = b""
+    if record.is_active:
+        puts[active_key] = str(record.status.coordinator).encode()
+    write = Transaction({key: record.revision}, puts, [] if record.is_active else [active_key])
+    revision = await catalog.commit(write | extra if extra else write)
+    if revision is None:
+        raise StaleEpochError(f"transfer {transfer_id!r} or its array changed concurrently")
+    return replace(record, revision=revision)
+
+
+def build_delete_record(record: TransferRecord) -> Transaction:
+    transfer_id = record.status.id
+    key = RECORD_PREFIX + transfer_id
+    return Transaction(
+        {key: record.revision},
+        deletes=[key, ACTIVE_PREFIX + transfer_id, get_log_key(record.creation_time, transfer_id)],
+    )

@@ -1,0 +1,211 @@
+"""Decides which rows a receiver requests next, and from which holder. It does no I/O.
+
+Every holder of an extent yields the same rows, so failover, hedging and resume are one
+operation: a task becomes pending again and another holder takes it.
+"""
+
+from collections import deque
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass, field
+
+from shardwire.scan.messages import MAX_CHUNK_LOGICAL_BYTES, MAX_CHUNK_RANGE_COUNT, Piece
+from shardwire.scan.pieces import get_piece_row_count, slice_piece
+
+_SUSPICION_SECONDS = 10.0
+_RETRY_SECONDS = 0.2
+# A split repeats the filter and the extent's dictionaries, so a small excess is kept whole.
+_SPLIT_FACTOR = 1.5
+
+
+@dataclass(eq=False)
+class Task:
+    """A piece, and the slice index of its first row."""
+
+    start: int
+    piece: Piece
+    successor: "Task | None" = None
+    is_sealed: bool = False
+    fetches: list["Fetch"] = field(default_factory=list)
+
+    @property
+    def stop(self) -> int:
+        return self.start + get_piece_row_count(self.piece)
+
+    @property
+    def is_pending(self) -> bool:
+        return not self.is_sealed and all(fetch.is_hedged for fetch in self.fetches)
+
+
+@dataclass(eq=False)
+class Fetch:
+    """One chunk request: consecutive tasks from one holder."""
+
+    holder: int
+    tasks: list[Task]
+    start_time: float
+    is_hedged: bool = False
+
+    @property
+    def is_obsolete(self) -> bool:
+        """Whether another fetch has sealed some of the same rows. The first seal wins."""
+        return any(task.is_sealed for task in self.tasks)
+
+
+@dataclass
+class _Holder:
+    # May contain tasks that other holders have taken since.
+    queue: deque[Task] = field(default_factory=deque)
+    backlog_bytes: int = 0
+    fetch_count: int = 0
+    suspect_until: float = float("-inf")
+    retry_time: float = float("-inf")
+
+
+def build_tasks(
+    start: int, pieces: Iterable[Piece], sealed_ranges: Sequence[tuple[int, int]]
+) -> list[Task]:
+    """Number the pieces' rows from `start`, and leave out the sorted sealed_ranges."""
+    tasks: list[Task] = []
+    remaining = deque(sealed_ranges)
+    for piece in pieces:
+        stop = start + get_piece_row_count(piece)
+        position = start
+        while position < stop:
+            while remaining and remaining[0][1] <= position:
+                remaining.popleft()
+            if remaining and remaining[0][0] <= position:
+                position = remaining[0][1]
+                continue
+            end = min(remaining[0][0], stop) if remaining else stop
+            task = Task(position, slice_piece(piece, position - start, end - start))
+            if tasks and tasks[-1].stop == position:
+                tasks[-1].successor = task
+            tasks.append(task)
+            position = end
+        start = stop
+    return tasks
+
+
+class ChunkScheduler:
+    def __init__(self, tasks: Sequence[Task], suspects: Collection[int], now: float) -> None:
+        self.remaining_row_count = sum(task.stop - task.start for task in tasks)
+        self._holders = {node: _Holder() for task in tasks for node in task.piece.holders}
+        for task in reversed(tasks):
+            self._enqueue_task(task)
+        for node in self._holders.keys() & suspects:
+            self._holders[node].suspect_until = now + _SUSPICION_SECONDS
+
+    def start_fetch(self, now: float, chunk_bytes: int) -> Fetch | None:
+        """Choose about chunk_bytes of stored data from the least loaded holder."""
+        node = self._choose_holder(now)
+        if node is None:
+            return None
+        holder = self._holders[node]
+        first = holder.queue.popleft()
+        if first.piece.stored_bytes > chunk_bytes * _SPLIT_FACTOR and not first.fetches:
+            self._split_task(first, round(first.piece.stored_bytes / chunk_bytes))
+        fetch = Fetch(node, _coalesce_tasks(first, node, chunk_bytes), now)
+        holder.fetch_count += 1
+        for task in fetch.tasks:
+            task.fetches.append(fetch)
+            self._add_backlog(task, -1)
+        return fetch
+
+    def complete_fetch(self, fetch: Fetch) -> None:
+        """Record that the fetch's rows are sealed."""
+        for task in fetch.tasks:
+            if task.is_pending:
+                self._add_backlog(task, -1)
+            task.is_sealed = True
+            self.remaining_row_count -= task.stop - task.start
+        if not fetch.is_hedged:
+            self._holders[fetch.holder].suspect_until = float("-inf")
+        self.discard_fetch(fetch)
+
+    def hedge_fetch(self, fetch: Fetch, now: float) -> None:
+        """Let other holders take the rows of a fetch that is still running."""
+        self._holders[fetch.holder].suspect_until = now + _SUSPICION_SECONDS
+        self._release_tasks(fetch)
+
+    def fail_fetch(self, fetch: Fetch, now: float) -> None:
+        self.hedge_fetch(fetch, now)
+        self._holders[fetch.holder].retry_time = now + _RETRY_SECONDS
+        self.discard_fetch(fetch)
+
+    def discard_fetch(self, fetch: Fetch) -> None:
+        """Forget a fetch that has ended, without blaming its holder."""
+        self._release_tasks(fetch)
+        holder = self._holders[fetch.holder]
+        holder.fetch_count -= 1
+        for task in fetch.tasks:
+            task.fetches.remove(fetch)
+            if not task.is_sealed:
+                # At the back, so that an extent which this holder lacks cannot block the others.
+                holder.queue.append(task)
+
+    def _release_tasks(self, fetch: Fetch) -> None:
+        if fetch.is_hedged:
+            return
+        fetch.is_hedged = True
+        for task in reversed(fetch.tasks):
+            if task.is_pending:
+                self._enqueue_task(task)
+
+    def _choose_holder(self, now: float) -> int | None:
+        ranks = []
+        for node, holder in self._holders.items():
+            while holder.queue and not _can_take(holder.queue[0], node):
+                holder.queue.popleft()
+            is_suspect = now < holder.suspect_until
+            if (
+                holder.queue
+                and now >= holder.retry_time
+                and not (is_suspect and holder.fetch_count)
+            ):
+                ranks.append((is_suspect, holder.fetch_count, -holder.backlog_bytes, node))
+        return min(ranks)[-1] if ranks else None
+
+    def _enqueue_task(self, task: Task) -> None:
+        self._add_backlog(task, 1)
+        for node in task.piece.holders:
+            if _can_take(task, node):
+                self._holders[node].queue.appendleft(task)
+
+    def _add_backlog(self, task: Task, sign: int) -> None:
+        for node in task.piece.holders:
+            self._holders[node].backlog_bytes += sign * task.piece.stored_bytes
+
+    def _split_task(self, task: Task, divisor: int) -> None:
+        """Keep 1/divisor of the rows in `task`, and queue the rest."""
+        row_count = get_piece_row_count(task.piece)
+        head_count = max(1, row_count // divisor)
+        if head_count == row_count:
+            return
+        self._add_backlog(task, -1)
+        tail = slice_piece(task.piece, head_count, row_count)
+        task.successor = Task(task.start + head_count, tail, task.successor)
+        task.piece = slice_piece(task.piece, 0, head_count)
+        self._add_backlog(task, 1)
+        self._enqueue_task(task.successor)
+
+
+def _can_take(task: Task, node: int) -> bool:
+    return (
+        task.is_pending
+        and node in task.piece.holders
+        and all(fetch.holder != node for fetch in task.fetches)
+    )
+
+
+def _coalesce_tasks(first: Task, node: int, chunk_bytes: int) -> list[Task]:
+    tasks = [first]
+    stored_bytes, logical_bytes = first.piece.stored_bytes, first.piece.logical_bytes
+    while len(tasks) < MAX_CHUNK_RANGE_COUNT and (task := tasks[-1].successor):
+        stored_bytes += task.piece.stored_bytes
+        logical_bytes += task.piece.logical_bytes
+        # The margin below the sender's limit covers the error of the estimates.
+        is_full = stored_bytes > chunk_bytes or logical_bytes > MAX_CHUNK_LOGICAL_BYTES // 16
+        if is_full or not _can_take(task, node):
+            break
+        tasks.append(task)
+    return tasks

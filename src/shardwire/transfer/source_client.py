@@ -1,0 +1,134 @@
+"""The destination's calls to a source cluster: pin, count and release."""
+
+import random
+from collections import Counter
+
+from shardwire.context import ControlContext
+from shardwire.errors import (
+    CatalogUnavailableError,
+    DataUnavailableError,
+    NodeUnreachableError,
+    OutcomeUnknownError,
+)
+from shardwire.rpc.endpoint import Endpoint, Request, Response
+from shardwire.scan.fetch import get_count_timeout
+from shardwire.scan.messages import COUNT_SHARD, CountRequest, SignedShard, Size
+from shardwire.transfer.messages import (
+    PIN_SNAPSHOT,
+    UNPIN_SNAPSHOT,
+    PinRequest,
+    SliceSpec,
+    Snapshot,
+    UnpinRequest,
+)
+from shardwire.transfer.progress import Progress
+from shardwire.transfer.tasks import gather_results
+
+
+class SourceClient:
+    """Uses one source node for control calls until it fails. Callers retry."""
+
+    def __init__(self, context: ControlContext, cluster: str) -> None:
+        self._context = context
+        self._addresses = context.config.get_peer_addresses(cluster)
+        self._seeds = self._addresses
+        self._address = random.choice(self._addresses)
+        self._failure_count = 0
+
+    async def pin_snapshot(
+        self,
+        pin_key: str,
+        transfer_id: str,
+        spec: SliceSpec,
+        version_id: str | None,
+        ttl: float | None,
+    ) -> Snapshot:
+        request = PinRequest(
+            pin_key=pin_key,
+            transfer_id=transfer_id,
+            array=spec.source_array,
+            version_id=version_id,
+            columns=spec.columns,
+            where=spec.where,
+            ttl=ttl,
+        )
+        snapshot = await self._call_control(PIN_SNAPSHOT, request)
+        live = [address for address in snapshot.addresses if address.node not in snapshot.suspects]
+        self._addresses = live + self._seeds
+        return snapshot
+
+    async def release_pin(self, pin_key: str) -> None:
+        await self._call_control(UNPIN_SNAPSHOT, UnpinRequest(pin_key))
+
+    async def _call_control(
+        self, endpoint: Endpoint[Request, Response], request: Request
+    ) -> Response:
+        address, timeout = self._address, min(1.0 + self._failure_count / 2, 3.0)
+        try:
+            response = await self._context.rpc.call_control(
+                address, endpoint, request, timeout=timeout
+            )
+        except (NodeUnreachableError, CatalogUnavailableError, OutcomeUnknownError):
+            self._failure_count += 1
+            failed = (address.host, address.control_port)
+            others = [a for a in self._addresses if (a.host, a.control_port) != failed]
+            self._address = random.choice(others or self._addresses)
+            raise
+        self._failure_count = 0
+        return response
+
+
+class SliceCounter:
+    """Counts a snapshot's selected rows. After an error, the next call resumes."""
+
+    def __init__(self, context: ControlContext, progress: Progress) -> None:
+        self._context = context
+        self._progress = progress
+        self._runs: dict[int, tuple[Size, ...]] = {}
+        self._scanned_counts: Counter[int] = Counter()
+        self._failure_counts: Counter[int] = Counter()
+
+    @property
+    def suspects(self) -> set[int]:
+        return set(self._failure_counts)
+
+    async def count_shards(self, snapshot: Snapshot) -> list[tuple[Size, ...]]:
+        """Return each shard's runs of selected rows."""
+        addresses = {address.node: address for address in snapshot.addresses}
+
+        async def count_on_node(index: int, shard: SignedShard, node: int) -> None:
+            suspects = (*snapshot.suspects, *self._failure_counts)
+            request = CountRequest(snapshot.ticket, shard, 0, 0, suspects)
+            timeout = get_count_timeout(self._failure_counts[node])
+            while index not in self._runs:
+                response = await self._context.rpc.call_data(
+                    addresses[node], COUNT_SHARD, request, timeout=timeout
+                )
+                if response.is_complete:
+                    self._runs[index] = response.runs
+                if response.scanned_extent_count > self._scanned_counts[index]:
+                    self._scanned_counts[index] = response.scanned_extent_count
+                    self._progress.record_progress()
+
+        async def count_shard(index: int, shard: SignedShard) -> str | None:
+            causes = []
+            holders = [node for node in shard.shard.manifest_holders if node in addresses]
+            holders.sort(key=lambda node: (node in snapshot.suspects, self._failure_counts[node]))
+            for node in holders:
+                try:
+                    await count_on_node(index, shard, node)
+                    return None
+                except DataUnavailableError as error:
+                    causes.append(str(error))
+                    if isinstance(error, NodeUnreachableError):
+                        self._failure_counts[node] += 1
+            return f"source shard {index} is unavailable: {'; '.join(causes)}"
+
+        faults = await gather_results(
+            count_shard(index, shard)
+            for index, shard in enumerate(snapshot.shards)
+            if shard.shard.row_count and index not in self._runs
+        )
+        if fault := next(filter(None, faults), None):
+            raise DataUnavailableError(fault)
+        return [self._runs.get(index, ()) for index in range(len(snapshot.shards))]

@@ -1,0 +1,65 @@
+"""Limits a receiver's concurrent chunk requests, across all its transfers."""
+
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Protocol
+
+from shardwire.encoding import MAX_EFFORT
+from shardwire.threads import create_bulk_pool
+from shardwire.transfer.tuning import LinkTuner
+
+_MIN_STREAM_COUNT = 6
+_MAX_STREAM_COUNT = 16
+# Hedged requests keep their allocations, so this factor bounds a receiver's extra memory.
+_OVERCOMMIT_FACTOR = 3
+
+
+class StreamSource(Protocol):
+    def count_streams(self) -> tuple[int, int]:
+        """Return the number of requests that are not hedged, and the number of all requests."""
+
+    def start_stream(self) -> bool:
+        """Submit one request to the pool's executor, or return False if none is ready."""
+
+
+class StreamPool:
+    def __init__(self, core_count: int) -> None:
+        self.lock = threading.Lock()
+        self._stream_count = min(max(_MIN_STREAM_COUNT, 2 * core_count), _MAX_STREAM_COUNT)
+        self._thread_count = self._stream_count * _OVERCOMMIT_FACTOR
+        self.executor = create_bulk_pool(self._thread_count)
+        self._jobs: list[StreamSource] = []
+        self._tuners: dict[str, LinkTuner] = {}
+
+    def get_tuner(self, source_cluster: str) -> LinkTuner:
+        return self._tuners.setdefault(source_cluster, LinkTuner(self._stream_count, MAX_EFFORT))
+
+    @contextmanager
+    def attach_job(self, job: StreamSource) -> Iterator[None]:
+        with self.lock:
+            self._jobs.append(job)
+            self.start_streams()
+        try:
+            yield
+        finally:
+            with self.lock:
+                self._jobs.remove(job)
+                if not self._jobs:
+                    # An idle node keeps no stream threads.
+                    self.executor.shutdown(wait=False)
+                    self.executor = create_bulk_pool(self._thread_count)
+
+    def start_streams(self) -> None:
+        """Give free streams to the jobs that have the fewest. The caller holds `lock`."""
+        candidates = list(self._jobs)
+        while candidates:
+            counts = {job: job.count_streams() for job in self._jobs}
+            active_count, total_count = map(sum, zip(*counts.values(), strict=True))
+            job = min(candidates, key=counts.__getitem__)
+            # Every job gets one stream at once, so a small pull never waits for a bulk one.
+            is_window_full = active_count >= self._stream_count and counts[job][0] > 0
+            if is_window_full or total_count >= self._thread_count:
+                return
+            if not job.start_stream():
+                candidates.remove(job)

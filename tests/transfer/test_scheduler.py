@@ -1,0 +1,76 @@
+import random
+
+import pytest
+
+from shardwire.scan.messages import Piece, RowRange
+from shardwire.transfer.scheduler import ChunkScheduler, build_tasks
+
+
+def build_piece(index, row_count, holders):
+    return Piece(RowRange(str(index), b"", 0, row_count), row_count * 20, row_count * 10, holders)
+
+
+def list_rows(ranges):
+    return [(rows.extent_id, row) for rows in ranges for row in range(rows.start, rows.stop)]
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_each_row_is_sealed_once_through_failures_hedges_and_restarts(seed):
+    rng = random.Random(seed)
+    pieces = [
+        build_piece(index, rng.randint(1, 60), tuple(rng.sample(range(5), rng.randint(1, 3))))
+        for index in range(rng.randint(1, 30))
+    ]
+    sealed, running = {}, []
+    scheduler = ChunkScheduler(build_tasks(100, pieces, []), [0], 0)
+    for step in range(20_000):
+        now, action = step * 0.05, rng.random()
+        if not scheduler.remaining_row_count:
+            break
+        if action < 0.01:
+            scheduler, running = (
+                ChunkScheduler(build_tasks(100, pieces, sorted(sealed)), [], now),
+                [],
+            )
+        elif action < 0.5 or not running:
+            running += filter(None, [scheduler.start_fetch(now, rng.choice([50, 300, 2000]))])
+        elif action < 0.65:
+            scheduler.hedge_fetch(rng.choice(running), now)
+        else:
+            fetch = running.pop(rng.randrange(len(running)))
+            if fetch.is_obsolete:
+                scheduler.discard_fetch(fetch)
+            elif action < 0.8:
+                scheduler.fail_fetch(fetch, now)
+            else:
+                bounds = (fetch.tasks[0].start, fetch.tasks[-1].stop)
+                sealed[bounds] = list_rows(task.piece.rows for task in fetch.tasks)
+                assert len(sealed[bounds]) == bounds[1] - bounds[0]
+                assert all(fetch.holder in task.piece.holders for task in fetch.tasks)
+                scheduler.complete_fetch(fetch)
+
+    actual = [row for bounds in sorted(sealed) for row in sealed[bounds]]
+    assert actual == list_rows(piece.rows for piece in pieces)
+
+
+def test_requests_spread_over_all_holders():
+    pieces = [build_piece(index, 100, (0, 1 + index % 4)) for index in range(16)]
+    scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)
+    assert {scheduler.start_fetch(0, 1000).holder for _ in range(5)} == {0, 1, 2, 3, 4}
+
+
+def test_a_hedged_fetch_is_repeated_on_the_other_holder():
+    scheduler = ChunkScheduler(build_tasks(0, [build_piece(0, 10, (3, 4))], []), [], 0)
+    first = scheduler.start_fetch(0, 1000)
+    assert scheduler.start_fetch(0, 1000) is None
+    scheduler.hedge_fetch(first, 1)
+    second = scheduler.start_fetch(1, 1000)
+    scheduler.complete_fetch(second)
+    assert {first.holder, second.holder} == {3, 4}
+    assert first.is_obsolete
+
+
+def test_a_selective_filter_coalesces_into_one_chunk():
+    pieces = [build_piece(index, 1, (0, 1 + index % 16)) for index in range(200)]
+    scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)
+    assert len(scheduler.start_fetch(0, 1 << 20).tasks) == 200
