@@ -1,0 +1,1 @@
+"""Array versions: placement, writes, commits, pins and reads."""

@@ -1,0 +1,114 @@
+"""Turns the shards that a client staged into the shards of a version."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Sequence
+
+from shardwire.arrays import layout, messages
+from shardwire.arrays.messages import CheckStoreRequest, ShardProof, StagedShard, WriteTicket
+from shardwire.context import ControlContext
+from shardwire.errors import DataUnavailableError, InvalidRequestError, PermissionDeniedError
+from shardwire.maintenance.repair import replicate_shards
+from shardwire.model import Shard, Version
+
+_CHECK_TIMEOUT_SECONDS = 1.0
+_REPAIR_ATTEMPT_COUNT = 10
+_REPAIR_DELAY_SECONDS = 0.5
+# A paused node delays a merge by the first timeout. Large manifests need the later ones.
+_MERGE_TIMEOUTS = (1.0, 4.0, 16.0)
+
+
+async def verify_staged_shards(
+    context: ControlContext, ticket: WriteTicket, staged: Sequence[StagedShard]
+) -> tuple[Shard, ...]:
+    """Return the shards, after replacing the copies on nodes that have failed since sealing."""
+    proofs = [_verify_proof(context, ticket, shard) for shard in staged]
+    shards = tuple(proof.shard for proof in proofs)
+    manifest_ids = [shard.manifest_id for shard in shards if shard.manifest_id]
+    if len(set(manifest_ids)) < len(manifest_ids):
+        raise InvalidRequestError("shards lists the same staged shard more than once")
+    if await _check_holders(context, proofs):
+        return shards
+    version = Version(
+        array=ticket.array,
+        id=ticket.intent_id,
+        schema=ticket.schema,
+        replicas=ticket.replicas,
+        shards=shards,
+    )
+    for _ in range(_REPAIR_ATTEMPT_COUNT - 1):
+        try:
+            return await replicate_shards(context, version, ticket.intent_id)
+        except DataUnavailableError:
+            await asyncio.sleep(_REPAIR_DELAY_SECONDS)
+    return await replicate_shards(context, version, ticket.intent_id)
+
+
+def _verify_proof(context: ControlContext, ticket: WriteTicket, staged: StagedShard) -> ShardProof:
+    if staged.proof is None:
+        if context.membership.get_member(staged.owner) is None:
+            raise InvalidRequestError(f"shard owner {staged.owner} is not a member of the cluster")
+        return ShardProof(ticket.intent_id, Shard(staged.owner), [])
+    proof = context.signer.verify(staged.proof, ShardProof)
+    if proof.intent_id != ticket.intent_id:
+        raise PermissionDeniedError("a shard was staged for another write")
+    return proof
+
+
+async def _check_holders(context: ControlContext, proofs: Sequence[ShardProof]) -> bool:
+    """Return whether every holder is reachable and has kept its memory."""
+    requests = defaultdict[int, CheckStoreRequest](lambda: CheckStoreRequest([], []))
+    for proof in proofs:
+        for node, incarnation in proof.incarnations:
+            requests[node].incarnations.append(incarnation)
+        for node in proof.shard.manifest_holders:
+            requests[node].manifest_ids.append(proof.shard.manifest_id or "")
+
+    async def check_holder(node: int, request: CheckStoreRequest) -> bool:
+        try:
+            address = context.membership.get_address(node)
+            await context.rpc.call_data(
+                address, messages.CHECK_STORE, request, timeout=_CHECK_TIMEOUT_SECONDS
+            )
+        except DataUnavailableError:
+            return False
+        return True
+
+    return all(await asyncio.gather(*map(check_holder, requests, requests.values())))
+
+
+async def assemble_shards(
+    context: ControlContext,
+    ticket: WriteTicket,
+    existing: tuple[Shard, ...],
+    added: Sequence[Shard],
+) -> tuple[Shard, ...]:
+    """Concatenate both lists, merging shards so that their number stays O(nodes)."""
+    if not any(shard.row_count for shard in added):
+        return existing or (added[0],)
+    groups = layout.group_shards(existing, added, len(context.membership.list_members()))
+    merges = [_merge_shards(context, ticket, group) for group in groups if len(group.shards) > 1]
+    merged = iter(await asyncio.gather(*merges))
+    return tuple(next(merged) if len(group.shards) > 1 else group.shards[0] for group in groups)
+
+
+async def _merge_shards(
+    context: ControlContext, ticket: WriteTicket, group: layout.ShardGroup
+) -> Shard:
+    membership = context.membership
+    request = messages.MergeShardsRequest(context.signer.sign(ticket), group.owner, group.shards)
+    # The holders of the newest shard have just answered, so they come first.
+    holders = [node for shard in reversed(group.shards) for node in shard.manifest_holders]
+    nodes = list(dict.fromkeys([*holders[:3], context.config.node]))
+    errors = {}
+    for timeout in _MERGE_TIMEOUTS:
+        for node in sorted(nodes, key=lambda node: not membership.is_alive(node)):
+            try:
+                address = membership.get_address(node)
+                return await context.rpc.call_data(
+                    address, messages.MERGE_SHARDS, request, timeout=timeout
+                )
+            except DataUnavailableError as error:
+                errors[node] = str(error)
+    causes = "; ".join(dict.fromkeys(errors.values()))
+    raise DataUnavailableError(f"cannot merge shards of array {ticket.array!r}: {causes}")

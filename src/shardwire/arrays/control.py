@@ -1,0 +1,40 @@
+"""Registers the control endpoints of arrays."""
+
+from shardwire.arrays import messages
+from shardwire.arrays.intents import ReceiptExpiry
+from shardwire.arrays.mutations import register_mutation
+from shardwire.arrays.read_service import ReadService
+from shardwire.arrays.write_service import WriteService
+from shardwire.cluster.periodic import run_periodically
+from shardwire.context import ControlContext
+from shardwire.rpc.endpoint import Caller, Empty
+
+
+def register_control(context: ControlContext) -> None:
+    reads, writes, server = ReadService(context), WriteService(context), context.server
+    server.register(messages.LIST_ARRAYS, reads.list_arrays)
+    server.register(messages.DESCRIBE_ARRAY, reads.describe_array)
+    server.register(messages.OPEN_READ, reads.open_read)
+    server.register(messages.PIN_READ, reads.pin_read)
+    server.register(messages.CLOSE_READ, reads.close_read)
+    server.register(messages.OPEN_INTENT, writes.open_intent)
+    server.register(messages.OPEN_WRITE, writes.open_write)
+    server.register(messages.RENEW_INTENT, writes.renew_intent)
+    server.register(messages.ABORT_INTENT, writes.abort_intent)
+    server.register(messages.SUMMARIZE_PINS, writes.summarize_pins)
+    server.register(messages.PROBE_COMMIT_NODE, _answer_probe)
+    register_mutation(context, messages.COMMIT_WRITE, writes.commit_write)
+    register_mutation(context, messages.DROP_ARRAY, writes.drop_array)
+
+    expiry = ReceiptExpiry(context.catalog)
+
+    async def expire_receipts() -> None:
+        if context.membership.is_leader():
+            await expiry.expire_receipts()
+
+    # The factor keeps the jittered interval above the ttl.
+    context.start_task(run_periodically(expire_receipts, 1.3 * messages.RECEIPT_TTL_SECONDS))
+
+
+async def _answer_probe(request: Empty, caller: Caller) -> Empty:
+    return Empty()

@@ -1,0 +1,83 @@
+"""The outcome of a writer's intent: open, committed (it has a receipt) or aborted (neither).
+
+One transaction deletes the intent and writes its receipt, so a repeated request learns the first
+one's result, and a request that arrives after an abort has no effect.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from shardwire.arrays.messages import MutationRequest, Receipt
+from shardwire.arrays.records import Intent, build_close_intent, get_intent_key, renew_intent
+from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
+from shardwire.catalog.catalog import MAX_OPERATION_COUNT
+from shardwire.errors import DataUnavailableError
+
+RECEIPT_PREFIX = "receipts/"
+
+
+@dataclass
+class IntentStates:
+    open_revisions: dict[str, int] = field(default_factory=dict)
+    receipts: dict[str, Receipt] = field(default_factory=dict)
+
+
+def _get_receipt_key(array: str, intent_id: str) -> str:
+    return f"{RECEIPT_PREFIX}{array}/{intent_id}"
+
+
+async def load_intents(catalog: Catalog, array: str, intent_ids: Sequence[str]) -> IntentStates:
+    keys = [*map(get_intent_key, intent_ids), *(_get_receipt_key(array, i) for i in intent_ids)]
+    entries = await catalog.get_many(keys)
+    states = IntentStates()
+    for index, intent_id in enumerate(intent_ids):
+        entry, receipt = entries[index], entries[len(intent_ids) + index]
+        if receipt is not None:
+            states.receipts[intent_id] = decode_record(receipt.value, Receipt)
+        elif entry is not None:
+            intent = decode_record(entry.value, Intent)
+            # An intent without a ttl belongs to a transfer, which users cannot close this way.
+            if intent.array == array and intent.ttl is not None:
+                states.open_revisions[intent_id] = entry.revision
+    return states
+
+
+def build_commit_intent(array: str, intent_id: str, revision: int, receipt: Receipt) -> Transaction:
+    record = Transaction(puts={_get_receipt_key(array, intent_id): encode_record(receipt)})
+    return build_close_intent(intent_id, revision) | record
+
+
+async def renew_open_intent(catalog: Catalog, intent: MutationRequest) -> bool:
+    """Like `renew_intent`, but only for an intent on the array that the request names."""
+    states = await load_intents(catalog, intent.array, [intent.intent_id])
+    return bool(states.open_revisions) and await renew_intent(catalog, intent.intent_id)
+
+
+async def abort_intent(catalog: Catalog, intent: MutationRequest) -> Receipt | None:
+    """Abort the intent if it is open. Return its receipt if it has committed."""
+    while True:
+        states = await load_intents(catalog, intent.array, [intent.intent_id])
+        revision = states.open_revisions.get(intent.intent_id)
+        if revision is None or await catalog.commit(build_close_intent(intent.intent_id, revision)):
+            return states.receipts.get(intent.intent_id)
+
+
+def build_aborted_error(array: str) -> DataUnavailableError:
+    return DataUnavailableError(
+        f"the change to array {array!r} was aborted, or expired because it was not renewed"
+    )
+
+
+class ReceiptExpiry:
+    """Each pass deletes the receipts that the previous pass saw."""
+
+    def __init__(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+        self._keys: list[str] = []
+
+    async def expire_receipts(self) -> None:
+        while self._keys:
+            await self._catalog.commit(Transaction(deletes=self._keys[-MAX_OPERATION_COUNT:]))
+            del self._keys[-MAX_OPERATION_COUNT:]
+        entries = self._catalog.scan_prefix(RECEIPT_PREFIX, keys_only=True)
+        self._keys = [entry.key async for entry in entries]

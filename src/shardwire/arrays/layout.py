@@ -1,0 +1,128 @@
+"""Pure policies for the sizes of extents and shards, and for merging small ones."""
+
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import accumulate, pairwise
+
+from shardwire.model import Extent, Shard
+
+MAX_EXTENT_ROWS = 131_072
+MAX_EXTENT_BYTES = 12 << 20
+# A shard of 16 times this size has an extent for each node of its scatter set.
+MIN_EXTENT_BYTES = 1_900_000
+MAX_SHARDS_PER_NODE = 4
+
+_EXTENTS_PER_SHARD = 16
+# Keeps block headers a small share of a wide table.
+_MIN_BLOCK_BYTES = 4096
+# An append rewrites the last shard's manifest, so a shard that is growing stays small.
+_MIN_GROWING_SHARD_BYTES = 16 << 10
+_MAX_GROWING_SHARD_BYTES = 256 << 20
+_SMALL_EXTENT_BYTES = 512 << 10
+_MAX_SMALL_EXTENT_RUN = 8
+_MAX_COMPACTIONS_PER_COMMIT = 4
+
+
+def choose_extent_bytes(shard_bytes: float, column_count: int, min_bytes: int) -> float:
+    min_bytes = max(min_bytes, column_count * _MIN_BLOCK_BYTES)
+    return min(max(shard_bytes / _EXTENTS_PER_SHARD, min_bytes), MAX_EXTENT_BYTES)
+
+
+def partition_sizes(sizes: Sequence[int], part_count: int) -> list[slice]:
+    """Cut `sizes` into `part_count` consecutive slices with about equal sums."""
+    offsets = [0, *accumulate(sizes)]
+    midpoints = [(start + stop) / 2 for start, stop in pairwise(offsets)]
+    cuts = [bisect_left(midpoints, offsets[-1] * i / part_count) for i in range(part_count)]
+    return [slice(start, stop) for start, stop in pairwise([*cuts, len(sizes)])]
+
+
+def choose_growth_limit(shards: Sequence[Shard], node_count: int) -> int:
+    """Return the size at which appends leave the last shard and start one on the next node."""
+    share = sum(shard.logical_bytes for shard in shards) // (MAX_SHARDS_PER_NODE * node_count)
+    return min(max(share, _MIN_GROWING_SHARD_BYTES), _MAX_GROWING_SHARD_BYTES)
+
+
+def order_append_owners(shards: Sequence[Shard], nodes: list[int], growth_limit: int) -> list[int]:
+    """Rotate the sorted `nodes` so that the owner of the next appended rows comes first."""
+    last = next((shard for shard in reversed(shards) if shard.row_count), None)
+    if last is None:
+        return nodes
+    first_index = bisect_left(nodes, last.node + (last.logical_bytes >= growth_limit))
+    return nodes[first_index:] + nodes[:first_index]
+
+
+@dataclass
+class ShardGroup:
+    """Consecutive shards that become one shard of `owner`."""
+
+    owner: int
+    shards: list[Shard]
+    logical_bytes: int
+
+
+def group_shards(
+    existing: Sequence[Shard], added: Sequence[Shard], node_count: int
+) -> list[ShardGroup]:
+    """Lay out the non-empty shards of both lists in at most MAX_SHARDS_PER_NODE groups a node."""
+    growth_limit = choose_growth_limit(existing, node_count) if existing else 0
+    groups = [ShardGroup(s.node, [s], s.logical_bytes) for s in existing if s.row_count]
+    for shard in (shard for shard in added if shard.row_count):
+        last = groups[-1] if groups else None
+        limit = _MAX_GROWING_SHARD_BYTES if last and last.owner == shard.node else growth_limit
+        if last and last.logical_bytes + shard.logical_bytes <= limit:
+            last.shards.append(shard)
+            last.logical_bytes += shard.logical_bytes
+        else:
+            groups.append(ShardGroup(shard.node, [shard], shard.logical_bytes))
+    while (excess := len(groups) - MAX_SHARDS_PER_NODE * node_count) > 0:
+        groups = _merge_smallest_pairs(groups, excess)
+    return groups
+
+
+def _merge_smallest_pairs(groups: list[ShardGroup], max_pair_count: int) -> list[ShardGroup]:
+    """Merge disjoint adjacent pairs. The last group is exempt, because it is still growing."""
+    loads = Counter[int]()
+    for group in groups:
+        loads[group.owner] += group.logical_bytes
+    costs = [
+        (left.owner != right.owner, left.logical_bytes + right.logical_bytes, index)
+        for index, (left, right) in enumerate(pairwise(groups[:-1]))
+    ]
+    result = dict(enumerate(groups))
+    for _, logical_bytes, index in sorted(costs)[:max_pair_count]:
+        left, right = groups[index], groups[index + 1]
+        if result.get(index) is left and result.get(index + 1) is right:
+            loads[left.owner] -= left.logical_bytes
+            loads[right.owner] -= right.logical_bytes
+            owner = min(left.owner, right.owner, key=loads.__getitem__)
+            loads[owner] += logical_bytes
+            result[index] = ShardGroup(owner, left.shards + right.shards, logical_bytes)
+            del result[index + 1]
+    return list(result.values())
+
+
+def plan_compaction(extents: Sequence[Extent]) -> list[slice]:
+    """Return runs of small extents to rewrite as one extent each. The work is bounded."""
+    runs = []
+    start = row_count = logical_bytes = 0
+    for index, extent in enumerate(extents):
+        row_count += extent.row_count
+        logical_bytes += extent.logical_bytes
+        if not _is_small(extent.row_count, extent.logical_bytes):
+            if index - start > 1:
+                runs.append(slice(start, index))
+        elif not _is_small(row_count, logical_bytes):
+            runs.append(slice(start, index + 1))
+        else:
+            continue
+        start, row_count, logical_bytes = index + 1, 0, 0
+    # The trailing run still grows, so rewriting it on every append would be wasted work.
+    if len(extents) - start >= _MAX_SMALL_EXTENT_RUN:
+        runs.append(slice(start, len(extents)))
+    return runs[-_MAX_COMPACTIONS_PER_COMMIT:]
+
+
+def _is_small(row_count: int, logical_bytes: int) -> bool:
+    return row_count < MAX_EXTENT_ROWS // 2 and logical_bytes < _SMALL_EXTENT_BYTES

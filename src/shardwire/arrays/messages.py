@@ -1,0 +1,219 @@
+"""Messages that write, commit, describe and open arrays."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from shardwire.cluster.members import Member
+from shardwire.model import Extent, Shard, Version
+from shardwire.rpc.endpoint import Access, Empty, Endpoint
+from shardwire.scan.messages import SignedShard
+
+WriteMode = Literal["create", "append", "replace"]
+Identifier = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
+
+# The ttl of an intent or a reader's pin, and how often its holder renews it.
+LEASE_TTL_SECONDS = 20.0
+LEASE_RENEWAL_SECONDS = 4.0
+RECEIPT_TTL_SECONDS = 300.0
+MAX_STAGED_SHARD_COUNT = 8192
+
+
+class ArrayRequest(Struct, frozen=True):
+    array: str
+
+
+class ArrayNames(Struct, frozen=True):
+    names: list[str]
+
+
+class MutationRequest(Struct, frozen=True):
+    """An open intent. At most one request commits under it, however often it is sent."""
+
+    array: str
+    intent_id: Identifier
+
+
+class Receipt(Struct, frozen=True):
+    """The result of a commit. `version_id` is None after a drop."""
+
+    version_id: str | None
+    row_count: int
+
+
+class AbortResponse(Struct, frozen=True):
+    # Set if the intent had already committed.
+    receipt: Receipt | None
+
+
+class PinSummary(Struct, frozen=True):
+    text: str
+
+
+class OpenWriteRequest(Struct, frozen=True):
+    array: str
+    mode: WriteMode
+    schema: bytes
+    replicas: int | None
+
+
+class WriteTicket(Struct, frozen=True, kw_only=True):
+    """Lets the user `holder` stage extents under one intent. A control process signs it."""
+
+    intent_id: str
+    holder: str
+    array: str
+    mode: WriteMode
+    schema: bytes
+    replicas: int
+
+
+class WritePlan(Struct, frozen=True, kw_only=True):
+    intent: MutationRequest
+    ticket: bytes
+    schema: bytes
+    replicas: int
+    members: list[Member]
+    # The nodes that own new shards, in row order, and the least that each should receive.
+    owners: list[int]
+    min_shard_bytes: int
+
+
+class MemberList(Struct, frozen=True):
+    members: list[Member]
+
+
+class PutExtentRequest(Struct, frozen=True):
+    """The payload holds the blocks. All copies of one extent have the same request."""
+
+    ticket: bytes
+    nonce: Identifier
+    row_count: int
+    block_sizes: list[int]
+    checksums: list[int]
+    # A temporary extent can only be moved to its final holders and discarded.
+    is_temporary: bool = False
+
+
+class ExtentProof(Struct, frozen=True, array_like=True):
+    """States that the only holder in `extent` sealed it. That holder signs it."""
+
+    intent_id: str
+    extent: Extent
+    incarnation: str
+    is_temporary: bool
+
+
+class StagedExtent(Struct, frozen=True):
+    extent: Extent
+    # One signed ExtentProof for each holder.
+    proofs: list[bytes]
+
+
+class MoveExtentRequest(Struct, frozen=True):
+    ticket: bytes
+    extent_id: str
+    owner: int
+    extent_index: int
+    extent_count: int
+
+
+class DiscardExtentRequest(Struct, frozen=True):
+    ticket: bytes
+    extent_id: str
+
+
+class SaveShardRequest(Struct, frozen=True):
+    """The payload is a MessagePack list with the proofs of each extent, in row order."""
+
+    ticket: bytes
+    owner: int
+
+
+class ShardProof(Struct, frozen=True, array_like=True):
+    intent_id: str
+    shard: Shard
+    # The (node, store incarnation) pairs in which the shard's extents were sealed.
+    incarnations: list[tuple[int, str]]
+
+
+class StagedShard(Struct, frozen=True):
+    owner: int
+    # A signed ShardProof, or None for an empty shard.
+    proof: bytes | None = None
+
+
+class CommitWriteRequest(MutationRequest, frozen=True):
+    ticket: bytes
+    shards: Annotated[list[StagedShard], Meta(min_length=1, max_length=MAX_STAGED_SHARD_COUNT)]
+
+
+class CheckStoreRequest(Struct, frozen=True):
+    incarnations: list[str]
+    manifest_ids: list[str]
+
+
+class MergeShardsRequest(Struct, frozen=True):
+    ticket: bytes
+    owner: int
+    shards: list[Shard]
+
+
+class ReadExtentRequest(Struct, frozen=True):
+    extent_id: str
+
+
+class ExtentHeader(Struct, frozen=True):
+    block_sizes: list[int]
+    checksums: list[int]
+
+
+class OpenReadRequest(Struct, frozen=True):
+    array: str
+    columns: list[str] | None = None
+    where: str | None = None
+    version_id: Identifier | None = None
+    shard_index: int | None = None
+
+
+class ReadPlan(Struct, frozen=True, kw_only=True):
+    version_id: str
+    ticket: bytes
+    schema: bytes
+    column_indices: list[int]
+    # The array's row index at which `shards` begins.
+    start_row: int
+    shards: tuple[SignedShard, ...]
+    members: list[Member]
+
+
+class ReadPinRequest(Struct, frozen=True):
+    array: str
+    version_id: Identifier
+    read_id: Identifier
+
+
+# A node forwards mutations to the array's commit node.
+MUTATION_ACCESS = Access.USER | Access.NODE
+
+LIST_ARRAYS = Endpoint("arrays.list", Empty, ArrayNames, Access.USER)
+DESCRIBE_ARRAY = Endpoint("arrays.describe", ArrayRequest, Version, Access.USER)
+OPEN_READ = Endpoint("arrays.open_read", OpenReadRequest, ReadPlan, Access.USER)
+PIN_READ = Endpoint("arrays.pin_read", ReadPinRequest, Empty, Access.USER)
+CLOSE_READ = Endpoint("arrays.close_read", ReadPinRequest, Empty, Access.USER)
+OPEN_INTENT = Endpoint("arrays.open_intent", ArrayRequest, MutationRequest, Access.USER)
+OPEN_WRITE = Endpoint("arrays.open_write", OpenWriteRequest, WritePlan, Access.USER)
+RENEW_INTENT = Endpoint("arrays.renew_intent", MutationRequest, MemberList, Access.USER)
+ABORT_INTENT = Endpoint("arrays.abort_intent", MutationRequest, AbortResponse, Access.USER)
+SUMMARIZE_PINS = Endpoint("arrays.summarize_pins", ArrayRequest, PinSummary, Access.USER)
+COMMIT_WRITE = Endpoint("arrays.write", CommitWriteRequest, Receipt, MUTATION_ACCESS)
+DROP_ARRAY = Endpoint("arrays.drop", MutationRequest, Receipt, MUTATION_ACCESS)
+PROBE_COMMIT_NODE = Endpoint("arrays.probe_commit_node", Empty, Empty, Access.NODE)
+
+PUT_EXTENT = Endpoint("arrays.put_extent", PutExtentRequest, StagedExtent, MUTATION_ACCESS)
+MOVE_EXTENT = Endpoint("arrays.move_extent", MoveExtentRequest, StagedExtent, Access.USER)
+DISCARD_EXTENT = Endpoint("arrays.discard_extent", DiscardExtentRequest, Empty, Access.USER)
+SAVE_SHARD = Endpoint("arrays.save_shard", SaveShardRequest, StagedShard, Access.USER)
+CHECK_STORE = Endpoint("arrays.check_store", CheckStoreRequest, Empty, Access.NODE)
+MERGE_SHARDS = Endpoint("arrays.merge_shards", MergeShardsRequest, Shard, Access.NODE)
+READ_EXTENT = Endpoint("arrays.read_extent", ReadExtentRequest, ExtentHeader, Access.NODE)

@@ -1,0 +1,93 @@
+"""Pure functions that choose the nodes holding each copy of an extent."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Sequence
+from itertools import chain, count, islice
+from math import gcd
+from typing import TYPE_CHECKING
+
+from shardwire.errors import InvalidRequestError
+
+if TYPE_CHECKING:
+    from shardwire.cluster.membership import Member
+
+DEFAULT_REPLICAS = 2
+SCATTER_WIDTH = 16
+# Runs let a selective scan coalesce consecutive extents from one holder. A shard is cut into at
+# least this many runs, so that a small row range still reaches every node of the scatter set.
+_MIN_RUN_COUNT = 128
+_MAX_RUN_LENGTH = 16
+_GOLDEN_SECTION = (3 - 5**0.5) / 2
+
+
+def is_writable(member: Member) -> bool:
+    return member.is_alive and not member.is_draining
+
+
+def resolve_replicas(members: Sequence[Member], replicas: int | None) -> int:
+    """Validate `replicas`, or choose the default: two, or one in a single failure domain."""
+    domain_count = len({member.failure_domain for member in members if not member.is_draining})
+    if replicas is None:
+        return max(1, min(DEFAULT_REPLICAS, domain_count))
+    if not 1 <= replicas <= domain_count:
+        raise InvalidRequestError(
+            f"replicas={replicas} must be between 1 and the cluster's "
+            f"failure domain count, {domain_count}"
+        )
+    return replicas
+
+
+def choose_holders(
+    members: Sequence[Member],
+    owner: int,
+    extent_index: int,
+    extent_count: int | None,
+    replicas: int,
+    existing: Sequence[int] = (),
+) -> tuple[int, ...]:
+    """Return `existing` plus writable nodes, until they span `replicas` failure domains.
+
+    The owner is preferred, then its scatter set. `members` is sorted by node ID. The result is
+    shorter than `replicas` if too few failure domains are writable.
+    """
+    members_by_node = {member.address.node: member for member in members}
+    holders = list(existing)
+    domains = {members_by_node[node].failure_domain for node in holders if node in members_by_node}
+    owner_member = members_by_node.get(owner)
+    owner_domain = owner_member.failure_domain if owner_member else None
+
+    outside_domain = (m for m in _iterate_ring(members, owner) if m.failure_domain != owner_domain)
+    scatter_set = list(islice(outside_domain, SCATTER_WIDTH))
+    run_length = min(_MAX_RUN_LENGTH, max(1, (extent_count or 0) // _MIN_RUN_COUNT))
+    offset = extent_index // run_length % max(1, len(scatter_set))
+    candidates = chain(
+        [owner_member] if owner_member and is_writable(owner_member) else [],
+        scatter_set[offset:],
+        scatter_set[:offset],
+        _iterate_ring(members, owner),
+    )
+    for candidate in candidates:
+        if len(domains) >= replicas:
+            break
+        if candidate.failure_domain not in domains:
+            domains.add(candidate.failure_domain)
+            holders.append(candidate.address.node)
+    return tuple(holders)
+
+
+def get_scatter_offset(intent_id: str) -> int:
+    """Return a pseudo-random first extent index, so that small writes use different holders."""
+    return int(intent_id[:2], 16)
+
+
+def _iterate_ring(members: Sequence[Member], owner: int) -> Iterator[Member]:
+    """Yield the writable members in ring order, from the start of the owner's scatter set.
+
+    A golden-section stride spaces the sets of any number of adjacent owners almost evenly around
+    the ring. It is coprime with the ring size, so every node starts exactly one set.
+    """
+    size = len(members)
+    stride = next(step for step in count(round(size * _GOLDEN_SECTION)) if gcd(step, size) == 1)
+    start = owner * stride + 1
+    return filter(is_writable, (members[(start + index) % size] for index in range(size)))

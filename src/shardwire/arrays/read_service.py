@@ -1,0 +1,110 @@
+"""Control endpoints that list, describe and open arrays for reading."""
+
+import asyncio
+import hashlib
+
+from msgspec import msgpack
+
+from shardwire.arrays import messages, records
+from shardwire.arrays.access import authorize_array, list_readable_arrays, load_current_version
+from shardwire.arrays.messages import ArrayRequest, OpenReadRequest, ReadPinRequest
+from shardwire.arrays.pins import acquire_pin, release_pin
+from shardwire.context import ControlContext
+from shardwire.errors import ArrayNotFoundError, InvalidRequestError
+from shardwire.expressions import compile_filter, resolve_columns
+from shardwire.model import Version
+from shardwire.rpc.endpoint import Caller, Empty
+from shardwire.scan.messages import ScanTicket
+from shardwire.scan.tickets import sign_shards
+from shardwire.schema import deserialize_schema
+
+
+class ReadService:
+    def __init__(self, context: ControlContext) -> None:
+        self._context = context
+
+    async def list_arrays(self, request: Empty, caller: Caller) -> messages.ArrayNames:
+        return messages.ArrayNames(await list_readable_arrays(self._context, caller))
+
+    async def describe_array(self, request: ArrayRequest, caller: Caller) -> Version:
+        await authorize_array(self._context, caller, "read", request.array)
+        return await load_current_version(self._context, caller, request.array)
+
+    async def open_read(self, request: OpenReadRequest, caller: Caller) -> messages.ReadPlan:
+        context = self._context
+        await authorize_array(context, caller, "read", request.array)
+        version = await self._load_version(request, caller)
+        schema = deserialize_schema(version.schema)
+        column_indices = resolve_columns(schema, request.columns)
+        if request.where is not None:
+            await asyncio.to_thread(compile_filter, request.where, schema)
+        # Equal reads get equal tickets, so they share the senders' cached selections.
+        identity = msgpack.encode((caller.name, version.id, column_indices, request.where))
+        ticket = ScanTicket(
+            id=f"read:{hashlib.sha256(identity).hexdigest()}",
+            holder=caller.name,
+            array=version.array,
+            version_id=version.id,
+            schema=version.schema,
+            column_indices=tuple(column_indices),
+            where=request.where,
+        )
+        selected = _select_shards(version, request.shard_index)
+        shards = sign_shards(context.signer, ticket.id, version)[selected]
+        holders = {
+            node
+            for shard in version.shards[selected]
+            for node in shard.manifest_holders + shard.extent_holders
+        }
+        return messages.ReadPlan(
+            version_id=version.id,
+            ticket=context.signer.sign(ticket),
+            schema=version.schema,
+            column_indices=column_indices,
+            start_row=sum(shard.row_count for shard in version.shards[: selected.start]),
+            shards=shards,
+            members=[m for m in context.membership.list_members() if m.node in holders],
+        )
+
+    async def pin_read(self, request: ReadPinRequest, caller: Caller) -> Empty:
+        await authorize_array(self._context, caller, "read", request.array)
+        await acquire_pin(
+            self._context.catalog,
+            _get_pin_id(request, caller),
+            request.array,
+            version_id=request.version_id,
+            ttl=messages.LEASE_TTL_SECONDS,
+            holder=caller.name,
+        )
+        return Empty()
+
+    async def close_read(self, request: ReadPinRequest, caller: Caller) -> Empty:
+        await authorize_array(self._context, caller, "read", request.array)
+        await release_pin(self._context.catalog, _get_pin_id(request, caller))
+        return Empty()
+
+    async def _load_version(self, request: OpenReadRequest, caller: Caller) -> Version:
+        if request.version_id is None:
+            return await load_current_version(self._context, caller, request.array)
+        found = await records.load_version(self._context.catalog, request.array, request.version_id)
+        if found is None:
+            raise ArrayNotFoundError(
+                f"version {request.version_id} of array {request.array!r} no longer exists"
+            )
+        return found[0]
+
+
+def _select_shards(version: Version, shard_index: int | None) -> slice:
+    shard_count = len(version.shards)
+    if shard_index is None:
+        return slice(0, shard_count)
+    if not 0 <= shard_index < shard_count:
+        raise InvalidRequestError(
+            f"shard={shard_index} is out of range: array {version.array!r} has {shard_count} shards"
+        )
+    return slice(shard_index, shard_index + 1)
+
+
+def _get_pin_id(request: ReadPinRequest, caller: Caller) -> str:
+    """The ID contains the user's name, so one user cannot release another's pin."""
+    return f"read:{caller.name}:{request.read_id}"

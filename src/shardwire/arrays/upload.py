@@ -1,0 +1,156 @@
+"""Sends the copies of new extents to their holders. Clients and workers both use it."""
+
+import time
+from collections.abc import Iterator, Sequence
+
+from msgspec.structs import replace
+
+from shardwire.arrays.messages import PUT_EXTENT, PutExtentRequest, StagedExtent
+from shardwire.arrays.placement import choose_holders
+from shardwire.checksum import compute_checksum
+from shardwire.cluster.members import Member
+from shardwire.encoding import Block, get_row_count
+from shardwire.errors import DataUnavailableError, NodeUnreachableError
+from shardwire.model import generate_id
+from shardwire.rpc.data_client import DataClient
+from shardwire.rpc.endpoint import Endpoint, Request, Response
+from shardwire.rpc.payload import Buffer
+
+# The first attempt is short, to bypass a silent node. Each round doubles it for a busy one.
+_BASE_TIMEOUT_SECONDS = 1.2
+_TIMEOUT_SECONDS_PER_BYTE = 0.5e-6
+_ROUND_DELAY_SECONDS = 0.1
+_MAX_ROUND_COUNT = 7
+_SUSPICION_SECONDS = 5.0
+
+
+class Uploader:
+    """Thread-safe. Nodes that fail a call are avoided for a few seconds."""
+
+    def __init__(
+        self,
+        client: DataClient,
+        members: Sequence[Member],
+        ticket: bytes,
+        replicas: int,
+        timeout: float,
+    ) -> None:
+        self._client = client
+        self._ticket = ticket
+        self._replicas = replicas
+        self._timeout = timeout
+        self._suspicion_deadlines: dict[int, float] = {}
+        self.set_members(members)
+
+    def set_members(self, members: Sequence[Member]) -> None:
+        self._members = {member.node: member for member in members}
+
+    def upload_extent(
+        self,
+        blocks: Sequence[Block],
+        owner: int,
+        extent_index: int,
+        extent_count: int | None = None,
+        *,
+        is_temporary: bool = False,
+    ) -> StagedExtent:
+        """Seal `blocks` in `replicas` failure domains, or raise DataUnavailableError."""
+        sizes = [len(block) for block in blocks]
+        checksums = [compute_checksum(block) for block in blocks]
+        request = PutExtentRequest(
+            self._ticket, generate_id(), get_row_count(blocks[0]), sizes, checksums, is_temporary
+        )
+        copies: dict[int, StagedExtent] = {}
+        errors: dict[int, DataUnavailableError] = {}
+        avoided = {node for node in self._members if self._is_suspect(node)}
+        for timeout in self._iterate_timeouts(sum(sizes)):
+            while len(copies) < self._replicas:
+                members = self._list_members(avoided)
+                holders = choose_holders(
+                    members, owner, extent_index, extent_count, self._replicas, list(copies)
+                )
+                if len(holders) == len(copies):
+                    break
+                node = holders[len(copies)]
+                try:
+                    copies[node] = self.call_node(node, PUT_EXTENT, request, timeout, blocks)
+                except DataUnavailableError as error:
+                    errors[node] = error
+                    avoided.add(node)
+            else:
+                extent = replace(next(iter(copies.values())).extent, holders=tuple(copies))
+                return StagedExtent(extent, [copy.proofs[0] for copy in copies.values()])
+            # Liveness is only a hint, so later rounds try every node.
+            avoided.clear()
+        raise DataUnavailableError(
+            f"rows were stored in only {len(copies)} of replicas={self._replicas} failure domains: "
+            + ("; ".join(map(str, errors.values())) or "the other nodes are draining")
+        )
+
+    def call_any_node(
+        self,
+        nodes: Sequence[int],
+        endpoint: Endpoint[Request, Response],
+        request: Request,
+        work_bytes: int,
+        payload: Sequence[Buffer] = (),
+    ) -> Response:
+        """Return the first response from `nodes`. `work_bytes` scales the timeout."""
+        errors = {}
+        for timeout in self._iterate_timeouts(work_bytes):
+            for node in sorted(nodes, key=self._is_suspect):
+                try:
+                    # The callee needs time to bypass a silent node of its own.
+                    return self.call_node(node, endpoint, request, 2 * timeout, payload)
+                except DataUnavailableError as error:
+                    errors[node] = str(error)
+        raise DataUnavailableError(f"no node completed the write: {'; '.join(errors.values())}")
+
+    def call_node(
+        self,
+        node: int,
+        endpoint: Endpoint[Request, Response],
+        request: Request,
+        timeout: float = _BASE_TIMEOUT_SECONDS,
+        payload: Sequence[Buffer] = (),
+    ) -> Response:
+        try:
+            if (member := self._members.get(node)) is None:
+                raise NodeUnreachableError(f"node {node} is not a member of the cluster")
+            response, _ = self._client.call(
+                member.address, endpoint, request, timeout=timeout, payload=payload
+            )
+        except NodeUnreachableError:
+            self._suspicion_deadlines[node] = time.monotonic() + _SUSPICION_SECONDS
+            raise
+        self._suspicion_deadlines.pop(node, None)
+        return response
+
+    def list_responsive(self, nodes: Sequence[int]) -> list[int]:
+        return [node for node in nodes if not self._is_suspect(node)]
+
+    def _is_suspect(self, node: int) -> bool:
+        member = self._members.get(node)
+        has_failed = time.monotonic() < self._suspicion_deadlines.get(node, 0)
+        return has_failed or member is None or not member.is_alive
+
+    def _list_members(self, avoided: set[int]) -> list[Member]:
+        """Return the members, with exactly those in `avoided` marked as dead."""
+        return [
+            replace(member, is_alive=not member.is_alive)
+            if member.is_alive == (node in avoided)
+            else member
+            for node, member in self._members.items()
+        ]
+
+    def _iterate_timeouts(self, byte_count: int) -> Iterator[float]:
+        """Yield the inactivity timeout of each round of attempts, sleeping between rounds."""
+        deadline = time.monotonic() + self._timeout
+        first_timeout = _BASE_TIMEOUT_SECONDS + byte_count * _TIMEOUT_SECONDS_PER_BYTE
+        for index in range(_MAX_ROUND_COUNT):
+            delay = _ROUND_DELAY_SECONDS * (2**index // 2)
+            if (remaining := deadline - time.monotonic() - delay) <= 0:
+                return
+            if delay:
+                time.sleep(delay)
+            yield min(first_timeout * 2**index, remaining)

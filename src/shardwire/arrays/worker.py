@@ -1,0 +1,210 @@
+"""Data-port handlers that store, move and merge the extents of open writes."""
+
+import hashlib
+from collections.abc import Sequence
+from contextlib import ExitStack, suppress
+from itertools import accumulate, pairwise
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from shardwire.arrays import layout, messages
+from shardwire.arrays.manifests import load_manifest, save_manifest
+from shardwire.arrays.messages import ExtentProof, StagedExtent, StagedShard, WriteTicket
+from shardwire.arrays.placement import get_scatter_offset
+from shardwire.arrays.upload import Uploader
+from shardwire.checksum import compute_checksum
+from shardwire.context import WorkerContext
+from shardwire.encoding import Block, gather_blocks, get_logical_bytes, validate_block
+from shardwire.errors import (
+    CorruptDataError,
+    DataUnavailableError,
+    InsufficientMemoryError,
+    InvalidRequestError,
+    PermissionDeniedError,
+)
+from shardwire.model import Extent, Shard
+from shardwire.rpc.data_server import DataCall
+from shardwire.rpc.endpoint import Access, Caller, Empty
+from shardwire.schema import deserialize_schema
+
+_TEMPORARY_METADATA = b"temporary"
+_MOVE_TIMEOUT_SECONDS = 30.0
+# Compaction is optional and delays a commit, so it gives up quickly.
+_COMPACTION_TIMEOUT_SECONDS = 0.4
+
+
+class ExtentWriter:
+    def __init__(self, context: WorkerContext) -> None:
+        self._context = context
+
+    def put_extent(self, request: messages.PutExtentRequest, call: DataCall) -> StagedExtent:
+        context = self._context
+        ticket = self._verify_ticket(request.ticket, call.caller)
+        schema, sizes = deserialize_schema(ticket.schema), request.block_sizes
+        if len(sizes) != len(schema) or not 1 <= request.row_count <= layout.MAX_EXTENT_ROWS:
+            raise InvalidRequestError(
+                f"an extent needs {len(schema)} blocks and 1 to {layout.MAX_EXTENT_ROWS} rows, "
+                f"got {len(sizes)} blocks and row_count={request.row_count}"
+            )
+        received = _split_payload(call.payload, sizes)
+        # The client cannot choose the ID, so it cannot address another write's objects.
+        identity = (ticket.intent_id, request.nonce, request.checksums, request.is_temporary)
+        extent_id = hashlib.sha256(msgspec.msgpack.encode(identity)).hexdigest()[:32]
+        with context.store.allocate(ticket.intent_id, sizes) as allocation:
+            for block, source in zip(allocation.blocks, received, strict=True):
+                block[:] = source
+            _verify_checksums(allocation.blocks, request.checksums)
+            for block, data_type in zip(allocation.blocks, schema.types, strict=True):
+                validate_block(block, request.row_count, data_type)
+            logical_bytes = sum(map(get_logical_bytes, allocation.blocks))
+            metadata = _TEMPORARY_METADATA if request.is_temporary else b""
+            context.store.seal(allocation, extent_id, request.checksums, metadata)
+        holders = (context.config.node,)
+        extent = Extent(extent_id, request.row_count, logical_bytes, sum(sizes), holders)
+        proof = ExtentProof(
+            ticket.intent_id, extent, context.store.incarnation, request.is_temporary
+        )
+        return StagedExtent(extent, [context.signer.sign(proof)])
+
+    def move_extent(self, request: messages.MoveExtentRequest, call: DataCall) -> StagedExtent:
+        ticket = self._verify_ticket(request.ticket, call.caller)
+        if not self._is_temporary(ticket, request.extent_id):
+            raise DataUnavailableError(f"node {self._context.config.node} has lost a staged extent")
+        blocks = self._open_blocks(request.extent_id, call.resources)
+        return self._create_uploader(ticket, _MOVE_TIMEOUT_SECONDS).upload_extent(
+            blocks, request.owner, request.extent_index, request.extent_count
+        )
+
+    def discard_extent(self, request: messages.DiscardExtentRequest, call: DataCall) -> Empty:
+        ticket = self._verify_ticket(request.ticket, call.caller)
+        if self._is_temporary(ticket, request.extent_id):
+            self._context.store.free([request.extent_id], ticket.intent_id)
+        return Empty()
+
+    def save_shard(self, request: messages.SaveShardRequest, call: DataCall) -> StagedShard:
+        context = self._context
+        ticket = self._verify_ticket(request.ticket, call.caller)
+        try:
+            signed_proofs = msgspec.msgpack.decode(call.payload, type=list[list[bytes]])
+        except msgspec.DecodeError as error:
+            raise InvalidRequestError(f"the list of extent proofs is malformed: {error}") from None
+        domains = {
+            member.node: member.failure_domain for member in context.directory.list_members()
+        }
+        if request.owner not in domains:
+            raise DataUnavailableError(f"shard owner {request.owner} is not a known member")
+        proofs = [[context.signer.verify(p, ExtentProof) for p in ps] for ps in signed_proofs]
+        extents = [_combine_proofs(ticket, copies, domains) for copies in proofs]
+        if len({extent.id for extent in extents}) < len(extents):
+            raise InvalidRequestError("a shard lists the same extent more than once")
+        shard = save_manifest(context, ticket.intent_id, request.owner, extents, ticket.replicas)
+        incarnations = {(p.extent.holders[0], p.incarnation) for copies in proofs for p in copies}
+        proof = messages.ShardProof(ticket.intent_id, shard, sorted(incarnations))
+        return StagedShard(request.owner, context.signer.sign(proof))
+
+    def check_store(self, request: messages.CheckStoreRequest, call: DataCall) -> Empty:
+        store = self._context.store
+        has_manifests = all(map(store.contains, request.manifest_ids))
+        if not has_manifests or set(request.incarnations) - {store.incarnation}:
+            raise DataUnavailableError(f"node {self._context.config.node} has lost staged data")
+        return Empty()
+
+    def merge_shards(self, request: messages.MergeShardsRequest, call: DataCall) -> Shard:
+        context = self._context
+        ticket = self._verify_ticket(request.ticket, call.caller)
+        extents = [extent for shard in request.shards for extent in load_manifest(context, shard)]
+        with suppress(DataUnavailableError, InsufficientMemoryError):
+            for run in reversed(layout.plan_compaction(extents)):
+                pieces = [(self._load_blocks(e, call.resources), None) for e in extents[run]]
+                staged = self._create_uploader(ticket, _COMPACTION_TIMEOUT_SECONDS).upload_extent(
+                    gather_blocks(pieces),
+                    request.owner,
+                    get_scatter_offset(ticket.intent_id) + run.start,
+                )
+                extents[run] = [staged.extent]
+        return save_manifest(context, ticket.intent_id, request.owner, extents, ticket.replicas)
+
+    def read_extent(
+        self, request: messages.ReadExtentRequest, call: DataCall
+    ) -> messages.ExtentHeader:
+        stored = call.resources.enter_context(self._context.store.open(request.extent_id))
+        blocks = [stored.get_block(index) for index in range(stored.block_count)]
+        call.reply_payload = list(blocks)
+        return messages.ExtentHeader([len(block) for block in blocks], stored.checksums)
+
+    def _verify_ticket(self, signed_ticket: bytes, caller: Caller) -> WriteTicket:
+        ticket = self._context.signer.verify(signed_ticket, WriteTicket)
+        if caller.kind is not Access.NODE and caller.name != ticket.holder:
+            raise PermissionDeniedError(f"the write ticket was not issued to {caller.name!r}")
+        return ticket
+
+    def _is_temporary(self, ticket: WriteTicket, extent_id: str) -> bool:
+        info = self._context.store.describe_object(extent_id)
+        expected = (ticket.intent_id, _TEMPORARY_METADATA)
+        return info is not None and (info.intent_id, info.metadata) == expected
+
+    def _create_uploader(self, ticket: WriteTicket, timeout: float) -> Uploader:
+        context = self._context
+        members = context.directory.list_members()
+        return Uploader(context.rpc, members, context.signer.sign(ticket), ticket.replicas, timeout)
+
+    def _open_blocks(self, extent_id: str, resources: ExitStack) -> list[Block]:
+        stored = resources.enter_context(self._context.store.open(extent_id))
+        # The copy gets new checksums, which must not cover corrupt bytes.
+        stored.verify_blocks()
+        return [stored.get_block(index) for index in range(stored.block_count)]
+
+    def _load_blocks(self, extent: Extent, resources: ExitStack) -> list[Block]:
+        context = self._context
+        if context.store.contains(extent.id):
+            return self._open_blocks(extent.id, resources)
+        holders = sorted(extent.holders, key=lambda node: node == context.config.node)
+        header, payload = context.rpc.call(
+            context.directory.get_address(max(holders, key=context.directory.is_alive)),
+            messages.READ_EXTENT,
+            messages.ReadExtentRequest(extent.id),
+            timeout=_COMPACTION_TIMEOUT_SECONDS,
+        )
+        blocks = _split_payload(payload, header.block_sizes)
+        _verify_checksums(blocks, header.checksums)
+        return blocks
+
+
+def _split_payload(payload: memoryview, block_sizes: Sequence[int]) -> list[Block]:
+    if min(block_sizes) < 0 or sum(block_sizes) != len(payload):
+        raise InvalidRequestError(f"block_sizes do not tile the payload of {len(payload)} bytes")
+    data = np.frombuffer(payload, np.uint8)
+    return [data[start:stop] for start, stop in pairwise([0, *accumulate(block_sizes)])]
+
+
+def _verify_checksums(blocks: Sequence[Block], expected_checksums: list[int]) -> None:
+    if [compute_checksum(block) for block in blocks] != expected_checksums:
+        raise CorruptDataError("an extent failed its checksum in transit")
+
+
+def _combine_proofs(
+    ticket: WriteTicket, proofs: Sequence[ExtentProof], domains: dict[int, str]
+) -> Extent:
+    if any(proof.intent_id != ticket.intent_id or proof.is_temporary for proof in proofs):
+        raise PermissionDeniedError("an extent is temporary or was staged for another write")
+    holders = tuple(dict.fromkeys(proof.extent.holders[0] for proof in proofs))
+    # This node may not know yet of a member that has just joined.
+    domain_count = len({domains.get(node, node) for node in holders})
+    if len({proof.extent.id for proof in proofs}) != 1 or domain_count < ticket.replicas:
+        raise InvalidRequestError(
+            f"an extent needs equal copies in replicas={ticket.replicas} failure domains"
+        )
+    return replace(proofs[0].extent, holders=holders)
+
+
+def register_worker(context: WorkerContext) -> None:
+    writer, server = ExtentWriter(context), context.server
+    server.register(messages.PUT_EXTENT, writer.put_extent)
+    server.register(messages.MOVE_EXTENT, writer.move_extent)
+    server.register(messages.DISCARD_EXTENT, writer.discard_extent)
+    server.register(messages.SAVE_SHARD, writer.save_shard)
+    server.register(messages.CHECK_STORE, writer.check_store)
+    server.register(messages.MERGE_SHARDS, writer.merge_shards)
+    server.register(messages.READ_EXTENT, writer.read_extent)

@@ -1,0 +1,155 @@
+"""Control endpoints that open, renew, abort and commit writes and drops."""
+
+from collections.abc import Sequence
+
+from shardwire.arrays import intents, layout, messages, records
+from shardwire.arrays.access import authorize_array, load_current_version
+from shardwire.arrays.appends import AppendQueue
+from shardwire.arrays.assembly import assemble_shards, verify_staged_shards
+from shardwire.arrays.commit import Successor, publish_successor, require_version
+from shardwire.arrays.compatibility import check_schemas_match
+from shardwire.arrays.messages import ArrayRequest, MutationRequest, Receipt, WriteTicket
+from shardwire.arrays.mutations import summarize_pins
+from shardwire.arrays.placement import is_writable, resolve_replicas
+from shardwire.context import ControlContext
+from shardwire.errors import (
+    ArrayExistsError,
+    CatalogUnavailableError,
+    DataUnavailableError,
+    InvalidRequestError,
+    OutcomeUnknownError,
+    PermissionDeniedError,
+)
+from shardwire.model import Version, generate_id
+from shardwire.rpc.endpoint import Caller
+from shardwire.schema import deserialize_schema, validate_schema
+
+_MIN_APPENDED_SHARD_BYTES = 512 << 10
+
+
+class WriteService:
+    def __init__(self, context: ControlContext) -> None:
+        self._context = context
+        self._appends = AppendQueue(context)
+
+    async def open_intent(self, request: ArrayRequest, caller: Caller) -> MutationRequest:
+        await authorize_array(self._context, caller, "write", request.array)
+        await load_current_version(self._context, caller, request.array)
+        return await self._create_intent(request.array)
+
+    async def open_write(
+        self, request: messages.OpenWriteRequest, caller: Caller
+    ) -> messages.WritePlan:
+        context, array = self._context, request.array
+        await authorize_array(context, caller, "write", array)
+        validate_schema(deserialize_schema(request.schema))
+        await context.membership.refresh()
+        members = context.membership.list_members()
+        if not (owners := [member.node for member in members if is_writable(member)]):
+            raise DataUnavailableError("every node is down or draining")
+        if request.mode == "append":
+            current = await load_current_version(context, caller, array)
+            _check_append(request, current)
+            schema, replicas = current.schema, current.replicas
+            growth_limit = layout.choose_growth_limit(current.shards, len(members))
+            owners = layout.order_append_owners(current.shards, owners, growth_limit)
+            min_shard_bytes = max(growth_limit, _MIN_APPENDED_SHARD_BYTES)
+        else:
+            schema, replicas = request.schema, resolve_replicas(members, request.replicas)
+            min_shard_bytes = 0
+            if request.mode == "create" and await context.catalog.get(records.get_array_key(array)):
+                raise _build_exists_error(array)
+        intent = await self._create_intent(array)
+        ticket = WriteTicket(
+            intent_id=intent.intent_id,
+            holder=caller.name,
+            array=array,
+            mode=request.mode,
+            schema=schema,
+            replicas=replicas,
+        )
+        return messages.WritePlan(
+            intent=intent,
+            ticket=context.signer.sign(ticket),
+            schema=schema,
+            replicas=replicas,
+            members=members,
+            owners=owners,
+            min_shard_bytes=min_shard_bytes,
+        )
+
+    async def renew_intent(self, request: MutationRequest, caller: Caller) -> messages.MemberList:
+        await authorize_array(self._context, caller, "write", request.array)
+        if not await intents.renew_open_intent(self._context.catalog, request):
+            raise intents.build_aborted_error(request.array)
+        return messages.MemberList(self._context.membership.list_members())
+
+    async def abort_intent(
+        self, request: MutationRequest, caller: Caller
+    ) -> messages.AbortResponse:
+        await authorize_array(self._context, caller, "write", request.array)
+        return messages.AbortResponse(await intents.abort_intent(self._context.catalog, request))
+
+    async def summarize_pins(self, request: ArrayRequest, caller: Caller) -> messages.PinSummary:
+        await authorize_array(self._context, caller, "write", request.array)
+        return messages.PinSummary(await summarize_pins(self._context, caller))
+
+    async def commit_write(self, request: messages.CommitWriteRequest) -> Receipt:
+        context = self._context
+        ticket = context.signer.verify(request.ticket, WriteTicket)
+        if (ticket.array, ticket.intent_id) != (request.array, request.intent_id):
+            raise PermissionDeniedError("the write ticket belongs to another write")
+        staged = await verify_staged_shards(context, ticket, request.shards)
+        if ticket.mode == "append":
+            return await self._appends.commit_append(ticket, staged)
+
+        async def build_successor(current: Version | None, _: Sequence[str]) -> Successor:
+            if current is not None and ticket.mode == "create":
+                raise _build_exists_error(ticket.array)
+            return Successor(version, [sum(shard.row_count for shard in staged)])
+
+        has_distinct_owners = len({shard.node for shard in staged}) == len(staged)
+        version = Version(
+            array=ticket.array,
+            id=generate_id(),
+            schema=ticket.schema,
+            replicas=ticket.replicas,
+            shards=staged
+            if has_distinct_owners
+            else await assemble_shards(context, ticket, (), staged),
+        )
+        return await publish_successor(context, request, build_successor, shares_blocks=False)
+
+    async def drop_array(self, request: MutationRequest) -> Receipt:
+        async def build_successor(current: Version | None, _: Sequence[str]) -> Successor:
+            shards = require_version(request.array, current).shards
+            return Successor(None, [sum(shard.row_count for shard in shards)])
+
+        return await publish_successor(self._context, request, build_successor, shares_blocks=False)
+
+    async def _create_intent(self, array: str) -> MutationRequest:
+        """Every attempt gets a new ID, so a delayed duplicate cannot reopen a closed intent."""
+        intent_id = generate_id()
+        try:
+            await self._context.catalog.commit(
+                records.build_open_intent(intent_id, array, messages.LEASE_TTL_SECONDS)
+            )
+        except OutcomeUnknownError as error:
+            # No client learns the ID, so the intent can only expire.
+            raise CatalogUnavailableError(f"the catalog is unavailable: {error}") from error
+        return MutationRequest(array, intent_id)
+
+
+def _check_append(request: messages.OpenWriteRequest, current: Version) -> None:
+    origin = f"array {current.array!r}"
+    check_schemas_match(
+        deserialize_schema(current.schema), deserialize_schema(request.schema), origin
+    )
+    if request.replicas not in (None, current.replicas):
+        raise InvalidRequestError(
+            f"cannot append with replicas={request.replicas}: {origin} has {current.replicas}"
+        )
+
+
+def _build_exists_error(array: str) -> ArrayExistsError:
+    return ArrayExistsError(f"array {array!r} already exists; use mode 'replace' or 'append'")

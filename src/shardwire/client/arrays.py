@@ -1,0 +1,113 @@
+"""Client commands that write, read, describe and drop arrays.
+
+The modules that need pyarrow are imported on first use, so metadata commands start quickly.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Sequence
+from typing import TYPE_CHECKING, Any
+
+from shardwire.arrays import messages
+from shardwire.arrays.messages import ArrayRequest, MutationRequest, OpenReadRequest, WriteMode
+from shardwire.client.session import Session
+from shardwire.errors import InvalidRequestError
+from shardwire.limits import validate_name
+from shardwire.rpc.endpoint import Empty
+
+if TYPE_CHECKING:
+    import pyarrow as pa
+
+    from shardwire.client.description import ArrayDescription
+    from shardwire.client.staged_write import ShardResult, StagedWrite, WriteHandle
+
+
+class ArrayCommands:
+    _session: Session
+
+    def write(
+        self, name: str, data: Any, *, mode: WriteMode = "create", replicas: int | None = None
+    ) -> None:
+        """Write `data` atomically, spread evenly over the nodes.
+
+        Args:
+            data: An Arrow stream (pyarrow, pandas, Polars, DuckDB), an iterable of record
+                batches or a dict of NumPy arrays. A stream is consumed in bounded memory.
+            mode: "create" needs a new name, "append" an existing one; "replace" takes either.
+            replicas: The number of copies. The default is two, or the array's own for an append.
+        """
+        from shardwire.client.writing import write_array
+
+        write_array(self._session, name, data, mode, replicas)
+
+    def write_shards(
+        self,
+        name: str,
+        shards: Iterable[Any],
+        *,
+        mode: WriteMode = "create",
+        replicas: int | None = None,
+    ) -> None:
+        """Like `write`, with one table or stream for each node, in row order."""
+        from shardwire.client.writing import write_shards
+
+        write_shards(self._session, name, shards, mode, replicas)
+
+    def begin_write(
+        self,
+        name: str,
+        schema: pa.Schema,
+        shard_count: int,
+        *,
+        mode: WriteMode = "create",
+        replicas: int | None = None,
+    ) -> StagedWrite:
+        """Open an atomic write whose `shard_count` shards any number of processes can stage."""
+        from shardwire.client.staged_write import StagedWrite
+
+        return StagedWrite(self._session, name, schema, shard_count, mode, replicas)
+
+    def stage_shard(self, handle: WriteHandle, index: int, data: Any) -> ShardResult:
+        """Store shard `index` of an open write. Pass the result to `StagedWrite.commit`."""
+        from shardwire.client.staged_write import stage_shard
+
+        return stage_shard(self._session, handle, index, data)
+
+    def read(
+        self,
+        name: str,
+        *,
+        columns: Sequence[str] | None = None,
+        where: str | None = None,
+        shard: int | None = None,
+        version: str | None = None,
+    ) -> pa.RecordBatchReader:
+        """Stream one version of the array in row order.
+
+        Args:
+            shard: An index into `describe(name).shards`, to read only those rows.
+            version: A `describe(name).version`. ArrayNotFoundError is raised if it is gone.
+        """
+        from shardwire.client.reading import open_reader
+
+        validate_name("array", name)
+        if isinstance(columns, str):
+            raise InvalidRequestError(f"columns must be a list of names, not the str {columns!r}")
+        names = None if columns is None else list(columns)
+        return open_reader(self._session, OpenReadRequest(name, names, where, version, shard))
+
+    def describe(self, name: str) -> ArrayDescription:
+        from shardwire.client.description import describe_version
+
+        validate_name("array", name)
+        version = self._session.control.call(messages.DESCRIBE_ARRAY, ArrayRequest(name))
+        return describe_version(version)
+
+    def list_arrays(self) -> list[str]:
+        """Return the sorted names of the arrays that the user may read."""
+        return self._session.control.call(messages.LIST_ARRAYS, Empty()).names
+
+    def drop(self, name: str) -> None:
+        """Remove the name. Running reads and transfers keep the version that they started on."""
+        request = MutationRequest(name, self._session.open_intent(name))
+        self._session.commit_intent(messages.DROP_ARRAY, request)

@@ -1,0 +1,68 @@
+"""The public client, assembled from one class per group of commands."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Self
+
+from shardwire.client.admin import AdminCommands
+from shardwire.client.arrays import ArrayCommands
+from shardwire.client.cluster import ClusterCommands
+from shardwire.client.profiles import Profile, load_profile
+from shardwire.client.query import QueryCommands
+from shardwire.client.session import Session
+from shardwire.client.transfers import TransferCommands
+from shardwire.config import parse_address
+from shardwire.errors import InvalidRequestError
+from shardwire.rpc.credentials import ClientCredentials
+
+DEFAULT_TIMEOUT_SECONDS = 60.0
+
+
+class Client(ArrayCommands, QueryCommands, TransferCommands, ClusterCommands, AdminCommands):
+    """A thread-safe client of one cluster. A pickled client contains its credentials."""
+
+    def __init__(self, profile: Profile, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> None:
+        if not timeout > 0:
+            raise InvalidRequestError(f"timeout={timeout} must be positive")
+        self.profile = profile
+        self.cluster = profile.credentials.cluster
+        addresses = [parse_address(self.cluster, address) for address in profile.addresses]
+        self._session = Session(addresses, profile.credentials, timeout)
+
+    def close(self) -> None:
+        """Close the pooled connections."""
+        self._session.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def __reduce__(self) -> tuple[type[Self], tuple[Profile, float]]:
+        return type(self), (self.profile, self._session.timeout)
+
+    def __repr__(self) -> str:
+        return f"<shardwire.Client of cluster {self.cluster!r}>"
+
+
+def connect(
+    profile: str | Path | None = None,
+    *,
+    addresses: Sequence[str] | None = None,
+    credentials: ClientCredentials | None = None,
+    timeout: float = DEFAULT_TIMEOUT_SECONDS,
+) -> Client:
+    """Return a client. Connections open on first use.
+
+    Args:
+        profile: A profile name or file, which supplies whichever of the next two is omitted.
+        addresses: "host:control_port" of one or more nodes.
+        credentials: The cluster's name and CA certificate, and the user's token.
+        timeout: Seconds for which a call may make no progress.
+    """
+    if addresses is None or credentials is None:
+        saved = load_profile(profile)
+        addresses, credentials = addresses or saved.addresses, credentials or saved.credentials
+    seeds = (addresses,) if isinstance(addresses, str) else tuple(addresses)
+    return Client(Profile(seeds, credentials), timeout)

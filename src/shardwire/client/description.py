@@ -1,0 +1,52 @@
+"""The result of `Client.describe`."""
+
+from dataclasses import dataclass
+from itertools import accumulate
+
+import pyarrow as pa
+
+from shardwire.model import Version
+from shardwire.schema import deserialize_schema
+
+
+@dataclass(frozen=True)
+class ShardDescription:
+    """Rows [start, stop) of an array, and the node that owns them."""
+
+    node: int
+    start: int
+    stop: int
+    logical_bytes: int
+    stored_bytes: int
+
+
+@dataclass(frozen=True)
+class ArrayDescription:
+    name: str
+    schema: pa.Schema
+    version: str
+    row_count: int
+    logical_bytes: int
+    # The size of one encoded copy.
+    stored_bytes: int
+    replicas: int
+    shards: list[ShardDescription]
+
+
+def describe_version(version: Version) -> ArrayDescription:
+    offsets = [0, *accumulate(shard.row_count for shard in version.shards)]
+    return ArrayDescription(
+        name=version.array,
+        schema=deserialize_schema(version.schema),
+        version=version.id,
+        row_count=offsets[-1],
+        logical_bytes=sum(shard.logical_bytes for shard in version.shards),
+        stored_bytes=sum(shard.stored_bytes for shard in version.shards),
+        replicas=version.replicas,
+        shards=[
+            ShardDescription(
+                shard.node, start, start + shard.row_count, shard.logical_bytes, shard.stored_bytes
+            )
+            for shard, start in zip(version.shards, offsets, strict=False)
+        ],
+    )

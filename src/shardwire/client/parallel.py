@@ -1,0 +1,35 @@
+"""Ordered parallel iteration in bounded memory."""
+
+from collections import deque
+from collections.abc import Callable, Generator, Iterable
+from concurrent.futures import Future, ThreadPoolExecutor
+from itertools import chain, islice
+from typing import TypeVar
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+
+def map_parallel(
+    function: Callable[[Item], Result], items: Iterable[Item], thread_count: int
+) -> Generator[Result, None, None]:
+    """Like `map`, with at most `thread_count + 1` items started but not yet yielded."""
+    iterator = iter(items)
+    head = list(islice(iterator, 2))
+    if len(head) < 2:
+        yield from map(function, head)
+        return
+    # The list iterator drops its items once it is exhausted.
+    iterator = chain(iter(head), iterator)
+    del head
+    pending: deque[Future[Result]] = deque()
+    pool = ThreadPoolExecutor(thread_count, "shardwire-client")
+    try:
+        for item in iterator:
+            pending.append(pool.submit(function, item))
+            while pending and (len(pending) > thread_count or pending[0].done()):
+                yield pending.popleft().result()
+        while pending:
+            yield pending.popleft().result()
+    finally:
+        pool.shutdown(wait=False, cancel_futures=True)

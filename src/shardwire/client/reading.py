@@ -1,0 +1,260 @@
+"""Streams one version of an array from the holders of its extents."""
+
+import threading
+import time
+import weakref
+from collections.abc import Generator, Iterable, Iterator, Sequence
+from contextlib import suppress
+
+import pyarrow as pa
+from msgspec.structs import replace
+
+from shardwire.arrays import messages
+from shardwire.arrays.layout import MAX_EXTENT_ROWS
+from shardwire.arrays.messages import OpenReadRequest, ReadPinRequest, ReadPlan
+from shardwire.client.batch_reader import ClosingReader
+from shardwire.client.lease import start_renewal
+from shardwire.client.parallel import map_parallel
+from shardwire.client.session import RELEASE_TIMEOUT_SECONDS, Session
+from shardwire.encoding import decode_batches
+from shardwire.errors import (
+    ArrayNotFoundError,
+    CorruptDataError,
+    DataUnavailableError,
+    InvalidRequestError,
+    NodeUnreachableError,
+    ShardwireError,
+)
+from shardwire.model import generate_id
+from shardwire.scan.fetch import fetch_chunk, get_count_timeout, list_pieces
+from shardwire.scan.messages import MAX_CHUNK_RANGE_COUNT, ChunkRequest, Piece
+from shardwire.scan.pieces import get_piece_row_count
+from shardwire.schema import deserialize_schema
+
+_FETCH_THREAD_COUNT = 12
+_COUNT_THREAD_COUNT = 8
+_CHUNK_BYTES = 2 << 20
+# A read up to this size completes inside `open_reader`, and usually before it would take a pin.
+EAGER_READ_BYTES = 4 << 20
+_PIN_DELAY_SECONDS = 0.5
+# Without progress, a read fails after this many attempts. The delays between them sum to 3.1 s.
+_MAX_ATTEMPT_COUNT = 6
+_RETRY_DELAY_SECONDS = 0.05
+
+
+def open_reader(session: Session, request: OpenReadRequest) -> pa.RecordBatchReader:
+    plan = session.control.call(messages.OPEN_READ, request)
+    scan = _Scan(session, replace(request, version_id=plan.version_id), plan)
+    pin = _ReadPin(session, ReadPinRequest(request.array, plan.version_id, generate_id()))
+    batches: Iterator[pa.RecordBatch] = scan.iterate_batches()
+    try:
+        if sum(signed.shard.logical_bytes for signed in plan.shards) <= EAGER_READ_BYTES:
+            batches = iter(list(batches))
+            pin.release()
+        else:
+            pin.acquire()
+    except BaseException:
+        pin.release()
+        raise
+    stream = _BatchStream(batches, pin)
+    return ClosingReader(scan.schema, stream, stream.close)
+
+
+class _ReadPin:
+    """Pins the version once a read outlasts a fraction of the retirement grace period."""
+
+    def __init__(self, session: Session, request: ReadPinRequest) -> None:
+        self._control = session.control
+        self._request = request
+        self._lock = threading.Lock()
+        self._may_exist = False
+        self._stop_event = start_renewal(self.acquire, _PIN_DELAY_SECONDS)
+
+    def acquire(self) -> None:
+        with self._lock:
+            if self._stop_event.is_set():
+                return
+            self._may_exist = True
+        self._control.call(messages.PIN_READ, self._request)
+
+    def release(self) -> None:
+        with self._lock:
+            self._stop_event.set()
+            may_exist, self._may_exist = self._may_exist, False
+        if may_exist:
+            with suppress(ShardwireError):
+                self._control.call(
+                    messages.CLOSE_READ, self._request, timeout=RELEASE_TIMEOUT_SECONDS
+                )
+
+    def release_in_background(self) -> None:
+        """For finalizers, which can run while their thread holds a connection pool's lock."""
+        if not self._stop_event.is_set():
+            threading.Thread(target=self.release, name="shardwire-unpin", daemon=True).start()
+
+
+class _BatchStream(Iterator[pa.RecordBatch]):
+    """Releases the pin when it ends. An error repeats, so it never looks like the last row."""
+
+    def __init__(self, batches: Iterator[pa.RecordBatch], pin: _ReadPin) -> None:
+        self._batches = batches
+        self._pin = pin
+        self._error: BaseException | None = None
+        weakref.finalize(self, pin.release_in_background).atexit = False
+
+    def __next__(self) -> pa.RecordBatch:
+        if self._error is not None:
+            raise self._error
+        try:
+            return next(self._batches)
+        except BaseException as error:
+            self._error = None if isinstance(error, StopIteration) else error
+            self._pin.release()
+            raise
+
+    def close(self) -> None:
+        self._error = InvalidRequestError("the reader is closed")
+        self._batches = iter(())
+        self._pin.release()
+
+
+class _Scan:
+    """Fetches chunks in parallel and in row order. After a failure it resumes from its position."""
+
+    def __init__(self, session: Session, request: OpenReadRequest, plan: ReadPlan) -> None:
+        self._session = session
+        self._request = request
+        self._set_plan(plan)
+        schema = deserialize_schema(plan.schema)
+        self.schema = pa.schema([schema.field(i) for i in plan.column_indices], schema.metadata)
+        self._failure_count = 0
+        # The shard that is being read, and how many of its selected rows were yielded.
+        self._shard_index = 0
+        self._row_index = 0
+
+    def iterate_batches(self) -> Generator[pa.RecordBatch, None, None]:
+        progress_time = time.monotonic()
+        while True:
+            try:
+                for batch in self._resume_batches():
+                    yield batch
+                    self._failure_count, progress_time = 0, time.monotonic()
+                return
+            except DataUnavailableError:
+                self._failure_count += 1
+                is_timed_out = time.monotonic() - progress_time >= self._session.timeout
+                if is_timed_out or self._failure_count >= _MAX_ATTEMPT_COUNT:
+                    raise
+            time.sleep(_RETRY_DELAY_SECONDS * 2**self._failure_count)
+            self._refresh_plan()
+
+    def _set_plan(self, plan: ReadPlan) -> None:
+        self._plan = plan
+        self._addresses = {member.node: member.address for member in plan.members}
+        self._suspects = {member.node for member in plan.members if not member.is_alive}
+
+    def _refresh_plan(self) -> None:
+        """Learn the holders that repair has added, and the nodes that have failed or returned."""
+        try:
+            with suppress(DataUnavailableError):
+                self._set_plan(self._session.control.call(messages.OPEN_READ, self._request))
+        except ArrayNotFoundError as error:
+            raise DataUnavailableError(f"the read lost its pin: {error}") from error
+
+    def _resume_batches(self) -> Iterator[pa.RecordBatch]:
+        shards = self._plan.shards
+        starts = [
+            (index, self._row_index if index == self._shard_index else 0)
+            for index in range(self._shard_index, len(shards))
+            if shards[index].shard.row_count
+        ]
+        piece_lists = map_parallel(lambda s: self._list_pieces(*s), starts, _COUNT_THREAD_COUNT)
+        chunks = (
+            (index, pieces)
+            for (index, _), shard_pieces in zip(starts, piece_lists, strict=True)
+            for pieces in _coalesce_pieces(shard_pieces)
+        )
+        for index, batches in map_parallel(self._fetch_chunk, chunks, _FETCH_THREAD_COUNT):
+            if index != self._shard_index:
+                self._shard_index, self._row_index = index, 0
+            for batch in batches:
+                self._row_index += batch.num_rows
+                yield batch
+
+    def _list_pieces(self, shard_index: int, start: int) -> Sequence[Piece]:
+        signed = self._plan.shards[shard_index]
+        try:
+            pieces = list_pieces(
+                self._session.data,
+                self._addresses,
+                self._plan.ticket,
+                signed,
+                start=start,
+                suspects=self._suspects.copy(),
+                failure_count=self._failure_count,
+            )
+            row_count = start + sum(map(get_piece_row_count, pieces))
+            if self._request.where is None and row_count != signed.shard.row_count:
+                raise CorruptDataError(f"its manifest lists {row_count} rows")
+        except DataUnavailableError as error:
+            raise self._build_shard_error(shard_index, error) from error
+        return pieces
+
+    def _fetch_chunk(self, chunk: tuple[int, list[Piece]]) -> tuple[int, list[pa.RecordBatch]]:
+        shard_index, pieces = chunk
+        try:
+            return shard_index, self._fetch_pieces(pieces)
+        except DataUnavailableError as error:
+            raise self._build_shard_error(shard_index, error) from error
+
+    def _fetch_pieces(self, pieces: list[Piece]) -> list[pa.RecordBatch]:
+        request = ChunkRequest(self._plan.ticket, tuple(piece.rows for piece in pieces))
+        addresses, suspects = self._addresses, self._suspects
+        holders = [
+            node
+            for node in sorted(pieces[0].holders, key=suspects.__contains__)
+            if node in addresses
+            and all(node in piece.holders for piece in pieces)
+            and (len(pieces) == 1 or node not in suspects)
+        ]
+        timeout = min(get_count_timeout(self._failure_count), self._session.timeout)
+        causes = []
+        for node in holders:
+            try:
+                chunk = fetch_chunk(self._session.data, addresses[node], request, timeout=timeout)
+                return decode_batches(chunk.blocks, self.schema)
+            except DataUnavailableError as error:
+                causes.append(str(error))
+                if isinstance(error, NodeUnreachableError):
+                    suspects.add(node)
+        if len(pieces) == 1:
+            raise DataUnavailableError("; ".join(causes) or "its holders have left the cluster")
+        return [batch for piece in pieces for batch in self._fetch_pieces([piece])]
+
+    def _build_shard_error(self, shard_index: int, cause: Exception) -> DataUnavailableError:
+        row_counts = [signed.shard.row_count for signed in self._plan.shards]
+        start = self._plan.start_row + sum(row_counts[:shard_index])
+        return DataUnavailableError(
+            f"cannot read the shard with rows [{start}, {start + row_counts[shard_index]}) "
+            f"of array {self._request.array!r}: {cause}"
+        )
+
+
+def _coalesce_pieces(pieces: Iterable[Piece]) -> Iterator[list[Piece]]:
+    """Group consecutive small pieces that have the same first holder."""
+    chunk: list[Piece] = []
+    logical_bytes = row_count = 0
+    for piece in pieces:
+        if chunk and (
+            logical_bytes + piece.logical_bytes > _CHUNK_BYTES
+            or row_count + get_piece_row_count(piece) > MAX_EXTENT_ROWS
+            or len(chunk) == MAX_CHUNK_RANGE_COUNT
+            or piece.holders[0] != chunk[0].holders[0]
+        ):
+            yield chunk
+            chunk, logical_bytes, row_count = [], 0, 0
+        chunk.append(piece)
+        logical_bytes += piece.logical_bytes
+        row_count += get_piece_row_count(piece)
+    if chunk:
+        yield chunk

@@ -1,0 +1,72 @@
+"""The connections that all of a client's commands share."""
+
+import time
+from collections.abc import Sequence
+from typing import TypeVar
+
+from shardwire.arrays import messages
+from shardwire.arrays.messages import ArrayRequest, MutationRequest, Receipt
+from shardwire.errors import DataUnavailableError, OutcomeUnknownError, ShardwireError
+from shardwire.limits import validate_name
+from shardwire.model import NodeAddress
+from shardwire.rpc.control_client import ControlClient
+from shardwire.rpc.credentials import ClientCredentials
+from shardwire.rpc.data_client import DataClient
+from shardwire.rpc.endpoint import Endpoint
+
+Mutation = TypeVar("Mutation", bound=MutationRequest)
+
+# Releasing an intent or a pin is best effort, because both expire.
+RELEASE_TIMEOUT_SECONDS = 3.0
+
+
+class Session:
+    def __init__(
+        self, addresses: Sequence[NodeAddress], credentials: ClientCredentials, timeout: float
+    ) -> None:
+        self.control = ControlClient(addresses, credentials, timeout)
+        self.data = DataClient(credentials)
+        self.timeout = timeout
+
+    def close(self) -> None:
+        self.control.close()
+        self.data.close()
+
+    def open_intent(self, array: str) -> str:
+        validate_name("array", array)
+        return self.control.call(messages.OPEN_INTENT, ArrayRequest(array)).intent_id
+
+    def commit_intent(self, endpoint: Endpoint[Mutation, Receipt], request: Mutation) -> Receipt:
+        """Send a mutation. Any error but OutcomeUnknownError means that it never takes effect."""
+        start_time = time.monotonic()
+        try:
+            return self._resolve_mutation(endpoint, request)
+        except ShardwireError as error:
+            if time.monotonic() - start_time < messages.RECEIPT_TTL_SECONDS:
+                raise
+            raise OutcomeUnknownError(
+                f"the receipt of an earlier attempt on array {request.array!r} may have expired: "
+                f"{error}"
+            ) from error
+
+    def abort_intent(self, intent: MutationRequest) -> Receipt | None:
+        """Prevent the intent from committing, or return its receipt if it already has."""
+        request = MutationRequest(intent.array, intent.intent_id)
+        timeout = min(self.timeout, RELEASE_TIMEOUT_SECONDS)
+        return self.control.call(messages.ABORT_INTENT, request, timeout=timeout).receipt
+
+    def _resolve_mutation(
+        self, endpoint: Endpoint[Mutation, Receipt], request: Mutation
+    ) -> Receipt:
+        try:
+            return self.control.call(endpoint, request, is_mutation=True)
+        except OutcomeUnknownError as error:
+            try:
+                receipt = self.abort_intent(request)
+            except ShardwireError:
+                raise error from error.__cause__
+            if receipt is None:
+                raise DataUnavailableError(
+                    f"array {request.array!r} was not changed: {error.__cause__ or error}"
+                ) from error.__cause__
+            return receipt

@@ -1,0 +1,86 @@
+"""Converts what users pass to `write` into Arrow record batches."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from itertools import chain
+from typing import Any
+
+import pyarrow as pa
+
+from shardwire.arrays.compatibility import check_schemas_match
+from shardwire.errors import InvalidRequestError
+from shardwire.schema import validate_schema
+
+_CONVERSION_ERRORS = (pa.ArrowException, TypeError, ValueError, OverflowError)
+
+
+@dataclass(frozen=True)
+class Source:
+    schema: pa.Schema
+    # A list if all rows are in memory, so that their size is known in advance.
+    batches: list[pa.RecordBatch] | Iterator[pa.RecordBatch]
+
+
+def open_source(data: Any) -> Source:
+    source = _convert_data(data)
+    validate_schema(source.schema)
+    return source
+
+
+def is_duckdb_result(data: Any) -> bool:
+    return _get_package(type(data)) == "duckdb"
+
+
+def _get_package(data_type: type) -> str:
+    return data_type.__module__.partition(".")[0].lstrip("_")
+
+
+def _is_data_frame(data: Any, package: str) -> bool:
+    """Like isinstance, without importing `package`."""
+    bases = type(data).__mro__
+    return any(base.__name__ == "DataFrame" and _get_package(base) == package for base in bases)
+
+
+def _convert_data(data: Any) -> Source:
+    try:
+        if isinstance(data, Mapping):
+            data = pa.table({name: _convert_column(name, data[name]) for name in data})
+        elif isinstance(data, pa.RecordBatch):
+            data = pa.Table.from_batches([data])
+        elif _is_data_frame(data, "pandas") or _is_data_frame(data, "polars"):
+            data = pa.table(data)
+        if isinstance(data, pa.Table):
+            return Source(data.schema, data.to_batches())
+        if hasattr(data, "__arrow_c_stream__"):
+            # The C interface would turn the exceptions of a Python reader into ArrowInvalid.
+            is_reader = isinstance(data, pa.RecordBatchReader)
+            reader = data if is_reader else pa.RecordBatchReader.from_stream(data)
+            return Source(reader.schema, iter(reader))
+    except _CONVERSION_ERRORS as error:
+        raise InvalidRequestError(f"data cannot be converted to an Arrow table: {error}") from error
+    return _convert_iterable(data)
+
+
+def _convert_column(name: str, values: Any) -> pa.Array | pa.ChunkedArray:
+    try:
+        return values if isinstance(values, pa.Array | pa.ChunkedArray) else pa.array(values)
+    except _CONVERSION_ERRORS as error:
+        raise InvalidRequestError(f"column {name!r} has no Arrow type: {error}") from error
+
+
+def _convert_iterable(data: Any) -> Source:
+    parts = iter(data if isinstance(data, Iterable) else ())
+    first_part = next(parts, None)
+    if not isinstance(first_part, Mapping) and not hasattr(first_part, "__arrow_c_stream__"):
+        raise InvalidRequestError(
+            "data must be an Arrow table or stream, a dict of arrays, or a non-empty iterable of "
+            f"those; got {type(data).__name__}"
+        )
+    first = _convert_data(first_part)
+
+    def convert_part(part: Any) -> Iterable[pa.RecordBatch]:
+        source = _convert_data(part)
+        check_schemas_match(first.schema, source.schema, "the first batch")
+        return source.batches
+
+    return Source(first.schema, chain(first.batches, chain.from_iterable(map(convert_part, parts))))

@@ -1,0 +1,89 @@
+"""Atomic writes whose shards are staged by many processes."""
+
+import weakref
+from collections.abc import Iterable
+from typing import Any, Self
+
+import pyarrow as pa
+from msgspec import Struct
+
+from shardwire.arrays.compatibility import check_schemas_match
+from shardwire.arrays.messages import MAX_STAGED_SHARD_COUNT, StagedShard, WriteMode, WritePlan
+from shardwire.client.lease import start_renewal
+from shardwire.client.session import Session
+from shardwire.client.sources import open_source
+from shardwire.client.staging import Stager
+from shardwire.client.writing import OpenWrite
+from shardwire.errors import InvalidRequestError
+from shardwire.schema import deserialize_schema, validate_schema
+
+
+class WriteHandle(Struct, frozen=True):
+    """Identifies an open write. Pickle or msgspec serializes it; only its user can use it."""
+
+    plan: WritePlan
+    shard_count: int
+
+
+class ShardResult(Struct, frozen=True):
+    """The serializable proof that shard `index` is stored."""
+
+    index: int
+    shard: StagedShard
+
+
+class StagedWrite:
+    """A context manager that aborts the write on exit unless `commit` succeeded."""
+
+    def __init__(
+        self,
+        session: Session,
+        name: str,
+        schema: pa.Schema,
+        shard_count: int,
+        mode: WriteMode,
+        replicas: int | None,
+    ) -> None:
+        if not 1 <= shard_count <= MAX_STAGED_SHARD_COUNT:
+            raise InvalidRequestError(f"{shard_count=} must be 1 to {MAX_STAGED_SHARD_COUNT}")
+        validate_schema(schema)
+        self._write = OpenWrite(session, name, schema, mode, replicas)
+        self.handle = WriteHandle(self._write.plan, shard_count)
+        weakref.finalize(self, self._write.stop_renewal)
+
+    def commit(self, results: Iterable[ShardResult]) -> None:
+        """Publish the shards in index order. Of several results for an index, the last is used."""
+        shards = {result.index: result.shard for result in results}
+        indices = range(self.handle.shard_count)
+        if missing := [index for index in indices if index not in shards]:
+            raise InvalidRequestError(
+                f"results lack {len(missing)} of {len(indices)} shards, such as {missing[:10]}"
+            )
+        self._write.commit([shards[index] for index in indices])
+
+    def abort(self) -> None:
+        """Free the staged shards."""
+        self._write.abort()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.abort()
+
+
+def stage_shard(session: Session, handle: WriteHandle, index: int, data: Any) -> ShardResult:
+    plan, shard_count = handle.plan, handle.shard_count
+    if not 0 <= index < shard_count:
+        raise InvalidRequestError(f"shard {index=} is out of range: {shard_count=}")
+    schema, source = deserialize_schema(plan.schema), open_source(data)
+    check_schemas_match(schema, source.schema, f"the write to array {plan.intent.array!r}")
+    stager = Stager(session, plan, schema)
+    # Fails early if the write has ended, and updates the handle's list of members.
+    stager.renew_intent()
+    stop_event = start_renewal(stager.renew_intent)
+    try:
+        owner = plan.owners[index * len(plan.owners) // shard_count]
+        return ShardResult(index, stager.stage_shards([owner], [source.batches])[0])
+    finally:
+        stop_event.set()

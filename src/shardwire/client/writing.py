@@ -1,0 +1,131 @@
+"""Atomic writes from one process: open an intent, stage the shards, commit."""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from itertools import chain
+from typing import Any, Self, get_args
+
+import pyarrow as pa
+
+from shardwire.arrays import messages
+from shardwire.arrays.compatibility import check_schemas_match
+from shardwire.arrays.messages import StagedShard, WriteMode
+from shardwire.client.lease import start_renewal
+from shardwire.client.session import Session
+from shardwire.client.sources import Source, is_duckdb_result, open_source
+from shardwire.client.splitting import measure_batches, split_batches
+from shardwire.client.staging import Stager
+from shardwire.errors import InvalidRequestError, ShardwireError
+from shardwire.limits import validate_name
+from shardwire.schema import deserialize_schema, serialize_schema
+
+# A stream that ends within this size is written like a table, without moving its extents.
+STREAM_BUFFER_BYTES = 64 << 20
+
+
+class OpenWrite:
+    """A context manager that renews a write's intent, and aborts it unless it was committed."""
+
+    def __init__(
+        self, session: Session, name: str, schema: pa.Schema, mode: WriteMode, replicas: int | None
+    ) -> None:
+        validate_name("array", name)
+        if mode not in get_args(WriteMode):
+            raise InvalidRequestError(f"mode={mode!r} must be one of {get_args(WriteMode)}")
+        request = messages.OpenWriteRequest(name, mode, serialize_schema(schema), replicas)
+        self._session = session
+        self.plan = session.control.call(messages.OPEN_WRITE, request)
+        self.stager = Stager(session, self.plan, deserialize_schema(self.plan.schema))
+        self._closed_event = start_renewal(self.stager.renew_intent)
+
+    def commit(self, shards: list[StagedShard]) -> None:
+        intent = self.plan.intent
+        self._session.commit_intent(
+            messages.COMMIT_WRITE,
+            messages.CommitWriteRequest(intent.array, intent.intent_id, self.plan.ticket, shards),
+        )
+        self.stop_renewal()
+
+    def stop_renewal(self) -> None:
+        self._closed_event.set()
+
+    def abort(self) -> None:
+        if not self._closed_event.is_set():
+            self.stop_renewal()
+            with suppress(ShardwireError):
+                self._session.abort_intent(self.plan.intent)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.abort()
+
+
+def write_array(
+    session: Session, name: str, data: Any, mode: WriteMode, replicas: int | None
+) -> None:
+    source = open_source(data)
+    with OpenWrite(session, name, source.schema, mode, replicas) as write:
+        stager = write.stager
+        batches = _buffer_short_stream(source.batches)
+        if isinstance(batches, list):
+            total_bytes = measure_batches(batches)
+            owners = stager.choose_owners(total_bytes)
+            shards = stager.stage_shards(owners, split_batches(batches, total_bytes, len(owners)))
+        elif len(write.plan.owners) == 1:
+            shards = stager.stage_shards(write.plan.owners, [batches])
+        else:
+            shards = stager.stage_stream(batches)
+        write.commit(shards)
+
+
+def _buffer_short_stream(batches: Iterable[pa.RecordBatch]) -> Iterable[pa.RecordBatch]:
+    """Return a list if `batches` ends within STREAM_BUFFER_BYTES, and otherwise an iterator."""
+    if isinstance(batches, list):
+        return batches
+    head, head_bytes = [], 0.0
+    for batch in batches:
+        head.append(batch)
+        head_bytes += measure_batches([batch])
+        if head_bytes > STREAM_BUFFER_BYTES:
+            return chain(iter(head), batches)
+    return head
+
+
+def write_shards(
+    session: Session, name: str, shards: Iterable[Any], mode: WriteMode, replicas: int | None
+) -> None:
+    is_table = isinstance(shards, Mapping) or hasattr(shards, "__arrow_c_stream__")
+    if is_table or not isinstance(shards, Iterable) or not (shards := list(shards)):
+        raise InvalidRequestError("shards must be a list with one table or stream for each node")
+    # A DuckDB connection has one open result at a time.
+    is_sequential = any(map(is_duckdb_result, shards))
+    schema, streams = _open_lazily(shards) if is_sequential else _open_eagerly(shards)
+    with OpenWrite(session, name, schema, mode, replicas) as write:
+        owners = [member.node for member in write.plan.members]
+        if len(shards) != len(owners):
+            raise InvalidRequestError(
+                f"got {len(shards)} shards, expected one for each of the {len(owners)} nodes"
+            )
+        write.commit(write.stager.stage_shards(owners, streams, is_sequential=is_sequential))
+
+
+def _open_eagerly(shards: Sequence[Any]) -> tuple[pa.Schema, list[Iterable[pa.RecordBatch]]]:
+    sources = [open_source(shard) for shard in shards]
+    schema = sources[0].schema
+    return schema, [_get_matching_batches(source, schema) for source in sources]
+
+
+def _open_lazily(shards: Sequence[Any]) -> tuple[pa.Schema, list[Iterable[pa.RecordBatch]]]:
+    first = open_source(shards[0])
+
+    def iterate_batches(shard: Any) -> Iterator[pa.RecordBatch]:
+        yield from _get_matching_batches(open_source(shard), first.schema)
+
+    return first.schema, [first.batches, *map(iterate_batches, shards[1:])]
+
+
+def _get_matching_batches(source: Source, schema: pa.Schema) -> Iterable[pa.RecordBatch]:
+    check_schemas_match(schema, source.schema, "the first shard")
+    return source.batches
