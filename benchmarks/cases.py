@@ -1,6 +1,5 @@
 """Benchmark cases, and the presets that define groups of them."""
 
-import os
 from collections.abc import Mapping, Sequence
 from fnmatch import fnmatch
 from itertools import product
@@ -20,8 +19,8 @@ class Deployment(Struct, frozen=True):
     source_count: int
     destination_count: int
     tls: bool
-    core_count: int
-    is_pinned: bool
+    # None leaves the nodes unpinned, and Shardwire's thread pools at their default size.
+    core_count: int | None
 
 
 class Source(Struct, frozen=True):
@@ -133,10 +132,9 @@ def expand_cases(options: Options) -> list[Case]:
     for combination in product(*dimensions.values()):
         values = dict(zip(dimensions, combination, strict=True))
         nodes, cores, tls = values["nodes"], values["cores"], values["tls"] == "on"
-        core_count = cores or max(1, len(os.sched_getaffinity(0)) // sum(nodes))
         gigabytes = values["gigabytes"] or GIGABYTES_PER_LINK * min(nodes)
         case = Case(
-            Deployment(*nodes, tls, core_count, is_pinned=cores is not None),
+            Deployment(*nodes, tls, cores),
             Source(values["table"], gigabytes, values["replicas"]),
             values["slice"],
             values["link_mbit"] or None,

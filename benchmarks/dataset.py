@@ -7,6 +7,7 @@ from concurrent.futures import Executor
 from functools import partial
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 from msgspec import Struct
 
@@ -37,7 +38,9 @@ def generate_shard(dataset: Dataset, shard_index: int) -> Iterator[pa.RecordBatc
     stop = dataset.row_count * (shard_index + 1) // dataset.shard_count
     for start_row in range(start, stop, dataset.batch_row_count):
         row_count = min(dataset.batch_row_count, stop - start_row)
-        yield TABLES[dataset.table].generate_batch(dataset.seed, start_row, row_count)
+        batch = TABLES[dataset.table].generate_batch(dataset.seed, start_row, row_count)
+        # The copy drops the bytes behind null strings, which a peer's zero-copy slice would send.
+        yield batch.take(np.arange(row_count))
 
 
 @contextlib.contextmanager

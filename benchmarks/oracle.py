@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from functools import partial
-from itertools import groupby
+from itertools import accumulate, groupby, pairwise
 from operator import itemgetter
 from pathlib import Path
 from typing import NamedTuple
@@ -26,6 +26,42 @@ class RowRange(NamedTuple):
     source: int
     start: int
     stop: int
+
+
+def intersect_shards(row_counts: Sequence[int], start: int, stop: int) -> list[RowRange]:
+    """Return rows [start, stop) of a slice that has row_counts[i] rows from source shard i."""
+    return [
+        RowRange(source, max(start, low) - low, min(stop, high) - low)
+        for source, (low, high) in enumerate(pairwise(accumulate(row_counts, initial=0)))
+        if max(start, low) < min(stop, high)
+    ]
+
+
+def split_stream(
+    batches: Iterable[pa.RecordBatch], ranges: Sequence[RowRange]
+) -> Iterator[tuple[RowRange, pa.RecordBatch]]:
+    expected_count = sum(rows.stop - rows.start for rows in ranges)
+    remaining_ranges = iter(ranges)
+    row_count = remaining_count = 0
+    for batch in batches:
+        row_count += batch.num_rows
+        while batch.num_rows and row_count <= expected_count:
+            if remaining_count == 0:
+                rows = next(remaining_ranges)
+                remaining_count = rows.stop - rows.start
+            head, batch = batch[:remaining_count], batch[remaining_count:]
+            remaining_count -= head.num_rows
+            yield rows, head
+    if row_count != expected_count:
+        raise WrongResultError(f"expected {expected_count} rows for {ranges}, got {row_count}")
+
+
+def compute_stream_digests(
+    batches: Iterable[pa.RecordBatch], ranges: Sequence[RowRange]
+) -> list[tuple[RowRange, str]]:
+    """Return the digest of each of ranges, given batches that hold all of them in order."""
+    groups = groupby(split_stream(batches, ranges), key=itemgetter(0))
+    return [(rows, compute_digest(batch for _, batch in group)) for rows, group in groups]
 
 
 def filter_shard(directory: Path, predicate: Predicate, source: int) -> pa.Table:
@@ -71,9 +107,10 @@ class Oracle:
         self._compute_digests = partial(compute_expected_digests, directory, predicate)
         self._digests: dict[RowRange, str] = {}
         sizes = list(pool.map(partial(measure_slice, directory, predicate), range(shard_count)))
+        self._row_counts = [row_count for row_count, _ in sizes]
         self._ranges = [
             RowRange(source, 0, row_count)
-            for source, (row_count, _) in enumerate(sizes)
+            for source, row_count in enumerate(self._row_counts)
             if row_count
         ]
         self.row_count, self.logical_bytes = map(sum, zip(*sizes, strict=True))
@@ -91,26 +128,5 @@ class Oracle:
             if digest != self._digests[rows]:
                 raise WrongResultError(f"{rows}: expected {self._digests[rows]}, got {digest}")
 
-    def check_stream(self, batches: Iterable[pa.RecordBatch]) -> None:
-        """Require that batches hold exactly the slice, in order."""
-        groups = groupby(self._split_by_source(batches), key=itemgetter(0))
-        self.check_digests(
-            [(rows, compute_digest(batch for _, batch in group)) for rows, group in groups]
-        )
-
-    def _split_by_source(
-        self, batches: Iterable[pa.RecordBatch]
-    ) -> Iterator[tuple[RowRange, pa.RecordBatch]]:
-        ranges = iter(self._ranges)
-        row_count = remaining_count = 0
-        for batch in batches:
-            row_count += batch.num_rows
-            while batch.num_rows and row_count <= self.row_count:
-                if remaining_count == 0:
-                    rows = next(ranges)
-                    remaining_count = rows.stop
-                head, batch = batch[:remaining_count], batch[remaining_count:]
-                remaining_count -= head.num_rows
-                yield rows, head
-        if row_count != self.row_count:
-            raise WrongResultError(f"expected {self.row_count} rows, got {row_count}")
+    def locate_rows(self, start: int, stop: int) -> list[RowRange]:
+        return intersect_shards(self._row_counts, start, stop)

@@ -14,6 +14,15 @@ import pyarrow as pa
 
 REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
 MAX_POOL_SIZE = 16
+PEER_ENVIRONMENT = {
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    # Arrow's and gRPC's allocators keep freed pages, so the warm-up pays for the page faults.
+    "MIMALLOC_PURGE_DELAY": "-1",
+    "MALLOC_TRIM_THRESHOLD_": str(64 << 30),
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TOP_PAD_": str(64 << 20),
+}
 
 
 @contextlib.contextmanager
@@ -21,7 +30,7 @@ def run_processes(
     commands: Iterable[Sequence[str]], environment: Mapping[str, str]
 ) -> Iterator[list[subprocess.Popen]]:
     """Run commands until the context exits or the calling thread dies."""
-    environment = {**os.environ, "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", **environment}
+    environment = {**os.environ, **PEER_ENVIRONMENT, **environment}
     processes = []
     try:
         for command in commands:

@@ -35,8 +35,9 @@ def format_setup(case: Case) -> str:
     deployment, source = case.deployment, case.source
     return (
         f"{deployment.source_count}->{deployment.destination_count} "
-        f"tls={'on' if deployment.tls else 'off'} cores={deployment.core_count} "
+        f"tls={'on' if deployment.tls else 'off'} "
         f"{source.table} {source.gigabytes:g}GB"
+        + (f" cores={deployment.core_count}" if deployment.core_count else "")
         + (f" replicas={source.replicas}" if source.replicas else "")
     )
 

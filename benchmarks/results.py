@@ -8,7 +8,7 @@ from benchmarks.cases import Case
 
 
 class LoadResult(Struct):
-    """Shardwire's write of the source array from one client, over unshaped links."""
+    """Shardwire's write of the source array from the process pool, over unshaped links."""
 
     seconds: float
     logical_bytes: int

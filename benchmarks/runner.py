@@ -1,6 +1,7 @@
 """Runs cases. Each deployment starts once and loads each source once."""
 
 import logging
+import os
 import time
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
@@ -84,7 +85,9 @@ class DeploymentRunner:
                 core_count=deployment.core_count,
             )
             stack.enter_context(platform)
-            self._shardwire = ShardwireSystem(platform, source_count, destination_count)
+            self._shardwire = ShardwireSystem(
+                platform, settings.pool, source_count, destination_count
+            )
             self._systems[SHARDWIRE] = self._shardwire
             self._topology = self._shardwire.topology
             logger.info("started shardwire")
@@ -93,7 +96,8 @@ class DeploymentRunner:
             hosts = network.hosts
             self._topology = Topology(network, hosts[:source_count], hosts[source_count:])
 
-        arguments = (self._topology, settings.directory, deployment.core_count)
+        core_share = max(1, len(os.sched_getaffinity(0)) // len(self._topology.hosts))
+        arguments = (self._topology, settings.directory, deployment.core_count or core_share)
         launchers = {
             "flight": partial(start_flight_fleet, *arguments, deployment.tls),
             "mpi": partial(start_mpi_fleet, *arguments),
@@ -104,7 +108,7 @@ class DeploymentRunner:
                 self._fleets[transport] = stack.enter_context(launchers[transport]())
                 logger.info("started %s", transport)
             self._systems[name] = PeerSystem(self._fleets[transport], variant)
-        if deployment.is_pinned:
+        if deployment.core_count:
             for system in self._systems.values():
                 pin_nodes(system.list_node_pids(), deployment.core_count)
 
@@ -143,6 +147,7 @@ class DeploymentRunner:
         node_pids = system.list_node_pids()
         source_pids = list(chain(*node_pids[: len(topology.sources)]))
         destination_pids = list(chain(*node_pids[len(topology.sources) :]))
+        system.prepare_run()
         reset_peak_memory(source_pids + destination_pids)
 
         before = network.get_byte_counters()

@@ -23,10 +23,13 @@ class Topology:
 
 
 class System(Protocol):
-    """One run calls transfer_slice, scan_result, collect_details and verify_result, in order."""
+    """One run calls each method once, in this order."""
 
     def list_node_pids(self) -> list[list[int]]:
         """Return the process IDs of each node, sources first."""
+
+    def prepare_run(self) -> None:
+        """Wait until the previous result's memory is free."""
 
     def transfer_slice(self, predicate: Predicate) -> None:
         """Return when the selected rows are usable on the destination nodes."""

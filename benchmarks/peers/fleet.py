@@ -96,6 +96,9 @@ class PeerSystem:
     def list_node_pids(self) -> list[list[int]]:
         return self._fleet.node_pids
 
+    def prepare_run(self) -> None:
+        """Return at once, because verify_result frees the previous result synchronously."""
+
     def transfer_slice(self, predicate: Predicate) -> None:
         fleet = self._fleet
         row_counts = fleet.call_processes(dict.fromkeys(fleet.senders, Count(predicate)))

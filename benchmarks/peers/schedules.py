@@ -1,9 +1,9 @@
 """Pure functions that assign the selected rows of each source to the destinations."""
 
 from collections.abc import Sequence
-from itertools import accumulate, pairwise
+from itertools import pairwise
 
-from benchmarks.oracle import RowRange
+from benchmarks.oracle import RowRange, intersect_shards
 
 
 def split_evenly(start: int, stop: int, part_count: int) -> list[tuple[int, int]]:
@@ -13,15 +13,8 @@ def split_evenly(start: int, stop: int, part_count: int) -> list[tuple[int, int]
 
 def plan_overlaps(row_counts: Sequence[int], destination_count: int) -> list[list[RowRange]]:
     """Give each destination an equal, contiguous part of the slice: at most M + N - 1 streams."""
-    offsets = list(accumulate(row_counts, initial=0))
-    return [
-        [
-            RowRange(source, max(start, low) - low, min(stop, high) - low)
-            for source, (low, high) in enumerate(pairwise(offsets))
-            if max(start, low) < min(stop, high)
-        ]
-        for start, stop in split_evenly(0, offsets[-1], destination_count)
-    ]
+    partition = split_evenly(0, sum(row_counts), destination_count)
+    return [intersect_shards(row_counts, start, stop) for start, stop in partition]
 
 
 def plan_mesh(row_counts: Sequence[int], destination_count: int) -> list[list[RowRange]]:
