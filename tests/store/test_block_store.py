@@ -15,7 +15,7 @@ from shardwire.errors import (
     InsufficientMemoryError,
     VersionMismatchError,
 )
-from shardwire.store import BlockStore, Usage, arena, block_store
+from shardwire.store import BlockStore, Usage, arena, directory_lock
 
 MIB = 1 << 20
 BUDGET_BYTES = 256 * MIB
@@ -84,7 +84,7 @@ def test_files_are_private_and_an_empty_store_is_small(store, store_directory):
 
 
 def test_second_store_cannot_attach(store, store_directory, monkeypatch):
-    monkeypatch.setattr(block_store, "_LOCK_TIMEOUT", 0)
+    monkeypatch.setattr(directory_lock, "LOCK_TIMEOUT", 0)
     with pytest.raises(DataUnavailableError, match="in use by another process"):
         BlockStore(store_directory, BUDGET_BYTES)
 
@@ -144,10 +144,12 @@ def test_derived_object_shares_blocks_across_reattaching(store_directory):
 def test_discarded_block_is_freed_and_reported(store):
     blocks = generate_blocks(0, [MIB, 2 * MIB])
     store.put("intent", "object", blocks)
-    store.retain_blocks("object", "intent", {1})
+    store.retain_blocks("object", {1}, ["a > 1"])
     assert store.get_usage().used_bytes == 2 * MIB
     with store.open("object") as stored:
         assert np.array_equal(stored.get_block(1), blocks[1])
+        assert stored.is_excluded_by("a > 1")
+        assert not stored.is_excluded_by("a > 2")
         with pytest.raises(DataUnavailableError, match="no pin needs it"):
             stored.get_block(0)
     store.put("intent", "object", blocks)

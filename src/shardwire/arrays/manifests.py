@@ -142,11 +142,10 @@ def save_manifest(
     else:
         manifest_id = f"{get_original_id(replaced_id)}+{xxh3_128_hexdigest(data)}"
     _write_local(context, intent_id, manifest_id, data)
-    # A cluster with few failure domains gives extents fewer than `replicas` holders.
-    required_count = min(replicas, max([len(extent.holders) for extent in extents]))
-    extent_holders = {
-        node for holders in {extent.holders for extent in extents} for node in holders
-    }
+    holder_sets = {extent.holders for extent in extents}
+    extent_holders = set[int]().union(*holder_sets)
+    # A manifest needs no more copies than its best-replicated extent has.
+    required_count = min(replicas, max(map(len, holder_sets)))
     request = WriteManifestRequest(intent_id, manifest_id, compute_checksum(data))
     manifest_holders = _write_copies(context, request, data, extent_holders, required_count)
     _cache.put(manifest_id, tuple(extents))
@@ -158,6 +157,7 @@ def save_manifest(
         manifest_id,
         manifest_holders,
         tuple(sorted(extent_holders)),
+        min(map(len, holder_sets)),
     )
 
 

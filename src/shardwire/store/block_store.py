@@ -5,11 +5,9 @@ record, and freeing removes the record before the memory is reused. Free space i
 is whatever no record covers, so a crash cannot leak memory.
 """
 
-import fcntl
-import os
-import secrets
+import itertools
+import math
 import threading
-import time
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -20,6 +18,7 @@ from shardwire.checksum import compute_checksum
 from shardwire.errors import DataUnavailableError
 from shardwire.store.arena import Arena
 from shardwire.store.budget import Budget, Usage
+from shardwire.store.directory_lock import lock_directory
 from shardwire.store.index import Index, Record
 from shardwire.store.objects import (
     DISCARDED_BLOCK,
@@ -31,16 +30,18 @@ from shardwire.store.objects import (
     StoredObject,
     compute_layout,
     compute_page_ranges,
+    hash_filter,
+    is_partial,
     pack_blocks,
     unpack_blocks,
 )
-from shardwire.store.ranges import Range, RangeSet, merge_ranges
+from shardwire.store.ranges import merge_ranges
 from shardwire.store.segment import Segment
+from shardwire.store.sharing import SharingGroups
 
 # Address space is free, and this much of it makes fragmentation harmless.
 _ADDRESS_SPACE_FACTOR = 8
 _MAX_ADDRESS_SPACE_BYTES = 16 << 40
-_LOCK_TIMEOUT = 10.0
 
 
 class BlockStore:
@@ -51,7 +52,7 @@ class BlockStore:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         capacity = min(_ADDRESS_SPACE_FACTOR * budget_bytes + (1 << 30), _MAX_ADDRESS_SPACE_BYTES)
         with ExitStack() as resources:
-            resources.enter_context(_lock_directory(directory))
+            resources.enter_context(lock_directory(directory))
             self._segment = Segment(directory / "segment", capacity)
             resources.callback(self._segment.close)
             self._index = Index(directory / "index")
@@ -69,10 +70,11 @@ class BlockStore:
         self._budget = Budget(budget_bytes, sum(stop - start for start, stop in used_ranges))
         self._objects = {record.id: ObjectState(record) for record in records}
         # Includes objects that were freed but are still open.
-        self._sharing_groups: dict[int, tuple[ObjectState, ...]] = {}
-        for state in self._objects.values():
-            self._join_sharing_group(state)
+        self._sharing_groups = SharingGroups(self._objects.values())
+        self._partial = {state for state in self._objects.values() if is_partial(state.record)}
         self._corrupt: set[ObjectState] = set()
+        last_group = max((record.sharing_group for record in records), default=0)
+        self._group_numbers = itertools.count(last_group + 1)
         self._sequence = 0
         self._reservation_sequences: dict[str, int] = {}
 
@@ -144,6 +146,7 @@ class BlockStore:
         metadata: bytes = b"",
         *,
         retag: bool = True,
+        exclusions: tuple[bytes, ...] = (),
     ) -> None:
         """Make an allocation an object. A checksum of None marks a discarded block.
 
@@ -157,7 +160,8 @@ class BlockStore:
             metadata,
             pack_blocks(entries),
             allocation.ranges,
-            secrets.randbits(63),
+            next(self._group_numbers),
+            exclusions,
         )
         allocation.is_sealed = self._insert(ObjectState(record, verified_mask=-1), retag)
 
@@ -194,7 +198,7 @@ class BlockStore:
         """Tag an object with an intent. Return False if it is absent, corrupt or partial."""
         with self._index_lock:
             state = self._objects.get(object_id)
-            if state is None or state in self._corrupt or _list_discarded(state.record):
+            if state is None or state in self._corrupt or state in self._partial:
                 return False
             self._retag(state, intent_id)
             return True
@@ -217,10 +221,11 @@ class BlockStore:
         state = self._objects.get(object_id)
         return state is not None and state not in self._corrupt
 
-    def describe_object(self, object_id: str) -> ObjectInfo | None:
-        with self._lock:
-            state = self._objects.get(object_id)
-            return None if state is None else state.describe()
+    def describe_objects(
+        self, object_ids: Iterable[str], excluded_intents: Collection[str] = ()
+    ) -> list[ObjectInfo]:
+        states = filter(None, map(self._objects.get, object_ids))
+        return [s.describe() for s in states if s.record.intent_id not in excluded_intents]
 
     def list_object_ids(self) -> set[str]:
         """Return the ID of every object, including corrupt ones."""
@@ -228,8 +233,11 @@ class BlockStore:
             return set(self._objects)
 
     def list_corrupt_ids(self) -> set[str]:
-        states = list(self._corrupt)
-        return {state.record.id for state in states if self._objects.get(state.record.id) is state}
+        return self._list_current_ids(self._corrupt)
+
+    def list_partial_ids(self) -> set[str]:
+        """Return the objects that have discarded blocks."""
+        return self._list_current_ids(self._partial)
 
     def list_objects(self, intent_id: str | None = None) -> list[ObjectInfo]:
         """Describe the objects that are not known to be corrupt."""
@@ -241,12 +249,18 @@ class BlockStore:
             if intent_id in (None, state.record.intent_id) and state not in self._corrupt
         ]
 
-    def free(self, object_ids: Iterable[str], intent_id: str) -> None:
-        """Free those of the objects that are still tagged with `intent_id`."""
+    def free(
+        self, object_ids: Iterable[str], intent_id: str, max_sequence: float = math.inf
+    ) -> None:
+        """Free the objects whose last tag is `intent_id` and not later than `max_sequence`."""
         for object_id in object_ids:
             with self._index_lock:
                 state = self._objects.get(object_id)
-                if state is None or state.record.intent_id != intent_id:
+                if (
+                    state is None
+                    or state.record.intent_id != intent_id
+                    or state.tagged_sequence > max_sequence
+                ):
                     continue
                 self._index.remove(object_id)
                 with self._lock:
@@ -255,21 +269,36 @@ class BlockStore:
         with self._index_lock:
             self._index.compact()
 
-    def retain_blocks(self, object_id: str, intent_id: str, indices: Collection[int]) -> None:
-        """Discard the object's other blocks, if it is still tagged with `intent_id`."""
+    def retain_blocks(
+        self,
+        object_id: str,
+        indices: Collection[int],
+        excluding_filters: Iterable[str] = (),
+        max_sequence: float = math.inf,
+    ) -> None:
+        """Discard the object's other blocks, unless it was tagged after `max_sequence`.
+
+        `excluding_filters` select none of its rows, which `is_excluded_by` reports from then on.
+        """
         with self._index_lock:
             state = self._objects.get(object_id)
-            if state is None or state.record.intent_id != intent_id:
+            if state is None or state.tagged_sequence > max_sequence:
                 return
             entries = [
                 entry if index in indices else DISCARDED_BLOCK
                 for index, entry in enumerate(unpack_blocks(state.record))
             ]
             record = replace(
-                state.record, block_table=pack_blocks(entries), ranges=compute_page_ranges(entries)
+                state.record,
+                block_table=pack_blocks(entries),
+                ranges=compute_page_ranges(entries),
+                exclusions=tuple({*state.record.exclusions, *map(hash_filter, excluding_filters)}),
             )
-            if record.ranges != state.record.ranges:
+            if record.block_table != state.record.block_table:
                 self._publish(ObjectState(record, verified_mask=state.verified_mask))
+
+    def _list_current_ids(self, states: set[ObjectState]) -> set[str]:
+        return {s.record.id for s in list(states) if self._objects.get(s.record.id) is s}
 
     def _insert(self, state: ObjectState, retag: bool) -> bool:
         """Publish `state` and return True, or keep an equivalent existing object."""
@@ -293,7 +322,9 @@ class BlockStore:
             if replaced is not None:
                 state.created_sequence = replaced.created_sequence
             self._objects[state.record.id] = state
-            self._join_sharing_group(state)
+            self._sharing_groups.add(state)
+            if is_partial(state.record):
+                self._partial.add(state)
         if replaced is not None:
             self._release(replaced)
 
@@ -310,29 +341,14 @@ class BlockStore:
         self._lock.notify_all()
         return self._sequence
 
-    def _join_sharing_group(self, state: ObjectState) -> None:
-        group = state.record.sharing_group
-        self._sharing_groups[group] = (*self._sharing_groups.get(group, ()), state)
-
-    def _leave_sharing_group(self, state: ObjectState) -> Sequence[Range]:
-        """Return the pages that no other object uses."""
-        group = state.record.sharing_group
-        others = tuple(other for other in self._sharing_groups.pop(group) if other is not state)
-        if not others:
-            return state.record.ranges
-        self._sharing_groups[group] = others
-        unshared = RangeSet(state.record.ranges)
-        for pages in {pages for other in others for pages in other.record.ranges}:
-            unshared.remove(*pages)
-        return list(unshared)
-
     def _release(self, state: ObjectState) -> None:
         with self._lock:
             state.reference_count -= 1
             if state.reference_count:
                 return
             self._corrupt.discard(state)
-            ranges = self._leave_sharing_group(state)
+            self._partial.discard(state)
+            ranges = self._sharing_groups.remove(state)
             self._budget.credit(sum(stop - start for start, stop in ranges))
         self._arena.free(ranges)
 
@@ -354,24 +370,3 @@ def _build_entries(allocation: Allocation, checksums: Sequence[int | None]) -> l
 
 def _list_discarded(record: Record) -> set[int]:
     return {index for index, entry in enumerate(unpack_blocks(record)) if entry == DISCARDED_BLOCK}
-
-
-@contextmanager
-def _lock_directory(directory: Path) -> Iterator[None]:
-    """Exclude other processes. A killed predecessor holds the lock until it has exited."""
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    deadline = time.monotonic() + _LOCK_TIMEOUT
-    try:
-        while True:
-            try:
-                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                break
-            except BlockingIOError:
-                if time.monotonic() > deadline:
-                    raise DataUnavailableError(
-                        f"store_directory {directory} is in use by another process"
-                    ) from None
-                time.sleep(0.02)
-        yield
-    finally:
-        os.close(descriptor)

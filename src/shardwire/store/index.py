@@ -41,6 +41,8 @@ class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
     ranges: tuple[Range, ...]
     # Objects can share pages only if they have the same group.
     sharing_group: int
+    # Hashes of filters that select no row, recorded when their columns were discarded.
+    exclusions: tuple[bytes, ...] = ()
 
 
 _decoder = msgspec.msgpack.Decoder(Record)

@@ -1,5 +1,6 @@
 """The layout of an object's blocks, and the handles that the store gives to callers."""
 
+import hashlib
 import struct
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -20,6 +21,7 @@ BlockEntry = tuple[int, int, int]
 BLOCK_ENTRY = struct.Struct("<qqQ")
 DISCARDED_BLOCK: BlockEntry = (-1, 0, 0)
 
+_PACKED_DISCARDED_BLOCK = BLOCK_ENTRY.pack(*DISCARDED_BLOCK)
 _BLOCK_ALIGNMENT = 64
 
 
@@ -40,6 +42,17 @@ def pack_blocks(entries: Iterable[BlockEntry]) -> bytes:
 
 def unpack_blocks(record: Record) -> list[BlockEntry]:
     return list(BLOCK_ENTRY.iter_unpack(record.block_table))
+
+
+def is_partial(record: Record) -> bool:
+    # The substring test rejects almost every record without unpacking it.
+    return _PACKED_DISCARDED_BLOCK in record.block_table and DISCARDED_BLOCK in unpack_blocks(
+        record
+    )
+
+
+def hash_filter(where: str) -> bytes:
+    return hashlib.sha256(where.encode()).digest()
 
 
 def compute_page_ranges(entries: Iterable[BlockEntry]) -> tuple[Range, ...]:
@@ -111,6 +124,11 @@ class StoredObject:
     def has_block(self, index: int) -> bool:
         """Return False for a block that `BlockStore.retain_blocks` discarded."""
         return self._get_entry(index) != DISCARDED_BLOCK
+
+    def is_excluded_by(self, where: str) -> bool:
+        """Return True if `BlockStore.retain_blocks` recorded that `where` selects no row."""
+        exclusions = self.record.exclusions
+        return bool(exclusions) and hash_filter(where) in exclusions
 
     def get_block(self, index: int) -> Block:
         offset, size, checksum = self._get_entry(index)

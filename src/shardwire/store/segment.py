@@ -58,7 +58,7 @@ class Segment:
             raise OSError(ctypes.get_errno(), f"cannot map {self.capacity} bytes of {path}")
         buffer = (ctypes.c_uint8 * self.capacity).from_address(self._address)
         vars(buffer)["placeholder"] = placeholder
-        self.memory = np.frombuffer(buffer, np.uint8)
+        self.memory = np.frombuffer(memoryview(buffer), np.uint8)
         self.read_only_memory = self.memory.view()
         self.read_only_memory.flags.writeable = False
 

@@ -1,0 +1,1 @@
+"""Garbage collection, repair and draining."""

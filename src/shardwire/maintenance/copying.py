@@ -1,0 +1,146 @@
+"""Copies objects between the nodes of a cluster. The new holder pulls, compressed and verified."""
+
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from shardwire.checksum import compute_checksum
+from shardwire.context import WorkerContext
+from shardwire.encoding import Block, compress_blocks, decompress_blocks
+from shardwire.errors import CorruptDataError, DataUnavailableError, NodeUnreachableError
+from shardwire.maintenance.jobs import Lease
+from shardwire.maintenance.messages import (
+    READ_OBJECT,
+    RESTORE_INTENT,
+    Copy,
+    CopyRequest,
+    ObjectHeader,
+    ReadObjectRequest,
+)
+from shardwire.rpc.data_server import DataCall
+
+_COMPRESSION_EFFORT = 1
+_READ_TIMEOUT = 5.0
+# Extends the timeout for a large object, which is compressed before its first byte is sent.
+_MIN_BYTES_PER_SECOND = 10e6
+# The share of time in which a background copy may run while transfers are active.
+_BACKGROUND_DUTY_CYCLE = 0.1
+_MAX_BACKGROUND_PAUSE_SECONDS = 2.0
+
+
+class Copier:
+    def __init__(self, context: WorkerContext) -> None:
+        self._context = context
+        # Bounds the node's incoming bytes in flight to this many objects.
+        self.slot_count = min(4, max(2, context.config.core_count // 2))
+        self._slots = threading.Semaphore(self.slot_count)
+        self._throttle_lock = threading.Lock()
+        self.has_outbound_transfers = False
+
+    def send_object(self, request: ReadObjectRequest, call: DataCall) -> ObjectHeader:
+        stored = call.resources.enter_context(self._context.store.open(request.object_id))
+
+        def build_reply() -> ObjectHeader:
+            # A corrupt copy is found here, so that this node restores it too.
+            stored.verify_blocks()
+            indices = range(stored.block_count)
+            blocks = {
+                index: stored.get_block(index) for index in indices if stored.has_block(index)
+            }
+            present = list(blocks.values())
+            call.reply_payload = list(
+                compress_blocks(present, request.effort) if request.effort and present else present
+            )
+            return ObjectHeader(
+                [len(blocks.get(index, ())) for index in indices],
+                [
+                    value if index in blocks else None
+                    for index, value in enumerate(stored.checksums)
+                ],
+                stored.record.exclusions,
+            )
+
+        return self._context.bulk_pool.submit(build_reply).result()
+
+    def copy_objects(self, request: CopyRequest, lease: Lease) -> dict[str, str]:
+        """Store the objects here under the request's intent. Return the causes of failures."""
+        failures = {}
+        unreachable: dict[int, str] = {}
+        for copy in request.copies:
+            lease.require_valid()
+            if self._context.store.retag(copy.object_id, request.intent_id):
+                continue
+            with self.acquire_slot(request.is_background):
+                lease.require_valid()
+                try:
+                    self.fetch_object(copy, request.intent_id, unreachable)
+                except DataUnavailableError as error:
+                    failures[copy.object_id] = str(error)
+        return failures
+
+    @contextmanager
+    def acquire_slot(self, is_background: bool) -> Iterator[None]:
+        is_busy = self.has_outbound_transfers or self._context.store.get_usage().reserved_bytes
+        if not (is_background and is_busy):
+            with self._slots:
+                yield
+            return
+        with self._throttle_lock:
+            with self._slots:
+                start_time = time.monotonic()
+                yield
+            pause_seconds = (time.monotonic() - start_time) * (1 / _BACKGROUND_DUTY_CYCLE - 1)
+            time.sleep(min(pause_seconds, _MAX_BACKGROUND_PAUSE_SECONDS))
+
+    def fetch_object(self, copy: Copy, intent_id: str, unreachable: dict[int, str]) -> None:
+        """Try each source. `unreachable` records silent ones, so each costs one timeout."""
+        causes = []
+        sources = [node for node in copy.sources if node != self._context.config.node]
+        for source in sorted(sources, key=lambda node: not self._context.directory.is_alive(node)):
+            if source in unreachable:
+                causes.append(unreachable[source])
+                continue
+            try:
+                return self._fetch_from(source, copy, intent_id)
+            except NodeUnreachableError as error:
+                unreachable[source] = str(error)
+                causes.append(str(error))
+            except DataUnavailableError as error:
+                causes.append(f"node {source}: {error}")
+        raise DataUnavailableError("; ".join(causes) or "it has no other holder")
+
+    def _fetch_from(self, source: int, copy: Copy, intent_id: str) -> None:
+        context = self._context
+        # The wire codecs apply only to column blocks.
+        effort = 0 if copy.is_manifest else _COMPRESSION_EFFORT
+        header, payload = context.rpc.call(
+            context.directory.get_address(source),
+            READ_OBJECT,
+            ReadObjectRequest(copy.object_id, effort),
+            timeout=_READ_TIMEOUT + copy.stored_bytes / _MIN_BYTES_PER_SECOND,
+        )
+        with context.store.allocate(intent_id, header.block_sizes) as allocation:
+            arguments = (payload, effort, allocation.blocks, header.checksums)
+            context.bulk_pool.submit(_restore_blocks, *arguments).result()
+            context.store.seal(
+                allocation,
+                copy.object_id,
+                header.checksums,
+                retag=intent_id != RESTORE_INTENT,
+                exclusions=header.exclusions,
+            )
+
+
+def _restore_blocks(
+    payload: memoryview, effort: int, blocks: list[Block], checksums: list[int | None]
+) -> None:
+    indices = [index for index, checksum in enumerate(checksums) if checksum is not None]
+    if effort and indices:
+        decompress_blocks(payload, [blocks[index] for index in indices])
+    else:
+        for block in blocks:
+            block.data[:], payload = payload[: len(block)], payload[len(block) :]
+    for index in indices:
+        if compute_checksum(blocks[index]) != checksums[index]:
+            raise CorruptDataError(f"block {index} of the copy does not match its checksum")

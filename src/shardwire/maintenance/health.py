@@ -1,0 +1,32 @@
+"""Pure functions that judge a shard's replication from its catalog record."""
+
+from collections.abc import Collection
+
+from shardwire.maintenance.messages import MANIFEST_BYTES
+from shardwire.model import Shard
+
+
+def get_holders(shard: Shard) -> frozenset[int]:
+    return frozenset(shard.extent_holders + shard.manifest_holders)
+
+
+def needs_repair(shard: Shard, replicas: int, usable_nodes: frozenset[int]) -> bool:
+    return shard.manifest_id is not None and (
+        min(shard.copy_count, len(shard.manifest_holders)) < replicas
+        or not get_holders(shard) <= usable_nodes
+    )
+
+
+def estimate_absent_bytes(shard: Shard, replicas: int, live_nodes: Collection[int]) -> int:
+    """Assume one copy on the owner and the others spread evenly, to avoid reading the manifest."""
+    absent_copies = float(max(0, replicas - shard.copy_count))
+    scattered = [node for node in shard.extent_holders if node != shard.node]
+    scattered_copies = shard.copy_count
+    if shard.node in shard.extent_holders:
+        absent_copies += shard.node not in live_nodes
+        scattered_copies = max(1, scattered_copies - 1)
+    if scattered:
+        dead_count = sum(node not in live_nodes for node in scattered)
+        absent_copies += scattered_copies * dead_count / len(scattered)
+    lost_manifest_count = sum(node not in live_nodes for node in shard.manifest_holders)
+    return round(absent_copies * shard.stored_bytes) + lost_manifest_count * MANIFEST_BYTES

@@ -1,0 +1,117 @@
+"""Messages for collection and repair. Only nodes of the same cluster send them."""
+
+from msgspec import Struct
+
+from shardwire.model import Shard
+from shardwire.rpc.endpoint import Access, Empty, Endpoint
+
+# A job's endpoint answers within the poll interval, so a longer silence indicates a fault.
+JOB_POLL_SECONDS = 0.5
+JOB_POLL_TIMEOUT = 3.0
+
+# Tags restored copies. It is never opened, because a version already refers to them.
+RESTORE_INTENT = "restore"
+# The size reported for a missing manifest, whose actual size is not recorded.
+MANIFEST_BYTES = 4096
+
+
+class StoreState(Struct, frozen=True):
+    """Stands for a listing of the store: every object tagged up to `sequence` in `process_id`."""
+
+    process_id: str
+    sequence: int
+    corrupt_count: int
+
+
+class StoreStateRequest(Struct, frozen=True):
+    # The reply is delayed while the store is empty and in this state.
+    known_state: StoreState | None
+
+
+class PinnedSelection(Struct, frozen=True):
+    schema: bytes
+    columns: tuple[str, ...] | None
+    where: str | None
+
+
+class Reference(Struct, frozen=True):
+    """The shards of one version that have data on a node."""
+
+    shards: tuple[Shard, ...]
+    # If set, the version needs only the blocks that these selections read.
+    selections: frozenset[PinnedSelection] | None = None
+
+
+class CollectRequest(Struct, frozen=True, kw_only=True):
+    """One catalog snapshot, taken after `state`."""
+
+    state: StoreState
+    open_intents: frozenset[str] = frozenset()
+    # The current versions and the pinned ones.
+    references: tuple[Reference, ...] = ()
+    # The keys of all other versions, which are deleted within seconds.
+    expiring_versions: frozenset[str] = frozenset()
+    has_outbound_transfers: bool = False
+
+
+class CollectResponse(Struct, frozen=True):
+    # False if repeating the same request could make further progress.
+    is_complete: bool
+    # The size of the copies that this node should hold but does not.
+    missing_bytes: int
+
+
+class ReadObjectRequest(Struct, frozen=True):
+    object_id: str
+    effort: int
+
+
+class ObjectHeader(Struct, frozen=True):
+    """The payload is the blocks that are not discarded, compressed if `effort` was positive."""
+
+    block_sizes: list[int]
+    # None for a discarded block.
+    checksums: list[int | None]
+    exclusions: tuple[bytes, ...]
+
+
+class Copy(Struct, frozen=True, array_like=True, gc=False):
+    object_id: str
+    stored_bytes: int
+    sources: tuple[int, ...]
+    is_manifest: bool = False
+
+
+class CopyRequest(Struct, frozen=True):
+    intent_id: str
+    copies: tuple[Copy, ...]
+    is_background: bool
+
+
+class CopyResponse(Struct, frozen=True):
+    # Why no source supplied an object, by object ID. None while the job is running.
+    failures: dict[str, str] | None
+
+
+class RelocateRequest(Struct, frozen=True):
+    intent_id: str
+    shard: Shard
+    replicas: int
+    # The holders to replace.
+    excluded_nodes: frozenset[int]
+    # Background work yields to transfers, and skips the extents that it cannot repair.
+    is_background: bool
+
+
+class RelocateResponse(Struct, frozen=True):
+    # None while the job is running.
+    shard: Shard | None
+
+
+HINT_COLLECTION = Endpoint("maintenance.hint_collection", Empty, Empty, Access.NODE)
+
+GET_STORE_STATE = Endpoint("maintenance.get_state", StoreStateRequest, StoreState, Access.NODE)
+COLLECT = Endpoint("maintenance.collect", CollectRequest, CollectResponse, Access.NODE)
+READ_OBJECT = Endpoint("maintenance.read_object", ReadObjectRequest, ObjectHeader, Access.NODE)
+COPY_OBJECTS = Endpoint("maintenance.copy_objects", CopyRequest, CopyResponse, Access.NODE)
+RELOCATE_SHARD = Endpoint("maintenance.relocate", RelocateRequest, RelocateResponse, Access.NODE)

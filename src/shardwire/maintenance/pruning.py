@@ -1,0 +1,51 @@
+"""Frees the blocks of a retired extent that no pinned transfer reads."""
+
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import lru_cache
+
+from shardwire.encoding import get_row_count
+from shardwire.errors import ShardwireError
+from shardwire.expressions import Filter, compile_filter, resolve_columns
+from shardwire.maintenance.messages import PinnedSelection
+from shardwire.schema import deserialize_schema
+from shardwire.store import BlockStore, StoredObject
+
+
+def prune_extent(
+    store: BlockStore, extent_id: str, selections: Iterable[PinnedSelection], max_sequence: int
+) -> None:
+    """Keep what counting and sending `selections` again would read.
+
+    The extent remembers each filter that selects none of its rows, so that a repeated count gives
+    the same result without its blocks. Any other filter fails on the discarded blocks.
+    """
+    retained_columns: set[int] = set()
+    excluding_filters = []
+    # An extent that cannot be evaluated stays as it is, and its transfer reports the cause.
+    with suppress(ShardwireError), store.open(extent_id) as stored:
+        for selection in selections:
+            columns, row_filter = _compile_selection(selection)
+            if selection.where is not None and (
+                stored.is_excluded_by(selection.where)
+                or _selects_no_row(stored, row_filter, columns[0])
+            ):
+                excluding_filters.append(selection.where)
+            else:
+                retained_columns.update(columns)
+        store.retain_blocks(extent_id, retained_columns, excluding_filters, max_sequence)
+
+
+@lru_cache(maxsize=64)
+def _compile_selection(selection: PinnedSelection) -> tuple[list[int], Filter | None]:
+    schema = deserialize_schema(selection.schema)
+    row_filter = None if selection.where is None else compile_filter(selection.where, schema)
+    filter_columns = row_filter.column_indices if row_filter else ()
+    return [*filter_columns, *resolve_columns(schema, selection.columns)] or [0], row_filter
+
+
+def _selects_no_row(stored: StoredObject, row_filter: Filter | None, any_column: int) -> bool:
+    if row_filter is None:
+        return False
+    indices = row_filter.select_rows(stored.get_block, get_row_count(stored.get_block(any_column)))
+    return indices is not None and not len(indices)

@@ -1,0 +1,95 @@
+"""Finds this node's corrupt copies, and fetches its lost and corrupt copies from other holders."""
+
+import logging
+import threading
+import time
+from collections import deque
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+from shardwire.errors import CorruptDataError, DataUnavailableError, ShardwireError
+from shardwire.maintenance.copying import Copier
+from shardwire.maintenance.messages import RESTORE_INTENT, Copy
+from shardwire.store import BlockStore
+
+logger = logging.getLogger(__name__)
+
+_RETRY_SECONDS = 3.0
+# Covers 625 GB in 11 hours.
+_SCRUB_BYTES_PER_SECOND = 16e6
+_SCRUB_PAUSE_SECONDS = 30.0
+# Limits the rate of small objects too.
+_MIN_SCRUB_COST_BYTES = 64_000
+
+
+class Restorer:
+    """Restored copies keep their holder, so manifests and the catalog do not change."""
+
+    def __init__(self, copier: Copier) -> None:
+        self._copier = copier
+        self._lock = threading.Lock()
+        self._missing: dict[str, Copy] = {}
+        self._thread: threading.Thread | None = None
+        self._is_failing = False
+
+    def set_missing_copies(self, copies: Sequence[Copy]) -> None:
+        with self._lock:
+            self._missing = {copy.object_id: copy for copy in copies if len(copy.sources) > 1}
+            if self._missing and not (self._thread and self._thread.is_alive()):
+                self._thread = threading.Thread(target=self._run_round, name="restore", daemon=True)
+                self._thread.start()
+
+    def _run_round(self) -> None:
+        # Manifests come first. IDs are random, so their order spreads the load over the sources.
+        queue = deque(
+            sorted(self._missing.values(), key=lambda c: (not c.is_manifest, c.object_id))
+        )
+        object_count = len(queue)
+        unreachable: dict[int, str] = {}
+        errors: list[str] = []
+
+        def restore_queued() -> None:
+            while copy := self._take_next(queue):
+                try:
+                    with self._copier.acquire_slot(is_background=True):
+                        self._copier.fetch_object(copy, RESTORE_INTENT, unreachable)
+                except ShardwireError as error:
+                    errors.append(str(error))
+
+        with ThreadPoolExecutor(self._copier.slot_count, "restore") as pool:
+            for future in [pool.submit(restore_queued) for _ in range(self._copier.slot_count)]:
+                future.result()
+        if not errors:
+            logger.info("restored %d objects", object_count)
+        elif not self._is_failing:
+            logger.warning("cannot restore %d objects: %s", len(errors), errors[0])
+        self._is_failing = bool(errors)
+        if errors:
+            time.sleep(_RETRY_SECONDS)
+
+    def _take_next(self, queue: deque[Copy]) -> Copy | None:
+        """Return the next queued copy that is still missing, with its latest sources."""
+        with self._lock:
+            while queue:
+                if copy := self._missing.get(queue.popleft().object_id):
+                    return copy
+        return None
+
+
+def scrub_forever(store: BlockStore, corruption_found: threading.Event) -> None:
+    """Verify every block at a low rate, so that corruption is found while another copy exists."""
+    while True:
+        corruption_found.wait(_SCRUB_PAUSE_SECONDS)
+        corruption_found.clear()
+        unpaced_bytes = 0
+        for object_id in store.list_object_ids() - store.list_corrupt_ids():
+            try:
+                with store.open(object_id) as stored:
+                    unpaced_bytes += max(stored.verify_blocks(), _MIN_SCRUB_COST_BYTES)
+            except CorruptDataError as error:
+                logger.error("%s", error)
+            except DataUnavailableError:
+                continue  # Freed since the listing.
+            if unpaced_bytes >= _SCRUB_BYTES_PER_SECOND:
+                time.sleep(unpaced_bytes / _SCRUB_BYTES_PER_SECOND)
+                unpaced_bytes = 0

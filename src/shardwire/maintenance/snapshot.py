@@ -1,0 +1,103 @@
+"""Snapshots of the catalog's versions, pins and intents that read only what has changed."""
+
+import asyncio
+from dataclasses import dataclass
+from functools import cache, cached_property
+
+from shardwire.arrays.pins import PIN_PREFIX, Pin
+from shardwire.arrays.records import INTENT_PREFIX, RETIRED_PREFIX, VERSION_PREFIX, get_version_key
+from shardwire.catalog import Catalog, Entry, decode_record
+from shardwire.catalog.backend import KeyRange, get_prefix_stop
+from shardwire.maintenance.health import get_holders, needs_repair
+from shardwire.model import Version
+
+# Bounds how long decoding occupies the event loop.
+_READ_BATCH_SIZE = 16
+
+
+@dataclass(frozen=True, eq=False)
+class VersionRecord:
+    """The same instance represents a record for as long as it is unchanged."""
+
+    version: Version
+    revision: int
+
+    def needs_repair(self, usable_nodes: frozenset[int]) -> bool:
+        return self._lacks_holders or not self._holders <= usable_nodes
+
+    @cached_property
+    def _holders(self) -> frozenset[int]:
+        return frozenset[int]().union(*map(get_holders, self.version.shards))
+
+    @cached_property
+    def _lacks_holders(self) -> bool:
+        replicas = self.version.replicas
+        return any(needs_repair(shard, replicas, self._holders) for shard in self.version.shards)
+
+
+@dataclass(frozen=True)
+class CatalogSnapshot:
+    revision: int
+    open_intents: frozenset[str]
+    # The remaining fields are indexed by version key. `records` omits retired, unpinned versions.
+    records: dict[str, VersionRecord]
+    pins: dict[str, list[Pin]]
+    retired_keys: frozenset[str]
+
+
+class SnapshotReader:
+    def __init__(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+        self._records: dict[str, VersionRecord] = {}
+        self._epoch = catalog.identity.epoch
+
+    async def read_snapshot(self) -> CatalogSnapshot:
+        ranges = [
+            KeyRange(prefix, get_prefix_stop(prefix), keys_only=prefix != PIN_PREFIX)
+            for prefix in (VERSION_PREFIX, RETIRED_PREFIX, INTENT_PREFIX, PIN_PREFIX)
+        ]
+        while True:
+            listing = await self._catalog.read(ranges)
+            versions, retirements, intents, pin_entries = listing.ranges
+            retired_keys = frozenset(
+                VERSION_PREFIX + entry.key.removeprefix(RETIRED_PREFIX) for entry in retirements
+            )
+            pins: dict[str, list[Pin]] = {}
+            for entry in pin_entries:
+                pin = decode_record(entry.value, Pin)
+                pins.setdefault(get_version_key(pin.array, pin.version_id), []).append(pin)
+            records = await self._load_records(
+                [entry for entry in versions if entry.key in pins or entry.key not in retired_keys]
+            )
+            if records is not None:
+                intent_ids = frozenset(entry.key.removeprefix(INTENT_PREFIX) for entry in intents)
+                return CatalogSnapshot(listing.revision, intent_ids, records, pins, retired_keys)
+
+    async def _load_records(self, listed: list[Entry]) -> dict[str, VersionRecord] | None:
+        """Return each record at exactly its listed revision, or None if one has changed since."""
+        epoch = self._catalog.identity.epoch
+        # A recovered catalog starts its revisions again.
+        cached = self._records if epoch == self._epoch else {}
+        records = {
+            entry.key: record
+            for entry in listed
+            if (record := cached.get(entry.key)) and record.revision == entry.revision
+        }
+        changed = [entry for entry in listed if entry.key not in records]
+        for start in range(0, len(changed), _READ_BATCH_SIZE):
+            batch = changed[start : start + _READ_BATCH_SIZE]
+            entries = await self._catalog.get_many([entry.key for entry in batch])
+            for expected, entry in zip(batch, entries, strict=True):
+                if entry is None or entry.revision != expected.revision:
+                    return None
+                version = decode_record(entry.value, Version)
+                records[entry.key] = VersionRecord(version, entry.revision)
+            await asyncio.sleep(0)
+        self._records, self._epoch = records, epoch
+        return records
+
+
+@cache
+def get_snapshot_reader(catalog: Catalog) -> SnapshotReader:
+    """Return the reader that collection, repair and status share within a process."""
+    return SnapshotReader(catalog)

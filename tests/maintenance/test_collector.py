@@ -1,0 +1,193 @@
+"""The collector's decisions, on a real store and scripted catalog snapshots."""
+
+from contextlib import closing
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+from shardwire.encoding import encode_batch
+from shardwire.errors import DataUnavailableError
+from shardwire.maintenance.collector import Collector
+from shardwire.maintenance.messages import (
+    RESTORE_INTENT,
+    CollectRequest,
+    PinnedSelection,
+    Reference,
+)
+from shardwire.model import Extent, Shard
+from shardwire.scan.messages import ScanTicket
+from shardwire.scan.selection import Selection
+from shardwire.schema import serialize_schema
+from shardwire.store import BlockStore
+
+NODE, OTHER_NODE = 0, 1
+SCHEMA = serialize_schema(pa.schema(dict.fromkeys("abc", pa.int64())))
+
+
+class CollectorHarness:
+    def __init__(self, store):
+        self.store = store
+        self.manifests = {}
+        self.collector = Collector(store, NODE, self.read_manifest)
+
+    def read_manifest(self, shard):
+        if shard.manifest_id not in self.manifests:
+            raise DataUnavailableError("no holder answered")
+        return self.manifests[shard.manifest_id]
+
+    def put_objects(self, *object_ids, intent_id="writer"):
+        for object_id in object_ids:
+            self.store.put(intent_id, object_id, [np.zeros(100, np.uint8)])
+
+    def put_rows(self, extent_id, start):
+        values = np.arange(start, start + 10_000)
+        batch = pa.record_batch(dict.fromkeys("abc", values))
+        self.store.put("writer", extent_id, encode_batch(batch))
+
+    def build_reference(self, manifest_id, extent_ids, holders=(NODE, OTHER_NODE), selections=None):
+        self.manifests[manifest_id] = [Extent(key, 1, 100, 100, holders) for key in extent_ids]
+        shard = Shard(NODE, 1, 100, 100, manifest_id, (OTHER_NODE,), (NODE, OTHER_NODE))
+        return Reference((shard,), selections and frozenset(selections))
+
+    def collect_garbage(self, *references, state=None, open_intents=(), expiring_versions=()):
+        return self.collector.collect_garbage(
+            CollectRequest(
+                state=state or self.collector.get_state(),
+                references=references,
+                open_intents=frozenset(open_intents),
+                expiring_versions=frozenset(expiring_versions),
+            )
+        )
+
+    def list_columns(self, extent_id):
+        with self.store.open(extent_id) as stored:
+            return "".join(name for index, name in enumerate("abc") if stored.has_block(index))
+
+    def count_rows(self, extent_id, where):
+        ticket = ScanTicket(
+            id="ticket",
+            holder="lab",
+            array="events",
+            version_id="version",
+            schema=SCHEMA,
+            column_indices=(1,),
+            where=where,
+        )
+        size = Selection(self.store, ticket).count_extent(extent_id)
+        return None if size is None else size.row_count
+
+
+@pytest.fixture
+def harness(tmp_path):
+    with closing(BlockStore(tmp_path, 64 << 20)) as store:
+        yield CollectorHarness(store)
+
+
+def test_only_referenced_objects_and_open_intents_survive(harness):
+    harness.put_objects("referenced", "unreferenced", "relocated")
+    harness.put_objects("staged", intent_id="open")
+    harness.store.reserve("open", 1000)
+    harness.store.reserve("aborted", 2000)
+    result = harness.collect_garbage(
+        harness.build_reference("first", ["referenced"]),
+        harness.build_reference("second", ["relocated"], holders=(OTHER_NODE,)),
+        open_intents=["open"],
+    )
+    assert result.is_complete
+    assert harness.store.list_object_ids() == {"referenced", "staged"}
+    assert harness.store.get_usage().reserved_bytes == 1000
+
+
+def test_changes_after_the_listing_survive_a_stale_snapshot(harness):
+    harness.put_objects("garbage", "reused", intent_id="repair")
+    state = harness.collector.get_state()
+    harness.put_objects("new")
+    harness.store.retag("reused", "repair")
+    harness.store.reserve("writer", 1000)
+    harness.collect_garbage(state=state)
+    assert harness.store.list_object_ids() == {"new", "reused"}
+    assert harness.store.get_usage().reserved_bytes == 1000
+
+
+def test_listing_from_an_earlier_process_is_refused(harness):
+    harness.put_objects("object")
+    with pytest.raises(DataUnavailableError, match="restarted"):
+        harness.collect_garbage(state=replace(harness.collector.get_state(), process_id="old"))
+    assert harness.store.contains("object")
+
+
+def test_object_outlives_only_the_versions_retired_before_it_lost_its_references(harness):
+    harness.put_objects("object")
+    for expiring_versions in (["v1", "v2"], ["v2", "v3"]):
+        harness.collect_garbage(expiring_versions=expiring_versions)
+        assert harness.store.contains("object")
+    harness.collect_garbage(expiring_versions=["v3", "v4"])
+    assert not harness.store.contains("object")
+
+
+def test_expiring_version_that_gets_pinned_keeps_its_objects(harness):
+    harness.put_objects("object")
+    harness.collect_garbage(expiring_versions=["v1"])
+    harness.collect_garbage(harness.build_reference("manifest", ["object"]))
+    harness.collect_garbage(expiring_versions=["v1"])
+    assert harness.store.contains("object")
+
+
+def test_unreadable_manifest_protects_every_object_that_it_could_list(harness):
+    harness.put_objects("listed", "older_garbage")
+    reference = harness.build_reference("manifest", ["listed", "restored"])
+    extents = harness.manifests.pop("manifest")
+    assert not harness.collect_garbage(reference).is_complete
+
+    harness.put_objects("newer_garbage")
+    harness.put_objects("restored", intent_id=RESTORE_INTENT)
+    harness.collect_garbage(reference)
+    assert harness.store.list_object_ids() == {"listed", "older_garbage", "restored"}
+
+    harness.manifests["manifest"] = extents
+    assert harness.collect_garbage(reference).is_complete
+    assert harness.store.list_object_ids() == {"listed", "restored"}
+
+
+def test_manifest_replaced_by_repair_lives_as_long_as_its_replacement(harness):
+    harness.put_objects("manifest", "manifest+first")
+    harness.collect_garbage(harness.build_reference("manifest+second", []))
+    assert harness.store.list_object_ids() == {"manifest", "manifest+first"}
+    harness.collect_garbage()
+    assert harness.store.list_object_ids() == set()
+
+
+def test_missing_copies_are_reported_with_their_sources(harness):
+    harness.put_objects("present")
+    result = harness.collect_garbage(harness.build_reference("manifest", ["present", "lost"]))
+    (copy,) = result.missing_copies
+    assert (copy.object_id, copy.sources) == ("lost", (NODE, OTHER_NODE))
+    assert (result.missing_bytes, result.is_complete) == (100, False)
+
+
+def test_pruning_keeps_what_pinned_selections_read_and_counts_stay_exact(harness):
+    extent_ids = ["low", "middle", "high"]
+    for index, extent_id in enumerate(extent_ids):
+        harness.put_rows(extent_id, index * 10_000)
+    first = PinnedSelection(SCHEMA, ("b",), "a >= 25000")
+    second = PinnedSelection(SCHEMA, ("c",), "a < 10")
+
+    harness.collect_garbage(harness.build_reference("old", extent_ids, selections=[first, second]))
+    assert list(map(harness.list_columns, extent_ids)) == ["ac", "", "ab"]
+    harness.collect_garbage(harness.build_reference("old", extent_ids, selections=[first]))
+    assert list(map(harness.list_columns, extent_ids)) == ["", "", "ab"]
+
+    assert [harness.count_rows(key, first.where) for key in extent_ids] == [0, 0, 5000]
+    assert [harness.count_rows(key, "a >= 0") for key in extent_ids] == [None, None, 10_000]
+
+
+def test_extent_shared_with_a_current_version_is_not_pruned(harness):
+    harness.put_rows("shared", 0)
+    selections = [PinnedSelection(SCHEMA, ("b",), None)]
+    harness.collect_garbage(
+        harness.build_reference("old", ["shared"], selections=selections),
+        harness.build_reference("current", ["shared"]),
+    )
+    assert harness.list_columns("shared") == "abc"
