@@ -6,7 +6,7 @@ from shardwire.errors import ArrayNotFoundError
 from shardwire.limits import suggest_name, validate_name
 from shardwire.model import Version
 from shardwire.rpc.endpoint import Caller
-from shardwire.security.messages import Permission
+from shardwire.security.principals import Permission
 
 
 async def authorize_array(

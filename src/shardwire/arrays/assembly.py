@@ -3,17 +3,18 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Sequence
+from contextlib import suppress
 
 from shardwire.arrays import layout, messages
 from shardwire.arrays.messages import CheckStoreRequest, ShardProof, StagedShard, WriteTicket
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InvalidRequestError, PermissionDeniedError
-from shardwire.maintenance.repair import replicate_shards
+from shardwire.maintenance.repair import relocate_shards
 from shardwire.model import Shard, Version
 
-_CHECK_TIMEOUT_SECONDS = 1.0
-_REPAIR_ATTEMPT_COUNT = 10
-_REPAIR_DELAY_SECONDS = 0.5
+# The first check bypasses a paused holder quickly. Later ones wait for a holder that is busy.
+_CHECK_TIMEOUTS = (1.0, 2.0, 4.0, 8.0)
+_CHECK_DELAY_SECONDS = 1.0
 # A paused node delays a merge by the first timeout. Large manifests need the later ones.
 _MERGE_TIMEOUTS = (1.0, 4.0, 16.0)
 
@@ -23,11 +24,21 @@ async def verify_staged_shards(
 ) -> tuple[Shard, ...]:
     """Return the shards, after replacing the copies on nodes that have failed since sealing."""
     proofs = [_verify_proof(context, ticket, shard) for shard in staged]
-    shards = tuple(proof.shard for proof in proofs)
-    manifest_ids = [shard.manifest_id for shard in shards if shard.manifest_id]
+    manifest_ids = [proof.shard.manifest_id for proof in proofs if proof.shard.manifest_id]
     if len(set(manifest_ids)) < len(manifest_ids):
         raise InvalidRequestError("shards lists the same staged shard more than once")
-    if await _check_holders(context, proofs):
+    for timeout in _CHECK_TIMEOUTS[:-1]:
+        with suppress(DataUnavailableError):
+            return await _replace_lost_copies(context, ticket, proofs, timeout)
+        await asyncio.sleep(_CHECK_DELAY_SECONDS)
+    return await _replace_lost_copies(context, ticket, proofs, _CHECK_TIMEOUTS[-1])
+
+
+async def _replace_lost_copies(
+    context: ControlContext, ticket: WriteTicket, proofs: Sequence[ShardProof], timeout: float
+) -> tuple[Shard, ...]:
+    shards = tuple(proof.shard for proof in proofs)
+    if not (failed_nodes := await _find_failed_holders(context, proofs, timeout)):
         return shards
     version = Version(
         array=ticket.array,
@@ -36,12 +47,18 @@ async def verify_staged_shards(
         replicas=ticket.replicas,
         shards=shards,
     )
-    for _ in range(_REPAIR_ATTEMPT_COUNT - 1):
-        try:
-            return await replicate_shards(context, version, ticket.intent_id)
-        except DataUnavailableError:
-            await asyncio.sleep(_REPAIR_DELAY_SECONDS)
-    return await replicate_shards(context, version, ticket.intent_id)
+    members = context.membership.list_members()
+    usable_nodes = frozenset(member.node for member in members) - failed_nodes
+    results = await relocate_shards(
+        context, version, ticket.intent_id, usable_nodes, is_background=False
+    )
+    return tuple(_unwrap_shard(results.get(shard, shard)) for shard in shards)
+
+
+def _unwrap_shard(result: Shard | BaseException) -> Shard:
+    if isinstance(result, BaseException):
+        raise result
+    return result
 
 
 def _verify_proof(context: ControlContext, ticket: WriteTicket, staged: StagedShard) -> ShardProof:
@@ -55,8 +72,10 @@ def _verify_proof(context: ControlContext, ticket: WriteTicket, staged: StagedSh
     return proof
 
 
-async def _check_holders(context: ControlContext, proofs: Sequence[ShardProof]) -> bool:
-    """Return whether every holder is reachable and has kept its memory."""
+async def _find_failed_holders(
+    context: ControlContext, proofs: Sequence[ShardProof], timeout: float
+) -> set[int]:
+    """Return the holders that are unreachable or have lost their memory."""
     requests = defaultdict[int, CheckStoreRequest](lambda: CheckStoreRequest([], []))
     for proof in proofs:
         for node, incarnation in proof.incarnations:
@@ -67,14 +86,13 @@ async def _check_holders(context: ControlContext, proofs: Sequence[ShardProof]) 
     async def check_holder(node: int, request: CheckStoreRequest) -> bool:
         try:
             address = context.membership.get_address(node)
-            await context.rpc.call_data(
-                address, messages.CHECK_STORE, request, timeout=_CHECK_TIMEOUT_SECONDS
-            )
+            await context.rpc.call_data(address, messages.CHECK_STORE, request, timeout=timeout)
         except DataUnavailableError:
             return False
         return True
 
-    return all(await asyncio.gather(*map(check_holder, requests, requests.values())))
+    results = await asyncio.gather(*map(check_holder, requests, requests.values()))
+    return {node for node, is_intact in zip(requests, results, strict=True) if not is_intact}
 
 
 async def assemble_shards(

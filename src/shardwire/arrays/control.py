@@ -7,7 +7,6 @@ from shardwire.arrays.read_service import ReadService
 from shardwire.arrays.write_service import WriteService
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
-from shardwire.rpc.endpoint import Caller, Empty
 
 
 def register_control(context: ControlContext) -> None:
@@ -22,7 +21,6 @@ def register_control(context: ControlContext) -> None:
     server.register(messages.RENEW_INTENT, writes.renew_intent)
     server.register(messages.ABORT_INTENT, writes.abort_intent)
     server.register(messages.SUMMARIZE_PINS, writes.summarize_pins)
-    server.register(messages.PROBE_COMMIT_NODE, _answer_probe)
     register_mutation(context, messages.COMMIT_WRITE, writes.commit_write)
     register_mutation(context, messages.DROP_ARRAY, writes.drop_array)
 
@@ -34,7 +32,3 @@ def register_control(context: ControlContext) -> None:
 
     # The factor keeps the jittered interval above the ttl.
     context.start_task(run_periodically(expire_receipts, 1.3 * messages.RECEIPT_TTL_SECONDS))
-
-
-async def _answer_probe(request: Empty, caller: Caller) -> Empty:
-    return Empty()

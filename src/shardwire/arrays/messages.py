@@ -159,15 +159,6 @@ class MergeShardsRequest(Struct, frozen=True):
     shards: list[Shard]
 
 
-class ReadExtentRequest(Struct, frozen=True):
-    extent_id: str
-
-
-class ExtentHeader(Struct, frozen=True):
-    block_sizes: list[int]
-    checksums: list[int]
-
-
 class OpenReadRequest(Struct, frozen=True):
     array: str
     columns: list[str] | None = None
@@ -208,7 +199,6 @@ ABORT_INTENT = Endpoint("arrays.abort_intent", MutationRequest, AbortResponse, A
 SUMMARIZE_PINS = Endpoint("arrays.summarize_pins", ArrayRequest, PinSummary, Access.USER)
 COMMIT_WRITE = Endpoint("arrays.write", CommitWriteRequest, Receipt, MUTATION_ACCESS)
 DROP_ARRAY = Endpoint("arrays.drop", MutationRequest, Receipt, MUTATION_ACCESS)
-PROBE_COMMIT_NODE = Endpoint("arrays.probe_commit_node", Empty, Empty, Access.NODE)
 
 PUT_EXTENT = Endpoint("arrays.put_extent", PutExtentRequest, StagedExtent, MUTATION_ACCESS)
 MOVE_EXTENT = Endpoint("arrays.move_extent", MoveExtentRequest, StagedExtent, Access.USER)
@@ -216,4 +206,3 @@ DISCARD_EXTENT = Endpoint("arrays.discard_extent", DiscardExtentRequest, Empty, 
 SAVE_SHARD = Endpoint("arrays.save_shard", SaveShardRequest, StagedShard, Access.USER)
 CHECK_STORE = Endpoint("arrays.check_store", CheckStoreRequest, Empty, Access.NODE)
 MERGE_SHARDS = Endpoint("arrays.merge_shards", MergeShardsRequest, Shard, Access.NODE)
-READ_EXTENT = Endpoint("arrays.read_extent", ReadExtentRequest, ExtentHeader, Access.NODE)

@@ -10,12 +10,12 @@ from typing import TypeVar
 from shardwire.arrays import intents
 from shardwire.arrays.messages import (
     LEASE_RENEWAL_SECONDS,
-    PROBE_COMMIT_NODE,
     MutationRequest,
     Receipt,
 )
 from shardwire.arrays.pins import list_pins
 from shardwire.checksum import compute_checksum
+from shardwire.cluster.messages import PING
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
 from shardwire.errors import (
@@ -127,9 +127,7 @@ async def _forward_mutation(
     )
     try:
         while not (await asyncio.wait([call], timeout=_PROBE_INTERVAL_SECONDS))[0]:
-            await context.rpc.call_control(
-                address, PROBE_COMMIT_NODE, Empty(), timeout=_PROBE_TIMEOUT_SECONDS
-            )
+            await context.rpc.call_control(address, PING, Empty(), timeout=_PROBE_TIMEOUT_SECONDS)
         return call.result()
     finally:
         call.cancel()

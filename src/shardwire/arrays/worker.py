@@ -24,6 +24,7 @@ from shardwire.errors import (
     InvalidRequestError,
     PermissionDeniedError,
 )
+from shardwire.maintenance.messages import READ_OBJECT, ReadObjectRequest
 from shardwire.model import Extent, Shard
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
@@ -56,8 +57,8 @@ class ExtentWriter:
             for block, source in zip(allocation.blocks, received, strict=True):
                 block[:] = source
             _verify_checksums(allocation.blocks, request.checksums)
-            for block, data_type in zip(allocation.blocks, schema.types, strict=True):
-                validate_block(block, request.row_count, data_type)
+            for block in allocation.blocks:
+                validate_block(block, request.row_count)
             logical_bytes = sum(map(get_logical_bytes, allocation.blocks))
             metadata = _TEMPORARY_METADATA if request.is_temporary else b""
             context.store.seal(allocation, extent_id, request.checksums, metadata)
@@ -126,14 +127,6 @@ class ExtentWriter:
                 extents[run] = [staged.extent]
         return save_manifest(context, ticket.intent_id, request.owner, extents, ticket.replicas)
 
-    def read_extent(
-        self, request: messages.ReadExtentRequest, call: DataCall
-    ) -> messages.ExtentHeader:
-        stored = call.resources.enter_context(self._context.store.open(request.extent_id))
-        blocks = [stored.get_block(index) for index in range(stored.block_count)]
-        call.reply_payload = list(blocks)
-        return messages.ExtentHeader([len(block) for block in blocks], stored.checksums)
-
     def _verify_ticket(self, signed_ticket: bytes, caller: Caller) -> WriteTicket:
         ticket = self._context.signer.verify(signed_ticket, WriteTicket)
         if caller.kind is not Access.NODE and caller.name != ticket.holder:
@@ -141,9 +134,9 @@ class ExtentWriter:
         return ticket
 
     def _is_temporary(self, ticket: WriteTicket, extent_id: str) -> bool:
-        info = self._context.store.describe_object(extent_id)
+        found = self._context.store.describe_objects([extent_id])
         expected = (ticket.intent_id, _TEMPORARY_METADATA)
-        return info is not None and (info.intent_id, info.metadata) == expected
+        return any((info.intent_id, info.metadata) == expected for info in found)
 
     def _create_uploader(self, ticket: WriteTicket, timeout: float) -> Uploader:
         context = self._context
@@ -163,8 +156,8 @@ class ExtentWriter:
         holders = sorted(extent.holders, key=lambda node: node == context.config.node)
         header, payload = context.rpc.call(
             context.directory.get_address(max(holders, key=context.directory.is_alive)),
-            messages.READ_EXTENT,
-            messages.ReadExtentRequest(extent.id),
+            READ_OBJECT,
+            ReadObjectRequest(extent.id, effort=0),
             timeout=_COMPACTION_TIMEOUT_SECONDS,
         )
         blocks = _split_payload(payload, header.block_sizes)
@@ -179,7 +172,7 @@ def _split_payload(payload: memoryview, block_sizes: Sequence[int]) -> list[Bloc
     return [data[start:stop] for start, stop in pairwise([0, *accumulate(block_sizes)])]
 
 
-def _verify_checksums(blocks: Sequence[Block], expected_checksums: list[int]) -> None:
+def _verify_checksums(blocks: Sequence[Block], expected_checksums: Sequence[int | None]) -> None:
     if [compute_checksum(block) for block in blocks] != expected_checksums:
         raise CorruptDataError("an extent failed its checksum in transit")
 
@@ -207,4 +200,3 @@ def register_worker(context: WorkerContext) -> None:
     server.register(messages.SAVE_SHARD, writer.save_shard)
     server.register(messages.CHECK_STORE, writer.check_store)
     server.register(messages.MERGE_SHARDS, writer.merge_shards)
-    server.register(messages.READ_EXTENT, writer.read_extent)

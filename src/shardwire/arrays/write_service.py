@@ -20,6 +20,7 @@ from shardwire.errors import (
     OutcomeUnknownError,
     PermissionDeniedError,
 )
+from shardwire.maintenance.collection import request_collection
 from shardwire.model import Version, generate_id
 from shardwire.rpc.endpoint import Caller
 from shardwire.schema import deserialize_schema, validate_schema
@@ -88,7 +89,10 @@ class WriteService:
         self, request: MutationRequest, caller: Caller
     ) -> messages.AbortResponse:
         await authorize_array(self._context, caller, "write", request.array)
-        return messages.AbortResponse(await intents.abort_intent(self._context.catalog, request))
+        receipt = await intents.abort_intent(self._context.catalog, request)
+        members = self._context.membership.list_members()
+        request_collection(self._context, [member.node for member in members])
+        return messages.AbortResponse(receipt)
 
     async def summarize_pins(self, request: ArrayRequest, caller: Caller) -> messages.PinSummary:
         await authorize_array(self._context, caller, "write", request.array)
