@@ -250,7 +250,7 @@ def _require_same_request(status: TransferStatus, spec: SliceSpec) -> None:
     for name, value in asdict(spec).items():
         if value != recorded[name]:
             raise TransferConflictError(
-                f"transfer {status.id!r} was requested with {name}={recorded[name]!r}, not {value!r}"
+                f"transfer {status.id!r} already has {name}={recorded[name]!r}, not {value!r}"
             )
 
 

@@ -76,10 +76,10 @@ class OutboundService:
                 where=request.where,
             )
         except ArrayNotFoundError:
-            if request.version_id is None:
-                # Its error suggests a name, which only a reader of every array may see.
-                if await context.authorizer.is_allowed(caller, "read", "*"):
-                    await require_array(context.catalog, request.array)
+            may_list_names = await context.authorizer.is_allowed(caller, "read", "*")
+            if request.version_id is None and may_list_names:
+                # This raises the same error with the nearest name.
+                await require_array(context.catalog, request.array)
             raise
         try:
             column_indices, schema = await asyncio.to_thread(

@@ -1,0 +1,93 @@
+"""Senders and receivers fail while a throttled transfer streams."""
+
+import os
+import signal
+
+import pytest
+
+import shardwire
+from tests.transfer.support import (
+    assert_array_equal,
+    build_events,
+    is_empty,
+    throttle_transfers,
+    wait_for_progress,
+    wait_until,
+)
+
+ROW_COUNT = 600_000
+
+
+@pytest.fixture
+def start_transfer(clusters):
+    def start_streaming(source_replicas=None, **options):
+        clusters.mother.write("events", build_events(ROW_COUNT), replicas=source_replicas)
+        transfer = clusters.lab.pull("mother", "events", **options)
+        wait_for_progress(transfer, 0.3)
+        return transfer
+
+    with throttle_transfers(clusters.mother):
+        yield start_streaming
+
+
+def assert_completes(clusters, transfer):
+    status = transfer.wait(120)
+    assert_array_equal(clusters.lab, "events", build_events(ROW_COUNT))
+    return status
+
+
+def restart_node(node, wipe=False):
+    node.kill(wipe=wipe)
+    node.start()
+
+
+FAULTS = {
+    "wipe": lambda node: node.kill(wipe=True),
+    "pause": lambda node: node.pause(),
+    "restart": restart_node,
+    "restart_empty": lambda node: restart_node(node, wipe=True),
+    "kill_worker": lambda node: os.kill(node.pids[1], signal.SIGKILL),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_sender_fault(clusters, start_transfer, fault):
+    transfer = start_transfer()
+    FAULTS[fault](clusters.get_node("mother", 1))
+    assert_completes(clusters, transfer)
+
+
+def test_sender_restart_without_replicas(clusters, start_transfer):
+    transfer = start_transfer(source_replicas=1)
+    restart_node(clusters.get_node("mother", 1))
+    assert_completes(clusters, transfer)
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_coordinator_and_receiver_fault(clusters, start_transfer, fault):
+    transfer = start_transfer(stall_timeout=12)
+    FAULTS[fault](clusters.get_node("lab", transfer.last_status.coordinator))
+    assert_completes(clusters, transfer)
+
+
+def test_crash_of_every_process_resumes_from_sealed_chunks(clusters, start_transfer):
+    transfer = start_transfer()
+    nodes = clusters.platform.list_nodes("lab") + clusters.platform.list_nodes("mother")
+    for node in nodes:
+        node.kill()
+    for node in nodes[:3]:
+        node.start()
+    # No sender is running, so this progress comes from the ledger.
+    wait_for_progress(transfer, 0.3)
+    for node in nodes:
+        node.start()
+    assert_completes(clusters, transfer)
+
+
+def test_loss_of_all_holders_fails_and_names_them(clusters, start_transfer):
+    transfer = start_transfer(source_replicas=1, stall_timeout=3)
+    clusters.get_node("mother", 2).kill(wipe=True)
+    with pytest.raises(shardwire.TransferFailedError, match=r"stall_timeout.*source nodes \[2\]"):
+        transfer.wait(60)
+    wait_until(lambda: is_empty(clusters.lab) and clusters.mother.get_status().pin_count == 0)
+    assert clusters.lab.list_arrays() == []
