@@ -44,6 +44,10 @@ class CleanupProcess:
         """Kill every process in the session `session_id`."""
         self._register("session", str(session_id))
 
+    def register_process(self, pid: int) -> None:
+        """Kill the process, unless `pid` has been reused."""
+        self._register("process", f"{pid} {_read_start_time(pid)}")
+
     def register_namespace_prefix(self, prefix: str) -> None:
         """Delete every network namespace whose name starts with `prefix`."""
         self._register("namespace_prefix", prefix)
@@ -73,7 +77,7 @@ def list_processes(predicate: Callable[[int], bool]) -> list[int]:
 
 def is_process_alive(pid: int) -> bool:
     try:
-        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+        fields = _read_stat_fields(pid)
     except OSError:
         return False
     state, thread_count = fields[0], int(fields[17])
@@ -81,10 +85,22 @@ def is_process_alive(pid: int) -> bool:
     return state not in b"ZX" or thread_count > 1
 
 
-def _kill_session(session_id: int) -> None:
+def _read_stat_fields(pid: int) -> list[bytes]:
+    """Return the fields of /proc/PID/stat that follow the command name."""
+    return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+
+
+def _read_start_time(pid: int) -> int:
+    return int(_read_stat_fields(pid)[19])
+
+
+def _kill_processes(sessions: list[str], processes: list[str]) -> None:
+    def is_registered(pid: int) -> bool:
+        return str(os.getsid(pid)) in sessions or f"{pid} {_read_start_time(pid)}" in processes
+
     deadline = time.monotonic() + _EXIT_TIMEOUT_SECONDS
     while time.monotonic() < deadline:
-        pids = list_processes(lambda pid: os.getsid(pid) == session_id)
+        pids = list_processes(is_registered)
         if not pids:
             return
         for pid in pids:
@@ -118,8 +134,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     # select() accepts only descriptors below 1024, and dup() returns the lowest free one.
     registrations = _read_registrations(os.dup(int(sys.argv[1])))
-    for session_id in registrations["session"]:
-        _kill_session(int(session_id))
+    _kill_processes(registrations["session"], registrations["process"])
     for prefix in registrations["namespace_prefix"]:
         _delete_namespaces(prefix)
     for path in map(Path, reversed(registrations["path"])):

@@ -1,0 +1,77 @@
+"""The `ls`, `describe`, `query` and `drop` commands."""
+
+import argparse
+
+from shardwire.cli.command import Commands, add_command, open_client
+from shardwire.cli.output import (
+    format_arrow_table,
+    format_bytes,
+    format_schema,
+    format_table,
+    print_json,
+    print_result,
+)
+
+_SHARD_FIELDS = ("node", "start", "stop", "logical_bytes")
+
+
+def register_commands(commands: Commands) -> None:
+    add_command(commands, "ls", list_arrays, "list arrays")
+    describe = add_command(commands, "describe", describe_array, "show columns and shards")
+    describe.add_argument("name", help="array name")
+    query = add_command(commands, "query", run_query, "run a SQL query")
+    query.add_argument("sql", help="SELECT statement")
+    drop = add_command(commands, "drop", drop_array, "remove an array")
+    drop.add_argument("name", help="array name")
+
+
+def list_arrays(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client:
+        names = client.list_arrays()
+    print_result(arguments, names, "\n".join(names))
+
+
+def describe_array(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client:
+        description = client.describe(arguments.name)
+    shards = description.shards
+    logical_bytes = sum(shard.logical_bytes for shard in shards)
+    result = {
+        "name": arguments.name,
+        "version": description.version,
+        "row_count": description.row_count,
+        "logical_bytes": logical_bytes,
+        "schema": [
+            {"name": field.name, "type": str(field.type), "nullable": field.nullable}
+            for field in description.schema
+        ],
+        "shards": [{name: getattr(shard, name) for name in _SHARD_FIELDS} for shard in shards],
+    }
+    sections = [
+        f"{arguments.name}: {description.row_count:,} rows, {format_bytes(logical_bytes)}, "
+        f"version {description.version}",
+        format_schema(description.schema),
+        format_table(
+            ["NODE", "START", "STOP", "SIZE"],
+            [
+                (item.node, item.start, item.stop, format_bytes(item.logical_bytes))
+                for item in shards
+            ],
+        ),
+    ]
+    print_result(arguments, result, "\n\n".join(sections))
+
+
+def run_query(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client:
+        table = client.query(arguments.sql)
+    if arguments.json:
+        print_json(table.to_pylist())
+    else:
+        print(format_arrow_table(table))
+
+
+def drop_array(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client:
+        client.drop(arguments.name)
+    print_result(arguments, {"dropped": arguments.name}, f"Dropped {arguments.name}")

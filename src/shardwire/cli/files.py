@@ -1,0 +1,148 @@
+"""The `load` and `export` commands."""
+
+from __future__ import annotations
+
+import argparse
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from shardwire.cli.command import (
+    Commands,
+    add_command,
+    add_selection_options,
+    open_client,
+    parse_assignment,
+    parse_names,
+)
+from shardwire.cli.output import format_bytes, format_schema, print_result
+from shardwire.files.formats import CsvOptions, FileFormat, infer_format
+
+if TYPE_CHECKING:
+    import pyarrow as pa
+
+
+@dataclass
+class StreamTotals:
+    row_count: int = 0
+    logical_bytes: int = 0
+
+    def __str__(self) -> str:
+        return f"{self.row_count:,} rows ({format_bytes(self.logical_bytes)})"
+
+
+def register_commands(commands: Commands) -> None:
+    load = add_command(
+        commands, "load", load_files, "write Parquet, Arrow or CSV files to an array"
+    )
+    load.add_argument("name", help="array name")
+    load.add_argument("paths", nargs="+", type=Path, metavar="FILE", help="files in row order")
+    load.add_argument("--mode", choices=["create", "append", "replace"], default="create")
+    load.add_argument("--replicas", type=int, help="number of copies (default: 2)")
+    _add_format_option(load)
+    _add_csv_options(load)
+
+    export = add_command(commands, "export", export_array, "write an array to a file")
+    export.add_argument("name", help="array name")
+    export.add_argument("path", metavar="FILE", help="output file, or - for standard output")
+    add_selection_options(export)
+    _add_format_option(export)
+
+
+def load_files(arguments: argparse.Namespace) -> None:
+    from shardwire.files.reader import count_rows, open_files
+
+    options = CsvOptions(
+        delimiter=arguments.delimiter,
+        encoding=arguments.encoding,
+        skip_rows=arguments.skip_rows,
+        column_names=arguments.column_names,
+        column_types=dict(arguments.type),
+        null_values=arguments.null,
+        decimal_point=arguments.decimal_point,
+        timestamp_formats=arguments.timestamp_format,
+    )
+    source = open_files(arguments.paths, arguments.format, options)
+    row_count = count_rows(arguments.paths, arguments.format)
+    with open_client(arguments) as client, _track_progress(source, row_count) as (reader, totals):
+        client.write(arguments.name, reader, mode=arguments.mode, replicas=arguments.replicas)
+    columns = format_schema(source.schema)
+    print_result(arguments, totals, f"Loaded {totals} into {arguments.name}\n{columns}")
+
+
+def export_array(arguments: argparse.Namespace) -> None:
+    from shardwire.files.writer import write_file
+
+    path = None if arguments.path == "-" else Path(arguments.path)
+    file_format = arguments.format or (infer_format(path) if path else FileFormat.CSV)
+    with open_client(arguments) as client:
+        row_count = None if arguments.where else client.describe(arguments.name).row_count
+        with (
+            client.read(arguments.name, columns=arguments.columns, where=arguments.where) as source,
+            _track_progress(source, row_count) as (reader, totals),
+        ):
+            write_file(reader, path, file_format)
+    if path is not None:
+        print_result(arguments, totals, f"Exported {totals} to {path}")
+
+
+@contextmanager
+def _track_progress(
+    source: pa.RecordBatchReader, row_count: int | None
+) -> Iterator[tuple[pa.RecordBatchReader, StreamTotals]]:
+    """Count the rows that pass through the returned reader, and show them on a terminal."""
+    import pyarrow as pa
+    from tqdm import tqdm
+
+    totals = StreamTotals()
+
+    def read_batches() -> Iterator[pa.RecordBatch]:
+        for batch in source:
+            totals.row_count += batch.num_rows
+            totals.logical_bytes += batch.nbytes
+            bar.update(batch.num_rows)
+            yield batch
+
+    with tqdm(total=row_count, unit=" rows", unit_scale=True, leave=False, disable=None) as bar:
+        yield pa.RecordBatchReader.from_batches(source.schema, read_batches()), totals
+
+
+def _add_format_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--format", type=FileFormat, choices=list(FileFormat), help="default: by file suffix"
+    )
+
+
+def _add_csv_options(parser: argparse.ArgumentParser) -> None:
+    group = parser.add_argument_group("CSV options")
+    group.add_argument("--delimiter", type=_parse_character, help=r"field separator; \t is a tab")
+    group.add_argument("--encoding", default="utf8", help="for example cp1252 or utf-16")
+    group.add_argument("--skip-rows", type=int, default=0, help="lines before the header")
+    group.add_argument("--column-names", type=parse_names, help="for a file without a header")
+    group.add_argument("--decimal-point", type=_parse_character, default=".")
+    group.add_argument(
+        "--type",
+        action="append",
+        default=[],
+        type=parse_assignment,
+        metavar="COLUMN=TYPE",
+        help="for example zip=string or 'price=decimal(12,2)'; repeatable",
+    )
+    group.add_argument(
+        "--null", action="append", default=[], help="text that means null, such as NA; repeatable"
+    )
+    group.add_argument(
+        "--timestamp-format",
+        action="append",
+        default=[],
+        help="strptime format, such as %%d/%%m/%%Y; repeatable",
+    )
+
+
+def _parse_character(text: str) -> str:
+    character = "\t" if text == r"\t" else text
+    if len(character) != 1:
+        raise argparse.ArgumentTypeError(f"expected one character, got {text!r}")
+    return character

@@ -1,0 +1,83 @@
+"""Argument parsing and exit codes.
+
+Each module in COMMAND_MODULES defines `register_commands(commands: Commands)`, which calls
+`shardwire.cli.command.add_command` once per command. All of them are imported on every
+invocation, so they import pyarrow, numba, aiohttp, sqlglot and cryptography inside handlers.
+"""
+
+import argparse
+import importlib
+import importlib.util
+import json
+import os
+import sys
+from collections.abc import Sequence
+
+from shardwire import errors
+
+COMMAND_MODULES = (
+    "demo",
+    "services",
+    "arrays",
+    "files",
+    "transfers",
+    "outbound",
+    "status",
+    "cluster",
+    "security",
+)
+
+EXIT_FAILURE = 1
+EXIT_INTERRUPTED = 130
+EXIT_BROKEN_PIPE = 141
+# Code 2 is also argparse's code for a usage error.
+EXIT_CODES = {
+    errors.InvalidRequestError: 2,
+    errors.ArrayNotFoundError: 3,
+    errors.ArrayExistsError: 4,
+    errors.TransferConflictError: 4,
+    errors.PermissionDeniedError: 5,
+    errors.InsufficientMemoryError: 6,
+    errors.DataUnavailableError: 7,
+    errors.OutcomeUnknownError: 8,
+}
+
+
+def build_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        prog="shardwire",
+        description="Move filtered slices of partitioned in-memory arrays between clusters.",
+    )
+    commands = parser.add_subparsers(title="commands", metavar="COMMAND", required=True)
+    for name in COMMAND_MODULES:
+        if importlib.util.find_spec(f"shardwire.cli.{name}") is None:
+            continue
+        importlib.import_module(f"shardwire.cli.{name}").register_commands(commands)
+    return parser
+
+
+def report_error(error: Exception, as_json: bool) -> int:
+    """Print `error` to standard error and return its exit code."""
+    if as_json:
+        message = json.dumps({"error": type(error).__name__, "message": str(error)})
+    else:
+        message = f"shardwire: {error}"
+    print(message, file=sys.stderr)
+    codes = (code for error_type, code in EXIT_CODES.items() if isinstance(error, error_type))
+    return next(codes, EXIT_FAILURE)
+
+
+def main(argv: Sequence[str] | None = None) -> int:
+    arguments = build_parser().parse_args(argv)
+    try:
+        exit_code: int = arguments.handler(arguments) or 0
+        sys.stdout.flush()
+    except KeyboardInterrupt:
+        return EXIT_INTERRUPTED
+    except BrokenPipeError:
+        # Prevents a second error when the interpreter flushes standard output at exit.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        return EXIT_BROKEN_PIPE
+    except (errors.ShardwireError, OSError) as error:
+        return report_error(error, getattr(arguments, "json", False))
+    return exit_code

@@ -1,0 +1,187 @@
+"""The `pull`, `wait`, `transfers` and `cancel` commands."""
+
+import argparse
+import shlex
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from shardwire.cli.command import (
+    Commands,
+    add_command,
+    add_selection_options,
+    open_client,
+)
+from shardwire.cli.output import format_bytes, format_table, print_result
+from shardwire.client.transfers import Transfer
+from shardwire.errors import InsufficientMemoryError, ShardwireError
+from shardwire.model import generate_id
+from shardwire.transfer.messages import PullPlan, TransferStatus
+
+_SLICE_OPTIONS = (
+    "source_cluster",
+    "source_array",
+    "name",
+    "columns",
+    "where",
+    "partition",
+    "replicas",
+)
+
+
+def register_commands(commands: Commands) -> None:
+    pull = add_command(commands, "pull", pull_slice, "copy a slice of another cluster's array")
+    _add_pull_options(pull)
+    wait = add_command(commands, "wait", wait_for_transfer, "follow a transfer until it ends")
+    wait.add_argument("transfer_id")
+    for parser in (pull, wait):
+        parser.add_argument("--replicated", action="store_true", help="also wait for all copies")
+    add_command(commands, "transfers", list_transfers, "list transfers into this cluster")
+    cancel = add_command(commands, "cancel", cancel_transfer, "cancel a transfer")
+    cancel.add_argument("transfer_id")
+
+
+def _add_pull_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("source_cluster")
+    parser.add_argument("source_array")
+    parser.add_argument("--name", help="name of the new array (default: that of the source)")
+    add_selection_options(parser)
+    parser.add_argument(
+        "--partition",
+        type=_parse_partition,
+        default="bytes",
+        help="bytes (default), rows, or one comma-separated weight per node",
+    )
+    parser.add_argument("--replicas", type=int, help="number of copies (default: 2)")
+    parser.add_argument("--replace", action="store_true", help="replace an existing array")
+    parser.add_argument("--transfer-id", help="repeat an ID to join or retry its transfer")
+    parser.add_argument("--stall-timeout", type=float, default=60, help="seconds without progress")
+    parser.add_argument("--deadline", type=float, help="seconds for the whole transfer")
+    mode = parser.add_mutually_exclusive_group()
+    mode.add_argument("--dry-run", action="store_true", help="show the size and the schedule")
+    mode.add_argument("--no-wait", action="store_true", help="print the ID once it is accepted")
+
+
+def pull_slice(arguments: argparse.Namespace) -> None:
+    options = {name: getattr(arguments, name) for name in _SLICE_OPTIONS}
+    with open_client(arguments) as client:
+        if arguments.dry_run:
+            plan = client.plan_pull(**options)
+            print_result(arguments, plan, _format_plan(plan))
+            if not plan.fits:
+                raise InsufficientMemoryError(f"the slice does not fit on {client.cluster!r}")
+            return
+        transfer_id = arguments.transfer_id or generate_id()
+        with _explain_interrupt(arguments, transfer_id):
+            transfer = client.pull(
+                **options,
+                replace=arguments.replace,
+                transfer_id=transfer_id,
+                stall_timeout=arguments.stall_timeout,
+                deadline=arguments.deadline,
+            )
+            if arguments.no_wait:
+                print_result(arguments, transfer.last_status, transfer.id)
+            else:
+                _follow_transfer(arguments, transfer)
+
+
+def wait_for_transfer(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client, _explain_interrupt(arguments, arguments.transfer_id):
+        _follow_transfer(arguments, client.get_transfer(arguments.transfer_id))
+
+
+def list_transfers(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client:
+        statuses = [transfer.last_status for transfer in client.list_transfers()]
+    rows = [
+        (
+            status.id,
+            status.state,
+            f"{status.progress:.0%}",
+            f"{status.request.source_cluster}/{status.request.source_array}",
+            status.request.name,
+            format_bytes(status.logical_bytes),
+            status.error or "",
+        )
+        for status in statuses
+    ]
+    headers = ["ID", "STATE", "PROGRESS", "SOURCE", "NAME", "SIZE", "ERROR"]
+    print_result(arguments, statuses, format_table(headers, rows))
+
+
+def cancel_transfer(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client:
+        status = client.get_transfer(arguments.transfer_id).cancel()
+    if status.state == "committed":
+        raise ShardwireError(
+            f"transfer {status.id!r} has already committed the array {status.request.name!r}"
+        )
+    print_result(arguments, status, f"Transfer {status.id}: {status.state}")
+
+
+def format_summary(status: TransferStatus) -> str:
+    phases = ", ".join(f"{name} {seconds:.2f} s" for name, seconds in status.phase_seconds.items())
+    return (
+        f"Committed {status.request.name}: {status.row_count:,} rows, "
+        f"{format_bytes(status.logical_bytes)} ({format_bytes(status.wire_bytes)} on the wire)\n"
+        f"Phases: {phases}"
+    )
+
+
+def _follow_transfer(arguments: argparse.Namespace, transfer: Transfer) -> None:
+    from shardwire.client.progress import wait_with_progress
+
+    status = wait_with_progress(transfer, replicated=arguments.replicated)
+    print_result(arguments, status, format_summary(status))
+
+
+@contextmanager
+def _explain_interrupt(arguments: argparse.Namespace, transfer_id: str) -> Iterator[None]:
+    try:
+        yield
+    except KeyboardInterrupt:
+        profile_options = ["-p", arguments.profile] if arguments.profile else []
+        suffix = shlex.join([transfer_id, *profile_options])
+        print(
+            "\nInterrupted. An accepted transfer continues on the cluster.\n"
+            f"  Reattach: shardwire wait {suffix}\n"
+            f"  Cancel:   shardwire cancel {suffix}",
+            file=sys.stderr,
+        )
+        raise
+
+
+def _format_plan(plan: PullPlan) -> str:
+    summary = (
+        f"{plan.row_count:,} rows, about {format_bytes(plan.logical_bytes)} "
+        f"({format_bytes(plan.stored_bytes)} stored per copy). "
+        f"The slice {'fits' if plan.fits else 'does not fit'}."
+    )
+    schedule = format_table(
+        ["SENDER", "RECEIVER", "START", "STOP"],
+        [(item.sender, item.receiver, item.start, item.stop) for item in plan.schedule],
+    )
+    receivers = format_table(
+        ["RECEIVER", "ROWS", "REQUIRED", "AVAILABLE"],
+        [
+            (
+                item.node,
+                item.row_count,
+                *map(format_bytes, (item.required_bytes, item.available_bytes)),
+            )
+            for item in plan.receivers
+        ],
+    )
+    return f"{schedule}\n\n{receivers}\n\n{summary}"
+
+
+def _parse_partition(text: str) -> str | list[float]:
+    if text in ("bytes", "rows"):
+        return text
+    try:
+        return [float(weight) for weight in text.split(",")]
+    except ValueError:
+        raise argparse.ArgumentTypeError(
+            f"expected bytes, rows or weights such as 1,2,1, got {text!r}"
+        ) from None

@@ -1,0 +1,1 @@
+"""Streaming readers and writers for Parquet, Arrow IPC and CSV files."""
