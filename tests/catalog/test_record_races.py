@@ -1,4 +1,4 @@
-"""Races among pins, intents, publication and expiry, with a manual clock and fixed interleavings."""
+"""Races among pins, intents and expiry, with a manual clock and fixed interleavings."""
 
 import pytest
 from msgspec.structs import replace

@@ -1,6 +1,6 @@
 """The two operations that a catalog backend implements: snapshot reads and transactions."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -9,6 +9,10 @@ from msgspec import Struct
 # Leaves a node time to answer "unavailable" within 2 s.
 REQUEST_TIMEOUT_SECONDS = 1.7
 
+# Keys of the catalog's own bookkeeping, which checkpoints leave out.
+INTERNAL_PREFIX = "."
+
+_PAGE_SIZE = 1000
 ABSENT = 0
 _UNSATISFIABLE = -1
 
@@ -73,3 +77,16 @@ class Backend(Protocol):
         """
 
     async def close(self) -> None: ...
+
+
+async def scan_entries(
+    read: Callable[[Sequence[KeyRange]], Awaitable[Snapshot]], prefix: str, keys_only: bool
+) -> AsyncIterator[Entry]:
+    start, stop = prefix, get_prefix_stop(prefix)
+    while True:
+        (page,) = (await read([KeyRange(start, stop, keys_only, limit=_PAGE_SIZE + 1)])).ranges
+        for entry in page[:_PAGE_SIZE]:
+            yield entry
+        if len(page) <= _PAGE_SIZE:
+            return
+        start = page[-1].key

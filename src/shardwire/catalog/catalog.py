@@ -4,6 +4,9 @@ import asyncio
 from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
+from msgspec import Struct
+from msgspec.structs import replace
+
 from shardwire.catalog.backend import (
     Backend,
     Entry,
@@ -11,37 +14,51 @@ from shardwire.catalog.backend import (
     Snapshot,
     Transaction,
     get_prefix_stop,
+    scan_entries,
 )
+from shardwire.catalog.commit_log import REJECTED, CommitLog
 from shardwire.catalog.identity import IDENTITY_KEY, Identity, load_or_create_identity
 from shardwire.catalog.serialization import decode_record
 from shardwire.catalog.state_files import load_state_file, save_state_file
-from shardwire.errors import CatalogUnavailableError, InvalidRequestError
+from shardwire.errors import CatalogUnavailableError
+from shardwire.limits import check_limit
 
 # etcd's default limits (128 operations, 1.5 MiB), less room for the epoch and the writer slot.
 MAX_OPERATION_COUNT = 120
 MAX_TRANSACTION_BYTES = 1_400_000
-_PAGE_SIZE = 1000
-_IDENTITY_FILE = "catalog-identity"
+_STATE_FILE = "catalog-state"
+
+
+class _RememberedState(Struct, frozen=True):
+    identity: Identity
+    latest_revision: int
 
 
 class Catalog:
     """Linearizable reads and transactions. Each read method returns one snapshot."""
 
-    def __init__(self, backend: Backend, identity: Identity, state_directory: Path) -> None:
+    def __init__(self, backend: Backend, state: _RememberedState, state_directory: Path) -> None:
         self.backend = backend
-        self.identity = identity
+        self.identity = state.identity
+        self._latest_revision = state.latest_revision
+        self._saved_state = state
         self._state_directory = state_directory
+        self._state_lock = asyncio.Lock()
+        # The backend's revision of the epoch key. None until a read verifies the identity.
         self._epoch_revision: int | None = None
+        # Whether the latest answer from the backend showed a lost catalog.
+        self.is_lost = False
+        self.commit_log = self._open_commit_log()
 
     @classmethod
     async def open(cls, backend: Backend, state_directory: Path) -> "Catalog":
         """Only a node's first start, with no remembered identity, needs a reachable backend."""
-        path = state_directory / _IDENTITY_FILE
-        identity = load_state_file(path, Identity)
-        if identity is None:
-            identity = await load_or_create_identity(backend)
-            await asyncio.to_thread(save_state_file, path, identity)
-        return cls(backend, identity, state_directory)
+        path = state_directory / _STATE_FILE
+        state = load_state_file(path, _RememberedState)
+        if state is None:
+            state = _RememberedState(await load_or_create_identity(backend), 0)
+            await asyncio.to_thread(save_state_file, path, state)
+        return cls(backend, state, state_directory)
 
     @property
     def cluster_uuid(self) -> str:
@@ -71,24 +88,39 @@ class Catalog:
         )
         return [entry for entries in snapshot.ranges for entry in entries]
 
-    async def scan_prefix(self, prefix: str, keys_only: bool = False) -> AsyncIterator[Entry]:
+    def scan_prefix(self, prefix: str, keys_only: bool = False) -> AsyncIterator[Entry]:
         """Iterate over any number of entries. Each page is a separate snapshot."""
-        start, stop = prefix, get_prefix_stop(prefix)
-        while True:
-            (page,) = (
-                await self.read([KeyRange(start, stop, keys_only, 0, _PAGE_SIZE + 1)])
-            ).ranges
-            for entry in page[:_PAGE_SIZE]:
-                yield entry
-            if len(page) <= _PAGE_SIZE:
-                return
-            start = page[-1].key
+        return scan_entries(self.read, prefix, keys_only)
 
     async def read(self, ranges: Sequence[KeyRange]) -> Snapshot:
-        _check_limit("read count", len(ranges), MAX_OPERATION_COUNT)
-        snapshot = await self.backend.read([*ranges, KeyRange(IDENTITY_KEY)])
-        await self._verify_identity(snapshot.ranges.pop())
-        return snapshot
+        check_limit("catalog read count", len(ranges), MAX_OPERATION_COUNT)
+        while True:
+            identity, latest_revision = self.identity, self._latest_revision
+            snapshot = await _read_with_offset(
+                self.backend, [*ranges, KeyRange(IDENTITY_KEY)], identity.revision_offset
+            )
+            entries = snapshot.ranges.pop()
+            if identity != self.identity:
+                continue
+            found = decode_record(entries[0].value, Identity) if entries else None
+            if found == identity and snapshot.revision >= latest_revision:
+                self._epoch_revision = entries[0].revision - identity.revision_offset
+                self._latest_revision = max(self._latest_revision, snapshot.revision)
+                self.is_lost = False
+                return snapshot
+            self._epoch_revision = None
+            if found is None or found.is_restoring or identity.epoch not in found.previous_epochs:
+                self.is_lost = True
+                raise CatalogUnavailableError(
+                    "the catalog is unavailable because it lost its contents: expected epoch "
+                    f"{identity.epoch} at revision {latest_revision} or later, found epoch "
+                    f"{found and found.epoch} at revision {snapshot.revision}. "
+                    "The nodes keep their data; run `shardwire recover`"
+                )
+            self.identity = found
+            if found.cluster_uuid != identity.cluster_uuid:
+                self.commit_log = self._open_commit_log()
+            await self.save_state()
 
     async def transact(
         self, expected: Mapping[str, int], puts: Mapping[str, bytes], deletes: Collection[str] = ()
@@ -105,39 +137,64 @@ class Catalog:
         _validate_transaction(transaction)
         while self._epoch_revision is None:
             await self.read([])
-        fence = Transaction({self.identity.epoch_key: self._epoch_revision})
-        revision = await self.backend.commit(transaction | fence)
+        offset, log = self.identity.revision_offset, self.commit_log
+        # A revision from an earlier epoch becomes negative, and so matches no key.
+        expected = {key: value and value - offset for key, value in transaction.expected.items()}
+        expected[self.identity.epoch_key] = self._epoch_revision
+        proposal_id = await log.append_proposal(transaction, self._latest_revision)
+        try:
+            revision = await self.backend.commit(
+                Transaction(expected, transaction.puts, transaction.deletes)
+            )
+        except CatalogUnavailableError:
+            log.append_outcome(proposal_id, REJECTED)
+            raise
         if revision is None:
+            log.append_outcome(proposal_id, REJECTED)
             # Raises if the comparison that failed was the epoch's.
             await self.read([])
-        return revision
+            return None
+        log.append_outcome(proposal_id, revision + offset)
+        self._latest_revision = max(self._latest_revision, revision + offset)
+        return revision + offset
+
+    async def save_state(self) -> None:
+        """Remember the epoch and revision, to detect a lost catalog after a restart too."""
+        async with self._state_lock:
+            state = _RememberedState(self.identity, self._latest_revision)
+            if state != self._saved_state:
+                await asyncio.to_thread(save_state_file, self._state_directory / _STATE_FILE, state)
+                self._saved_state = state
 
     async def close(self) -> None:
         await self.backend.close()
+        await self.commit_log.close()
 
-    async def _verify_identity(self, entries: Sequence[Entry]) -> None:
-        found = decode_record(entries[0].value, Identity) if entries else None
-        if found is None or self.identity.epoch not in (found.epoch, *found.previous_epochs):
-            raise CatalogUnavailableError(
-                f"the catalog is unavailable because it lost its contents: expected epoch "
-                f"{self.identity.epoch}, found {found.epoch if found else 'none'}. The nodes keep "
-                "their data; run `shardwire recover`"
-            )
-        if found != self.identity:
-            await asyncio.to_thread(save_state_file, self._state_directory / _IDENTITY_FILE, found)
-            self.identity = found
-        self._epoch_revision = entries[0].revision
+    def _open_commit_log(self) -> CommitLog:
+        return CommitLog(self._state_directory / f"catalog-{self.cluster_uuid}")
+
+
+async def _read_with_offset(backend: Backend, ranges: Sequence[KeyRange], offset: int) -> Snapshot:
+    if not offset:
+        return await backend.read(ranges)
+    snapshot = await backend.read(
+        [replace(item, min_revision=max(0, item.min_revision - offset)) for item in ranges]
+    )
+    return Snapshot(
+        snapshot.revision + offset,
+        [
+            [replace(entry, revision=entry.revision + offset) for entry in entries]
+            for entries in snapshot.ranges
+        ],
+    )
 
 
 def _validate_transaction(transaction: Transaction) -> None:
     puts, deletes = transaction.puts, transaction.deletes
     if duplicates := puts.keys() & set(deletes):
         raise ValueError(f"transaction both puts and deletes {sorted(duplicates)}")
-    _check_limit("comparison count", len(transaction.expected), MAX_OPERATION_COUNT)
-    _check_limit("write count", len(puts) + len(deletes), MAX_OPERATION_COUNT)
-    _check_limit("byte count", sum(map(len, puts.values())), MAX_TRANSACTION_BYTES)
-
-
-def _check_limit(name: str, actual: int, limit: int) -> None:
-    if actual > limit:
-        raise InvalidRequestError(f"catalog request has {name} {actual}; the limit is {limit}")
+    check_limit("catalog comparison count", len(transaction.expected), MAX_OPERATION_COUNT)
+    check_limit("catalog write count", len(puts) + len(deletes), MAX_OPERATION_COUNT)
+    check_limit(
+        "catalog transaction byte count", sum(map(len, puts.values())), MAX_TRANSACTION_BYTES
+    )

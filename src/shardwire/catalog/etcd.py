@@ -19,6 +19,7 @@ from msgspec import Struct
 
 from shardwire.catalog.backend import (
     ABSENT,
+    INTERNAL_PREFIX,
     REQUEST_TIMEOUT_SECONDS,
     Entry,
     KeyRange,
@@ -75,7 +76,9 @@ class EtcdBackend:
     ) -> None:
         """`writer_name` must be unique among running clients, and should survive restarts."""
         self._gateway = EtcdGateway(endpoints, ssl_context)
-        self._new_slots = (_WriterSlot(f".writers/{writer_name}/{index}") for index in count())
+        self._new_slots = (
+            _WriterSlot(f"{INTERNAL_PREFIX}writers/{writer_name}/{index}") for index in count()
+        )
         self._idle_slots: list[_WriterSlot] = []
 
     async def read(self, ranges: Sequence[KeyRange]) -> Snapshot:

@@ -8,14 +8,19 @@ from dataclasses import dataclass
 
 import aiohttp
 
+from shardwire.catalog.backend import REQUEST_TIMEOUT_SECONDS
 from shardwire.errors import CatalogUnavailableError
 
 # A paused member accepts connections and never answers, so silence triggers another attempt.
 # Earlier attempts stay open: a cluster that is merely slow still answers before the deadline.
 _HEDGE_DELAY_SECONDS = 0.25
 _RETRY_DELAY_SECONDS = 0.05
+# Requests wait for an election, but not once an outage has outlasted one. This is just long
+# enough to try each of three members, and lets a client hear from three nodes within 2 s.
+_OUTAGE_TIMEOUT_SECONDS = 0.55
 # With this header a member without a leader refuses a request at once, before proposing it.
 _HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
+_NO_RESPONSE = "no response"
 _REFUSALS = (b"etcdserver: no leader", b"etcdserver: too many requests")
 
 
@@ -34,6 +39,8 @@ class EtcdGateway:
     def __init__(self, endpoints: Sequence[str], ssl_context: ssl.SSLContext | None) -> None:
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
         self._preferred_index = random.randrange(len(endpoints))
+        # When the first request after the latest response started.
+        self._silence_start_time: float | None = None
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=ssl_context or True, limit=0, limit_per_host=32),
             headers=_HEADERS,
@@ -46,7 +53,11 @@ class EtcdGateway:
         attempts: dict[asyncio.Task[bytes | None], int] = {}
         failures: dict[str, str] = {}
         index = self._preferred_index
-        next_attempt_time = loop.time()
+        start_time = next_attempt_time = loop.time()
+        self._silence_start_time = self._silence_start_time or start_time
+        outage_deadline = max(
+            self._silence_start_time + REQUEST_TIMEOUT_SECONDS, start_time + _OUTAGE_TIMEOUT_SECONDS
+        )
         try:
             while (now := loop.time()) < request.deadline:
                 if now >= next_attempt_time:
@@ -65,7 +76,10 @@ class EtcdGateway:
                     endpoint_index = attempts.pop(task)
                     if (body := task.result()) is not None:
                         self._preferred_index = endpoint_index
+                        self._silence_start_time = None
                         return body
+                    if self._is_outage(failures):
+                        request.deadline = min(request.deadline, outage_deadline)
                     next_attempt_time = min(next_attempt_time, now + _RETRY_DELAY_SECONDS)
         finally:
             for task in attempts:
@@ -73,11 +87,15 @@ class EtcdGateway:
         details = "; ".join(f"{endpoint}: {reason}" for endpoint, reason in failures.items())
         raise CatalogUnavailableError(f"the etcd catalog is unavailable ({details})")
 
+    def _is_outage(self, failures: dict[str, str]) -> bool:
+        reasons = [reason for reason in failures.values() if reason != _NO_RESPONSE]
+        return len(reasons) == len(self._endpoints) or any("no leader" in item for item in reasons)
+
     async def _post(
         self, endpoint: str, request: GatewayRequest, failures: dict[str, str]
     ) -> bytes | None:
         """Return the response body, or None after recording the reason in `failures`."""
-        failures.setdefault(endpoint, "no response")
+        failures.setdefault(endpoint, _NO_RESPONSE)
         request.unresolved_count += 1
         try:
             async with self._session.post(f"{endpoint}/v3/kv/txn", data=request.body) as response:

@@ -10,8 +10,8 @@ from shardwire.catalog.sqlite import SqliteBackend
 from shardwire.config import CatalogConfig, NodeConfig
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
 
-# About a minute, for an etcd cluster that starts together with the nodes.
-_OPEN_RETRY_COUNT = 30
+# For an etcd cluster that starts together with the nodes. Each attempt waits at least 0.5 s.
+_OPEN_RETRY_COUNT = 100
 
 
 def create_backend(config: CatalogConfig, writer_name: str) -> Backend:

@@ -6,11 +6,11 @@ believed it would free every block, so nodes remember a random epoch and check i
 
 from msgspec import Struct
 
-from shardwire.catalog.backend import ABSENT, Backend, KeyRange, Transaction
+from shardwire.catalog.backend import ABSENT, INTERNAL_PREFIX, Backend, KeyRange, Transaction
 from shardwire.catalog.serialization import decode_record, encode_record
 from shardwire.model import generate_id
 
-IDENTITY_KEY = ".identity"
+IDENTITY_KEY = INTERNAL_PREFIX + "identity"
 
 
 class Identity(Struct, frozen=True):
@@ -18,11 +18,17 @@ class Identity(Struct, frozen=True):
     epoch: str
     # The lost catalogs from which an operator recovered this one.
     previous_epochs: tuple[str, ...] = ()
+    is_restoring: bool = False
+
+    @property
+    def revision_offset(self) -> int:
+        """Added to the backend's revisions, so that they keep increasing across a recovery."""
+        return len(self.previous_epochs) << 40
 
     @property
     def epoch_key(self) -> str:
         """A key that exists in this epoch only. Revisions alone repeat in a new catalog."""
-        return f".epochs/{self.epoch}"
+        return f"{INTERNAL_PREFIX}epochs/{self.epoch}"
 
 
 def build_install_identity(identity: Identity, replaced_revision: int = ABSENT) -> Transaction:

@@ -4,7 +4,14 @@ import time
 
 from shardwire.client.session import Session
 from shardwire.cluster import messages
-from shardwire.cluster.messages import ClusterStatus, DrainRequest, NodeRequest
+from shardwire.cluster.messages import (
+    ClusterStatus,
+    DrainRequest,
+    NodeRequest,
+    RecoveryReport,
+    RecoveryRequest,
+)
+from shardwire.model import generate_id
 from shardwire.rpc.endpoint import Empty
 
 _DRAIN_POLL_SECONDS = 0.25
@@ -40,3 +47,17 @@ class ClusterCommands:
     def remove_node(self, node: int) -> None:
         """Remove a stopped node that holds no data from the cluster's members."""
         self._session.control.call(messages.REMOVE_NODE, NodeRequest(node), is_mutation=True)
+
+    def recover_catalog(
+        self, *, force: bool = False, dry_run: bool = False, timeout: float = 600
+    ) -> RecoveryReport:
+        """Rebuild a catalog that lost its contents from the nodes' checkpoints and commit logs.
+
+        Raises:
+            DataUnavailableError: The result could be stale, and `force` is False.
+            InvalidRequestError: The catalog is intact.
+        """
+        request = RecoveryRequest(generate_id(), force, dry_run)
+        return self._session.control.call(
+            messages.RECOVER_CATALOG, request, timeout=timeout, is_mutation=not dry_run
+        )

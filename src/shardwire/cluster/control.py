@@ -3,10 +3,17 @@
 from functools import partial
 
 from shardwire.arrays.expiry import RecordExpiry
+from shardwire.catalog.checkpoint import save_checkpoint
 from shardwire.cluster import messages
+from shardwire.cluster.checkpoints import (
+    CHECKPOINT_INTERVAL_SECONDS,
+    TRUNCATION_INTERVAL_SECONDS,
+    CheckpointScheduler,
+)
 from shardwire.cluster.decommission import drain_node, remove_node
 from shardwire.cluster.failure_detector import PROBE_INTERVAL_SECONDS, FailureDetector
 from shardwire.cluster.periodic import run_periodically
+from shardwire.cluster.recovery import GET_BACKUP, RESTORE_CATALOG, CatalogRecovery
 from shardwire.cluster.status import collect_status, report_usage
 from shardwire.context import ControlContext
 from shardwire.rpc.endpoint import Caller, Empty
@@ -16,11 +23,36 @@ _EXPIRY_INTERVAL_SECONDS = 0.25
 
 
 def register_control(context: ControlContext) -> None:
-    detector = FailureDetector(context)
-    expiry = RecordExpiry(context.catalog)
+    server = context.server
+    server.register(messages.GET_STATUS, lambda request, _: collect_status(context))
+    server.register(messages.COLLECT_USAGE, lambda request, _: report_usage(context, request))
+    server.register(messages.DRAIN_NODE, partial(drain_node, context))
+    server.register(messages.REMOVE_NODE, partial(remove_node, context))
+    _start_failure_detection(context)
+    _start_expiry(context)
+    _start_checkpoints(context)
 
+    recovery = CatalogRecovery(context)
+    server.register(messages.RECOVER_CATALOG, recovery.recover_catalog, needs_catalog=False)
+    server.register(GET_BACKUP, recovery.get_backup)
+    server.register(RESTORE_CATALOG, recovery.restore_catalog)
+
+
+def _start_failure_detection(context: ControlContext) -> None:
     async def answer_ping(request: Empty, caller: Caller) -> Empty:
         return request
+
+    detector = FailureDetector(context)
+    context.server.register(messages.PING, answer_ping)
+    context.server.register(
+        messages.PROBE_NODE, lambda request, _: detector.ping_node(request.address)
+    )
+    context.start_task(run_periodically(detector.probe_successors, PROBE_INTERVAL_SECONDS))
+    context.start_task(run_periodically(detector.maintain_registration, _REFRESH_INTERVAL_SECONDS))
+
+
+def _start_expiry(context: ControlContext) -> None:
+    expiry = RecordExpiry(context.catalog)
 
     async def expire_records() -> None:
         if context.membership.is_leader():
@@ -29,14 +61,14 @@ def register_control(context: ControlContext) -> None:
         else:
             expiry.reset_ages()
 
-    server = context.server
-    server.register(messages.PING, answer_ping)
-    server.register(messages.PROBE_NODE, lambda request, _: detector.ping_node(request.address))
-    server.register(messages.COLLECT_USAGE, lambda request, _: report_usage(context, request))
-    server.register(messages.GET_STATUS, lambda request, _: collect_status(context))
-    server.register(messages.DRAIN_NODE, partial(drain_node, context))
-    server.register(messages.REMOVE_NODE, partial(remove_node, context))
-
-    context.start_task(run_periodically(detector.probe_successors, PROBE_INTERVAL_SECONDS))
-    context.start_task(run_periodically(detector.maintain_registration, _REFRESH_INTERVAL_SECONDS))
     context.start_task(run_periodically(expire_records, _EXPIRY_INTERVAL_SECONDS))
+
+
+def _start_checkpoints(context: ControlContext) -> None:
+    async def save_local_checkpoint(request: Empty, caller: Caller) -> messages.SavedCheckpoint:
+        return messages.SavedCheckpoint(await save_checkpoint(context.catalog))
+
+    scheduler = CheckpointScheduler(context)
+    context.server.register(messages.SAVE_CHECKPOINT, save_local_checkpoint)
+    context.start_task(run_periodically(scheduler.save_checkpoints, CHECKPOINT_INTERVAL_SECONDS))
+    context.start_task(run_periodically(scheduler.truncate_log, TRUNCATION_INTERVAL_SECONDS))

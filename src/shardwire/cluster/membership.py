@@ -66,6 +66,8 @@ class Membership(MemberView):
         key = _get_member_key(self._config.node)
         while True:
             entry = await self._catalog.get(key)
+            # A node without a record has made no commits. Any other may have lost its log.
+            await self._catalog.commit_log.start(await self._catalog.get_revision() if entry else 0)
             is_draining = entry is not None and decode_record(entry.value, Member).is_draining
             member = Member(self._config.address, self._config.failure_domain, True, is_draining)
             if await self._catalog.commit(

@@ -10,6 +10,8 @@ class NodeUsage(Struct, frozen=True):
     used_bytes: int = 0
     reserved_bytes: int = 0
     budget_bytes: int = 0
+    # Copies that the node lost and has not restored yet.
+    missing_bytes: int = 0
 
 
 class NodeStatus(NodeUsage, frozen=True, kw_only=True):
@@ -58,6 +60,26 @@ class DrainProgress(Struct, frozen=True):
     remaining_arrays: list[str]
 
 
+class RecoveryRequest(Struct, frozen=True):
+    # Lets a repeated message return the first one's report.
+    call_id: str
+    force: bool = False
+    dry_run: bool = False
+
+
+class RecoveryReport(Struct, frozen=True, kw_only=True):
+    arrays: list[str]
+    # Arrays whose last change may be missing. Those that are not in `arrays` are not restored.
+    unverified_arrays: list[str]
+    # Nodes that are unreachable, or whose commit log starts after the newest checkpoint.
+    missing_nodes: list[int]
+
+
+class SavedCheckpoint(Struct, frozen=True):
+    revision: int
+
+
+RECOVER_CATALOG = Endpoint("cluster.recover_catalog", RecoveryRequest, RecoveryReport, Access.USER)
 GET_STATUS = Endpoint("cluster.get_status", Empty, ClusterStatus, Access.USER)
 DRAIN_NODE = Endpoint("cluster.drain_node", DrainRequest, DrainProgress, Access.USER)
 REMOVE_NODE = Endpoint("cluster.remove_node", NodeRequest, Empty, Access.USER)
@@ -66,3 +88,4 @@ PING = Endpoint("cluster.ping", Empty, Empty, Access.NODE)
 PROBE_NODE = Endpoint("cluster.probe_node", ProbeRequest, Empty, Access.NODE)
 COLLECT_USAGE = Endpoint("cluster.collect_usage", UsageRequest, UsageReport, Access.NODE)
 GET_WORKER_USAGE = Endpoint("cluster.get_worker_usage", Empty, NodeUsage, Access.NODE)
+SAVE_CHECKPOINT = Endpoint("cluster.save_checkpoint", Empty, SavedCheckpoint, Access.NODE)

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Sequence
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from shardwire.arrays.pins import PIN_PREFIX
 from shardwire.cluster.messages import (
@@ -18,6 +18,7 @@ from shardwire.cluster.messages import (
 )
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
+from shardwire.maintenance.collection import get_missing_bytes
 from shardwire.maintenance.repair import measure_under_replicated_bytes
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Empty
@@ -33,11 +34,11 @@ async def collect_status(context: ControlContext) -> ClusterStatus:
     await context.membership.refresh()
     members = context.membership.list_members()
     addresses = [member.address for member in members if member.is_alive]
-    usage, pins, under_replicated_bytes = await asyncio.gather(
+    usage, pins = await asyncio.gather(
         _collect_usage(context, addresses, _USAGE_TIMEOUT_SECONDS),
         context.catalog.list_prefix(PIN_PREFIX, keys_only=True),
-        measure_under_replicated_bytes(context),
     )
+    missing_bytes = {node: node_usage.missing_bytes for node, node_usage in usage.items()}
     nodes = [
         NodeStatus(
             node=member.node,
@@ -53,19 +54,20 @@ async def collect_status(context: ControlContext) -> ClusterStatus:
         cluster=context.config.cluster,
         nodes=nodes,
         pin_count=len(pins),
-        under_replicated_bytes=under_replicated_bytes,
+        under_replicated_bytes=await measure_under_replicated_bytes(context, missing_bytes),
     )
 
 
 async def report_usage(context: ControlContext, request: UsageRequest) -> UsageReport:
     if context.membership.revision < request.membership_revision:
         await context.membership.refresh()
-    local_usage, usage = await asyncio.gather(
+    missing_bytes, local_usage, usage = await asyncio.gather(
+        get_missing_bytes(context),
         fetch_worker_usage(context, request.timeout),
         _collect_usage(context, request.relayed, request.timeout),
     )
     if local_usage is not None:
-        usage[context.config.node] = local_usage
+        usage[context.config.node] = replace(local_usage, missing_bytes=missing_bytes)
     return UsageReport(usage)
 
 

@@ -4,7 +4,6 @@ import os
 import secrets
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -16,6 +15,7 @@ import urllib3
 
 from shardwire.config import CatalogConfig
 from shardwire.errors import CatalogUnavailableError, InvalidRequestError
+from shardwire.local.resources import reserve_port
 from shardwire.security.credentials import ClusterAuthority
 
 MEMBER_COUNT = 3
@@ -107,7 +107,7 @@ class EtcdCluster:
         self.certificate_file = files.certificate_file
         self.key_file = files.key_file
 
-        self._reservations = [_reserve_port() for _ in range(2 * MEMBER_COUNT)]
+        self._reservations = [reserve_port() for _ in range(2 * MEMBER_COUNT)]
         urls = [f"https://{host}:{item.getsockname()[1]}" for item in self._reservations]
         self.endpoints = tuple(urls[:MEMBER_COUNT])
         peer_urls = {f"member-{index}": url for index, url in enumerate(urls[MEMBER_COUNT:])}
@@ -206,11 +206,3 @@ class EtcdCluster:
 
     def __exit__(self, *exception: object) -> None:
         self.stop()
-
-
-def _reserve_port() -> socket.socket:
-    """Bind a port without listening, so that it stays assigned while its member is down."""
-    reservation = socket.socket()
-    reservation.bind(("", 0))
-    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    return reservation

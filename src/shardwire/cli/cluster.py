@@ -1,0 +1,54 @@
+"""Commands that drain and remove nodes and recover the catalog."""
+
+import argparse
+
+from shardwire.cli.command import Commands, add_command, open_client
+from shardwire.cli.output import print_result
+
+
+def register_commands(commands: Commands) -> None:
+    parser = add_command(commands, "drain", drain_node, "move all data off a node")
+    parser.add_argument("node", type=int, help="node ID")
+    parser.add_argument("--cancel", action="store_true", help="place data on the node again")
+    parser.add_argument("--timeout", type=float, default=3600, help="seconds to wait")
+
+    parser = add_command(commands, "remove-node", remove_node, "remove a drained, stopped node")
+    parser.add_argument("node", type=int, help="node ID")
+
+    parser = add_command(commands, "recover", recover_catalog, "rebuild a lost catalog")
+    parser.add_argument("--dry-run", action="store_true", help="report without writing")
+    parser.add_argument(
+        "--force", action="store_true", help="restore the last known state even if it may be stale"
+    )
+
+
+def drain_node(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client:
+        if arguments.cancel:
+            client.cancel_drain(arguments.node)
+        else:
+            client.drain_node(arguments.node, timeout=arguments.timeout)
+    _print_node_state(arguments, "active" if arguments.cancel else "drained")
+
+
+def remove_node(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client:
+        client.remove_node(arguments.node)
+    _print_node_state(arguments, "removed")
+
+
+def recover_catalog(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client:
+        report = client.recover_catalog(force=arguments.force, dry_run=arguments.dry_run)
+    rows = {
+        "Recoverable arrays" if arguments.dry_run else "Recovered arrays": report.arrays,
+        "Arrays that may be stale or lost": report.unverified_arrays,
+        "Nodes without a complete commit log": list(map(str, report.missing_nodes)),
+    }
+    lines = (f"{label}: {', '.join(names) or 'none'}" for label, names in rows.items())
+    print_result(arguments, report, "\n".join(lines))
+
+
+def _print_node_state(arguments: argparse.Namespace, state: str) -> None:
+    node = arguments.node
+    print_result(arguments, {"node": node, "state": state}, f"Node {node} is {state}.")

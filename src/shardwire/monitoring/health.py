@@ -1,0 +1,44 @@
+"""Whether this node can serve: its worker answers and it can read the catalog."""
+
+import asyncio
+
+import msgspec
+
+from shardwire.cluster.messages import NodeUsage
+from shardwire.cluster.status import fetch_worker_usage
+from shardwire.context import ControlContext
+from shardwire.errors import CatalogUnavailableError, DataUnavailableError
+from shardwire.rpc.endpoint import Caller
+
+_WORKER_TIMEOUT_SECONDS = 1.5
+
+
+class Health(msgspec.Struct, frozen=True):
+    # None if the worker does not answer.
+    usage: NodeUsage | None
+    catalog_error: CatalogUnavailableError | None
+
+
+async def check_health(context: ControlContext) -> Health:
+    async def check_catalog() -> CatalogUnavailableError | None:
+        try:
+            await context.catalog.get_revision()
+        except CatalogUnavailableError as error:
+            return error
+        return None
+
+    usage, catalog_error = await asyncio.gather(
+        fetch_worker_usage(context, _WORKER_TIMEOUT_SECONDS), check_catalog()
+    )
+    return Health(usage, catalog_error)
+
+
+async def render_health(context: ControlContext, caller: Caller) -> bytes:
+    """Raise DataUnavailableError, which the server sends as HTTP 503, unless healthy."""
+    config = context.config
+    health = await check_health(context)
+    if health.catalog_error is not None:
+        raise health.catalog_error
+    if health.usage is None:
+        raise DataUnavailableError(f"the worker of node {config.node} does not answer")
+    return msgspec.json.encode({"status": "ok", "cluster": config.cluster, "node": config.node})

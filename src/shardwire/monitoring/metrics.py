@@ -1,0 +1,107 @@
+"""One node's Prometheus metrics. Only the leader measures the cluster-wide ones."""
+
+from contextlib import suppress
+
+from prometheus_client import (
+    CollectorRegistry,
+    Counter,
+    Histogram,
+    ProcessCollector,
+    generate_latest,
+)
+from prometheus_client.core import GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from shardwire.arrays.pins import PIN_PREFIX
+from shardwire.arrays.records import ARRAY_PREFIX
+from shardwire.context import ControlContext
+from shardwire.errors import DataUnavailableError
+from shardwire.maintenance.collection import get_missing_bytes
+from shardwire.maintenance.repair import measure_under_replicated_bytes
+from shardwire.monitoring.health import check_health
+from shardwire.rpc.endpoint import Caller
+from shardwire.transfer.records import ACTIVE_PREFIX
+
+_LATENCY_BUCKETS = (0.005, 0.025, 0.1, 0.25, 0.5, 1, 2, 10)
+_GAUGE_DESCRIPTIONS = {
+    "catalog_up": "Whether this node can read the catalog.",
+    "worker_up": "Whether this node's worker process answers.",
+    "memory_used_bytes": "Bytes of blocks in this node's store.",
+    "memory_reserved_bytes": "Bytes reserved for writes and transfers in progress.",
+    "memory_budget_bytes": "This node's memory budget.",
+    "missing_bytes": "Copies that this node lost and has not restored yet.",
+    "cluster_nodes": "Members of the cluster.",
+    "cluster_live_nodes": "Members that answer heartbeats.",
+    "cluster_arrays": "Arrays in the catalog.",
+    "cluster_pins": "Pins held by transfers, reads and queries.",
+    "cluster_active_transfers": "Unfinished transfers into this cluster.",
+    "cluster_under_replicated_bytes": "Stored bytes that lack a copy.",
+}
+_COUNTED_PREFIXES = {
+    "cluster_arrays": ARRAY_PREFIX,
+    "cluster_pins": PIN_PREFIX,
+    "cluster_active_transfers": ACTIVE_PREFIX,
+}
+
+
+class NodeMetrics(Collector):
+    def __init__(self, context: ControlContext) -> None:
+        self._context = context
+        self._gauges: dict[str, int] = {}
+        self._registry = CollectorRegistry()
+        self._registry.register(self)
+        ProcessCollector(registry=self._registry)
+        self._durations = Histogram(
+            "shardwire_request_duration_seconds",
+            "Duration of control requests.",
+            ["endpoint"],
+            buckets=_LATENCY_BUCKETS,
+            registry=self._registry,
+        )
+        self._errors = Counter(
+            "shardwire_request_errors",
+            "Control requests that failed.",
+            ["endpoint", "error"],
+            registry=self._registry,
+        )
+
+    def observe_request(self, endpoint: str, seconds: float, error_name: str | None) -> None:
+        self._durations.labels(endpoint).observe(seconds)
+        if error_name is not None:
+            self._errors.labels(endpoint, error_name).inc()
+
+    def collect(self) -> list[Metric]:
+        return [
+            GaugeMetricFamily(f"shardwire_{name}", _GAUGE_DESCRIPTIONS[name], value)
+            for name, value in self._gauges.items()
+        ]
+
+    async def render_metrics(self, caller: Caller) -> bytes:
+        health = await check_health(self._context)
+        gauges = {
+            "catalog_up": int(health.catalog_error is None),
+            "missing_bytes": await get_missing_bytes(self._context),
+            "worker_up": int(health.usage is not None),
+        }
+        if health.usage is not None:
+            gauges["memory_used_bytes"] = health.usage.used_bytes
+            gauges["memory_reserved_bytes"] = health.usage.reserved_bytes
+            gauges["memory_budget_bytes"] = health.usage.budget_bytes
+        if health.catalog_error is None and self._context.membership.is_leader():
+            with suppress(DataUnavailableError):
+                gauges |= await self._measure_cluster()
+        self._gauges = gauges
+        return generate_latest(self._registry)
+
+    async def _measure_cluster(self) -> dict[str, int]:
+        context = self._context
+        members = context.membership.list_members()
+        entries = await context.catalog.list_prefixes(_COUNTED_PREFIXES.values(), keys_only=True)
+        return {
+            "cluster_nodes": len(members),
+            "cluster_live_nodes": sum(member.is_alive for member in members),
+            "cluster_under_replicated_bytes": await measure_under_replicated_bytes(context),
+        } | {
+            name: sum(entry.key.startswith(prefix) for entry in entries)
+            for name, prefix in _COUNTED_PREFIXES.items()
+        }
