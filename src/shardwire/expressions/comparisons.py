@@ -28,7 +28,7 @@ from shardwire.expressions.expression import (
     build_call,
     build_null,
     collect_outcomes,
-    share_result,
+    reuse_operand,
 )
 from shardwire.expressions.literals import build_physical_array, get_exact_value
 from shardwire.expressions.logic import build_and, build_is_null, build_is_true, build_or
@@ -67,16 +67,25 @@ def build_comparison(name: str, left: Expression, right: Expression) -> Expressi
     return build_call(getattr(pc, name), pa.bool_(), *unify_operands([left, right]))
 
 
+@reuse_operand
+def build_between(operand: Expression, low: Expression, high: Expression) -> Expression:
+    is_above = build_comparison("greater_equal", operand, low)
+    return build_and([is_above, build_comparison("less_equal", operand, high)])
+
+
+@reuse_operand
 def build_not_distinct(left: Expression, right: Expression) -> Expression:
-    left, right = share_result(left), share_result(right)
-    both_null = build_and([build_is_null(left), build_is_null(right)])
-    return build_or([build_is_true(build_comparison("equal", left, right)), both_null])
+    def compare_with_left(right: Expression) -> Expression:
+        both_null = build_and([build_is_null(left), build_is_null(right)])
+        return build_or([build_is_true(build_comparison("equal", left, right)), both_null])
+
+    return reuse_operand(compare_with_left)(right)
 
 
+@reuse_operand
 def build_in(operand: Expression, candidates: Sequence[Expression]) -> Expression:
     if not candidates:
         raise OperandError("IN needs at least one value")
-    operand = share_result(operand)
     constants: list[Expression] = []
     others: list[Expression] = []
     for candidate in candidates:

@@ -11,7 +11,12 @@ from shardwire.expressions import functions, literals, logic, strings
 from shardwire.expressions.arithmetic import build_arithmetic, build_negation
 from shardwire.expressions.casts import build_cast, coerce_operand, interpret_string_literal
 from shardwire.expressions.columns import ColumnResolver
-from shardwire.expressions.comparisons import build_comparison, build_in, build_not_distinct
+from shardwire.expressions.comparisons import (
+    build_between,
+    build_comparison,
+    build_in,
+    build_not_distinct,
+)
 from shardwire.expressions.data_types import (
     MAX_DECIMAL_PRECISION,
     Kind,
@@ -23,10 +28,9 @@ from shardwire.expressions.expression import (
     Expression,
     build_column,
     build_constant,
-    share_result,
+    reuse_operand,
 )
 from shardwire.expressions.parsing import build_unsupported_error, check_arguments, quote_sql
-from shardwire.limits import MAX_FILTER_DEPTH, check_limit
 
 _BINARY_OPERATORS: dict[type[exp.Expr], Callable[[Expression, Expression], Expression]] = {
     exp.EQ: partial(build_comparison, "equal"),
@@ -79,21 +83,16 @@ class Compiler:
         self.schema = schema
         self.column_indices: set[int] = set()
         self._resolver = ColumnResolver(schema)
-        self._depth = 0
 
     def compile_node(self, node: exp.Expr, target: pa.DataType | None = None) -> Expression:
         """Compile `node` and convert it implicitly to `target`, if that is given."""
         while isinstance(node, exp.Paren):
             node = node.this
-        check_limit("expression depth", self._depth, MAX_FILTER_DEPTH)
-        self._depth += 1
         try:
             result = self._build_expression(node)
             return result if target is None else coerce_operand(result, target)
         except _OPERAND_ERRORS as error:
             raise InvalidRequestError(f"{str(error)[:256]}, in {quote_sql(node)}") from None
-        finally:
-            self._depth -= 1
 
     def _build_expression(self, node: exp.Expr) -> Expression:
         compile_node = self.compile_node
@@ -174,10 +173,9 @@ class Compiler:
 
     def _build_between(self, node: exp.Between) -> Expression:
         check_arguments(node, "this", "low", "high")
-        operand = share_result(self.compile_node(node.this))
-        above_low = build_comparison("greater_equal", operand, self.compile_node(node.args["low"]))
-        below_high = build_comparison("less_equal", operand, self.compile_node(node.args["high"]))
-        return logic.build_and([above_low, below_high])
+        return build_between(
+            *(self.compile_node(node.args[name]) for name in ("this", "low", "high"))
+        )
 
     def _build_like(self, node: exp.Expr, escape: str | None) -> Expression:
         operand, pattern = self.compile_node(node.this), self.compile_node(node.expression)
@@ -187,12 +185,16 @@ class Compiler:
     def _build_case(self, node: exp.Case) -> Expression:
         branches = node.args["ifs"]
         conditions = [self.compile_node(branch.this) for branch in branches]
-        if node.this is not None:
-            operand = share_result(self.compile_node(node.this))
-            conditions = [build_comparison("equal", operand, value) for value in conditions]
-        results = [branch.args["true"] for branch in branches]
-        results.append(node.args.get("default") or exp.Null())
-        return logic.build_case(conditions, list(map(self.compile_node, results)))
+        results = [self.compile_node(branch.args["true"]) for branch in branches]
+        results.append(self.compile_node(node.args.get("default") or exp.Null()))
+        if node.this is None:
+            return logic.build_case(conditions, results)
+
+        def compare_branches(operand: Expression) -> Expression:
+            comparisons = [build_comparison("equal", operand, value) for value in conditions]
+            return logic.build_case(comparisons, results)
+
+        return reuse_operand(compare_branches)(self.compile_node(node.this))
 
     def _build_cast(self, node: exp.Cast) -> Expression:
         check_arguments(node, "this", "to")

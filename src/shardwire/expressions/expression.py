@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
+from typing import Concatenate, ParamSpec
 
 import pyarrow as pa
 
@@ -12,6 +13,7 @@ from shardwire.expressions.data_types import Kind, OperandError, get_kind
 from shardwire.expressions.rows import Rows
 from shardwire.limits import MAX_VALUE_BYTES, check_limit
 
+Parameters = ParamSpec("Parameters")
 GetStatistics = Callable[[int], Statistics]
 # The values that a predicate may have on some row of a block. None stands for NULL.
 Outcomes = frozenset[bool | None]
@@ -75,11 +77,29 @@ def build_call(
     return Expression(result_type, evaluate)
 
 
-def share_result(operand: Expression) -> Expression:
-    """Evaluate an operand that is used repeatedly only once, so nesting is not exponential."""
-    if operand.constant is not None or operand.column_index is not None:
-        return operand
-    return replace(operand, evaluate=lambda rows: rows.evaluate_once(operand.evaluate))
+def reuse_operand(
+    build: Callable[Concatenate[Expression, Parameters], Expression],
+) -> Callable[Concatenate[Expression, Parameters], Expression]:
+    """Decorate a builder that uses its first operand repeatedly, so that it is evaluated once.
+
+    Otherwise nested uses would take exponential time.
+    """
+
+    def build_with_cache(
+        operand: Expression, /, *args: Parameters.args, **kwargs: Parameters.kwargs
+    ) -> Expression:
+        if operand.constant is not None or operand.column_index is not None:
+            return build(operand, *args, **kwargs)
+        cached = replace(operand, evaluate=lambda rows: rows.get_binding(operand))
+        result = build(cached, *args, **kwargs)
+
+        def evaluate(rows: Rows) -> pa.Array:
+            with rows.bind_array(operand, operand.evaluate(rows)):
+                return result.evaluate(rows)
+
+        return replace(result, evaluate=evaluate)
+
+    return build_with_cache
 
 
 def collect_outcomes(statistics: Statistics, may_be_true: bool, may_be_false: bool) -> Outcomes:

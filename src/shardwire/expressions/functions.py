@@ -12,7 +12,7 @@ from shardwire.expressions.arithmetic import promote_number
 from shardwire.expressions.casts import build_cast, coerce_operand, round_decimals
 from shardwire.expressions.comparisons import build_comparison
 from shardwire.expressions.data_types import OperandError, build_decimal_type, widen_to_decimal
-from shardwire.expressions.expression import Expression, build_call, build_null, share_result
+from shardwire.expressions.expression import Expression, build_call, build_null, reuse_operand
 from shardwire.expressions.logic import build_case, build_coalesce
 
 _TIME_UNITS = ("year", "quarter", "month", "week", "day", "hour", "minute", "second")
@@ -67,8 +67,8 @@ def _build_float_call(
     return build_call(function, result_type, *floats)
 
 
+@reuse_operand
 def _build_nullif(operand: Expression, other: Expression) -> Expression:
-    operand = share_result(operand)
     is_equal = build_comparison("equal", operand, other)
     return build_case([is_equal], [build_null(operand.type), operand])
 

@@ -5,7 +5,7 @@ import sys
 from sqlglot import exp
 from sqlglot.dialects.duckdb import DuckDB
 from sqlglot.errors import ParseError
-from sqlglot.tokens import Token, TokenType
+from sqlglot.tokenizer_core import Token, TokenType
 
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import MAX_FILTER_DEPTH, check_limit
@@ -15,7 +15,9 @@ _MAX_EXCERPT_LENGTH = 80
 # The parser backtracks, which takes exponential time on some nested inputs.
 _MAX_BACKTRACKED_NODE_COUNT = 4096
 _PARSER_FRAMES_PER_LEVEL = 40
+_LEVEL_FREE_NODES = (exp.Paren, exp.Column, exp.Identifier, exp.Literal, exp.Boolean)
 
+# The parser is recursive, and the default limit ends it well before MAX_FILTER_DEPTH.
 sys.setrecursionlimit(
     max(sys.getrecursionlimit(), 1000 + MAX_FILTER_DEPTH * _PARSER_FRAMES_PER_LEVEL)
 )
@@ -41,6 +43,7 @@ def parse_sql(text: str, kind: str, max_length: int) -> exp.Expr:
         raise InvalidRequestError(
             f"{kind} {_shorten(text)!r} has {len(statements)} statements, expected 1"
         )
+    _check_tree_depth(statements[0], kind)
     return statements[0]
 
 
@@ -88,6 +91,18 @@ def _check_nesting(tokens: list[Token], kind: str) -> None:
                 f"lists, structs and subscripts are not supported: {token.text!r} "
                 f"at line {token.line}, column {token.col} of the {kind}"
             )
+
+
+def _check_tree_depth(root: exp.Expr, kind: str) -> None:
+    """Count the nested operators. A chain of ANDs or of ORs is one level, however long."""
+    stack = [(root, 0)]
+    while stack:
+        node, depth = stack.pop()
+        is_chained = isinstance(node, exp.And | exp.Or) and node.same_parent
+        depth += not (is_chained or isinstance(node, _LEVEL_FREE_NODES))
+        if depth > MAX_FILTER_DEPTH:
+            check_limit(f"{kind} depth", depth, MAX_FILTER_DEPTH)
+        stack += [(child, depth) for child in node.iter_expressions()]
 
 
 def _describe_syntax_error(error: Exception) -> str:

@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterator
+from contextlib import contextmanager
 
 import pyarrow as pa
 
@@ -13,7 +14,7 @@ GetBlock = Callable[[int], Block]
 
 
 class Rows:
-    """A batch of rows. Each column, and each shared subexpression, is computed at most once."""
+    """A batch of rows. Each column is loaded at most once."""
 
     def __init__(self, row_count: int, load_column: Callable[[int], pa.Array]) -> None:
         self.row_count = row_count
@@ -45,14 +46,20 @@ class Rows:
             self._arrays[index] = self._load_column(index)
         return self._arrays[index]
 
-    def evaluate_once(self, evaluate: Callable[[Rows], pa.Array]) -> pa.Array:
-        if evaluate not in self._arrays:
-            if self._parent and evaluate in self._parent[0]._arrays:
-                parent, indices = self._parent
-                self._arrays[evaluate] = parent._arrays[evaluate].take(indices)
-            else:
-                self._arrays[evaluate] = evaluate(self)
-        return self._arrays[evaluate]
+    @contextmanager
+    def bind_array(self, key: Hashable, array: pa.Array) -> Iterator[None]:
+        """Make a computed array available to `get_binding`, also in subsets of these rows."""
+        self._arrays[key] = array
+        try:
+            yield
+        finally:
+            del self._arrays[key]
+
+    def get_binding(self, key: Hashable) -> pa.Array:
+        if key in self._arrays or self._parent is None:
+            return self._arrays[key]
+        parent, indices = self._parent
+        return parent.get_binding(key).take(indices)
 
     def take_rows(self, indices: Indices) -> Rows:
         """Return the subset at the sorted, distinct `indices`."""

@@ -1,0 +1,76 @@
+"""The client's SQL commands: query, update and delete."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from typing import TYPE_CHECKING
+
+from shardwire.client.session import Session
+from shardwire.errors import DataUnavailableError, InvalidRequestError
+from shardwire.query import messages
+
+if TYPE_CHECKING:
+    import pyarrow as pa
+
+# The cluster enforces the time limit. The client waits this much longer for the error.
+_REPLY_MARGIN_SECONDS = 1.0
+
+
+class QueryCommands:
+    _session: Session
+
+    def query(self, sql: str, *, timeout: float | None = None) -> pa.Table:
+        """Run one SELECT on one version of one array.
+
+        `timeout` is the query's time limit in seconds, by default the client's timeout.
+        """
+        # Commands that move no rows start without pyarrow.
+        from shardwire.query.fetch import fetch_table
+
+        _require_text("sql", sql)
+        request = messages.QueryRequest(sql, self._resolve_timeout(timeout))
+
+        def run_query() -> messages.ResultReference:
+            call_timeout = request.timeout + _REPLY_MARGIN_SECONDS
+            return self._session.control.call(messages.QUERY, request, timeout=call_timeout)
+
+        reference = run_query()
+        try:
+            return fetch_table(self._session.data, reference)
+        except DataUnavailableError:
+            # The node failed while it held the result.
+            return fetch_table(self._session.data, run_query())
+
+    def update(self, name: str, assignments: Mapping[str, str], *, where: str | None = None) -> int:
+        """Atomically set columns to SQL expressions, and return the count of matching rows.
+
+        Every expression sees the row as it was before the update.
+        """
+        if not isinstance(assignments, Mapping):
+            raise InvalidRequestError("assignments must map column names to SQL expressions")
+        for column, expression in assignments.items():
+            _require_text(f"assignments[{column!r}]", expression)
+        if where is not None:
+            _require_text("where", where)
+        return self._mutate_array(name, messages.Mutation(where, tuple(assignments.items())))
+
+    def delete(self, name: str, *, where: str) -> int:
+        """Atomically delete the rows for which `where` is true, and return their count."""
+        _require_text("where", where)
+        return self._mutate_array(name, messages.Mutation(where, None))
+
+    def _mutate_array(self, name: str, mutation: messages.Mutation) -> int:
+        intent_id = self._session.open_intent(name)
+        request = messages.MutateRequest(name, intent_id, mutation, self._resolve_timeout(None))
+        endpoint = messages.DELETE if mutation.assignments is None else messages.UPDATE
+        return self._session.commit_intent(endpoint, request).row_count
+
+    def _resolve_timeout(self, timeout: float | None) -> float:
+        return min(
+            self._session.timeout if timeout is None else timeout, messages.MAX_TIMEOUT_SECONDS
+        )
+
+
+def _require_text(parameter: str, value: object) -> None:
+    if not isinstance(value, str):
+        raise InvalidRequestError(f"{parameter} must be SQL text, not {type(value).__name__}")

@@ -1,0 +1,17 @@
+"""Resolves a result reference. Clients and coordinators both use it."""
+
+import pyarrow as pa
+
+from shardwire.query.messages import FETCH_RESULT, FetchResultRequest, ResultReference
+from shardwire.rpc.data_client import DataClient
+
+_INACTIVITY_TIMEOUT = 5.0
+_READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
+
+
+def fetch_table(client: DataClient, reference: ResultReference) -> pa.Table:
+    data: bytes | memoryview = reference.data
+    if reference.holder is not None:
+        request = FetchResultRequest(reference.result_id)
+        _, data = client.call(reference.holder, FETCH_RESULT, request, timeout=_INACTIVITY_TIMEOUT)
+    return pa.ipc.open_stream(pa.py_buffer(data), options=_READ_OPTIONS).read_all()

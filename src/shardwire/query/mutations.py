@@ -1,0 +1,121 @@
+"""A worker's two roles in an update or delete: rewriting its extents, and assembling shards."""
+
+import threading
+from collections import ChainMap, defaultdict
+from collections.abc import Mapping, MutableMapping, Sequence
+from dataclasses import dataclass
+
+from cachetools import TTLCache
+
+from shardwire.arrays.manifests import load_manifest, save_manifest
+from shardwire.arrays.messages import ShardProof, StagedShard, WriteTicket
+from shardwire.context import WorkerContext
+from shardwire.model import Extent, NodeAddress, Shard
+from shardwire.query import messages
+from shardwire.query.messages import MutationTaskRequest, MutationTaskResponse, Task
+from shardwire.query.replacement import ReplacementWriter
+from shardwire.query.rewrite import compile_mutation
+from shardwire.query.scatter import Scan, Scatter, TaskResult
+from shardwire.query.tasks import Match, TaskRunner
+from shardwire.rpc.data_server import DataCall
+
+_MAX_CACHED_REWRITE_COUNT = 65_536
+_REWRITE_TTL_SECONDS = 600
+
+
+@dataclass(frozen=True, slots=True)
+class _Rewrite:
+    extents: list[Extent]
+    incarnations: set[tuple[int, str]]
+
+
+class MutationService:
+    def __init__(self, context: WorkerContext, scatter: Scatter, runner: TaskRunner) -> None:
+        self._context = context
+        self._scatter = scatter
+        self._runner = runner
+        self._lock = threading.Lock()
+        # After a commit conflict the mutation runs again under the same intent. Extents that the
+        # other writer left alone keep their rewrite, which takes no further time or memory.
+        self._rewrites: MutableMapping[tuple[messages.MutationJob, str], _Rewrite] = TTLCache(
+            _MAX_CACHED_REWRITE_COUNT, _REWRITE_TTL_SECONDS
+        )
+
+    def run_mutation(
+        self, message: messages.RunMutationRequest, call: DataCall
+    ) -> messages.RunMutationResponse:
+        job, version = message.job, message.version
+        plan = compile_mutation(job.mutation, version.schema)
+        responses: dict[Shard, list[MutationTaskResponse]] = defaultdict(list)
+
+        async def send_task(address: NodeAddress, task: Task) -> TaskResult:
+            task_request = MutationTaskRequest(task, job)
+            response = await self._scatter.call_worker(address, messages.MUTATE_SHARD, task_request)
+
+            async def accept_response() -> None:
+                responses[task.shard].append(response)
+
+            return TaskResult(response.report, accept_response)
+
+        self._scatter.run_scan(Scan(version, plan.filter, message.timeout, send_task))
+        changed_shards = {
+            index: self._stage_shard(job.ticket, shard, responses[shard])
+            for index, shard in enumerate(version.shards)
+            if any(response.row_count for response in responses[shard])
+        }
+        row_count = sum(response.row_count for group in responses.values() for response in group)
+        return messages.RunMutationResponse(changed_shards, row_count)
+
+    def mutate_shard(self, message: MutationTaskRequest, call: DataCall) -> MutationTaskResponse:
+        job, task = message.job, message.task
+        plan = compile_mutation(job.mutation, job.ticket.schema)
+        writer = ReplacementWriter(self._context, self._scatter.liveness, message)
+        rewrites: dict[int, _Rewrite] = {}
+        row_count = 0
+
+        def rewrite_match(match: Match) -> bool:
+            nonlocal row_count
+            key = (job, match.extent.id)
+            with self._lock:
+                rewrite = self._rewrites.get(key)
+            if rewrite is None:
+                blocks = plan.rewrite_blocks(match.get_block, match.extent.row_count, match.indices)
+                rewrite = (
+                    _Rewrite(*writer.write_extents(match, blocks))
+                    if blocks
+                    else _Rewrite([], set())
+                )
+                with self._lock:
+                    self._rewrites[key] = rewrite
+            rewrites[match.extent_index] = rewrite
+            row_count += match.row_count
+            return True
+
+        report = self._runner.run_task(task, plan.filter, rewrite_match)
+        replacements = {index: rewrite.extents for index, rewrite in rewrites.items()}
+        incarnations = {pair for rewrite in rewrites.values() for pair in rewrite.incarnations}
+        if task.extent_indices is not None or report.missing:
+            return MutationTaskResponse(report, row_count, None, replacements, incarnations)
+        shard = self._replace_extents(job.ticket, task.shard, replacements)
+        return MutationTaskResponse(report, row_count, shard, {}, incarnations)
+
+    def _stage_shard(
+        self, ticket: WriteTicket, shard: Shard, responses: Sequence[MutationTaskResponse]
+    ) -> StagedShard:
+        replacements = ChainMap(*(response.replacements for response in responses))
+        changed = responses[0].shard or self._replace_extents(ticket, shard, replacements)
+        incarnations = {pair for response in responses for pair in response.incarnations}
+        proof = ShardProof(ticket.intent_id, changed, sorted(incarnations))
+        return StagedShard(shard.node, self._context.signer.sign(proof))
+
+    def _replace_extents(
+        self, ticket: WriteTicket, shard: Shard, replacements: Mapping[int, Sequence[Extent]]
+    ) -> Shard:
+        if not replacements:
+            return shard
+        extents = [
+            replacement
+            for index, extent in enumerate(load_manifest(self._context, shard))
+            for replacement in replacements.get(index, (extent,))
+        ]
+        return save_manifest(self._context, ticket.intent_id, shard.node, extents, ticket.replicas)

@@ -1,0 +1,142 @@
+"""Stores the extents that replace an updated extent, with all their copies."""
+
+import math
+from collections.abc import Mapping
+from itertools import accumulate, pairwise
+
+import numpy as np
+from msgspec.structs import replace
+
+from shardwire.arrays.layout import MAX_EXTENT_BYTES
+from shardwire.arrays.messages import ExtentProof
+from shardwire.arrays.placement import is_writable
+from shardwire.arrays.upload import Uploader
+from shardwire.checksum import compute_checksum
+from shardwire.context import WorkerContext
+from shardwire.encoding import Block, gather_blocks, get_logical_bytes, get_row_count
+from shardwire.errors import CorruptDataError, DataUnavailableError, NodeUnreachableError
+from shardwire.model import Extent, generate_id
+from shardwire.query.liveness import Liveness
+from shardwire.query.messages import (
+    DERIVE_EXTENT,
+    DeriveExtentRequest,
+    DeriveExtentResponse,
+    MutationTaskRequest,
+)
+from shardwire.query.tasks import Match
+from shardwire.rpc.data_server import DataCall
+from shardwire.schema import deserialize_schema
+
+_DERIVE_TIMEOUT = 0.5
+# An extent may grow to this size before it is split, because a split shares no blocks.
+_SPLIT_THRESHOLD_BYTES = 2 * MAX_EXTENT_BYTES
+
+
+class ReplacementWriter:
+    def __init__(
+        self, context: WorkerContext, liveness: Liveness, request: MutationTaskRequest
+    ) -> None:
+        self._context = context
+        self._liveness = liveness
+        self._ticket = request.job.ticket
+        self._task = request.task
+
+    def write_extents(
+        self, match: Match, changed_blocks: Mapping[int, Block]
+    ) -> tuple[list[Extent], set[tuple[int, str]]]:
+        """Return the new extents, and the store incarnation of each of their holders."""
+        blocks = [
+            changed_blocks[index] if index in changed_blocks else match.get_block(index)
+            for index in range(len(deserialize_schema(self._ticket.schema)))
+        ]
+        pieces = _split_blocks(blocks)
+        if len(pieces) == 1:
+            extent = Extent(
+                generate_id(),
+                get_row_count(blocks[0]),
+                sum(map(get_logical_bytes, blocks)),
+                sum(map(len, blocks)),
+                match.extent.holders,
+            )
+            if incarnations := self._derive_on_holders(match.extent, extent.id, changed_blocks):
+                return [extent], incarnations
+        return self._upload_pieces(pieces, match.extent_index)
+
+    def _derive_on_holders(
+        self, base: Extent, extent_id: str, changed_blocks: Mapping[int, Block]
+    ) -> set[tuple[int, str]] | None:
+        """Send only the changed blocks. Returns None unless all of the base's holders take them."""
+        context, intent_id = self._context, self._ticket.intent_id
+        writable = {
+            member.node for member in context.directory.list_members() if is_writable(member)
+        }
+        writable -= self._liveness.list_suspects()
+        if len(base.holders) < self._ticket.replicas or not writable.issuperset(base.holders):
+            return None
+        blocks = list(changed_blocks.values())
+        sizes, checksums = list(map(len, blocks)), list(map(compute_checksum, blocks))
+        request = DeriveExtentRequest(
+            intent_id, extent_id, base.id, list(changed_blocks), sizes, checksums
+        )
+        incarnations = set()
+        for node in base.holders:
+            try:
+                if node == context.config.node:
+                    context.store.derive(intent_id, extent_id, base.id, changed_blocks)
+                    incarnations.add((node, context.store.incarnation))
+                    continue
+                address = context.directory.get_address(node)
+                response, _ = context.rpc.call(
+                    address, DERIVE_EXTENT, request, timeout=_DERIVE_TIMEOUT, payload=blocks
+                )
+                incarnations.add((node, response.incarnation))
+            except DataUnavailableError as error:
+                if isinstance(error, NodeUnreachableError):
+                    self._liveness.suspect_node(node)
+                return None
+        return incarnations
+
+    def _upload_pieces(
+        self, pieces: list[list[Block]], extent_index: int
+    ) -> tuple[list[Extent], set[tuple[int, str]]]:
+        """Store whole extents on any writable nodes, as a write does."""
+        context, ticket, task = self._context, self._ticket, self._task
+        suspects = self._liveness.list_suspects()
+        members = [
+            replace(member, is_alive=member.node not in suspects)
+            for member in context.directory.list_members()
+        ]
+        uploader = Uploader(
+            context.rpc, members, context.signer.sign(ticket), ticket.replicas, task.timeout
+        )
+        staged = [uploader.upload_extent(piece, task.shard.node, extent_index) for piece in pieces]
+        proofs = [
+            context.signer.verify(proof, ExtentProof) for each in staged for proof in each.proofs
+        ]
+        incarnations = {(proof.extent.holders[0], proof.incarnation) for proof in proofs}
+        return [each.extent for each in staged], incarnations
+
+
+def derive_extent(
+    context: WorkerContext, request: DeriveExtentRequest, call: DataCall
+) -> DeriveExtentResponse:
+    payload = np.frombuffer(call.payload, np.uint8)
+    offsets = accumulate(request.block_sizes, initial=0)
+    blocks = [payload[start:stop] for start, stop in pairwise(offsets)]
+    if list(map(compute_checksum, blocks)) != request.checksums:
+        raise CorruptDataError(f"the blocks of extent {request.extent_id} fail their checksums")
+    changed_blocks = dict(zip(request.column_indices, blocks, strict=True))
+    context.store.derive(request.intent_id, request.extent_id, request.base_id, changed_blocks)
+    return DeriveExtentResponse(context.store.incarnation)
+
+
+def _split_blocks(blocks: list[Block]) -> list[list[Block]]:
+    row_count, logical_bytes = get_row_count(blocks[0]), sum(map(get_logical_bytes, blocks))
+    if row_count == 1 or logical_bytes <= _SPLIT_THRESHOLD_BYTES:
+        return [blocks]
+    piece_count = min(row_count, math.ceil(logical_bytes / MAX_EXTENT_BYTES))
+    return [
+        piece
+        for indices in np.array_split(np.arange(row_count, dtype=np.int32), piece_count)
+        for piece in _split_blocks(gather_blocks([(blocks, indices)]))
+    ]

@@ -1,0 +1,89 @@
+"""Computes the blocks that an update or a delete makes of one extent."""
+
+from collections.abc import Mapping, Sequence
+from functools import lru_cache
+
+import numpy as np
+import pyarrow as pa
+
+from shardwire.encoding import Block, Indices, encode_column, gather_blocks
+from shardwire.errors import InvalidRequestError
+from shardwire.expressions import compile_filter, resolve_columns
+from shardwire.expressions.compiler import Compiler
+from shardwire.expressions.data_types import get_compute_type
+from shardwire.expressions.expression import Expression, report_evaluation_errors
+from shardwire.expressions.parsing import parse_sql
+from shardwire.expressions.rows import GetBlock, Rows
+from shardwire.limits import MAX_QUERY_LENGTH, check_limit
+from shardwire.query.messages import Mutation
+from shardwire.schema import deserialize_schema
+
+
+class MutationPlan:
+    """Immutable, so threads can share it."""
+
+    def __init__(self, mutation: Mutation, schema: pa.Schema) -> None:
+        self.filter = None if mutation.where is None else compile_filter(mutation.where, schema)
+        self._schema = schema
+        self._assignments = None
+        if mutation.assignments is not None:
+            self._assignments = _compile_assignments(mutation.assignments, schema)
+
+    def rewrite_blocks(
+        self, get_block: GetBlock, row_count: int, indices: Indices | None
+    ) -> Mapping[int, Block]:
+        """Return the changed blocks by column, given the matching rows. Empty if no row remains."""
+        if self._assignments is None:
+            if indices is None:
+                return {}
+            remaining = np.delete(np.arange(row_count, dtype=np.int32), indices)
+            blocks = list(map(get_block, range(len(self._schema))))
+            return dict(enumerate(gather_blocks([(blocks, remaining)])))
+
+        all_rows = Rows.from_blocks(self._schema, get_block, row_count)
+        matching_rows = Rows.from_blocks(self._schema, get_block, row_count, indices)
+        replacements = {}
+        for index, expression in self._assignments.items():
+            field = self._schema.field(index)
+            with report_evaluation_errors(f"the assignment to column {field.name!r}"):
+                values = expression.evaluate(matching_rows)
+                if values.null_count and not field.nullable:
+                    raise InvalidRequestError(f"cannot assign NULL to non-nullable {field.name!r}")
+                if indices is not None:
+                    values = _replace_rows(all_rows.get_column(index), indices, values)
+                # All forms of a string type have the same blocks, unlike the widths of a decimal.
+                is_decimal = pa.types.is_decimal(field.type)
+                replacements[index] = encode_column(
+                    values.cast(field.type) if is_decimal else values
+                )
+        return replacements
+
+
+@lru_cache(maxsize=16)
+def compile_mutation(mutation: Mutation, serialized_schema: bytes) -> MutationPlan:
+    return MutationPlan(mutation, deserialize_schema(serialized_schema))
+
+
+def _compile_assignments(
+    assignments: Sequence[tuple[str, str]], schema: pa.Schema
+) -> dict[int, Expression]:
+    if not assignments:
+        raise InvalidRequestError("assignments must name at least one column")
+    names, texts = zip(*assignments, strict=True)
+    check_limit("total length of the assignments", sum(map(len, texts)), MAX_QUERY_LENGTH)
+    compiler = Compiler(schema)
+    expressions = {}
+    for index, text in zip(resolve_columns(schema, names), texts, strict=True):
+        field = schema.field(index)
+        try:
+            node = parse_sql(text, "expression", MAX_QUERY_LENGTH)
+            expressions[index] = compiler.compile_node(node, get_compute_type(field.type))
+        except InvalidRequestError as error:
+            raise InvalidRequestError(f"cannot assign to column {field.name!r}: {error}") from None
+    return expressions
+
+
+def _replace_rows(column: pa.Array, indices: Indices, values: pa.Array) -> pa.Array:
+    sources = np.arange(len(column), dtype=np.int32)
+    sources[indices] = np.arange(len(column), len(column) + len(indices))
+    return pa.concat_arrays([column, values]).take(sources)

@@ -1,0 +1,215 @@
+"""Parses a SELECT statement, refuses unsupported clauses and resolves its names."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import pyarrow as pa
+from sqlglot import exp
+
+from shardwire.errors import InvalidRequestError
+from shardwire.expressions.columns import ColumnResolver
+from shardwire.expressions.parsing import (
+    build_unsupported_error,
+    check_arguments,
+    format_sql,
+    parse_sql,
+    quote_sql,
+)
+from shardwire.limits import MAX_COLUMN_COUNT, MAX_QUERY_LENGTH, check_limit
+
+_SUPPORTED_CLAUSES = frozenset(
+    {"expressions", "distinct", "from_", "where", "group", "having", "order", "limit", "offset"}
+)
+
+
+@dataclass(frozen=True)
+class SortKey:
+    node: exp.Expr
+    is_descending: bool
+    nulls_first: bool
+
+
+@dataclass(frozen=True)
+class Statement:
+    """A SELECT in which every star, alias and ordinal is replaced by what it refers to."""
+
+    names: list[str]
+    outputs: list[exp.Expr]
+    is_distinct: bool
+    where: exp.Expr | None
+    # None if the statement does not aggregate.
+    group_keys: list[exp.Expr] | None
+    having: exp.Expr | None
+    sort_keys: list[SortKey]
+    limit: int | None
+    offset: int
+
+
+def parse_select(sql: str) -> exp.Select:
+    select = parse_sql(sql, "query", MAX_QUERY_LENGTH)
+    if not isinstance(select, exp.Select):
+        keyword = select.key if isinstance(select, exp.Query) else sql.split()[0][:32]
+        raise InvalidRequestError(f"{keyword.upper()} is not supported: a query is one SELECT")
+    for clause, value in select.args.items():
+        if value and clause not in _SUPPORTED_CLAUSES:
+            raise InvalidRequestError(f"{clause.rstrip('s_').upper()} is not supported in a query")
+    for node in select.find_all(exp.Query, exp.Window, exp.Anonymous):
+        if node is not select:
+            raise build_unsupported_error(node)
+    if not select.args.get("from_") or not select.expressions:
+        raise InvalidRequestError("a query needs a select list and FROM with an array name")
+    table = select.args["from_"].this
+    if not isinstance(table, exp.Table) or not isinstance(table.this, exp.Identifier):
+        raise InvalidRequestError(f"{quote_sql(table)} is not supported: FROM needs an array name")
+    check_arguments(table, "this", "db", "catalog", "alias")
+    if alias := table.args.get("alias"):
+        check_arguments(alias, "this")
+    return select
+
+
+def get_array_name(select: exp.Select) -> str:
+    return ".".join(part.name for part in select.args["from_"].this.parts)
+
+
+def resolve_statement(select: exp.Select, schema: pa.Schema) -> Statement:
+    """Resolve the names in `select`, which is modified, against the schema of its array."""
+    scope = _Scope(select, schema)
+    clauses = select.args
+    if distinct := clauses.get("distinct"):
+        check_arguments(distinct)
+    where = scope.resolve_names(clauses["where"].this) if clauses.get("where") else None
+    keys = scope.resolve_group_keys(clauses["group"]) if clauses.get("group") else []
+    having = None
+    if clauses.get("having"):
+        having = scope.resolve_names(clauses["having"].this, lambda column: column not in keys)
+    sort_keys = list(map(scope.resolve_sort_key, clauses["order"])) if clauses.get("order") else []
+    computed = [*scope.outputs, *(key.node for key in sort_keys)]
+    is_aggregated = keys or having or any(node.find(exp.AggFunc) for node in computed)
+    return Statement(
+        names=scope.names,
+        outputs=scope.outputs,
+        is_distinct=bool(distinct),
+        where=where,
+        group_keys=keys if is_aggregated else None,
+        having=having,
+        sort_keys=sort_keys,
+        limit=_parse_row_count(clauses.get("limit")),
+        offset=_parse_row_count(clauses.get("offset")) or 0,
+    )
+
+
+class _Scope:
+    """The array's columns and the select list, to which the other clauses can refer."""
+
+    def __init__(self, select: exp.Select, schema: pa.Schema) -> None:
+        self._schema = schema
+        self._resolver = ColumnResolver(schema)
+        self._qualifier = select.args["from_"].this.alias_or_name
+        self._aliases: dict[str, exp.Expr] = {}
+        self._copied_node_count = 0
+        self.names: list[str] = []
+        self.outputs: list[exp.Expr] = []
+        for item in select.expressions:
+            self._add_output(item)
+            check_limit("result column count", len(self.outputs), MAX_COLUMN_COUNT)
+
+    def resolve_names(
+        self, root: exp.Expr, prefers_alias: Callable[[exp.Expr], bool] = lambda _: False
+    ) -> exp.Expr:
+        """Resolve each name to a column or an alias. `prefers_alias` decides if it is both."""
+        root = root.unnest()
+        for column in list(root.find_all(exp.Column)):
+            resolved = self._resolve_column(column, prefers_alias)
+            if column is root:
+                return resolved
+            column.replace(resolved)
+        return root
+
+    def resolve_group_keys(self, group: exp.Group) -> list[exp.Expr]:
+        check_arguments(group, "expressions", "all")
+        if group.args.get("all") and not group.expressions:
+            return [output for output in self.outputs if not output.find(exp.AggFunc)]
+        return [self._find_by_ordinal(key) or self.resolve_names(key) for key in group.expressions]
+
+    def resolve_sort_key(self, key: exp.Ordered) -> SortKey:
+        check_arguments(key, "this", "desc", "nulls_first")
+        is_bare_name = isinstance(key.this, exp.Column)
+        node = self._find_by_ordinal(key.this) or self.resolve_names(
+            key.this, lambda _: is_bare_name
+        )
+        return SortKey(node, bool(key.args.get("desc")), bool(key.args.get("nulls_first")))
+
+    def _add_output(self, item: exp.Expr) -> None:
+        if isinstance(item, exp.Column) and item.is_star:
+            self._check_qualifier(item)
+            item = item.this
+        if isinstance(item, exp.Star):
+            check_arguments(item)
+            self.names += self._schema.names
+            self.outputs += map(_build_column, self._schema.names)
+            return
+        name = item.alias or (None if isinstance(item, exp.Column) else format_sql(item))
+        output = self.resolve_names(item.unalias())
+        self.names.append(name or output.name)
+        self.outputs.append(output)
+        if item.alias:
+            self._aliases[item.alias.casefold()] = output
+
+    def _resolve_column(
+        self, column: exp.Column, prefers_alias: Callable[[exp.Expr], bool]
+    ) -> exp.Expr:
+        self._check_qualifier(column)
+        aliased = None if column.table else self._aliases.get(column.name.casefold())
+        if aliased and not self._resolver.list_matches(column.name):
+            return self._copy_output(aliased)
+        resolved = _build_column(self._schema.field(self._resolver.get_index(column.name)).name)
+        if aliased and prefers_alias(resolved) and not column.find_ancestor(exp.AggFunc):
+            return self._copy_output(aliased)
+        return resolved
+
+    def _check_qualifier(self, column: exp.Column) -> None:
+        if column.table and column.table.casefold() != self._qualifier.casefold():
+            raise InvalidRequestError(
+                f"unknown qualifier in {quote_sql(column)}; expected {self._qualifier!r}"
+            )
+
+    def _find_by_ordinal(self, node: exp.Expr) -> exp.Expr | None:
+        ordinal = _parse_natural_number(node)
+        if ordinal is None:
+            return None
+        if not 1 <= ordinal <= len(self.outputs):
+            raise InvalidRequestError(
+                f"position {ordinal} is outside the select list of {len(self.outputs)} columns"
+            )
+        return self._copy_output(self.outputs[ordinal - 1])
+
+    def _copy_output(self, output: exp.Expr) -> exp.Expr:
+        self._copied_node_count += sum(1 for _ in output.walk())
+        check_limit("size of the expanded aliases", self._copied_node_count, MAX_QUERY_LENGTH // 4)
+        return output.copy()
+
+
+def _build_column(name: str) -> exp.Expr:
+    return exp.Column(this=exp.to_identifier(name))
+
+
+def _parse_natural_number(node: exp.Expr | None) -> int | None:
+    is_number = isinstance(node, exp.Literal) and not node.is_string
+    return (
+        int(node.name)
+        if node and is_number and node.name.isdigit() and len(node.name) < 20
+        else None
+    )
+
+
+def _parse_row_count(clause: exp.Expr | None) -> int | None:
+    if clause is None:
+        return None
+    if isinstance(clause, exp.Fetch):
+        raise build_unsupported_error(clause)
+    check_arguments(clause, "expression")
+    row_count = _parse_natural_number(clause.expression)
+    if row_count is None:
+        raise InvalidRequestError(f"{quote_sql(clause)} needs a non-negative integer constant")
+    # The sum of LIMIT and OFFSET has to fit in an int64.
+    return min(row_count, 2**61)
