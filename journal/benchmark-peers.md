@@ -32,6 +32,8 @@ its own thread and borrows idle cores.
   The first timed run is still often the slowest, so use `--warmups 2` for unshaped cases.
 - **CPU per GB depends on the link rate.** Uncompressed Flight used 11.2 CPU s/GB at 200 Mbit/s and
   6.8 at 1 Gbit/s, and MPI used 10.3 and 4.7. Compare CPU costs only within one case.
+- **Checking on threads was slower.** Digests of 1 GB took 5.3 s on eight threads and 0.75 s on
+  one, on a loaded machine: each short Arrow call hands over the GIL. Checks use processes instead.
 - **Arkouda's order** took 2.37 s against 0.79 s on 8 → 3. That is one active stream instead of
   three, as gcd(8, 3) predicts.
 

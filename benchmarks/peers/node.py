@@ -56,5 +56,6 @@ class PeerNode:
                 return len(list(self._pool.map(scan_table, self.received.values())))
             case Release():
                 received, self.received = self.received, {}
-                return list(self._pool.map(build_receipt, received, received.values()))
+                # A digest makes many short Arrow calls, so threads would contend for the GIL.
+                return [build_receipt(rows, table) for rows, table in received.items()]
         raise ValueError(f"this transport does not serve {type(request).__name__} requests")
