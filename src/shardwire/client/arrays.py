@@ -5,6 +5,7 @@ The modules that need pyarrow are imported on first use, so metadata commands st
 
 from __future__ import annotations
 
+import operator
 from collections.abc import Iterable, Sequence
 from typing import TYPE_CHECKING, Any
 
@@ -94,7 +95,8 @@ class ArrayCommands:
         if isinstance(columns, str):
             raise InvalidRequestError(f"columns must be a list of names, not the str {columns!r}")
         names = None if columns is None else list(columns)
-        return open_reader(self._session, OpenReadRequest(name, names, where, version, shard))
+        index = None if shard is None else operator.index(shard)
+        return open_reader(self._session, OpenReadRequest(name, names, where, version, index))
 
     def describe(self, name: str) -> ArrayDescription:
         from shardwire.client.description import describe_version

@@ -5,6 +5,7 @@ from itertools import accumulate
 
 import pyarrow as pa
 
+from shardwire.client.dictionaries import hide_dictionaries
 from shardwire.model import Version
 from shardwire.schema import deserialize_schema
 
@@ -37,7 +38,7 @@ def describe_version(version: Version) -> ArrayDescription:
     offsets = [0, *accumulate(shard.row_count for shard in version.shards)]
     return ArrayDescription(
         name=version.array,
-        schema=deserialize_schema(version.schema),
+        schema=hide_dictionaries(deserialize_schema(version.schema)),
         version=version.id,
         row_count=offsets[-1],
         logical_bytes=sum(shard.logical_bytes for shard in version.shards),

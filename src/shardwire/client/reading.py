@@ -13,6 +13,7 @@ from shardwire.arrays import messages
 from shardwire.arrays.layout import MAX_EXTENT_ROWS
 from shardwire.arrays.messages import OpenReadRequest, ReadPinRequest, ReadPlan
 from shardwire.client.batch_reader import ClosingReader
+from shardwire.client.dictionaries import DictionaryRestorer, hide_dictionaries
 from shardwire.client.lease import start_renewal
 from shardwire.client.parallel import map_parallel
 from shardwire.client.session import RELEASE_TIMEOUT_SECONDS, Session
@@ -34,6 +35,8 @@ from shardwire.schema import deserialize_schema
 _FETCH_THREAD_COUNT = 12
 _COUNT_THREAD_COUNT = 8
 _CHUNK_BYTES = 2 << 20
+# Extends the timeout of a large chunk, which is gathered before its first byte is sent.
+_MIN_BYTES_PER_SECOND = 100e6
 # A read up to this size completes inside `open_reader`, and usually before it would take a pin.
 EAGER_READ_BYTES = 4 << 20
 _PIN_DELAY_SECONDS = 0.5
@@ -126,7 +129,9 @@ class _Scan:
         self._request = request
         self._set_plan(plan)
         schema = deserialize_schema(plan.schema)
-        self.schema = pa.schema([schema.field(i) for i in plan.column_indices], schema.metadata)
+        schema = pa.schema([schema.field(i) for i in plan.column_indices], schema.metadata)
+        self.schema = hide_dictionaries(schema)
+        self._restorer = DictionaryRestorer(schema)
         self._failure_count = 0
         # The shard that is being read, and how many of its selected rows were yielded.
         self._shard_index = 0
@@ -203,7 +208,7 @@ class _Scan:
     def _fetch_chunk(self, chunk: tuple[int, list[Piece]]) -> tuple[int, list[pa.RecordBatch]]:
         shard_index, pieces = chunk
         try:
-            return shard_index, self._fetch_pieces(pieces)
+            return shard_index, list(map(self._restorer.restore_batch, self._fetch_pieces(pieces)))
         except DataUnavailableError as error:
             raise self._build_shard_error(shard_index, error) from error
 
@@ -217,7 +222,8 @@ class _Scan:
             and all(node in piece.holders for piece in pieces)
             and (len(pieces) == 1 or node not in suspects)
         ]
-        timeout = min(get_count_timeout(self._failure_count), self._session.timeout)
+        work_seconds = sum(piece.logical_bytes for piece in pieces) / _MIN_BYTES_PER_SECOND
+        timeout = min(get_count_timeout(self._failure_count) + work_seconds, self._session.timeout)
         causes = []
         for node in holders:
             try:

@@ -8,6 +8,7 @@ from typing import Any
 import pyarrow as pa
 
 from shardwire.arrays.compatibility import check_schemas_match
+from shardwire.client.dictionaries import list_dictionary_indices, record_dictionaries
 from shardwire.errors import InvalidRequestError
 from shardwire.schema import validate_schema
 
@@ -23,8 +24,16 @@ class Source:
 
 def open_source(data: Any) -> Source:
     source = _convert_data(data)
-    validate_schema(source.schema)
-    return source
+    schema, batches = source.schema, source.batches
+    validate_schema(schema)
+    if not list_dictionary_indices(schema):
+        return source
+    # Skipping the empty batches of a stream loses no rows.
+    first = next((batch for batch in batches if batch.num_rows), None)
+    if first is None:
+        return source
+    batches = batches if isinstance(batches, list) else chain(iter([first]), batches)
+    return Source(record_dictionaries(schema, first) if first.schema == schema else schema, batches)
 
 
 def is_duckdb_result(data: Any) -> bool:
@@ -47,7 +56,11 @@ def _convert_data(data: Any) -> Source:
             data = pa.table({name: _convert_column(name, data[name]) for name in data})
         elif isinstance(data, pa.RecordBatch):
             data = pa.Table.from_batches([data])
-        elif _is_data_frame(data, "pandas") or _is_data_frame(data, "polars"):
+        elif _is_data_frame(data, "pandas"):
+            # An unnamed integer index holds only row numbers, for example after a filter.
+            is_positional = data.index.names == [None] and data.index.dtype.kind in "iu"
+            data = pa.Table.from_pandas(data, preserve_index=not is_positional)
+        elif _is_data_frame(data, "polars"):
             data = pa.table(data)
         if isinstance(data, pa.Table):
             return Source(data.schema, data.to_batches())

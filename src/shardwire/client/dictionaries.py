@@ -1,0 +1,78 @@
+"""Preserves the order and the unused values of small dictionaries, such as pandas categories.
+
+Blocks store only row values. The written dictionary is kept in the field's metadata, where it
+follows the column through transfers, and is hidden from the schemas that users see.
+"""
+
+from collections.abc import Iterator
+
+import msgspec
+import pyarrow as pa
+import pyarrow.compute as pc
+import zstandard
+
+_METADATA_KEY = b"shardwire.dictionary"
+# Every ticket carries the schema, so its dictionaries must compress to a small total.
+_MAX_COMPRESSED_BYTES = 16 << 10
+_MAX_DICTIONARY_BYTES = 256 << 10
+
+
+def list_dictionary_indices(schema: pa.Schema) -> list[int]:
+    return [index for index, field in enumerate(schema) if pa.types.is_dictionary(field.type)]
+
+
+def record_dictionaries(schema: pa.Schema, batch: pa.RecordBatch) -> pa.Schema:
+    """Add the dictionaries of `batch` that fit to `schema`, starting with the ordered ones."""
+    free_bytes = _MAX_COMPRESSED_BYTES
+    for index in sorted(list_dictionary_indices(schema), key=lambda i: not schema[i].type.ordered):
+        field, dictionary = schema[index], batch.column(index).dictionary
+        if dictionary.nbytes > _MAX_DICTIONARY_BYTES:
+            continue
+        values = dictionary.cast(pa.large_binary()).drop_null().unique()
+        encoded = msgspec.msgpack.encode(values.to_pylist())
+        if (size := len(zstandard.compress(encoded))) <= free_bytes:
+            free_bytes -= size
+            # Latin-1 maps bytes to text, and Arrow requires metadata to be valid UTF-8.
+            metadata = {**(field.metadata or {}), _METADATA_KEY: encoded.decode("latin-1")}
+            schema = schema.set(index, field.with_metadata(metadata))
+    return schema
+
+
+def hide_dictionaries(schema: pa.Schema) -> pa.Schema:
+    for index, _ in _iterate_recorded(schema):
+        field = schema[index]
+        metadata = {key: value for key, value in field.metadata.items() if key != _METADATA_KEY}
+        schema = schema.set(
+            index, pa.field(field.name, field.type, field.nullable, metadata or None)
+        )
+    return schema
+
+
+def _iterate_recorded(schema: pa.Schema) -> Iterator[tuple[int, bytes]]:
+    for index in list_dictionary_indices(schema):
+        if text := (schema[index].metadata or {}).get(_METADATA_KEY):
+            yield index, text.decode().encode("latin-1")
+
+
+class DictionaryRestorer:
+    def __init__(self, schema: pa.Schema) -> None:
+        self._dictionaries = {
+            index: pa.array(msgspec.msgpack.decode(encoded, type=list[bytes]), pa.large_binary())
+            for index, encoded in _iterate_recorded(schema)
+        }
+
+    def restore_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
+        """Recode to the recorded dictionaries, followed by any values that they lack."""
+        for index, recorded in self._dictionaries.items():
+            field, column = batch.schema[index], batch.column(index)
+            values = column.dictionary.cast(pa.large_binary())
+            merged = pa.concat_arrays([recorded, values]).unique()
+            index_type = field.type.index_type
+            if len(merged) <= 2 ** (index_type.bit_width - pa.types.is_signed_integer(index_type)):
+                recoded = pa.DictionaryArray.from_arrays(
+                    pc.index_in(values, merged).cast(index_type).take(column.indices),
+                    merged.cast(field.type.value_type),
+                    ordered=field.type.ordered,
+                )
+                batch = batch.set_column(index, field, recoded)
+        return batch

@@ -1,0 +1,36 @@
+"""Tables and cluster observations that the array tests share."""
+
+import time
+
+import numpy as np
+import pyarrow as pa
+
+
+def build_table(row_count, start=0):
+    """Return 16 bytes a row, half of which do not compress."""
+    ids = np.arange(start, start + row_count)
+    noise = np.random.default_rng(start).integers(0, 2**64, row_count, dtype=np.uint64)
+    return pa.table({"id": ids, "noise": noise})
+
+
+def read_table(client, name, **options):
+    return client.read(name, **options).read_all()
+
+
+def list_row_counts(client, name):
+    return [shard.stop - shard.start for shard in client.describe(name).shards]
+
+
+def count_pins(client, name):
+    return sum(pin.array == name for pin in client.list_outbound())
+
+
+def get_used_bytes(client):
+    return sum(node.used_bytes for node in client.get_status().nodes)
+
+
+def wait_until(condition, timeout=60):
+    deadline = time.monotonic() + timeout
+    while not condition():
+        assert time.monotonic() < deadline, f"condition is still false after {timeout=} s"
+        time.sleep(0.05)

@@ -1,0 +1,42 @@
+"""Runs the examples in the documentation and in examples/, as a user would."""
+
+import re
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+import shardwire
+from shardwire.sample_data import generate_events
+
+ROOT = Path(__file__).parents[2]
+
+
+def run_python(*arguments):
+    return subprocess.run([sys.executable, *arguments], capture_output=True, text=True, timeout=240)
+
+
+@pytest.mark.parametrize("page", ["tutorial.md", "api.md"])
+def test_documented_examples_run(page):
+    blocks = re.findall(r"```python\n(.*?)```", (ROOT / "docs" / page).read_text(), re.DOTALL)
+    result = run_python("-c", "\n".join(blocks))
+    assert blocks
+    assert result.returncode == 0, result.stderr
+
+
+def test_api_reference_covers_every_client_method():
+    reference = (ROOT / "docs" / "api.md").read_text()
+    names = [name for name in dir(shardwire.Client) if not name.startswith("_")]
+    assert [name for name in names if f"`{name}(" not in reference] == []
+
+
+def test_dask_example():
+    events = generate_events(0, 0, 200_000)
+    site_counts = Counter(events.filter(events["is_alarm"])["site"].to_pylist())
+
+    result = run_python(ROOT / "examples" / "dask_analysis.py")
+
+    expected = [f"{site} {count}" for site, count in site_counts.most_common(3)]
+    assert result.stdout.splitlines() == expected, result.stderr

@@ -1,0 +1,74 @@
+from collections import Counter
+
+import pyarrow as pa
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from shardwire.arrays import layout
+from shardwire.client.splitting import BatchCursor, measure_batches, split_batches
+from shardwire.model import Extent, Shard
+from tests.arrays.helpers import build_table
+
+
+def test_shard_count_is_bounded_and_load_is_even_after_100_000_appends():
+    nodes, shards, loads = [0, 1, 2], [], Counter()
+    for _ in range(100_000):
+        growth_limit = layout.choose_growth_limit(shards, len(nodes))
+        owner = layout.order_append_owners(shards, nodes, growth_limit)[0]
+        loads[owner] += 1
+        groups = layout.group_shards(shards, [Shard(owner, 1, 1000)], len(nodes))
+        shards = [Shard(g.owner, g.logical_bytes // 1000, g.logical_bytes) for g in groups]
+
+    assert len(shards) <= layout.MAX_SHARDS_PER_NODE * len(nodes)
+    assert sum(shard.row_count for shard in shards) == 100_000
+    assert max(loads.values()) < 1.3 * min(loads.values())
+
+
+@given(
+    st.lists(st.tuples(st.integers(0, 1), st.integers(0, 2**30)), max_size=60), st.integers(0, 8)
+)
+def test_grouping_keeps_row_order(sizes, existing_count):
+    shards = [Shard(node, size, size, manifest_id=str(i)) for i, (node, size) in enumerate(sizes)]
+
+    groups = layout.group_shards(shards[:existing_count], shards[existing_count:], 2)
+
+    assert [s for group in groups for s in group.shards] == [s for s in shards if s.row_count]
+    assert len(groups) <= 2 * layout.MAX_SHARDS_PER_NODE
+
+
+def test_compaction_bounds_the_extent_count():
+    extents = []
+    for _ in range(10_000):
+        extents.append(Extent("", 1, 1000, 1000, ()))
+        for run in reversed(layout.plan_compaction(extents)):
+            row_count = sum(extent.row_count for extent in extents[run])
+            extents[run] = [Extent("", row_count, 1000 * row_count, 1000 * row_count, ())]
+
+    assert sum(extent.row_count for extent in extents) == 10_000
+    assert len(extents) <= 28
+
+
+def test_shard_of_32_mb_has_at_least_16_extents():
+    cursor = BatchCursor(build_table(2_000_000).to_batches())
+    extent_bytes = layout.choose_extent_bytes(32e6, 2, layout.MIN_EXTENT_BYTES)
+    assert len(list(iter(lambda: cursor.take_rows(extent_bytes), []))) >= 16
+
+
+@settings(deadline=None)
+@given(
+    values=st.lists(st.none() | st.text("ab", max_size=20), max_size=200),
+    data_type=st.sampled_from(
+        [pa.string(), pa.large_string(), pa.string_view(), pa.dictionary(pa.int32(), pa.string())]
+    ),
+    batch_size=st.integers(1, 50),
+    part_count=st.integers(1, 9),
+)
+def test_split_keeps_rows_and_balances_bytes(values, data_type, batch_size, part_count):
+    batches = pa.table({"text": pa.array(values, data_type)}).to_batches(batch_size)
+    total_bytes = sum(4 + len(value or "") for value in values)
+
+    parts = list(split_batches(batches, measure_batches(batches), part_count))
+
+    assert [v for part in parts for batch in part for v in batch["text"].to_pylist()] == values
+    assert len(parts) == part_count
+    assert all(abs(measure_batches(part) - total_bytes / part_count) <= 24 for part in parts)
