@@ -2,9 +2,10 @@
 
 import os
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, TypeVar
 
 from msgspec import Meta, Struct, field
+from msgspec.structs import asdict, replace
 
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import suggest_name, validate_name
@@ -13,9 +14,16 @@ from shardwire.toml_files import load_toml, save_toml
 
 # The node ID in a seed address, where any node of the cluster may answer.
 ANY_NODE = -1
+# A core_count that load_config replaces with the number of cores on the node's host.
+ALL_CORES = 0
 
+Section = TypeVar("Section", bound=Struct)
 Port = Annotated[int, Meta(ge=1, le=65535)]
 PositiveInt = Annotated[int, Meta(ge=1)]
+
+
+def _count_cores() -> int:
+    return len(os.sched_getaffinity(0))
 
 
 class CatalogConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -30,6 +38,12 @@ class CatalogConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     def __post_init__(self) -> None:
         if bool(self.sqlite_path) == bool(self.etcd_endpoints):
             raise InvalidRequestError("catalog needs exactly one of sqlite_path and etcd_endpoints")
+        has_files = self.ca_file and self.certificate_file and self.key_file
+        for url in self.etcd_endpoints:
+            if not (has_files and url.startswith("https://")):
+                raise InvalidRequestError(
+                    f"etcd endpoint {url!r} needs https, ca_file, certificate_file and key_file"
+                )
 
 
 class CredentialsConfig(Struct, frozen=True, kw_only=True):
@@ -64,7 +78,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     data_port: Port
     failure_domain: str
     memory_bytes: PositiveInt
-    core_count: PositiveInt = field(default_factory=lambda: len(os.sched_getaffinity(0)))
+    core_count: Annotated[int, Meta(ge=0)] = field(default_factory=_count_cores)
     store_directory: str
     state_directory: str
     # False leaves bulk data unencrypted. Every connection still authenticates with TLS.
@@ -109,8 +123,22 @@ def parse_address(cluster: str, address: str) -> NodeAddress:
 
 
 def load_config(path: str | Path) -> NodeConfig:
-    return load_toml(path, NodeConfig)
+    """Load a node's TOML file. Relative paths in it are relative to its directory."""
+    config = _resolve_paths(load_toml(path, NodeConfig), Path(path).absolute().parent)
+    return replace(config, core_count=_count_cores()) if config.core_count == ALL_CORES else config
 
 
 def save_config(config: NodeConfig, path: str | Path) -> None:
     save_toml(path, config)
+
+
+def _resolve_paths(section: Section, directory: Path) -> Section:
+    changes: dict[str, object] = {}
+    for name, value in asdict(section).items():
+        if isinstance(value, str) and name.endswith(("_file", "_path", "_directory")):
+            changes[name] = str(directory / value)
+        elif isinstance(value, Struct):
+            changes[name] = _resolve_paths(value, directory)
+        elif name == "peers":
+            changes[name] = tuple(_resolve_paths(peer, directory) for peer in value)
+    return replace(section, **changes)

@@ -44,7 +44,7 @@ class ControlContext:
 
     def start_task(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
         """Run `coroutine` in the background and log the exception if it raises one."""
-        task = asyncio.create_task(coroutine, name=coroutine.__qualname__)
+        task = asyncio.create_task(coroutine, name=repr(coroutine))
         self._tasks.add(task)
         task.add_done_callback(self._finish_task)
         return task

@@ -30,7 +30,7 @@ class _HttpConnection(web.RequestHandler):
             loop=asyncio.get_running_loop(),
             keepalive_timeout=SERVER_IDLE_TIMEOUT,
             logger=_http_logger,
-            access_log=None,
+            access_log=_http_logger,
             auto_decompress=False,
         )
         self.stream = stream

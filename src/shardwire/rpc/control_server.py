@@ -185,6 +185,8 @@ def _send_heartbeats(request: web.BaseRequest) -> Iterator[None]:
         return
     loop = asyncio.get_running_loop()
 
+    timer: asyncio.TimerHandle
+
     def send_heartbeat() -> None:
         nonlocal timer
         if request.transport is not None and not request.transport.is_closing():

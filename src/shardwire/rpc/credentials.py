@@ -2,7 +2,7 @@
 
 import ssl
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import lru_cache
 from pathlib import Path
 from typing import Protocol
 
@@ -36,11 +36,13 @@ class ClientCredentials:
             raise InvalidRequestError("token must contain only printable ASCII characters")
 
     def get_client_context(self, cluster: str) -> ssl.SSLContext:
-        return self._context
+        return _get_user_context(self.ca_certificate)
 
-    @cached_property
-    def _context(self) -> ssl.SSLContext:
-        return create_tls_context(ssl.PROTOCOL_TLS_CLIENT, self.ca_certificate)
+
+# Cached outside ClientCredentials, which must stay picklable.
+@lru_cache(maxsize=64)
+def _get_user_context(ca_certificate: str) -> ssl.SSLContext:
+    return create_tls_context(ssl.PROTOCOL_TLS_CLIENT, ca_certificate)
 
 
 def create_tls_context(protocol: int, ca_certificates: str) -> ssl.SSLContext:

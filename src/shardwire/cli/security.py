@@ -1,0 +1,186 @@
+"""Commands for cluster credentials, trust, users, tokens, grants and the audit log."""
+
+import argparse
+import dataclasses
+from pathlib import Path
+
+from shardwire.cli.command import (
+    Commands,
+    add_command,
+    add_command_group,
+    open_client,
+    parse_byte_count,
+    parse_names,
+)
+from shardwire.cli.output import format_table, print_result
+from shardwire.client.profiles import Profile, save_profile
+from shardwire.security.principals import PERMISSIONS
+from shardwire.security.tokens import get_token_id, hash_token
+
+
+def register_commands(commands: Commands) -> None:
+    _register_provisioning_commands(commands)
+    _register_user_commands(add_command_group(commands, "user", "manage users and their tokens"))
+
+    for name, summary in (("grant", "grant access to arrays"), ("revoke", "remove a grant")):
+        parser = add_command(commands, name, change_grant, summary)
+        parser.set_defaults(is_revocation=name == "revoke")
+        parser.add_argument("permission", choices=PERMISSIONS)
+        parser.add_argument("pattern", help="an array name, or a prefix followed by *")
+        grantee = parser.add_mutually_exclusive_group(required=True)
+        grantee.add_argument("--user")
+        grantee.add_argument("--cluster", help="a trusted cluster")
+
+    parser = add_command(commands, "audit", print_audit_log, "print the audit log")
+    parser.add_argument("--array", help="only events on this array")
+    parser.add_argument("--name", help="only events of this user or cluster")
+    parser.add_argument("--limit", type=int, default=100, help="default: %(default)s")
+
+
+def _register_provisioning_commands(commands: Commands) -> None:
+    summary = "create a cluster's credentials and node configuration"
+    parser = add_command(commands, "init", initialize_cluster, summary, uses_client=False)
+    add = parser.add_argument
+    add("cluster")
+    add("--hosts", type=parse_names, required=True, help="comma-separated, one for each node")
+    add("--memory", type=parse_byte_count, required=True, help="memory budget of each node")
+    add("--etcd-hosts", type=parse_names, default=[], help="default: SQLite, for one host only")
+    add("--port", type=int, default=7400, help="control port; the next is the data port")
+    add("--etcd-port", type=int, default=2379, help="client port; the next is the peer port")
+    add("--store-root", type=Path, default="/dev/shm", help="a tmpfs mount on every host")
+    add("--no-tls", action="store_true", help="leave bulk data unencrypted on a trusted fabric")
+    add("-o", "--output-directory", type=Path, help="default: ./CLUSTER")
+
+    summary = "let two clusters authenticate each other"
+    parser = add_command(commands, "trust", trust_cluster, summary, uses_client=False)
+    parser.add_argument("directory", type=Path, help="the output directory of init")
+    parser.add_argument(
+        "peer", type=Path, help="another such directory, or its cluster.toml to change one side"
+    )
+
+
+def _register_user_commands(commands: Commands) -> None:
+    add_command(commands, "list", print_principals, "list users and clusters with their grants")
+    for name, summary in (("create", "create a user"), ("create-token", "add a token to a user")):
+        parser = add_command(commands, name, create_token, summary)
+        parser.set_defaults(is_new_user=name == "create")
+        parser.add_argument("user")
+        parser.add_argument("-o", "--output", help="write this profile instead of the token")
+    add_command(commands, "drop", drop_user, "remove a user").add_argument("user")
+    parser = add_command(commands, "revoke-token", revoke_token, "revoke one token of a user")
+    parser.add_argument("user")
+    parser.add_argument("token_id")
+
+
+def initialize_cluster(arguments: argparse.Namespace) -> None:
+    from shardwire.security import provisioning
+
+    layout = provisioning.ClusterLayout(
+        cluster=arguments.cluster,
+        hosts=arguments.hosts,
+        port=arguments.port,
+        etcd_hosts=arguments.etcd_hosts,
+        etcd_port=arguments.etcd_port,
+        memory_bytes=arguments.memory,
+        store_root=arguments.store_root,
+        tls=not arguments.no_tls,
+    )
+    directory = arguments.output_directory or Path(layout.cluster)
+    description, authority = provisioning.initialize_cluster(layout, directory)
+    profile = Profile(description.addresses, authority.get_admin_credentials(tls=layout.tls))
+    profile_path = save_profile(directory / "admin.toml", profile)
+    steps = [
+        f"Copy {directory}/node-N to the host of node N, and run in it: shardwire node node.toml",
+        f"Connect as the administrator: shardwire status --profile {profile_path}",
+    ]
+    if layout.etcd_hosts:
+        command = "etcd --config-file etcd.yaml"
+        steps.insert(0, f"Copy {directory}/etcd-N to etcd host N, and run in it: {command}")
+    print_result(arguments, {"directory": directory, "profile": profile_path}, "\n".join(steps))
+
+
+def trust_cluster(arguments: argparse.Namespace) -> None:
+    from shardwire.security.provisioning import add_peer, load_description
+
+    own, peer = load_description(arguments.directory), load_description(arguments.peer)
+    add_peer(arguments.directory, peer)
+    changed = [own.cluster]
+    if arguments.peer.is_dir():
+        add_peer(arguments.peer, own)
+        changed.append(peer.cluster)
+    text = (
+        f"Copy the node directories of {' and '.join(changed)} again and restart their nodes.\n"
+        "Then run on the source: shardwire grant read ARRAY --cluster DESTINATION"
+    )
+    print_result(arguments, {"changed_clusters": changed}, text)
+
+
+def create_token(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client:
+        create = client.create_user if arguments.is_new_user else client.create_token
+        token = create(arguments.user)
+    result = {"user": arguments.user, "token_id": get_token_id(hash_token(token))}
+    if arguments.output is None:
+        print_result(arguments, result | {"token": token}, token)
+        return
+    credentials = dataclasses.replace(client.profile.credentials, token=token)
+    path = save_profile(arguments.output, Profile(client.profile.addresses, credentials))
+    print_result(arguments, result | {"profile": str(path)}, f"Wrote {path}")
+
+
+def drop_user(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client:
+        client.drop_user(arguments.user)
+    print_result(arguments, {"user": arguments.user}, "")
+
+
+def revoke_token(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client:
+        client.revoke_token(arguments.user, arguments.token_id)
+    print_result(arguments, {"user": arguments.user, "token_id": arguments.token_id}, "")
+
+
+def change_grant(arguments: argparse.Namespace) -> None:
+    grant = {
+        name: getattr(arguments, name) for name in ("permission", "pattern", "user", "cluster")
+    }
+    with open_client(arguments) as client:
+        (client.revoke_access if arguments.is_revocation else client.grant_access)(**grant)
+    print_result(arguments, grant, "")
+
+
+def print_principals(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client:
+        principals = client.list_principals()
+    rows = [
+        (
+            item.kind,
+            item.name,
+            ", ".join(item.token_ids),
+            ", ".join(f"{grant.permission} {grant.pattern}" for grant in item.grants),
+        )
+        for item in principals
+    ]
+    print_result(arguments, principals, format_table(("KIND", "NAME", "TOKENS", "GRANTS"), rows))
+
+
+def print_audit_log(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client:
+        report = client.read_audit_log(
+            array=arguments.array, name=arguments.name, limit=arguments.limit
+        )
+    rows = [
+        (
+            event.time.isoformat(timespec="seconds"),
+            f"{event.kind} {event.name}",
+            event.action,
+            # The name in a denied request is unvalidated, and may contain control characters.
+            repr(event.array or "")[1:-1],
+            " ".join(f"{key}={value!r}" for key, value in event.details.items()),
+        )
+        for event in report.events
+    ]
+    text = format_table(("TIME", "CALLER", "ACTION", "ARRAY", "DETAILS"), rows)
+    if report.unreachable_nodes:
+        text += f"\nThe events of unreachable nodes {list(report.unreachable_nodes)} are missing."
+    print_result(arguments, report, text)

@@ -1,0 +1,202 @@
+"""The files that deploy a cluster, and trust between two clusters.
+
+A cluster directory contains:
+    authority/    the CA key and everything that it issued; stays with the operator
+    cluster.toml  the public description that other clusters need
+    node-N/       node.toml and the credentials of node N; copied to its host
+    etcd-N/       etcd.yaml and the credentials of etcd member N; copied to its host
+"""
+
+import ipaddress
+import json
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from shardwire.config import (
+    ALL_CORES,
+    CatalogConfig,
+    NodeConfig,
+    PeerConfig,
+    parse_address,
+    save_config,
+)
+from shardwire.errors import InvalidRequestError
+from shardwire.private_files import write_private_file
+from shardwire.rpc.credentials import read_credential
+from shardwire.security.credentials import ClusterAuthority
+from shardwire.toml_files import load_toml, save_toml
+
+DESCRIPTION_FILE = "cluster.toml"
+
+_MAX_SEED_COUNT = 16
+_CERTIFICATE_FILES = {"ca_file": "ca.crt", "certificate_file": "tls.crt", "key_file": "tls.key"}
+
+
+class ClusterDescription(Struct, frozen=True):
+    cluster: str
+    addresses: tuple[str, ...]
+    ca_certificate: str
+
+
+@dataclass(frozen=True, kw_only=True)
+class ClusterLayout:
+    """Each node and etcd member uses two consecutive ports. A repeated host gets the next two."""
+
+    cluster: str
+    hosts: Sequence[str]
+    port: int
+    # Without etcd members, all nodes must be on one host and share a SQLite catalog.
+    etcd_hosts: Sequence[str]
+    etcd_port: int
+    memory_bytes: int
+    store_root: Path
+    tls: bool
+
+
+def initialize_cluster(
+    layout: ClusterLayout, directory: Path
+) -> tuple[ClusterDescription, ClusterAuthority]:
+    """Create the cluster directory."""
+    directory = directory.absolute()
+    if directory.exists() and any(directory.iterdir()):
+        raise InvalidRequestError(f"output directory {directory} is not empty")
+    if not layout.etcd_hosts and len(set(layout.hosts)) > 1:
+        raise InvalidRequestError("a cluster on several hosts needs etcd hosts for its catalog")
+    addresses = _assign_ports(layout.hosts, layout.port)
+    etcd_urls = _list_etcd_urls(layout, port_offset=0)
+    authority = ClusterAuthority.create(layout.cluster, directory / "authority")
+    if etcd_urls:
+        catalog = CatalogConfig(etcd_endpoints=etcd_urls, **_CERTIFICATE_FILES)
+    else:
+        catalog = CatalogConfig(sqlite_path="../catalog.sqlite")
+    for node, address in enumerate(addresses):
+        _write_node_files(layout, authority, catalog, node, address, directory / f"node-{node}")
+    for index in range(len(etcd_urls)):
+        _write_etcd_files(layout, authority, index, directory / f"etcd-{index}")
+    description = ClusterDescription(layout.cluster, addresses, authority.ca_certificate)
+    save_toml(directory / DESCRIPTION_FILE, description)
+    return description, authority
+
+
+def load_description(path: Path) -> ClusterDescription:
+    """Load a cluster.toml file, or the one in a cluster directory."""
+    return load_toml(path / DESCRIPTION_FILE if path.is_dir() else path, ClusterDescription)
+
+
+def add_peer(directory: Path, peer: ClusterDescription) -> None:
+    """Make every node in the cluster directory trust `peer`, without granting it anything."""
+    paths = sorted(directory.glob("node-*/node.toml"))
+    if not paths:
+        raise InvalidRequestError(f"{directory} contains no node-*/node.toml")
+    for index, path in enumerate(paths):
+        # Rotating the seeds spreads the requests over the peer's nodes.
+        offset = index % len(peer.addresses)
+        entry = PeerConfig(
+            cluster=peer.cluster,
+            ca_file=f"peer-{peer.cluster}.crt",
+            addresses=(peer.addresses[offset:] + peer.addresses[:offset])[:_MAX_SEED_COUNT],
+        )
+        # load_config would make the relative paths absolute.
+        config = load_toml(path, NodeConfig)
+        others = (other for other in config.peers if other.cluster != peer.cluster)
+        config = replace(config, peers=(*others, entry))
+        write_private_file(path.parent / entry.ca_file, peer.ca_certificate)
+        save_config(config, path)
+
+
+def _assign_ports(hosts: Sequence[str], first_port: int) -> tuple[str, ...]:
+    addresses = []
+    for index, host in enumerate(hosts):
+        port = first_port + 2 * hosts[:index].count(host)
+        if not host or not 0 < port < 65535:
+            raise InvalidRequestError(f"invalid host {host!r} or port {port}")
+        addresses.append(f"[{host}]:{port}" if ":" in host else f"{host}:{port}")
+    return tuple(addresses)
+
+
+def _list_etcd_urls(layout: ClusterLayout, port_offset: int) -> tuple[str, ...]:
+    addresses = _assign_ports(layout.etcd_hosts, layout.etcd_port + port_offset)
+    return tuple(f"https://{address}" for address in addresses)
+
+
+def _copy_certificate_files(source: object, directory: Path) -> None:
+    for field, name in _CERTIFICATE_FILES.items():
+        write_private_file(directory / name, read_credential(getattr(source, field)))
+
+
+def _write_node_files(
+    layout: ClusterLayout,
+    authority: ClusterAuthority,
+    catalog: CatalogConfig,
+    node: int,
+    address: str,
+    directory: Path,
+) -> None:
+    credentials = authority.issue_node_credentials(node)
+    _copy_certificate_files(credentials, directory)
+    write_private_file(directory / "cluster.secret", read_credential(credentials.secret_file))
+    seed = parse_address(layout.cluster, address)
+    config = NodeConfig(
+        cluster=layout.cluster,
+        node=node,
+        host=seed.host,
+        control_port=seed.control_port,
+        data_port=seed.control_port + 1,
+        failure_domain=seed.host,
+        memory_bytes=layout.memory_bytes,
+        core_count=ALL_CORES,
+        store_directory=str(layout.store_root / f"shardwire-{layout.cluster}-{node}"),
+        state_directory="state",
+        tls=layout.tls,
+        catalog=catalog,
+        credentials=replace(credentials, secret_file="cluster.secret", **_CERTIFICATE_FILES),
+    )
+    save_config(config, directory / "node.toml")
+
+
+def _write_etcd_files(
+    layout: ClusterLayout, authority: ClusterAuthority, index: int, directory: Path
+) -> None:
+    host = layout.etcd_hosts[index]
+    # The JSON gateway connects to its own member through the loopback address.
+    _copy_certificate_files(authority.issue_etcd_certificate(index, [host, "127.0.0.1"]), directory)
+    client_url = _list_etcd_urls(layout, port_offset=0)[index]
+    peer_urls = _list_etcd_urls(layout, port_offset=1)
+    security = {
+        "client-cert-auth": True,
+        "trusted-ca-file": _CERTIFICATE_FILES["ca_file"],
+        "cert-file": _CERTIFICATE_FILES["certificate_file"],
+        "key-file": _CERTIFICATE_FILES["key_file"],
+    }
+    options = {
+        "name": f"etcd-{index}",
+        "data-dir": "data",
+        "listen-client-urls": _get_listen_url(client_url, host),
+        "advertise-client-urls": client_url,
+        "listen-peer-urls": _get_listen_url(peer_urls[index], host),
+        "initial-advertise-peer-urls": peer_urls[index],
+        "initial-cluster": ",".join(f"etcd-{i}={url}" for i, url in enumerate(peer_urls)),
+        "initial-cluster-token": layout.cluster,
+        "auto-compaction-mode": "periodic",
+        "auto-compaction-retention": "5m",
+        "pre-vote": True,
+        # In a configuration file, unlike on the command line, the gateway is off by default.
+        "enable-grpc-gateway": True,
+        "client-transport-security": security,
+        "peer-transport-security": security,
+    }
+    # JSON is valid YAML.
+    write_private_file(directory / "etcd.yaml", json.dumps(options, indent=2))
+
+
+def _get_listen_url(url: str, host: str) -> str:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        # etcd refuses to bind to a host name.
+        return f"https://0.0.0.0:{url.rpartition(':')[2]}"
+    return url

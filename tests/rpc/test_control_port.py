@@ -1,0 +1,130 @@
+import asyncio
+import threading
+from contextlib import asynccontextmanager
+
+import pytest
+
+from shardwire.errors import (
+    ArrayExistsError,
+    CatalogUnavailableError,
+    NodeUnreachableError,
+    OutcomeUnknownError,
+    OverloadedError,
+)
+from shardwire.rpc.async_client import AsyncClient
+from shardwire.rpc.control_connection import ControlConnection
+from shardwire.rpc.protocol import HEARTBEAT_HEADER
+from tests.rpc.servers import ECHO, TIMEOUT, Servers, Text, declare_endpoint
+
+CUSTOM = declare_endpoint("custom")
+
+
+@pytest.fixture
+def pause_control(servers):
+    resumed = threading.Event()
+    yield lambda: servers.loop.call_soon_threadsafe(resumed.wait)
+    resumed.set()
+
+
+@asynccontextmanager
+async def open_async_client(servers):
+    client = AsyncClient(servers.credentials)
+    yield client
+    await client.close()
+
+
+def register_failures(servers, errors):
+    async def raise_next_error(request, caller):
+        if errors:
+            raise errors.pop(0)("injected")
+        return request
+
+    servers.control.register(CUSTOM, raise_next_error)
+
+
+@pytest.mark.parametrize("fault", ["stop", "pause"])
+def test_client_fails_over(
+    authority, servers, control_client, close_after_test, pause_control, fault
+):
+    other = close_after_test(Servers(authority, node=1))
+    control_client.call(ECHO, Text())
+    control_client.set_addresses([servers.address, other.address])
+    {"stop": servers.stop, "pause": pause_control}[fault]()
+    assert control_client.call(ECHO, Text("text")) == Text("text")
+
+
+def test_slow_request_receives_heartbeats(servers, close_after_test):
+    timeouts = []
+
+    async def wait_for_heartbeats(request, caller):
+        while len(timeouts) < 3:
+            await asyncio.sleep(0.01)
+        return request
+
+    def get_timeout():
+        timeouts.append(TIMEOUT)
+        return TIMEOUT
+
+    servers.control.register(CUSTOM, wait_for_heartbeats)
+    connection = close_after_test(ControlConnection(servers.address, servers.credentials, TIMEOUT))
+    result = connection.post("/v1/custom", b"{}", {HEARTBEAT_HEADER: "1"}, get_timeout)
+    assert result == (200, b'{"text":""}')
+
+
+def test_heartbeats_do_not_extend_the_deadline(servers, control_client):
+    servers.control.register(CUSTOM, lambda request, caller: asyncio.Event().wait())
+    with pytest.raises(NodeUnreachableError, match="timed out"):
+        control_client.call(CUSTOM, Text(), timeout=0.6)
+
+
+def test_retryable_errors_are_retried(servers, control_client):
+    register_failures(servers, [OverloadedError, OutcomeUnknownError, CatalogUnavailableError])
+    assert control_client.call(CUSTOM, Text("text"), is_mutation=True) == Text("text")
+
+
+@pytest.mark.parametrize(("error", "count"), [(ArrayExistsError, 1), (CatalogUnavailableError, 3)])
+def test_definite_failure_is_reported_as_such(servers, control_client, error, count):
+    register_failures(servers, [error] * count)
+    with pytest.raises(error, match="injected"):
+        control_client.call(CUSTOM, Text(), is_mutation=True)
+
+
+def test_unanswered_mutation_has_an_unknown_outcome(control_client, pause_control):
+    control_client.call(ECHO, Text())
+    pause_control()
+    with pytest.raises(OutcomeUnknownError):
+        control_client.call(ECHO, Text(), timeout=0.3, is_mutation=True)
+
+
+def test_unsent_mutation_has_a_known_outcome(servers, control_client):
+    control_client.call(ECHO, Text())
+    servers.stop()
+    with pytest.raises(NodeUnreachableError, match="refused"):
+        control_client.call(ECHO, Text(), timeout=0.3, is_mutation=True)
+
+
+@pytest.mark.parametrize("method", ["call_control", "call_data"])
+def test_async_client_reconnects_after_a_restart(servers, method):
+    async def run_calls():
+        async with open_async_client(servers) as client:
+            call = getattr(client, method)
+            for text in map(Text, "abc"):
+                assert await call(servers.address, ECHO, text, timeout=TIMEOUT) == text
+                servers.stop()
+                servers.start()
+
+    asyncio.run(run_calls())
+
+
+def test_late_response_does_not_reach_the_next_async_call(servers):
+    resumed = threading.Event()
+    servers.data.register(CUSTOM, lambda request, call: resumed.wait() and Text("late"))
+
+    async def run_calls():
+        async with open_async_client(servers) as client:
+            with pytest.raises(NodeUnreachableError):
+                await client.call_data(servers.address, CUSTOM, Text(), timeout=0.2)
+            resumed.set()
+            return await client.call_data(servers.address, ECHO, Text("next"), timeout=TIMEOUT)
+
+    assert asyncio.run(run_calls()) == Text("next")

@@ -1,0 +1,114 @@
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from shardwire.errors import ArrayNotFoundError, NodeUnreachableError, ShardwireError
+from shardwire.rpc.data_client import CallHandle, DataClient
+from shardwire.rpc.pool import ConnectionPool
+from tests.rpc.servers import ECHO, TIMEOUT, Servers, Text, declare_endpoint, wait_until
+
+CUSTOM = declare_endpoint("custom")
+
+
+def call_echo(client, servers, content=b"content", handle=None):
+    response, payload = client.call(
+        servers.address, ECHO, Text("text"), timeout=TIMEOUT, payload=[content], handle=handle
+    )
+    assert response == Text("text")
+    return bytes(payload)
+
+
+def test_concurrent_calls_receive_their_own_payloads(servers, data_client):
+    contents = [np.full(index * 30_000, index) for index in range(24)]
+    with ThreadPoolExecutor(8) as executor:
+        results = list(executor.map(lambda item: call_echo(data_client, servers, item), contents))
+    assert results == [content.tobytes() for content in contents]
+
+
+@pytest.mark.parametrize("client_tls", [True, False])
+@pytest.mark.parametrize("server_tls", [True, False])
+def test_payload_is_encrypted_unless_both_ends_disable_tls(
+    authority, close_after_test, client_tls, server_tls
+):
+    servers = close_after_test(Servers(authority, tls=server_tls))
+    client = close_after_test(DataClient(authority.get_admin_credentials(tls=client_tls)))
+    content, handle = os.urandom(1000), CallHandle()
+    assert call_echo(client, servers, content, handle) == content
+    tag_size = 16 if client_tls or server_tls else 0
+    assert handle.received_bytes == len(content) + tag_size
+
+
+@pytest.mark.parametrize(
+    ("raised", "expected"),
+    [(ArrayNotFoundError("events"), ArrayNotFoundError), (OSError("events"), ShardwireError)],
+)
+def test_handler_error_reaches_the_caller(servers, data_client, raised, expected):
+    def raise_error(request, call):
+        raise raised
+
+    servers.data.register(CUSTOM, raise_error)
+    with pytest.raises(ShardwireError, match="events") as caught:
+        data_client.call(servers.address, CUSTOM, Text(), timeout=TIMEOUT)
+    assert caught.type is expected
+
+
+def test_refusal_reaches_a_caller_that_sends_a_large_payload(servers, data_client):
+    with pytest.raises(ShardwireError, match="unknown data endpoint 'custom'"):
+        data_client.call(servers.address, CUSTOM, Text(), timeout=TIMEOUT, payload=[bytes(1 << 25)])
+
+
+def test_stale_pooled_connection_is_replaced(servers, data_client):
+    call_echo(data_client, servers)
+    servers.stop()
+    wait_until(lambda: all(thread.name != "connection" for thread in threading.enumerate()))
+    servers.start()
+    assert call_echo(data_client, servers) == b"content"
+
+
+def test_idle_connection_has_no_thread_and_stays_usable(servers, data_client):
+    call_echo(data_client, servers)
+    wait_until(lambda: all(thread.name != "connection" for thread in threading.enumerate()))
+    assert call_echo(data_client, servers) == b"content"
+
+
+def test_unread_payload_does_not_reach_the_next_call(servers, data_client):
+    released = threading.Event()
+
+    def send_large_payload(request, call):
+        call.resources.callback(released.set)
+        call.reply_payload = [bytes(1 << 26)]
+        return request
+
+    servers.data.register(CUSTOM, send_large_payload)
+    with data_client.open_call(servers.address, CUSTOM, Text(), timeout=TIMEOUT) as call:
+        call.read_into(bytearray(10))
+        assert not released.is_set()
+    assert released.wait(TIMEOUT)
+    assert call_echo(data_client, servers) == b"content"
+
+
+@pytest.mark.parametrize("is_aborted", [True, False])
+def test_blocked_call_ends_on_abort_or_timeout(servers, data_client, is_aborted):
+    handle, finished = CallHandle(), threading.Event()
+
+    def block_request(request, call):
+        if is_aborted:
+            handle.abort()
+        finished.wait()
+
+    servers.data.register(CUSTOM, block_request)
+    with pytest.raises(NodeUnreachableError, match="node 0 of 'mother'"):
+        timeout = 3600 if is_aborted else 0.2
+        data_client.call(servers.address, CUSTOM, Text(), timeout=timeout, handle=handle)
+    finished.set()
+
+
+def test_pool_closes_idle_connections():
+    closed = []
+    pool = ConnectionPool(closed.append, idle_timeout=0.01)
+    pool.release("address", "connection")
+    wait_until(lambda: closed == ["connection"])
+    assert pool.acquire("address") is None
