@@ -1,5 +1,6 @@
 """The connections that all of a client's commands share."""
 
+import os
 import time
 from collections.abc import Sequence
 from typing import TypeVar
@@ -24,9 +25,27 @@ class Session:
     def __init__(
         self, addresses: Sequence[NodeAddress], credentials: ClientCredentials, timeout: float
     ) -> None:
-        self.control = ControlClient(addresses, credentials, timeout)
-        self.data = DataClient(credentials)
         self.timeout = timeout
+        self._addresses = addresses
+        self._credentials = credentials
+        self._clients_by_pid: dict[int, tuple[ControlClient, DataClient]] = {}
+        self._get_clients()
+
+    @property
+    def control(self) -> ControlClient:
+        return self._get_clients()[0]
+
+    @property
+    def data(self) -> DataClient:
+        return self._get_clients()[1]
+
+    def _get_clients(self) -> tuple[ControlClient, DataClient]:
+        """A forked process must not use the TLS connections that it shares with its parent."""
+        pid = os.getpid()
+        if pid not in self._clients_by_pid:
+            control = ControlClient(self._addresses, self._credentials, self.timeout)
+            self._clients_by_pid.setdefault(pid, (control, DataClient(self._credentials)))
+        return self._clients_by_pid[pid]
 
     def close(self) -> None:
         self.control.close()

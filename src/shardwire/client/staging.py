@@ -88,8 +88,8 @@ class Stager:
             extents[shard_index].append(extent)
         return self._save_shards(owners, extents)
 
-    def stage_stream(self, batches: Iterable[pa.RecordBatch]) -> list[StagedShard]:
-        """Spread a stream of unknown length evenly.
+    def stage_stream(self, batches: Iterable[pa.RecordBatch], min_bytes: int) -> list[StagedShard]:
+        """Spread a stream of unknown length, at least `min_bytes`, evenly.
 
         Shard boundaries are known only at the end. Until then extents go to the nodes in turn;
         the nodes then move them to their owners, which does not use the client's link.
@@ -97,7 +97,7 @@ class Stager:
         temporary = list(
             map_parallel(
                 lambda task: self._upload_extent(task, is_temporary=True),
-                self._cut_temporary_extents(batches),
+                self._cut_temporary_extents(batches, min_bytes),
                 _THREAD_COUNT,
             )
         )
@@ -129,11 +129,15 @@ class Stager:
             extent_count = int(known_bytes // extent_bytes) or None
             yield _ExtentTask(shard_index, owner, extent_index, extent_count, rows)
 
-    def _cut_temporary_extents(self, batches: Iterable[pa.RecordBatch]) -> Iterator[_ExtentTask]:
+    def _cut_temporary_extents(
+        self, batches: Iterable[pa.RecordBatch], min_bytes: int
+    ) -> Iterator[_ExtentTask]:
         cursor, nodes = BatchCursor(batches), self._plan.owners
         for index in count():
+            # A shard can be one extent smaller than the mean.
+            shard_bytes = 0.9 * max(min_bytes, cursor.taken_bytes) / len(nodes)
             extent_bytes = layout.choose_extent_bytes(
-                cursor.taken_bytes / (2 * len(nodes)), len(self._schema), _MIN_STREAM_EXTENT_BYTES
+                shard_bytes, len(self._schema), _MIN_STREAM_EXTENT_BYTES
             )
             if not (rows := cursor.take_rows(extent_bytes, layout.MAX_EXTENT_ROWS)):
                 return
