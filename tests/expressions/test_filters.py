@@ -137,6 +137,9 @@ def test_invalid_filter_names_the_cause(where, message):
 def test_overflow_is_an_error():
     with pytest.raises(InvalidRequestError, match="overflow"):
         select_rows("x + 1 > 0", pa.array([2**63 - 1]))
+    for value in (2.0**63, math.nan):
+        with pytest.raises(InvalidRequestError, match="int64"):
+            select_rows("CAST(x AS BIGINT) > 0", pa.array([value]))
 
 
 def test_large_filters_within_the_limits_are_accepted():

@@ -78,8 +78,9 @@ def convert_array(values: pa.Array, target: pa.DataType) -> pa.Array:
     if pa.types.is_decimal(source) and get_kind(target) is Kind.NUMBER:
         values = round_decimals(values, target.scale if pa.types.is_decimal(target) else 0)
     elif pa.types.is_floating(source) and pa.types.is_integer(target):
-        # Arrow's direct range check accepts 2**63 as an int64 on some processors.
-        values = pc.round(values).cast(pa.decimal128(20, 0))
+        values = pc.round(values)
+    elif pa.types.is_floating(source) and pa.types.is_decimal(target):
+        values = pc.round(values.cast(pa.float64()), target.scale, "half_towards_infinity")
     elif pa.types.is_integer(source) and pa.types.is_decimal(target):
         values = values.cast(widen_to_decimal(source))
     elif pa.types.is_timestamp(source) and get_kind(target) is Kind.TIME:

@@ -1,6 +1,6 @@
 """Row filters, which decide whole blocks by their statistics where they can."""
 
-from functools import reduce
+from collections import deque
 
 import numpy as np
 import pyarrow as pa
@@ -9,11 +9,13 @@ from sqlglot import exp
 
 from shardwire.encoding import Indices, Statistics, get_statistics
 from shardwire.expressions.compiler import Compiler, split_terms
-from shardwire.expressions.expression import GetStatistics, report_evaluation_errors
+from shardwire.expressions.expression import Expression, GetStatistics, report_evaluation_errors
 from shardwire.expressions.masks import find_true_rows
 from shardwire.expressions.parsing import parse_sql
 from shardwire.expressions.rows import GetBlock, Rows
 from shardwire.limits import MAX_FILTER_LENGTH
+
+_MAX_NARROWING_FRACTION = 0.2
 
 
 class Filter:
@@ -44,13 +46,22 @@ class Filter:
                 return np.empty(0, np.int32)
             if len(outcomes) > 1:
                 undecided_terms.append(term)
-        if not undecided_terms:
-            return None
-        rows = Rows.from_blocks(self._schema, get_block, row_count)
         with report_evaluation_errors("the filter"):
-            mask = reduce(pc.and_kleene, (term.evaluate(rows) for term in undecided_terms))
-        indices = find_true_rows(mask)
-        return None if len(indices) == row_count else indices
+            indices = self._evaluate_terms(undecided_terms, get_block, row_count, None)
+        return None if indices is None or len(indices) == row_count else indices
+
+    def _evaluate_terms(
+        self, terms: list[Expression], get_block: GetBlock, row_count: int, indices: Indices | None
+    ) -> Indices | None:
+        """Narrow `indices` by each term. After a selective one, only its rows are decoded."""
+        pending = deque(terms)
+        while pending and (indices is None or len(indices)):
+            rows = Rows.from_blocks(self._schema, get_block, row_count, indices)
+            mask = pending.popleft().evaluate(rows)
+            while pending and mask.true_count > _MAX_NARROWING_FRACTION * rows.row_count:
+                mask = pc.and_kleene(mask, pending.popleft().evaluate(rows))
+            indices = find_true_rows(mask) if indices is None else indices[find_true_rows(mask)]
+        return indices
 
 
 def compile_filter(where: str, schema: pa.Schema) -> Filter:

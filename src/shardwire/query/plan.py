@@ -93,7 +93,7 @@ class QueryPlan(ABC):
                 if stored_type != column.type and not pa.types.is_dictionary(stored_type):
                     column = column.cast(stored_type)
             columns.append(column)
-        return pa.table(columns, names=self._statement.names)
+        return pa.table(columns, names=self._statement.list_column_names())
 
 
 class _RowPlan(QueryPlan):

@@ -33,7 +33,8 @@ class SortKey:
 class Statement:
     """A SELECT in which every star, alias and ordinal is replaced by what it refers to."""
 
-    names: list[str]
+    # Empty for an output without an alias.
+    aliases: list[str]
     outputs: list[exp.Expr]
     is_distinct: bool
     where: exp.Expr | None
@@ -43,6 +44,12 @@ class Statement:
     sort_keys: list[SortKey]
     limit: int | None
     offset: int
+
+    def list_column_names(self) -> list[str]:
+        return [
+            alias or (output.name if isinstance(output, exp.Column) else format_sql(output))
+            for alias, output in zip(self.aliases, self.outputs, strict=True)
+        ]
 
 
 def parse_select(sql: str) -> exp.Select:
@@ -86,7 +93,7 @@ def resolve_statement(select: exp.Select, schema: pa.Schema) -> Statement:
     computed = [*scope.outputs, *(key.node for key in sort_keys)]
     is_aggregated = keys or having or any(node.find(exp.AggFunc) for node in computed)
     return Statement(
-        names=scope.names,
+        aliases=scope.aliases,
         outputs=scope.outputs,
         is_distinct=bool(distinct),
         where=where,
@@ -105,9 +112,9 @@ class _Scope:
         self._schema = schema
         self._resolver = ColumnResolver(schema)
         self._qualifier = select.args["from_"].this.alias_or_name
-        self._aliases: dict[str, exp.Expr] = {}
+        self._aliased_outputs: dict[str, exp.Expr] = {}
         self._copied_node_count = 0
-        self.names: list[str] = []
+        self.aliases: list[str] = []
         self.outputs: list[exp.Expr] = []
         for item in select.expressions:
             self._add_output(item)
@@ -145,21 +152,20 @@ class _Scope:
             item = item.this
         if isinstance(item, exp.Star):
             check_arguments(item)
-            self.names += self._schema.names
+            self.aliases += [""] * len(self._schema)
             self.outputs += map(_build_column, self._schema.names)
             return
-        name = item.alias or (None if isinstance(item, exp.Column) else format_sql(item))
         output = self.resolve_names(item.unalias())
-        self.names.append(name or output.name)
+        self.aliases.append(item.alias)
         self.outputs.append(output)
         if item.alias:
-            self._aliases[item.alias.casefold()] = output
+            self._aliased_outputs[item.alias.casefold()] = output
 
     def _resolve_column(
         self, column: exp.Column, prefers_alias: Callable[[exp.Expr], bool]
     ) -> exp.Expr:
         self._check_qualifier(column)
-        aliased = None if column.table else self._aliases.get(column.name.casefold())
+        aliased = None if column.table else self._aliased_outputs.get(column.name.casefold())
         if aliased and not self._resolver.list_matches(column.name):
             return self._copy_output(aliased)
         resolved = _build_column(self._schema.field(self._resolver.get_index(column.name)).name)
