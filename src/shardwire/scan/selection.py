@@ -55,7 +55,8 @@ class Selection:
             pieces.append((self._get_blocks(stored), self._select_range(stored, rows)))
         if len(pieces) == 1 and pieces[0][1] is None:
             # Reusing the stored checksums also detects corruption of the sender's memory.
-            return pieces[0][0], [int(stored.checksums[i]) for i in self.ticket.column_indices]
+            checksums = stored.checksums
+            return pieces[0][0], [int(checksums[i]) for i in self.ticket.column_indices]
         if len(pieces) > 1:
             logical_bytes = sum(measure_selection(*piece)[0] for piece in pieces)
             if logical_bytes > MAX_CHUNK_LOGICAL_BYTES:

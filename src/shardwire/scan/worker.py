@@ -96,6 +96,7 @@ class Sender:
             raise PermissionDeniedError(f"the scan ticket was not issued to {caller.name!r}")
         if selection.ticket.id in self._revoked_tickets:
             raise PermissionDeniedError("the source's operator cancelled this transfer")
+        self._context.authorizer.recheck_read_grant(caller, selection.ticket.array)
         return selection
 
 

@@ -1,8 +1,8 @@
 """Messages between clients, coordinators, receivers and the source cluster."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from shardwire.model import NodeAddress, Shard
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
@@ -73,7 +73,7 @@ class PullRequest(Struct, frozen=True, kw_only=True):
     stall_timeout: float = 60.0
     deadline: float | None = None
     # These distinguish a repeated message from a user's retry, which starts a new attempt.
-    call_id: str
+    call_id: Annotated[str, Meta(max_length=64)]
     has_joined: bool = False
 
 
@@ -140,7 +140,7 @@ class PinRequest(Struct, frozen=True, kw_only=True):
     version_id: str | None
     columns: tuple[str, ...] | None
     where: str | None
-    ttl: float | None
+    ttl: Annotated[float, Meta(gt=0)] | None
 
 
 class Snapshot(Struct, frozen=True, kw_only=True):
