@@ -1,6 +1,8 @@
 """The catalog as nodes use it: a backend whose every request is fenced by the catalog epoch."""
 
 import asyncio
+import math
+import time
 from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
@@ -41,6 +43,7 @@ class Catalog:
         self.backend = backend
         self.identity = state.identity
         self._latest_revision = state.latest_revision
+        self._read_time = -math.inf
         self._saved_state = state
         self._state_directory = state_directory
         self._state_lock = asyncio.Lock()
@@ -71,8 +74,10 @@ class Catalog:
         snapshot = await self.read([KeyRange(key) for key in keys])
         return [entries[0] if entries else None for entries in snapshot.ranges]
 
-    async def get_revision(self) -> int:
-        """Return the revision of the latest transaction."""
+    async def get_revision(self, max_age: float = 0.0) -> int:
+        """Return the latest revision. A read of the last `max_age` seconds can supply it."""
+        if not self.is_lost and time.monotonic() - self._read_time < max_age:
+            return self._latest_revision
         return (await self.read([])).revision
 
     async def list_prefix(
@@ -106,6 +111,7 @@ class Catalog:
             if found == identity and snapshot.revision >= latest_revision:
                 self._epoch_revision = entries[0].revision - identity.revision_offset
                 self._latest_revision = max(self._latest_revision, snapshot.revision)
+                self._read_time = time.monotonic()
                 self.is_lost = False
                 return snapshot
             self._epoch_revision = None

@@ -1,0 +1,64 @@
+"""Failure hints and the cluster status on a running cluster."""
+
+import pyarrow as pa
+import pytest
+
+import shardwire
+from shardwire.cli.main import main
+from shardwire.cluster.directory import Directory
+from tests.arrays.helpers import wait_until
+
+NODE_COUNT = 6
+
+
+@pytest.fixture(scope="module")
+def platform():
+    preload = ["tests.cluster.small_fan_out"]
+    with shardwire.LocalPlatform({"mother": NODE_COUNT}, preload=preload) as platform:
+        yield platform
+
+
+def list_dead_nodes(members):
+    return [member.node for member in members if not member.is_alive]
+
+
+@pytest.mark.parametrize(("fault", "repair"), [("kill", "start"), ("pause", "resume")])
+def test_adjacent_failures_reach_the_status_and_every_worker(platform, fault, repair):
+    nodes = platform.list_nodes("mother")
+    directories = [Directory(node.config) for node in nodes[2:]]
+    client = platform.connect("mother", addresses=platform.get_addresses("mother")[-1:])
+
+    def have_dead_nodes(expected):
+        return all(list_dead_nodes(view.list_members()) == expected for view in directories)
+
+    # Nodes 0 and 1 are the relays through which the status reaches all other nodes.
+    for node in nodes[:2]:
+        getattr(node, fault)()
+    assert list_dead_nodes(client.get_status().nodes) == [0, 1]
+    wait_until(lambda: have_dead_nodes([0, 1]))
+
+    for node in nodes[:2]:
+        getattr(node, repair)()
+    wait_until(lambda: have_dead_nodes([]))
+    budgets = [node.budget_bytes for node in client.get_status().nodes]
+    assert budgets == [platform.node_memory_bytes] * NODE_COUNT
+
+
+def test_commands_drain_and_remove_a_node(platform, capsys):
+    def run_command(*arguments):
+        return main([*arguments, str(NODE_COUNT), "-p", str(platform.get_profile_path("mother"))])
+
+    node = platform.add_node("mother")
+    client = platform.connect("mother")
+    table = pa.table({"id": range(NODE_COUNT + 1)})
+    client.write_shards("events", [table.slice(index, 1) for index in range(len(table))])
+
+    assert run_command("remove-node") == 2
+    assert "drain and stop it first" in capsys.readouterr().err
+    assert run_command("drain") == 0
+    node.kill(wipe=True)
+    wait_until(lambda: run_command("remove-node") == 0)
+
+    status = client.get_status()
+    assert (len(status.nodes), status.under_replicated_bytes) == (NODE_COUNT, 0)
+    assert client.read("events").read_all() == table

@@ -1,0 +1,108 @@
+"""The health endpoint, the metrics and the status page."""
+
+import os
+import signal
+
+import numpy as np
+import pytest
+import urllib3
+from prometheus_client.parser import text_string_to_metric_families
+
+import shardwire
+from shardwire.config import ANY_NODE
+from shardwire.rpc.credentials import get_server_name
+from tests.arrays.helpers import wait_until
+from tests.monitoring.browser import CHROMIUM, load_page
+
+
+@pytest.fixture(scope="module")
+def platform():
+    with shardwire.LocalPlatform({"mother": 2, "lab": 2}) as platform:
+        platform.connect("lab").write("sites", {"id": np.arange(1234)})
+        yield platform
+
+
+def fetch_page(platform, path, token=None):
+    credentials = platform.get_credentials("lab")
+    token = credentials.token if token is None else token
+    with urllib3.PoolManager(
+        ca_cert_data=credentials.ca_certificate, server_hostname=get_server_name(ANY_NODE)
+    ) as pool:
+        url = f"https://{platform.get_addresses('lab')[0]}{path}"
+        return pool.request(
+            "GET", url, headers={"Authorization": f"Bearer {token}"} if token else {}
+        )
+
+
+def fetch_metrics(platform):
+    families = text_string_to_metric_families(fetch_page(platform, "/metrics").data.decode())
+    return {
+        (sample.name.removeprefix("shardwire_"), *sample.labels.values()): sample.value
+        for family in families
+        for sample in family.samples
+    }
+
+
+@pytest.mark.parametrize("path", ["/", "/status.js", "/overview.json", "/metrics", "/health"])
+def test_pages_require_a_token(platform, path):
+    assert [fetch_page(platform, path, token).status for token in ("", "invalid")] == [401, 401]
+    assert fetch_page(platform, path).status == 200
+
+
+def test_metrics_report_memory_arrays_and_requests(platform):
+    fetch_page(platform, "/health", "invalid")
+    node = platform.connect("lab").get_status().nodes[0]
+
+    metrics = fetch_metrics(platform)
+
+    assert metrics["memory_used_bytes",] == node.used_bytes > 0
+    assert metrics["cluster_live_nodes",] == 2
+    assert metrics["cluster_arrays",] == 1
+    assert metrics["request_duration_seconds_count", "/health"] >= 1
+    assert metrics["request_errors_total", "/health", "PermissionDeniedError"] >= 1
+
+
+def test_node_is_unhealthy_while_its_worker_does_not_answer(platform):
+    worker_pid = platform.get_node("lab", 0).pids[-1]
+    os.kill(worker_pid, signal.SIGSTOP)
+    try:
+        response = fetch_page(platform, "/health")
+    finally:
+        os.kill(worker_pid, signal.SIGCONT)
+
+    assert response.status == 503
+    assert "worker of node 0" in response.json()["message"]
+
+
+@pytest.fixture(scope="module")
+def live_transfer(platform):
+    mother = platform.connect("mother")
+    values = np.random.default_rng(0).integers(0, 1 << 62, (2, 4_000_000))
+    mother.write_shards("events", [{"value": row} for row in values])
+    mother.limit_destination("lab", node_mbit=4)
+    transfer = platform.connect("lab").pull("mother", "events", where="'<img src=x>' IS NOT NULL")
+    wait_until(lambda: any(flow.wire_bytes for flow in transfer.get_status().flows))
+    yield transfer
+    transfer.cancel()
+
+
+def test_overview_omits_what_the_user_may_not_see(platform, live_transfer):
+    token = platform.connect("lab").create_user("guest")
+
+    as_admin = fetch_page(platform, "/overview.json").json()
+    as_guest = fetch_page(platform, "/overview.json", token).json()
+
+    assert [array["name"] for array in as_admin["arrays"]] == ["sites"]
+    assert [transfer["id"] for transfer in as_admin["transfers"]] == [live_transfer.id]
+    assert as_guest["arrays"] == as_guest["transfers"] == []
+
+
+@pytest.mark.skipif(CHROMIUM is None, reason="Chromium is not installed")
+def test_browser_renders_nodes_arrays_and_the_throughput_map(platform, live_transfer):
+    page = load_page(platform.get_addresses("lab")[1], platform.get_credentials("lab").token)
+
+    for expected in ("2 of 2", "Node 1", "<td>sites</td><td>1,234</td>", live_transfer.id):
+        assert expected in page
+    assert "<canvas" in page
+    assert "/s in total" in page
+    assert "&lt;img src=x&gt;" in page
