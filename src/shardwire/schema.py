@@ -7,9 +7,8 @@ import pyarrow as pa
 import zstandard
 
 from shardwire.errors import InvalidRequestError
+from shardwire.limits import MAX_COLUMN_COUNT, MAX_COLUMN_NAME_BYTES
 
-MAX_COLUMN_COUNT = 10_000
-MAX_COLUMN_NAME_BYTES = 1024
 # The compressed schema is part of each version record, which must fit in a catalog transaction.
 MAX_SERIALIZED_SCHEMA_BYTES = 256 * 1024
 _MAX_UNCOMPRESSED_SCHEMA_BYTES = 16 * 1024 * 1024

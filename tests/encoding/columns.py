@@ -31,7 +31,7 @@ ALL_TYPES = [
     pa.decimal256(76, 5),
     *STRING_TYPES,
 ]
-ROW_COUNTS = [0, 1, 2, 7, 8, 9, 63, 64, 65, 257, 1000, 5000]
+ROW_COUNTS = [0, 1, 2, 7, 8, 9, 63, 64, 65, 257, 1000, 2047, 2048, 5000]
 
 
 def generate_integers(rng, dtype, row_count):

@@ -1,23 +1,26 @@
 """Column blocks: the stored form of Arrow arrays, and its compression for the wire."""
 
-from shardwire.encoding.plain import (
+from shardwire.encoding.arrow import encode_batch, encode_column
+from shardwire.encoding.jit import Indices, warm_up
+from shardwire.encoding.layout import (
     Block,
-    Indices,
     Statistics,
-    decode_batch,
-    decode_batches,
-    decode_column,
-    encode_batch,
-    encode_column,
-    gather_blocks,
     get_logical_bytes,
     get_row_count,
     get_statistics,
-    measure_selection,
-    validate_block,
-    warm_up,
 )
-from shardwire.encoding.wire import MAX_EFFORT, compress_blocks, decompress_blocks
+from shardwire.encoding.selection import (
+    decode_batch,
+    decode_batches,
+    decode_column,
+    decode_dictionary,
+    gather_blocks,
+    list_set_bits,
+    match_range,
+    measure_selection,
+)
+from shardwire.encoding.validation import validate_block, validate_blocks
+from shardwire.encoding.wire.payload import MAX_EFFORT, compress_blocks, decompress_blocks
 
 __all__ = [
     "MAX_EFFORT",
@@ -28,6 +31,7 @@ __all__ = [
     "decode_batch",
     "decode_batches",
     "decode_column",
+    "decode_dictionary",
     "decompress_blocks",
     "encode_batch",
     "encode_column",
@@ -35,7 +39,10 @@ __all__ = [
     "get_logical_bytes",
     "get_row_count",
     "get_statistics",
+    "list_set_bits",
+    "match_range",
     "measure_selection",
     "validate_block",
+    "validate_blocks",
     "warm_up",
 ]

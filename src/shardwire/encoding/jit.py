@@ -1,0 +1,184 @@
+"""Compilation, disk caching and argument passing for the Numba kernels.
+
+Kernels check no bounds, and report errors by return value because Numba leaks a function's
+allocations when it raises.
+"""
+
+import fcntl
+import functools
+import inspect
+import os
+import subprocess
+import sys
+import tempfile
+import threading
+from collections.abc import Callable, Iterable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+import numba
+import numpy as np
+import numpy.typing as npt
+from numba.extending import register_jitable
+from numba.typed import List
+
+from shardwire.checksum import compute_checksum
+
+Bytes = npt.NDArray[np.uint8]
+Words = npt.NDArray[np.int64]
+Indices = npt.NDArray[np.int32]
+# A Numba typed list, which lets one call without the GIL process any number of blocks.
+BufferList = list[Bytes]
+
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+_BYTES_TYPE = numba.uint8[::1]
+_NUMBA_TYPES = {
+    int: numba.int64,
+    float: numba.float64,
+    bool: numba.boolean,
+    Bytes: _BYTES_TYPE,
+    Words: numba.int64[::1],
+    Indices: numba.int32[::1],
+    BufferList: numba.types.ListType(_BYTES_TYPE),
+}
+_MAX_COMPILER_COUNT = 6
+_OPTIONS = {"error_model": "numpy", "no_cfunc_wrapper": True}
+
+
+def _convert_annotation(annotation: Any) -> Any:
+    """Return the Numba type of a key of _NUMBA_TYPES, or of a NamedTuple of them."""
+    if annotation in _NUMBA_TYPES:
+        return _NUMBA_TYPES[annotation]
+    fields = [_NUMBA_TYPES[field] for field in annotation.__annotations__.values()]
+    return numba.types.NamedTuple(fields, annotation)
+
+
+@functools.cache
+def _find_cache_directory() -> Path:
+    """Return a writable directory that is specific to the current kernel sources.
+
+    Numba's own invalidation ignores changes to a callee in another file.
+    """
+    package = Path(__file__).parent
+    sources = b"".join(path.read_bytes() for path in sorted(package.rglob("*.py")))
+    name = f"shardwire-kernels-{os.getuid()}-{compute_checksum(sources):016x}"
+    parents = [
+        os.environ.get("NUMBA_CACHE_DIR") or package / "__pycache__",
+        os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"),
+        tempfile.gettempdir(),
+    ]
+    for parent in parents:
+        directory = Path(parent, name)
+        with suppress(OSError):
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            # The cache holds executable code, so another user's directory is never trusted.
+            if directory.lstat().st_uid == os.getuid() and os.access(directory, os.W_OK):
+                return directory
+    return Path(tempfile.mkdtemp(prefix=name))
+
+
+class _Kernel:
+    def __init__(self, function: Callable[..., Any], releases_gil: bool) -> None:
+        functools.update_wrapper(self, function)
+        self._function = function
+        self._releases_gil = releases_gil
+        self._entry_point: Any = None
+        _KERNELS.append(self)
+
+    def __call__(self, *arguments: Any) -> Any:
+        if self._entry_point is None:
+            self.load(fcntl.LOCK_EX)
+        return self._entry_point(*arguments)
+
+    def load(self, lock_operation: int) -> None:
+        """Load or compile under a file lock, so that a machine compiles each kernel once."""
+        directory = _find_cache_directory()
+        with open(directory / f"{self._function.__name__}.lock", "w") as lock_file:
+            fcntl.flock(lock_file, lock_operation)
+            if self._entry_point is not None:
+                return
+            decorate = numba.njit(cache=True, nogil=self._releases_gil, **_OPTIONS)
+            with _CONFIG_LOCK:
+                default_directory, numba.config.CACHE_DIR = numba.config.CACHE_DIR, str(directory)
+                try:
+                    self._dispatcher = decorate(self._function)
+                finally:
+                    numba.config.CACHE_DIR = default_directory
+            parameters = inspect.signature(self._function).parameters.values()
+            # The entry point skips type dispatch, so read-only arrays share the one compilation.
+            self._entry_point = self._dispatcher.compile(
+                tuple(_convert_annotation(parameter.annotation) for parameter in parameters)
+            )
+
+
+_KERNELS: list[_Kernel] = []
+_CONFIG_LOCK = threading.Lock()
+
+
+def kernel(function: _Function) -> _Function:
+    """Compile function for its annotated types. Arrays must be contiguous and 1-D."""
+    return cast(_Function, _Kernel(function, releases_gil=True))
+
+
+def short_kernel(function: _Function) -> _Function:
+    """Like kernel, for a function that takes less time than reacquiring the GIL."""
+    return cast(_Function, _Kernel(function, releases_gil=False))
+
+
+def subroutine(function: _Function) -> _Function:
+    """Make function callable from kernels. Python callers still run it uncompiled."""
+    return cast(_Function, register_jitable(nogil=True, **_OPTIONS)(function))
+
+
+def inline_subroutine(function: _Function) -> _Function:
+    """Like subroutine, for a function whose result holds constants that callers must see."""
+    return cast(_Function, register_jitable(forceinline=True, **_OPTIONS)(function))
+
+
+def _load_kernels(lock_operation: int = fcntl.LOCK_EX | fcntl.LOCK_NB) -> None:
+    # The kernels that are defined last take longest to compile.
+    for entry in reversed(_KERNELS):
+        with suppress(BlockingIOError):
+            entry.load(lock_operation)
+
+
+def warm_up() -> None:
+    """Load every kernel. If the cache is cold, several processes each compile different ones."""
+    is_cold = len(list(_find_cache_directory().rglob("*.nbi"))) < len(_KERNELS)
+    process_count = min(len(os.sched_getaffinity(0)), _MAX_COMPILER_COUNT)
+    command = [sys.executable, "-P", "-c", f"import {__name__} as jit; jit._load_kernels()"]
+    with ExitStack() as stack:
+        # Without the lock or the subprocesses, this process compiles whatever is left.
+        with suppress(OSError):
+            if is_cold:
+                lock_file = stack.enter_context(open(_find_cache_directory() / "spawn.lock", "w"))
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                for _ in range(process_count - 1):
+                    stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+        _load_kernels()
+        _load_kernels(fcntl.LOCK_EX)
+
+
+@short_kernel
+def _create_list() -> BufferList:
+    buffers: BufferList = List.empty_list(_BYTES_TYPE)
+    return buffers
+
+
+@short_kernel
+def _append_buffer(buffers: BufferList, buffer: Bytes) -> None:
+    buffers.append(buffer)
+
+
+@short_kernel
+def get_buffer(buffers: BufferList, index: int) -> Bytes:
+    """Return buffers[index]. The typed list's own methods would compile in every process."""
+    return buffers[index]
+
+
+def build_buffer_list(buffers: Iterable[Bytes]) -> BufferList:
+    buffer_list = _create_list()
+    for buffer in buffers:
+        _append_buffer(buffer_list, buffer)
+    return buffer_list

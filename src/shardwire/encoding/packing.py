@@ -1,0 +1,157 @@
+"""Bit packing of fixed-width fields, where field i is values[i] - base - step * i.
+
+Bitmaps and whole-byte fields are in plain little-endian order. Other widths are interleaved in
+tiles, as in FastLanes: field i is in lane i % 32, and word w holds the next 64 bits of lane w % 32.
+All lanes then shift alike, so the loops compile to SIMD. The last, partial tile is in plain order.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from shardwire.encoding.bits import (
+    make_mask,
+    shift_right,
+    signed,
+    unsigned,
+    view_unaligned,
+    view_words,
+)
+from shardwire.encoding.jit import Bytes, Indices, Words, subroutine
+
+_LANE_BITS = 5
+_LANE_COUNT = 1 << _LANE_BITS
+TILE_SIZE = 64 * _LANE_COUNT
+
+
+@subroutine
+def append_bits(
+    target: Words, bit_position: int, pending: int, field: int, width: int
+) -> tuple[int, int]:
+    """Write a field of at most MAX_PACKED_WIDTH bits to an unaligned view.
+
+    pending holds the bits of the last, incomplete byte. Returns bit_position and pending.
+    """
+    used = bit_position & 7
+    pending |= field << used
+    target[unsigned(bit_position >> 3)] = pending
+    return bit_position + width, pending >> ((used + width) & 56)
+
+
+@subroutine
+def load_bits(source: Words, bit_position: int) -> int:
+    """Return the word at bit_position of an unaligned view; the caller masks it."""
+    word: int = source[unsigned(bit_position >> 3)]
+    return word >> (bit_position & 7)
+
+
+@subroutine
+def _count_interleaved(count: int, width: int) -> int:
+    return count & -TILE_SIZE if width > 1 and width & 7 else 0
+
+
+@subroutine
+def _get_lane_start(bit_position: int) -> int:
+    """Return the index of the word of lane 0 that holds a lane's bit_position."""
+    return bit_position >> 6 << _LANE_BITS
+
+
+@subroutine
+def _join_words(low: int, high: int, shift: int) -> int:
+    return shift_right(low, shift) | (high << (-shift & 63))
+
+
+@subroutine
+def _add_trend(source: Any, count: int, base: int, step: int, target: Any) -> None:
+    for index in range(count):
+        target[index] = signed(source[index]) + base + step * index
+
+
+@subroutine
+def pack_values(values: Words, width: int, base: int, step: int, data: Bytes) -> None:
+    """Store the low width bits of each field. May zero up to 8 bytes past the end."""
+    count, words, mask = len(values), view_words(data), make_mask(width)
+    if width == 64:
+        _add_trend(values, count, -base, -step, words)
+    elif width == 32:
+        _add_trend(values, count, -base, -step, words.view(np.uint32))
+    elif width == 8:
+        _add_trend(values, count, -base, -step, data)
+    elif width > 0:
+        done = _count_interleaved(count, width)
+        for start in range(0, done, _LANE_COUNT):
+            position = (start >> _LANE_BITS) * width
+            first, shift = _get_lane_start(position), position & 63
+            # A trip count that LLVM cannot see makes it vectorize instead of unroll.
+            lane_count, kept = min(count - start, _LANE_COUNT), make_mask(shift)
+            for lane in range(lane_count):
+                field = (values[unsigned(start + lane)] - base - step * (start + lane)) & mask
+                words[unsigned(first + lane)] = (
+                    words[unsigned(first + lane)] & kept | field << shift
+                )
+            for lane in range(lane_count if shift + width > 64 else 0):
+                field = (values[unsigned(start + lane)] - base - step * (start + lane)) & mask
+                words[unsigned(first + _LANE_COUNT + lane)] = field >> (64 - shift)
+        if width == 1 and step == 0:
+            done = count & -64
+            for word_index in range(count >> 6):
+                word = 0
+                for bit in range(64):
+                    word |= ((values[unsigned(64 * word_index + bit)] - base) & 1) << bit
+                words[word_index] = word
+        target, position, pending = view_unaligned(data), done * width, 0
+        for index in range(done, count):
+            field = (values[unsigned(index)] - base - step * index) & mask
+            position, pending = append_bits(target, position, pending, field, width)
+
+
+@subroutine
+def unpack_values(data: Bytes, width: int, base: int, step: int, values: Words) -> None:
+    """Invert pack_values, for all values or whole tiles. May read 8 bytes past the end."""
+    count, words, mask = len(values), view_words(data), make_mask(width)
+    if width == 64:
+        _add_trend(words, count, base, step, values)
+    elif width == 32:
+        _add_trend(words.view(np.uint32), count, base, step, values)
+    elif width == 8:
+        _add_trend(data, count, base, step, values)
+    elif width <= 1:
+        for start in range(0, count, 64):
+            word = words[unsigned(start * width >> 6)]
+            for bit in range(min(count - start, 64)):
+                values[unsigned(start + bit)] = (word >> bit & mask) + base + step * (start + bit)
+    else:
+        done = _count_interleaved(count, width)
+        for start in range(0, done, _LANE_COUNT):
+            position = (start >> _LANE_BITS) * width
+            first, last = _get_lane_start(position), _get_lane_start(position + width - 1)
+            for lane in range(min(count - start, _LANE_COUNT)):
+                low, high = words[unsigned(first + lane)], words[unsigned(last + lane)]
+                field = _join_words(low, high, position & 63) & mask
+                values[unsigned(start + lane)] = field + base + step * (start + lane)
+        source = view_unaligned(data)
+        for index in range(done, count):
+            values[unsigned(index)] = (
+                (load_bits(source, index * width) & mask) + base + step * index
+            )
+
+
+@subroutine
+def unpack_selected(
+    data: Bytes, count: int, width: int, base: int, step: int, indices: Indices, values: Words
+) -> None:
+    """Unpack the values at the sorted indices, out of count packed values."""
+    words, source, mask = view_words(data), view_unaligned(data), make_mask(width)
+    interleaved_count = _count_interleaved(count, width)
+    split = len(indices) if interleaved_count else 0
+    while split and indices[unsigned(split - 1)] >= interleaved_count:
+        split -= 1
+    for output in range(split):
+        index = signed(indices[output])
+        position, lane = (index >> _LANE_BITS) * width, index & (_LANE_COUNT - 1)
+        low = words[unsigned(_get_lane_start(position) + lane)]
+        high = words[unsigned(_get_lane_start(position + width - 1) + lane)]
+        values[output] = (_join_words(low, high, position & 63) & mask) + base + step * index
+    for output in range(split, len(indices)):
+        index = signed(indices[unsigned(output)])
+        values[unsigned(output)] = (load_bits(source, index * width) & mask) + base + step * index

@@ -1,0 +1,170 @@
+"""Choice of the prefix that each string takes from its block's dictionary.
+
+A span is a start and a length in a text buffer that has PADDING_BYTES of padding.
+"""
+
+import math
+
+import numpy as np
+
+from shardwire.encoding.bits import (
+    HASH_MULTIPLIER,
+    allocate_words,
+    count_trailing_zeros,
+    fill_elements,
+    get_bit_length,
+    make_mask,
+    shift_right,
+    subtract_wrapping,
+    unsigned,
+    view_unaligned,
+)
+from shardwire.encoding.jit import Bytes, Words, inline_subroutine, subroutine
+
+# Crafted hash collisions cost duplicate entries rather than quadratic time.
+_MAX_PROBE_COUNT = 256
+_EVERY_BYTE = 0x0101010101010101
+_HIGH_BITS = 0x8080808080808080 - 2**64
+# The first bytes of a span are hashed and compared without branching on its length.
+_HEAD_BYTES = 32
+_HEAD_MASKS = (np.tri(_HEAD_BYTES + 1, _HEAD_BYTES, -1, np.uint8) * 0xFF).view(np.int64)
+
+
+@subroutine
+def _mix_word(digest: int, word: int) -> int:
+    return ((shift_right(digest, 29) | digest << 35) ^ word) * HASH_MULTIPLIER
+
+
+@inline_subroutine
+def _hash_span(source: Words, start: int, length: int) -> int:
+    digest = length << 32
+    for word in range(_HEAD_BYTES // 8):
+        mask = _HEAD_MASKS[unsigned(min(length, _HEAD_BYTES)), word]
+        digest = _mix_word(digest, source[unsigned(start + 8 * word)] & mask)
+    for offset in range(_HEAD_BYTES, length, 8):
+        digest = _mix_word(digest, source[unsigned(start + min(offset, length - 8))])
+    return digest
+
+
+@inline_subroutine
+def _are_spans_equal(source: Words, left: int, right: int, length: int) -> bool:
+    difference = 0
+    for word in range(_HEAD_BYTES // 8):
+        mask = _HEAD_MASKS[unsigned(min(length, _HEAD_BYTES)), word]
+        difference |= (
+            source[unsigned(left + 8 * word)] ^ source[unsigned(right + 8 * word)]
+        ) & mask
+    for offset in range(_HEAD_BYTES, length, 8):
+        offset = min(offset, length - 8)
+        difference |= source[unsigned(left + offset)] ^ source[unsigned(right + offset)]
+    return difference == 0
+
+
+@subroutine
+def _measure_common_prefix(source: Words, left: int, right: int, limit: int) -> int:
+    length = 0
+    while length < limit:
+        difference = source[unsigned(left + length)] ^ source[unsigned(right + length)]
+        if difference & make_mask(8 * (limit - length)):
+            return length + (count_trailing_zeros(difference) >> 3)
+        length += 8
+    return limit
+
+
+@subroutine
+def _find_digit(source: Words, start: int, stop: int) -> int:
+    """Return the position of the first ASCII digit in [start, stop), or stop."""
+    while start < stop:
+        word = source[unsigned(start)] ^ (0x30 * _EVERY_BYTE)
+        digits = subtract_wrapping(word, 10 * _EVERY_BYTE) & ~word & _HIGH_BITS
+        if digits:
+            return min(start + (count_trailing_zeros(digits) >> 3), stop)
+        start += 8
+    return stop
+
+
+@subroutine
+def intern_spans(
+    text: Bytes, starts: Words, lengths: Words, max_count: int, codes: Words
+) -> tuple[Words, Words]:
+    """Number the distinct spans in codes, and return their starts and lengths.
+
+    Returns no spans if there are, or are expected to be, more than max_count.
+    """
+    source = view_unaligned(text)
+    slot_bits = get_bit_length(min(max_count, len(starts))) + 1
+    slots = allocate_words(1 << slot_bits)
+    fill_elements(slots, -1)
+    entry_starts, entry_lengths = allocate_words(max_count + 1), allocate_words(max_count + 1)
+    count = 0
+    for index in range(len(starts)):
+        start, length = starts[index], lengths[index]
+        slot = shift_right(_hash_span(source, start, length), 64 - slot_bits)
+        code = -1
+        for _ in range(_MAX_PROBE_COUNT):
+            entry = slots[unsigned(slot)]
+            if entry < 0 or (
+                entry_lengths[entry] == length
+                and _are_spans_equal(source, start, entry_starts[entry], length)
+            ):
+                code = entry
+                break
+            slot = (slot + 1) & (len(slots) - 1)
+        if code < 0:
+            code = slots[slot] = count
+            entry_starts[count], entry_lengths[count] = start, length
+            count += 1
+            # Compare with the distinct count of uniform draws from max_count values.
+            if count > max_count or (
+                count % 1024 == 0
+                and max_count < len(starts)
+                and count > 16 - max_count * math.expm1(-index / max_count)
+            ):
+                count = 0
+                break
+        codes[index] = code
+    return entry_starts[:count], entry_lengths[:count]
+
+
+@subroutine
+def _measure_templates(text: Bytes, starts: Words, lengths: Words) -> Words:
+    """Return each string's length up to its first variable digit, or nothing if that is little.
+
+    Log lines, URLs and identifiers are typically a few templates followed by numbers.
+    """
+    source = view_unaligned(text)
+    common_length = lengths[0]
+    for index in range(len(starts)):
+        limit = min(common_length, lengths[index])
+        common_length = _measure_common_prefix(source, starts[0], starts[index], limit)
+    template_lengths = allocate_words(len(starts))
+    template_bytes = total_bytes = 0
+    for index in range(len(starts)):
+        start, length = starts[index], lengths[index]
+        template_lengths[index] = _find_digit(source, start + common_length, start + length) - start
+        template_bytes += template_lengths[index]
+        total_bytes += length
+    is_useful = template_bytes >= len(starts) + total_bytes // 8
+    return template_lengths[: len(starts) if is_useful else 0]
+
+
+@subroutine
+def choose_prefixes(
+    text: Bytes, starts: Words, lengths: Words, codes: Words
+) -> tuple[Words, Words]:
+    """Write each string's prefix number to codes, and return the spans of the prefixes.
+
+    The order of preference is a small dictionary of whole strings, a small one of templates, a
+    large one of whole strings, and a single empty prefix.
+    """
+    for attempt in range(3 if len(starts) else 0):
+        prefix_lengths = _measure_templates(text, starts, lengths) if attempt == 1 else lengths
+        if len(prefix_lengths):
+            max_count = len(starts) // (2 if attempt == 2 else 12)
+            spans = intern_spans(text, starts, prefix_lengths, max_count, codes)
+            if len(spans[0]):
+                return spans
+    fill_elements(codes, 0)
+    zero = allocate_words(1)
+    zero[0] = 0
+    return zero, zero

@@ -1,0 +1,1 @@
+"""Lossless compression of stored blocks for the network."""

@@ -1,0 +1,24 @@
+"""The first byte of a stream's record, which says how the rest of it is coded."""
+
+from shardwire.encoding.jit import subroutine
+
+# The packed data as stored.
+RAW = 0
+# No further bytes: the data is the next zstd frame, with fields widened by get_frame_width.
+FRAME = 1
+# The packed data as entropy-coded bytes.
+BYTES = 2
+# Text as entropy-coded planes, by position in the strings of the preceding offsets stream.
+PLANES = 3
+# The values as one binned sequence.
+BINNED = 4
+# The distinct values, then references to them.
+REPEATS = 5
+# The index of a key column, the first value of each of its groups, then the residuals.
+KEYED = 6
+
+
+@subroutine
+def get_frame_width(width: int) -> int:
+    """Return the field width in a zstd frame, which finds only byte-aligned matches."""
+    return width if width == 1 else (width + 7) & -8

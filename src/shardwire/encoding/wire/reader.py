@@ -1,0 +1,175 @@
+"""The kernel that restores blocks from untrusted records. It never leaves its buffers."""
+
+from shardwire.encoding.bits import (
+    PADDING_BYTES,
+    allocate_padded,
+    allocate_words,
+    copy_elements,
+    copy_padded,
+    signed,
+    view_words,
+)
+from shardwire.encoding.jit import BufferList, Bytes, Words, kernel, subroutine
+from shardwire.encoding.layout import (
+    HEADER_WORDS,
+    ROW_COUNT,
+    VALIDITY,
+    VALUES,
+    count_streams,
+    get_stream,
+    is_text_stream,
+)
+from shardwire.encoding.nulls import drop_nulls
+from shardwire.encoding.packing import pack_values, unpack_values
+from shardwire.encoding.streams import (
+    BASE,
+    COUNT,
+    STEP,
+    STREAM_HEADER_WORDS,
+    WIDTH,
+    clear_padding,
+    count_data_bytes,
+    get_data,
+    read_stream,
+)
+from shardwire.encoding.validation import (
+    are_valid_offsets,
+    has_valid_bitmap,
+    has_valid_header,
+    starts_with_stream,
+)
+from shardwire.encoding.wire.binning import read_values
+from shardwire.encoding.wire.entropy import allocate_symbols, read_symbols
+from shardwire.encoding.wire.modes import (
+    BINNED,
+    BYTES,
+    FRAME,
+    KEYED,
+    PLANES,
+    RAW,
+    REPEATS,
+    get_frame_width,
+)
+from shardwire.encoding.wire.transforms import (
+    assign_groups,
+    decode_by_key,
+    decode_repeats,
+    measure_planes,
+    transpose_text,
+)
+from shardwire.encoding.wire.varint import FAILED, read_bounded, read_varints
+
+
+@subroutine
+def _read_frame(frame: Bytes, stream: Words) -> bool:
+    width = get_frame_width(stream[WIDTH])
+    if len(frame) != (stream[COUNT] * width + 7) >> 3:
+        return False
+    if width == stream[WIDTH]:
+        copy_elements(frame, get_data(stream))
+    else:
+        fields = allocate_words(stream[COUNT])
+        unpack_values(copy_padded(frame), width, 0, 0, fields)
+        pack_values(fields, stream[WIDTH], 0, 0, get_data(stream))
+    return True
+
+
+@subroutine
+def _read_bytes(payload: Bytes, position: int, data: Bytes) -> int:
+    symbols = allocate_symbols(len(data))
+    position = read_symbols(payload, position, symbols, 256)
+    copy_elements(symbols, data)
+    return position
+
+
+@subroutine
+def _read_planes(payload: Bytes, position: int, block: Words, stream_index: int) -> int:
+    if not is_text_stream(block, stream_index):
+        return FAILED
+    stream = get_stream(block, stream_index)
+    offsets = read_stream(get_stream(block, stream_index - 1))
+    if not are_valid_offsets(offsets, stream[COUNT]):
+        return FAILED
+    bounds, planes = measure_planes(offsets), allocate_padded(stream[COUNT])
+    for plane in range(len(bounds) - 1):
+        position = _read_bytes(payload, position, planes[bounds[plane] : bounds[plane + 1]])
+    transpose_text(get_data(stream), planes, offsets, bounds, False)
+    return position
+
+
+@subroutine
+def _read_integers(
+    payload: Bytes, position: int, stream: Words, mode: int, groups: Words, group_count: int
+) -> int:
+    values = allocate_words(stream[COUNT])
+    head_count = 0
+    if mode != BINNED:
+        head_count, position = read_bounded(payload, position, 0, len(values))
+    heads = values[:head_count] if mode == KEYED else allocate_words(head_count)
+    if mode != BINNED:
+        position = read_values(payload, position, heads)
+    position = read_values(payload, position, values[head_count if mode == KEYED else 0 :])
+    if position == FAILED or (mode == REPEATS and not decode_repeats(values, heads)):
+        return FAILED
+    if mode == KEYED:
+        if len(groups) != len(values):
+            return FAILED
+        values = decode_by_key(values, head_count, groups, group_count)
+    pack_values(values, stream[WIDTH], stream[BASE], stream[STEP], get_data(stream))
+    return position
+
+
+@kernel
+def read_records(records: Bytes, frames: BufferList, outputs: BufferList) -> int:
+    """Fill outputs. Returns -1, or the index of the output at which the input is malformed."""
+    payload = records[: max(len(records) - PADDING_BYTES, 0)]
+    position = frame_count = group_count = 0
+    key_column, key_groups = -1, allocate_words(0)
+    for column in range(len(outputs)):
+        block = view_words(outputs[column])
+        position = read_varints(payload, position, block[:HEADER_WORDS])
+        if len(block) < HEADER_WORDS or not has_valid_header(block):
+            return column
+        size = HEADER_WORDS
+        for stream_index in range(count_streams(block)):
+            position = read_varints(payload, position, block[size : size + STREAM_HEADER_WORDS])
+            is_text = is_text_stream(block, stream_index)
+            if position >= len(payload) or not starts_with_stream(block[size:], is_text):
+                return column
+            stream, mode = get_stream(block, stream_index), signed(payload[position])
+            position += 1
+            groups = key_groups
+            if mode == KEYED:
+                key, position = read_bounded(payload, position, 0, column - 1)
+                if position == FAILED or stream_index != VALUES or not has_valid_bitmap(block):
+                    return column
+                if key != key_column:
+                    key_values = read_stream(get_stream(view_words(outputs[key]), VALUES))
+                    key_groups, distinct = assign_groups(key_values)
+                    key_column, group_count = key, len(distinct)
+                if len(key_groups) != block[ROW_COUNT]:
+                    return column
+                groups = drop_nulls(key_groups, read_stream(get_stream(block, VALIDITY)))
+
+            if mode == RAW:
+                start, position = position, position + count_data_bytes(stream)
+                copy_elements(payload[start:position], get_data(stream))
+            elif mode == FRAME:
+                if frame_count == len(frames) or not _read_frame(frames[frame_count], stream):
+                    return column
+                frame_count += 1
+            elif mode == BYTES:
+                position = _read_bytes(
+                    payload, position, get_data(stream)[: count_data_bytes(stream)]
+                )
+            elif mode == PLANES:
+                position = _read_planes(payload, position, block, stream_index)
+            elif mode <= KEYED:
+                position = _read_integers(payload, position, stream, mode, groups, group_count)
+            if mode > KEYED or position > len(payload):
+                return column
+            clear_padding(stream)
+            size += len(stream)
+        if 8 * size != len(outputs[column]):
+            return column
+    return -1 if position == len(payload) and frame_count == len(frames) else len(outputs)

@@ -1,0 +1,301 @@
+"""The kernel that chooses a mode for each stream of a chunk and writes its record."""
+
+from typing import NamedTuple
+
+from shardwire.encoding.bits import (
+    allocate_padded,
+    allocate_words,
+    copy_elements,
+    fill_elements,
+    get_bit_length,
+    take_sample,
+    view_words,
+)
+from shardwire.encoding.jit import BufferList, Bytes, Words, kernel, subroutine
+from shardwire.encoding.layout import (
+    HEADER_WORDS,
+    NULL_COUNT,
+    ROW_COUNT,
+    VALIDITY,
+    VALUES,
+    count_streams,
+    get_stream,
+    is_text_stream,
+)
+from shardwire.encoding.nulls import drop_nulls
+from shardwire.encoding.packing import pack_values
+from shardwire.encoding.streams import (
+    BASE,
+    COUNT,
+    STEP,
+    STREAM_HEADER_WORDS,
+    WIDTH,
+    count_data_bytes,
+    get_data,
+    read_stream,
+)
+from shardwire.encoding.wire.binning import estimate_bits, plan_values, write_values
+from shardwire.encoding.wire.entropy import allocate_symbols, write_symbols
+from shardwire.encoding.wire.modes import (
+    BINNED,
+    BYTES,
+    KEYED,
+    PLANES,
+    RAW,
+    REPEATS,
+    get_frame_width,
+)
+from shardwire.encoding.wire.transforms import (
+    assign_groups,
+    encode_by_key,
+    encode_repeats,
+    measure_planes,
+    measure_repetition,
+    transpose_text,
+)
+from shardwire.encoding.wire.varint import FAILED, write_varint, write_varints
+
+_MIN_CODED_BYTES = 64
+_MIN_FRAME_BYTES = 128
+# Larger raw streams are sent from the block itself, without a copy.
+_MIN_ATTACHED_BYTES = 64 << 10
+_MAX_CODED_TEXT_BYTES = 32 << 20
+_MIN_GROUPED_COUNT = 256
+# Room for the frequency tables of a record that is then discarded for being too large.
+_TABLE_BYTES = 1 << 17
+_KEY_COUNT = 4
+
+
+class Settings(NamedTuple):
+    # The bits that a pass over a stream must save per value to be worth its CPU time.
+    min_gain_bits: float
+    # How many leading values of a stream are searched for repeated sequences.
+    match_window: int
+    # The fraction of them that must repeat for the stream to be offered to zstd.
+    min_repetition: float
+    uses_planes: bool
+    uses_keys: bool
+
+
+class _Keys(NamedTuple):
+    """The latest columns whose groups may predict later columns. Slot s has a run of groups."""
+
+    columns: Words
+    group_counts: Words
+    groups: Words
+
+
+@subroutine
+def _write_raw(output: Bytes, position: int, data: Bytes) -> int:
+    output[position] = RAW
+    copy_elements(data, output[position + 1 :])
+    return position + 1 + len(data)
+
+
+@subroutine
+def _write_bytes(output: Bytes, position: int, data: Bytes) -> int:
+    symbols = allocate_symbols(len(data))
+    copy_elements(data, symbols)
+    return write_symbols(output, position, symbols, 256)
+
+
+@subroutine
+def _write_byte_record(
+    output: Bytes, start: int, block: Words, stream_index: int, settings: Settings
+) -> tuple[int, bool]:
+    """Write text or a bitmap. Returns the end, FAILED if raw is better, and whether to try zstd."""
+    stream = get_stream(block, stream_index)
+    data = get_data(stream)[: count_data_bytes(stream)]
+    if len(data) > _MAX_CODED_TEXT_BYTES:
+        return FAILED, True
+    bits_per_byte = estimate_bits(take_sample(data, 2048), len(data), 0, 0, 256) / len(data)
+    repetition = measure_repetition(data[: 4 * settings.match_window], bits_per_byte)
+    is_repetitive = repetition > settings.min_repetition
+    # zstd has its own entropy stage, which makes this one redundant on clearly repetitive data.
+    if 8 - bits_per_byte < settings.min_gain_bits or (
+        is_repetitive and repetition > 0.25 and bits_per_byte > 2
+    ):
+        return FAILED, is_repetitive
+    if settings.uses_planes and is_text_stream(block, stream_index):
+        offsets = read_stream(get_stream(block, stream_index - 1))
+        bounds, planes = measure_planes(offsets), allocate_padded(len(data))
+        transpose_text(data, planes, offsets, bounds, True)
+        output[start], position = PLANES, start + 1
+        for plane in range(len(bounds) - 1):
+            position = _write_bytes(output, position, planes[bounds[plane] : bounds[plane + 1]])
+        if 8 * (position - start) < bits_per_byte * len(data):
+            return position, is_repetitive
+    output[start] = BYTES
+    return _write_bytes(output, start + 1, data), is_repetitive
+
+
+@subroutine
+def _get_key_groups(keys: _Keys, slot: int) -> Words:
+    row_count = len(keys.groups) // _KEY_COUNT
+    return keys.groups[slot * row_count : (slot + 1) * row_count]
+
+
+@subroutine
+def _choose_key(keys: _Keys, values: Words, validity: Words, bits_per_value: float) -> int:
+    """Return the slot of the key that best predicts the leading values, or -1."""
+    best_slot, best_gain = -1, 0.5 * len(values)
+    for slot in range(_KEY_COUNT):
+        if keys.columns[slot] < 0:
+            continue
+        groups, group_count = _get_key_groups(keys, slot), keys.group_counts[slot]
+        probe_count = max(len(groups) // 16, _MIN_GROUPED_COUNT)
+        probe_groups = drop_nulls(groups[:probe_count], validity[:probe_count])
+        residuals = encode_by_key(values[: len(probe_groups)], probe_groups, group_count)[1]
+        residual_bits = plan_values(residuals).bit_count / max(len(residuals), 1)
+        gain = (bits_per_value - residual_bits) * (len(values) - group_count)
+        if residual_bits < bits_per_value and gain > best_gain:
+            best_slot, best_gain = slot, gain
+    return best_slot
+
+
+@subroutine
+def _add_key(keys: _Keys, column: int, groups: Words, group_count: int) -> None:
+    oldest = 0
+    for slot in range(_KEY_COUNT):
+        if keys.columns[slot] < keys.columns[oldest]:
+            oldest = slot
+    keys.columns[oldest], keys.group_counts[oldest] = column, group_count
+    copy_elements(groups, _get_key_groups(keys, oldest))
+
+
+@subroutine
+def _write_integer_record(
+    output: Bytes,
+    position: int,
+    block: Words,
+    stream_index: int,
+    settings: Settings,
+    column: int,
+    keys: _Keys,
+) -> tuple[int, bool]:
+    """Write integers. Returns the end, FAILED if raw is better, and whether to try zstd."""
+    stream = get_stream(block, stream_index)
+    if stream[WIDTH] <= settings.min_gain_bits:
+        return FAILED, False
+    values, count = read_stream(stream), stream[COUNT]
+    pass_bits = settings.min_gain_bits * count
+    # Every mode but BINNED writes a sequence of heads before its main sequence.
+    mode, key_column, heads, main = BINNED, 0, values, values
+    head_plan = main_plan = plan_values(values)
+    bit_count = main_plan.bit_count
+    bits_per_value = bit_count / count
+
+    uses_keys = stream_index == VALUES and _KEY_COUNT * block[ROW_COUNT] == len(keys.groups)
+    if uses_keys and count >= _MIN_GROUPED_COUNT and bits_per_value > 1:
+        validity = read_stream(get_stream(block, VALIDITY))
+        slot = _choose_key(keys, values, validity, bits_per_value)
+        if slot >= 0:
+            groups = drop_nulls(_get_key_groups(keys, slot), validity)
+            first, second = encode_by_key(values, groups, keys.group_counts[slot])
+            first_plan, second_plan = plan_values(first), plan_values(second)
+            if first_plan.bit_count + second_plan.bit_count + pass_bits < bit_count:
+                mode, key_column, heads, main = KEYED, keys.columns[slot], first, second
+                head_plan, main_plan = first_plan, second_plan
+                bit_count = first_plan.bit_count + second_plan.bit_count
+
+    if mode == BINNED and count >= _MIN_GROUPED_COUNT and bits_per_value > 1:
+        probe = values[: max(count // 16, _MIN_GROUPED_COUNT)]
+        probe_group_count = len(assign_groups(probe)[1])
+        max_gain_bits = bits_per_value - get_bit_length(probe_group_count) + 1
+        if probe_group_count < 0.98 * len(probe) and (
+            uses_keys or max_gain_bits > 1 + 3 * settings.min_gain_bits
+        ):
+            groups, first = assign_groups(values)
+            if uses_keys and block[NULL_COUNT] == 0:
+                _add_key(keys, column, groups, len(first))
+            second = encode_repeats(groups)
+            first_plan, second_plan = plan_values(first), plan_values(second)
+            if first_plan.bit_count + second_plan.bit_count + pass_bits < bit_count:
+                mode, heads, main = REPEATS, first, second
+                head_plan, main_plan = first_plan, second_plan
+                bit_count = first_plan.bit_count + second_plan.bit_count
+
+    repetition = measure_repetition(values[: settings.match_window], bit_count / count)
+    is_repetitive = repetition > max(settings.min_repetition, 0.1)
+    if bit_count + pass_bits > count * stream[WIDTH]:
+        return FAILED, is_repetitive
+    output[position] = mode
+    position += 1
+    if mode == KEYED:
+        position = write_varint(output, position, key_column)
+    if mode != BINNED:
+        position = write_varint(output, position, len(heads))
+        position = write_values(output, position, heads, head_plan)
+    return write_values(output, position, main, main_plan), is_repetitive
+
+
+@subroutine
+def _build_frame_input(stream: Words) -> Bytes:
+    width, data = get_frame_width(stream[WIDTH]), get_data(stream)
+    byte_count = (stream[COUNT] * width + 7) >> 3
+    if width != stream[WIDTH]:
+        data = allocate_padded(byte_count)
+        pack_values(read_stream(stream), width, stream[BASE], stream[STEP], data)
+    return data[:byte_count]
+
+
+@kernel
+def write_records(
+    blocks: BufferList, settings: Settings, attachments: BufferList
+) -> tuple[Bytes, Words]:
+    """Return the records of blocks, and the start and end of each one that has attachments.
+
+    For each of those, two buffers are appended to attachments, and either may be empty: the raw
+    data that completes the record, and the input of a zstd frame that may replace it.
+    """
+    capacity = stream_count = max_record_bytes = 0
+    for column in range(len(blocks)):
+        block = view_words(blocks[column])
+        # A header word takes at most 10 bytes as a varint.
+        capacity += 10 * len(block)
+        stream_count += count_streams(block)
+        for stream_index in range(count_streams(block)):
+            count = get_stream(block, stream_index)[COUNT]
+            bytes_per_value = 2 if is_text_stream(block, stream_index) else 16
+            max_record_bytes = max(max_record_bytes, count * bytes_per_value)
+    output = allocate_padded(capacity + max_record_bytes + _TABLE_BYTES)
+    record_bounds = allocate_words(2 * stream_count)
+    key_row_count = view_words(blocks[0])[ROW_COUNT] if settings.uses_keys and len(blocks) else 0
+    keys = _Keys(
+        allocate_words(_KEY_COUNT),
+        allocate_words(_KEY_COUNT),
+        allocate_words(_KEY_COUNT * key_row_count),
+    )
+    fill_elements(keys.columns, -1)
+
+    position = bound_count = 0
+    for column in range(len(blocks)):
+        block = view_words(blocks[column])
+        position = write_varints(output, position, block[:HEADER_WORDS])
+        for stream_index in range(count_streams(block)):
+            stream = get_stream(block, stream_index)
+            start = write_varints(output, position, stream[:STREAM_HEADER_WORDS])
+            if count_data_bytes(stream) < _MIN_CODED_BYTES:
+                position, is_repetitive = FAILED, False
+            elif stream[WIDTH] == 1 or is_text_stream(block, stream_index):
+                position, is_repetitive = _write_byte_record(
+                    output, start, block, stream_index, settings
+                )
+            else:
+                position, is_repetitive = _write_integer_record(
+                    output, start, block, stream_index, settings, column, keys
+                )
+            data = get_data(stream)[: count_data_bytes(stream)]
+            raw_data = frame_input = data[:0]
+            if position - start > len(data):
+                if len(data) >= _MIN_ATTACHED_BYTES:
+                    raw_data = data
+                position = _write_raw(output, start, data[len(raw_data) :])
+            if is_repetitive and position - start + len(raw_data) >= _MIN_FRAME_BYTES:
+                frame_input = _build_frame_input(stream)
+            if len(raw_data) or len(frame_input):
+                for attachment in (raw_data, frame_input):
+                    attachments.append(attachment)
+                record_bounds[bound_count], record_bounds[bound_count + 1] = start, position
+                bound_count += 2
+    return output[:position], record_bounds[:bound_count]
