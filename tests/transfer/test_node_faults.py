@@ -71,13 +71,13 @@ def test_coordinator_and_receiver_fault(clusters, start_transfer, fault):
 
 
 def test_crash_of_every_process_resumes_from_sealed_chunks(clusters, start_transfer):
-    transfer = start_transfer()
+    transfer = start_transfer(source_replicas=1)
     nodes = clusters.platform.list_nodes("lab") + clusters.platform.list_nodes("mother")
     for node in nodes:
         node.kill()
-    for node in nodes[:3]:
+    for node in nodes[:4]:
         node.start()
-    # No sender is running, so this progress comes from the ledger.
+    # The one running sender has a quarter of the rows, so this progress needs the ledger.
     wait_for_progress(transfer, 0.3)
     for node in nodes:
         node.start()

@@ -1,10 +1,12 @@
 """Applies one ticket's filter and projection to the extents in the local store."""
 
+import threading
 from collections.abc import Sequence
 from contextlib import ExitStack
 from functools import lru_cache
 
 import numpy as np
+from cachetools import LRUCache, cached
 from numpy.typing import NDArray
 
 from shardwire.checksum import compute_checksum
@@ -17,10 +19,26 @@ from shardwire.store import BlockStore, StoredObject
 
 Indices = NDArray[np.int32] | None
 
+_INDEX_CACHE_BYTES = 16 << 20
+
 
 @lru_cache(maxsize=128)
 def _compile_filter(where: str, schema: bytes) -> Filter:
     return compile_filter(where, deserialize_schema(schema))
+
+
+@cached(
+    LRUCache(_INDEX_CACHE_BYTES, lambda indices: 512 + (0 if indices is None else indices.nbytes)),
+    key=lambda row_filter, extent_id, *_: (row_filter, extent_id),
+    lock=threading.Lock(),
+)
+def _apply_filter(
+    row_filter: Filter, extent_id: str, stored: StoredObject, row_count: int
+) -> Indices:
+    """Cached, because the count and several chunks select from the same extent."""
+    indices = row_filter.select_rows(stored.get_block, row_count)
+    # A view would keep a buffer for all rows alive.
+    return None if indices is None else np.require(indices, requirements="O")
 
 
 class Selection:
@@ -38,7 +56,7 @@ class Selection:
                 if self.ticket.where is not None and stored.is_excluded_by(self.ticket.where):
                     # Collection has freed the blocks, because the pin does not need them.
                     return Size(0, 0, 0)
-                indices, selected_count = self._select_rows(stored)
+                indices, selected_count = self._select_rows(extent_id, stored)
                 if not selected_count:
                     return Size(0, 0, 0)
                 return Size(selected_count, *measure_selection(self._get_blocks(stored), indices))
@@ -69,15 +87,18 @@ class Selection:
     def _get_blocks(self, stored: StoredObject) -> list[Block]:
         return [stored.get_block(index) for index in self.ticket.column_indices]
 
-    def _select_rows(self, stored: StoredObject) -> tuple[Indices, int]:
+    def _select_rows(self, extent_id: str, stored: StoredObject) -> tuple[Indices, int]:
+        # A pin keeps only the blocks of the filter's and the ticket's columns.
         filter_columns = self._filter.column_indices if self._filter else ()
         any_column = next(iter(filter_columns or self.ticket.column_indices), 0)
         row_count = get_row_count(stored.get_block(any_column))
-        indices = self._filter.select_rows(stored.get_block, row_count) if self._filter else None
+        if self._filter is None:
+            return None, row_count
+        indices = _apply_filter(self._filter, extent_id, stored, row_count)
         return indices, row_count if indices is None else len(indices)
 
     def _select_range(self, stored: StoredObject, rows: RowRange) -> Indices:
-        indices, selected_count = self._select_rows(stored)
+        indices, selected_count = self._select_rows(rows.extent_id, stored)
         if not 0 <= rows.start < rows.stop <= selected_count:
             raise InvalidRequestError(
                 f"range [{rows.start}, {rows.stop}) is outside the {selected_count} selected rows"

@@ -3,10 +3,17 @@
 import asyncio
 import logging
 import time
+from collections.abc import Awaitable, Callable
 
 from shardwire.catalog import Transaction
 from shardwire.context import ControlContext
-from shardwire.errors import ArrayNotFoundError, TransferFailedError
+from shardwire.errors import (
+    ArrayNotFoundError,
+    DataUnavailableError,
+    OutcomeUnknownError,
+    TransferFailedError,
+    TransferLimitError,
+)
 from shardwire.transfer.messages import Snapshot
 from shardwire.transfer.progress import Progress
 from shardwire.transfer.records import TransferRecord, save_record
@@ -14,6 +21,8 @@ from shardwire.transfer.source_client import SliceCounter, SourceClient
 
 logger = logging.getLogger(__name__)
 
+TRANSIENT_ERRORS = (DataUnavailableError, OutcomeUnknownError)
+RETRY_SECONDS = 0.1
 PIN_RENEWAL_SECONDS = 2.0
 # The pin must outlast a stall that begins just before a renewal, and a takeover after it.
 _PIN_MARGIN_SECONDS = 3 * PIN_RENEWAL_SECONDS
@@ -54,6 +63,18 @@ class Attempt:
     def notify_waiters(self) -> None:
         self.record_changed.set()
         self.record_changed.clear()
+
+    async def retry_operation(self, operation: Callable[[], Awaitable[object]]) -> None:
+        """Repeat `operation` after transient errors. The stall timeout bounds the repetition."""
+        while True:
+            try:
+                await operation()
+                return
+            except TransferLimitError:
+                raise
+            except TRANSIENT_ERRORS as error:
+                self.progress.fault = str(error)
+                await asyncio.sleep(RETRY_SECONDS)
 
     def get_pin_age(self) -> float:
         return time.monotonic() - self._pin_time

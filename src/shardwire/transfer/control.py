@@ -28,8 +28,10 @@ from shardwire.transfer.messages import FINAL_STATES, PullRequest, SliceSpec, Tr
 from shardwire.transfer.outbound import register_outbound
 from shardwire.transfer.phases import build_exists_error
 from shardwire.transfer.records import (
-    LOG_PREFIX,
+    RECORD_PREFIX,
     TransferRecord,
+    decode_entry,
+    list_transfer_ids,
     load_record,
     load_records,
     save_record,
@@ -41,7 +43,7 @@ _POLL_SECONDS = 0.05
 _MAX_CALL_ID_COUNT = 16
 _MAX_LISTED_COUNT = 1000
 _LIST_PAGE_SIZE = 100
-_EXPIRY_SECONDS = 3600
+_EXPIRY_SECONDS = 600
 
 
 class TransferService:
@@ -57,11 +59,12 @@ class TransferService:
         _validate_seconds("stall_timeout", request.stall_timeout)
         _validate_seconds("deadline", request.deadline)
         while True:
-            # The name is read first, or this transfer's own commit could look like a collision.
-            pointer, _ = await asyncio.gather(
-                context.catalog.get(get_array_key(spec.name)), context.membership.refresh()
+            # One snapshot, or this transfer's own commit could look like a name collision.
+            keys = [get_array_key(spec.name), RECORD_PREFIX + request.transfer_id]
+            (pointer, entry), _ = await asyncio.gather(
+                context.catalog.get_many(keys), context.membership.refresh()
             )
-            previous = await load_record(context.catalog, request.transfer_id)
+            previous = None if entry is None else decode_entry(entry)
             if previous is not None:
                 await self._require_owner(previous.status, caller)
                 _require_same_request(previous.status, spec)
@@ -106,8 +109,7 @@ class TransferService:
     async def list_transfers(self, request: Empty, caller: Caller) -> messages.TransferList:
         """Return the caller's transfers among the most recent ones, oldest first."""
         catalog = self._context.catalog
-        entries = await catalog.list_prefix(LOG_PREFIX, keys_only=True)
-        transfer_ids = [entry.key.rpartition("/")[2] for entry in entries[-_MAX_LISTED_COUNT:]]
+        transfer_ids = await list_transfer_ids(catalog, _MAX_LISTED_COUNT)
         records = [
             record
             for index in range(0, len(transfer_ids), _LIST_PAGE_SIZE)
@@ -117,7 +119,7 @@ class TransferService:
         statuses = await asyncio.gather(
             *(self._ask_coordinator(r, messages.StatusRequest(r.status.id)) for r in records)
         )
-        return messages.TransferList(tuple(statuses))
+        return messages.TransferList(tuple(sorted(statuses, key=lambda status: status.start_time)))
 
     async def cancel_transfer(
         self, request: messages.TransferReference, caller: Caller

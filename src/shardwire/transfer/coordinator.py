@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from shardwire import errors
 from shardwire.arrays.records import build_close_intent
 from shardwire.transfer import phases
-from shardwire.transfer.attempt import PIN_RENEWAL_SECONDS, Attempt
+from shardwire.transfer.attempt import PIN_RENEWAL_SECONDS, RETRY_SECONDS, TRANSIENT_ERRORS, Attempt
 from shardwire.transfer.delivery import Delivery
 from shardwire.transfer.messages import FINAL_STATES, Milestone, TransferStatus
 from shardwire.transfer.receivers import finish_attempt
@@ -19,7 +19,6 @@ from shardwire.transfer.tasks import gather_results, run_until_first
 
 logger = logging.getLogger(__name__)
 
-_TRANSIENT_ERRORS = (errors.DataUnavailableError, errors.OutcomeUnknownError)
 # The source answered and refused. Before acceptance these leave no record.
 _REJECTIONS = (
     errors.ArrayNotFoundError,
@@ -28,7 +27,6 @@ _REJECTIONS = (
     errors.TransferLimitError,
     errors.VersionMismatchError,
 )
-_RETRY_SECONDS = 0.1
 _MAX_RETRY_SECONDS = 2.0
 _ACCEPT_TIMEOUT_SECONDS = 15.0
 _CLEAN_UP_WAIT_SECONDS = 0.5
@@ -83,7 +81,7 @@ class Coordinator:
                     failure_count = 0
                 except Exception as error:
                     self._log_error(error)
-                    await asyncio.sleep(min(_RETRY_SECONDS * failure_count, 0.5))
+                    await asyncio.sleep(min(RETRY_SECONDS * failure_count, 0.5))
                     failure_count += 1
         finally:
             self._ended.set()
@@ -101,7 +99,11 @@ class Coordinator:
     async def _commit_or_abort(self) -> None:
         try:
             self._check_timeouts()
-            await run_until_first(self._run_phases(), self._watch_timeouts(), self._renew_pin())
+            await run_until_first(
+                self.attempt.retry_operation(self._run_phases),
+                self._watch_timeouts(),
+                self._renew_pin(),
+            )
         except errors.StaleEpochError:
             raise
         except Exception as error:
@@ -109,24 +111,16 @@ class Coordinator:
                 await self._abort(error)
 
     async def _run_phases(self) -> None:
-        """Retry here and not in run(), so that a failing phase does not interrupt pin renewal."""
         attempt = self.attempt
-        while True:
-            try:
-                if attempt.record.status.state == "accepting":
-                    await phases.accept_transfer(attempt)
-                if attempt.record.status.state == "counting":
-                    await phases.plan_transfer(attempt)
-                return await phases.stream_and_commit(attempt, self._delivery)
-            except _REJECTIONS:
-                raise
-            except _TRANSIENT_ERRORS as error:
-                attempt.progress.fault = str(error)
-                await asyncio.sleep(_RETRY_SECONDS)
+        if attempt.record.status.state == "accepting":
+            await phases.accept_transfer(attempt)
+        if attempt.record.status.state == "counting":
+            await phases.plan_transfer(attempt)
+        await phases.stream_and_commit(attempt, self._delivery)
 
     async def _watch_timeouts(self) -> None:
         while True:
-            await asyncio.sleep(min(_RETRY_SECONDS, self._deadline_time - time.monotonic()))
+            await asyncio.sleep(min(RETRY_SECONDS, self._deadline_time - time.monotonic()))
             self._check_timeouts()
 
     def _check_timeouts(self) -> None:
@@ -145,9 +139,9 @@ class Coordinator:
     async def _renew_pin(self) -> None:
         attempt = self.attempt
         while True:
-            await asyncio.sleep(max(_RETRY_SECONDS, PIN_RENEWAL_SECONDS - attempt.get_pin_age()))
+            await asyncio.sleep(max(RETRY_SECONDS, PIN_RENEWAL_SECONDS - attempt.get_pin_age()))
             if attempt.record.status.state != "accepting":
-                with suppress(*_TRANSIENT_ERRORS):
+                with suppress(*TRANSIENT_ERRORS):
                     await attempt.pin_snapshot()
 
     async def _abort(self, error: Exception) -> None:
@@ -194,14 +188,14 @@ class Coordinator:
         await attempt.save_record(replace(record, pin_keys=(), source_row_counts=(), parts=()))
 
     async def _release_pin(self, pin_key: str) -> None:
-        delay = _RETRY_SECONDS
+        delay = RETRY_SECONDS
         while True:
             try:
                 return await self.attempt.source.release_pin(pin_key)
             except _REJECTIONS as error:
                 # The source no longer serves this cluster, so only its operator can release.
                 return self._log_error(error)
-            except _TRANSIENT_ERRORS:
+            except TRANSIENT_ERRORS:
                 await asyncio.sleep(delay)
                 delay = min(2 * delay, _MAX_RETRY_SECONDS)
 

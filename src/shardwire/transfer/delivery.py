@@ -28,6 +28,9 @@ from shardwire.transfer.receivers import CALL_TIMEOUT_SECONDS, get_free_bytes, s
 from shardwire.transfer.tasks import gather_results
 
 _RETRY_SECONDS = 0.1
+# An owner that sends more than this fraction of a receiver's share needs help from its replicas.
+_SENDER_BOUND_SHARE = 0.7
+_NEARLY_DELIVERED_SECONDS = 0.3
 # A restarted receiver keeps its sealed chunks, so waiting for it beats pulling its share again.
 _RESTART_WAIT_SECONDS = 10.0
 # A receiver may restart empty after it reports, so an older report is confirmed before commit.
@@ -36,6 +39,7 @@ _MAX_REPORT_AGE_SECONDS = 0.05
 
 class Delivery:
     def __init__(self, attempt: Attempt) -> None:
+        self.nearly_delivered = asyncio.Event()
         self._attempt = attempt
         self._context = attempt.context
         self._statuses: dict[Part, PartStatus] = {}
@@ -67,6 +71,7 @@ class Delivery:
 
     async def deliver_parts(self) -> None:
         await gather_results(map(self._deliver_part, self._list_parts()))
+        self.nearly_delivered.set()
 
     async def confirm_shards(self) -> tuple[Shard, ...]:
         """Return the shards once each receiver has recently confirmed its whole part."""
@@ -133,6 +138,11 @@ class Delivery:
             progress.record_progress()
         elif status.fault and not status.shard:
             progress.fault = f"destination node {part.node}: {status.fault}"
+        if status.shard is not None:
+            row_count = sum(report.row_count for report in self._statuses.values())
+            remaining_ratio = self._attempt.record.status.row_count / row_count - 1
+            if progress.get_phase_seconds() * remaining_ratio < _NEARLY_DELIVERED_SECONDS:
+                self.nearly_delivered.set()
         if self._is_resumed and len(self._statuses) == len(self._list_parts()):
             # A takeover must not restart the stall timer.
             self._is_resumed = False
@@ -143,9 +153,11 @@ class Delivery:
     def _build_request(self, part: Part, snapshot: Snapshot) -> ReceiveRequest:
         record = self._attempt.record
         offsets = [0, *accumulate(record.source_row_counts)]
+        overlaps = intersect_range(offsets, part.start, part.stop)
+        largest_share = max(record.source_row_counts[index] for index, _, _ in overlaps)
         sources = tuple(
             SourceRange(snapshot.shards[index], start - offsets[index], stop - offsets[index])
-            for index, start, stop in intersect_range(offsets, part.start, part.stop)
+            for index, start, stop in overlaps
         )
         shards = [source.shard.shard for source in sources]
         nodes = {node for s in shards for node in (*s.manifest_holders, *s.extent_holders)}
@@ -156,6 +168,7 @@ class Delivery:
             part=part,
             ticket=snapshot.ticket,
             sources=sources,
+            is_sender_bound=largest_share > _SENDER_BOUND_SHARE * (part.stop - part.start),
             addresses=tuple(address for address in snapshot.addresses if address.node in nodes),
             suspects=tuple(nodes & {*snapshot.suspects, *self._attempt.counter.suspects}),
         )

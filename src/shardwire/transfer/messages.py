@@ -238,6 +238,7 @@ class ReceiveRequest(Struct, frozen=True, kw_only=True):
     part: Part
     ticket: bytes
     sources: tuple[SourceRange, ...]
+    is_sender_bound: bool
     addresses: tuple[NodeAddress, ...]
     suspects: tuple[int, ...]
 

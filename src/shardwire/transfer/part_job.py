@@ -144,7 +144,9 @@ class PartJob:
             return
         sealed_ranges = [(entry.start, entry.stop) for entry in entries]
         tasks = build_tasks(part.start, self._list_pieces(failure_count), sealed_ranges)
-        self._scheduler = ChunkScheduler(tasks, request.suspects, time.monotonic())
+        self._scheduler = ChunkScheduler(
+            tasks, request.suspects, time.monotonic(), request.is_sender_bound
+        )
         with self._pool.attach_job(self):
             while not self._streaming_ended.wait(_TICK_SECONDS):
                 with self._pool.lock:
@@ -270,6 +272,6 @@ def _build_sample(chunk: Chunk) -> ChunkSample:
         stored_bytes=sum(header.block_sizes),
         round_trip_seconds=max(0.0, chunk.header_seconds - service_seconds),
         compute_seconds=header.compute_seconds + chunk.decode_seconds,
-        receive_seconds=chunk.receive_seconds,
+        receive_seconds=header.queue_seconds + chunk.receive_seconds,
         total_seconds=chunk.header_seconds + chunk.receive_seconds + chunk.decode_seconds,
     )

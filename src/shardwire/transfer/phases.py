@@ -4,6 +4,8 @@ Each phase starts from the catalog record alone and ends by writing it, so any n
 """
 
 import asyncio
+from contextlib import suppress
+from functools import partial
 from itertools import chain
 
 from msgspec.structs import replace
@@ -15,7 +17,7 @@ from shardwire.arrays.records import (
     load_array,
     load_version,
 )
-from shardwire.errors import ArrayExistsError, DataUnavailableError
+from shardwire.errors import ArrayExistsError, DataUnavailableError, ShardwireError
 from shardwire.maintenance.repair import replicate_shards
 from shardwire.model import Version
 from shardwire.scan.pieces import sum_sizes
@@ -24,9 +26,12 @@ from shardwire.transfer.attempt import Attempt
 from shardwire.transfer.delivery import Delivery
 from shardwire.transfer.messages import SliceSpec
 from shardwire.transfer.receivers import reserve_atomically
-from shardwire.transfer.tasks import run_until_first
+from shardwire.transfer.records import TransferRecord
+from shardwire.transfer.tasks import gather_results, run_until_first
 
 _ARRAY_POLL_SECONDS = 0.5
+# Below this size a catalog write takes longer than the rows do.
+_SMALL_TRANSFER_BYTES = 256 << 10
 
 
 def build_exists_error(spec: SliceSpec) -> ArrayExistsError:
@@ -36,9 +41,14 @@ def build_exists_error(spec: SliceSpec) -> ArrayExistsError:
 async def accept_transfer(attempt: Attempt) -> None:
     snapshot = await attempt.get_snapshot()
     attempt.progress.finish_phase("accept")
-    await attempt.save_record(
-        attempt.record.update_status(state="counting", source_version=snapshot.version_id)
-    )
+    record = attempt.record.update_status(state="counting", source_version=snapshot.version_id)
+
+    async def start_count() -> None:
+        # The next phase resumes the count and reports its errors.
+        with suppress(ShardwireError):
+            await attempt.counter.count_shards(snapshot)
+
+    await gather_results([attempt.save_record(record), start_count()])
 
 
 async def plan_transfer(attempt: Attempt) -> None:
@@ -63,18 +73,33 @@ async def plan_transfer(attempt: Attempt) -> None:
         state="streaming", row_count=total.row_count, logical_bytes=total.logical_bytes
     )
     row_counts = tuple(sum_sizes(sizes).row_count for sizes in shard_runs)
-    await attempt.save_record(replace(record, source_row_counts=row_counts, parts=parts))
+    record = replace(record, source_row_counts=row_counts, parts=parts)
+    if _is_small(record):
+        # The commit records the plan. Until then a successor would plan again.
+        attempt.set_record(record)
+    else:
+        await attempt.save_record(record)
+
+
+def _is_small(record: TransferRecord) -> bool:
+    return sum(part.stored_bytes for part in record.parts) < _SMALL_TRANSFER_BYTES
 
 
 async def stream_and_commit(attempt: Attempt, delivery: Delivery) -> None:
     spec = attempt.spec
-    await delivery.deliver_parts()
-    attempt.progress.finish_phase("stream")
     needs_copies = attempt.record.replicas > 1 and attempt.record.status.row_count > 0
-    # Until the copies exist, the pinned snapshot is the second copy, so it must not expire.
-    snapshot = await (
-        attempt.pin_snapshot(is_expiring=False) if needs_copies else attempt.get_snapshot()
-    )
+
+    async def keep_pin() -> None:
+        # Until the copies exist, the pinned snapshot is the second copy, so it must not expire.
+        # The call overlaps the last rows. Earlier, a lost destination would strand more pins.
+        if not _is_small(attempt.record):
+            await delivery.nearly_delivered.wait()
+        if needs_copies:
+            await attempt.retry_operation(partial(attempt.pin_snapshot, is_expiring=False))
+
+    snapshot = await attempt.get_snapshot()
+    await gather_results([delivery.deliver_parts(), keep_pin()])
+    attempt.progress.finish_phase("stream")
     state = await load_array(attempt.context.catalog, spec.name)
     if state.version is not None and not spec.replace:
         raise build_exists_error(spec)

@@ -16,6 +16,9 @@ class Progress:
     def get_idle_seconds(self) -> float:
         return time.monotonic() - self._progress_time
 
+    def get_phase_seconds(self) -> float:
+        return time.monotonic() - self._phase_start_time
+
     def finish_phase(self, phase: str) -> None:
         now = time.monotonic()
         self.phase_seconds[phase] = self.phase_seconds.get(phase, 0) + now - self._phase_start_time

@@ -2,20 +2,21 @@
 
 transfers/ID           the TransferRecord; commit, abort and takeover compete for its revision
 active-transfers/ID    the coordinator's node ID, for as long as work or a release is owed
-transfer-log/TIME/ID   an index by creation time, for listing and expiry
+transfer-log/TIME/ID   an index, newest first, for listing and expiry
 """
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
-from shardwire.catalog.backend import ABSENT
+from shardwire.catalog import Catalog, Entry, Transaction, decode_record, encode_record
+from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
 from shardwire.errors import StaleEpochError
 from shardwire.transfer.messages import Fence, Part, TransferStatus
 
 RECORD_PREFIX = "transfers/"
 ACTIVE_PREFIX = "active-transfers/"
 LOG_PREFIX = "transfer-log/"
+_MAX_TIME = 10**12 - 1
 
 
 class TransferRecord(Struct, frozen=True, kw_only=True):
@@ -58,20 +59,29 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
 
 
 def get_log_key(creation_time: int, transfer_id: str) -> str:
-    return f"{LOG_PREFIX}{creation_time:012d}/{transfer_id}"
+    return f"{LOG_PREFIX}{_MAX_TIME - creation_time:012d}/{transfer_id}"
+
+
+def decode_entry(entry: Entry) -> TransferRecord:
+    return replace(decode_record(entry.value, TransferRecord), revision=entry.revision)
 
 
 async def load_records(catalog: Catalog, transfer_ids: list[str]) -> list[TransferRecord]:
     entries = await catalog.get_many(RECORD_PREFIX + transfer_id for transfer_id in transfer_ids)
-    return [
-        replace(decode_record(entry.value, TransferRecord), revision=entry.revision)
-        for entry in entries
-        if entry is not None
-    ]
+    return [decode_entry(entry) for entry in entries if entry is not None]
 
 
 async def load_record(catalog: Catalog, transfer_id: str) -> TransferRecord | None:
     return next(iter(await load_records(catalog, [transfer_id])), None)
+
+
+async def list_transfer_ids(
+    catalog: Catalog, limit: int, latest_time: int = _MAX_TIME
+) -> list[str]:
+    """Return the IDs that were created up to latest_time, newest first."""
+    keys = KeyRange(get_log_key(latest_time, ""), get_prefix_stop(LOG_PREFIX), True, limit=limit)
+    (entries,) = (await catalog.read([keys])).ranges
+    return [entry.key.rpartition("/")[2] for entry in entries]
 
 
 async def save_record(

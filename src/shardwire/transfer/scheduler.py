@@ -15,6 +15,8 @@ _SUSPICION_SECONDS = 10.0
 _RETRY_SECONDS = 0.2
 # A split repeats the filter and the extent's dictionaries, so a small excess is kept whole.
 _SPLIT_FACTOR = 1.5
+# Sending this much costs about ten times the CPU of the TLS handshake that a new holder needs.
+_MIN_OPTIONAL_HOLDER_BYTES = 64 << 20
 
 
 @dataclass(eq=False)
@@ -57,6 +59,8 @@ class _Holder:
     queue: deque[Task] = field(default_factory=deque)
     backlog_bytes: int = 0
     fetch_count: int = 0
+    # A standby holder is asked only for rows that no other healthy holder can send.
+    is_standby: bool = False
     suspect_until: float = float("-inf")
     retry_time: float = float("-inf")
 
@@ -87,11 +91,23 @@ def build_tasks(
 
 
 class ChunkScheduler:
-    def __init__(self, tasks: Sequence[Task], suspects: Collection[int], now: float) -> None:
+    def __init__(
+        self,
+        tasks: Sequence[Task],
+        suspects: Collection[int],
+        now: float,
+        is_sender_bound: bool = True,
+    ) -> None:
+        """is_sender_bound says that the owners' links alone cannot fill the receivers' links."""
         self.remaining_row_count = sum(task.stop - task.start for task in tasks)
         self._holders = {node: _Holder() for task in tasks for node in task.piece.holders}
         for task in reversed(tasks):
             self._enqueue_task(task)
+        if not is_sender_bound:
+            owners = {task.piece.holders[0] for task in tasks}
+            for node in self._holders.keys() - owners:
+                holder = self._holders[node]
+                holder.is_standby = holder.backlog_bytes < _MIN_OPTIONAL_HOLDER_BYTES
         for node in self._holders.keys() & suspects:
             self._holders[node].suspect_until = now + _SUSPICION_SECONDS
 
@@ -162,7 +178,8 @@ class ChunkScheduler:
                 and now >= holder.retry_time
                 and not (is_suspect and holder.fetch_count)
             ):
-                ranks.append((is_suspect, holder.fetch_count, -holder.backlog_bytes, node))
+                load = (holder.fetch_count, -holder.backlog_bytes)
+                ranks.append((is_suspect, holder.is_standby, load, node))
         return min(ranks)[-1] if ranks else None
 
     def _enqueue_task(self, task: Task) -> None:

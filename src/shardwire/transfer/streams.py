@@ -33,7 +33,7 @@ class StreamPool:
         self._tuners: dict[str, LinkTuner] = {}
 
     def get_tuner(self, source_cluster: str) -> LinkTuner:
-        return self._tuners.setdefault(source_cluster, LinkTuner(self._stream_count, MAX_EFFORT))
+        return self._tuners.setdefault(source_cluster, LinkTuner(MAX_EFFORT))
 
     @contextmanager
     def attach_job(self, job: StreamSource) -> Iterator[None]:

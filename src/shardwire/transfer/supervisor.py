@@ -26,6 +26,7 @@ WATCH_SECONDS = 0.4
 _RETENTION_SECONDS = 30 * 24 * 3600
 # Only the lowest live nodes watch, so the catalog's idle load does not grow with the cluster.
 _WATCHER_COUNT = 3
+_EXPIRY_BATCH_SIZE = 5000
 _PROBE_TIMEOUT_SECONDS = 0.8
 
 
@@ -110,9 +111,9 @@ class Supervisor:
         if not self._context.membership.is_leader():
             return
         cutoff_time = int(time.time()) - _RETENTION_SECONDS
-        async for entry in catalog.scan_prefix(records.LOG_PREFIX, keys_only=True):
-            if entry.key >= records.get_log_key(cutoff_time, ""):
-                return
-            record = await records.load_record(catalog, entry.key.rpartition("/")[2])
+        for transfer_id in await records.list_transfer_ids(
+            catalog, _EXPIRY_BATCH_SIZE, cutoff_time
+        ):
+            record = await records.load_record(catalog, transfer_id)
             if record and not record.is_active and record.status.start_time < cutoff_time:
                 await catalog.commit(records.build_delete_record(record))

@@ -31,9 +31,8 @@ class ChunkSample:
 class LinkTuner:
     """One receiver's view of the path from one source cluster."""
 
-    def __init__(self, stream_count: int, max_effort: int) -> None:
+    def __init__(self, max_effort: int) -> None:
         self.effort = min(2, max_effort)
-        self._stream_count = stream_count
         self._max_effort = max_effort
         self._samples: deque[ChunkSample] = deque(maxlen=_RATE_SAMPLE_COUNT)
         self._effort_samples: list[ChunkSample] = []
