@@ -1,0 +1,1 @@
+"""Runs a seeded workload under faults, and checks the clients' histories against each promise."""

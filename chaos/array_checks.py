@@ -1,0 +1,161 @@
+"""P1, P2 and P6: every array's history is linearizable against the model.
+
+A transfer is two steps: an observation of the source between the request and its acceptance, and
+a write of the same rows at the destination between the request and its commit.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from chaos import model
+from chaos.history import FINAL_CLIENT, History, Operation, Violation
+from chaos.linearizability import SearchLimitError, Step, find_counterexample
+from chaos.model import Contents
+from chaos.tables import SCHEMA
+from chaos.transfer_checks import TransferHistory, group_transfers
+
+_MUTATIONS = ("create", "append", "replace", "update", "delete", "drop")
+_OBSERVATIONS = ("read", "query", "describe")
+
+
+def check_arrays(history: History) -> Iterator[Violation]:
+    steps = defaultdict(list)
+    for operation in history.operations:
+        if operation.request.kind in _MUTATIONS + _OBSERVATIONS:
+            steps[operation.request.side, operation.request.array] += _build_steps(operation)
+    for transfer in group_transfers(history):
+        destination_steps = steps["destination", transfer.request.array]
+        delivery = _find_delivery(transfer, destination_steps)
+        yield from _check_columns(transfer, delivery)
+        destination_steps += _build_commit_steps(transfer, delivery)
+        steps["source", transfer.request.source_array] += _build_snapshot_steps(transfer, delivery)
+    listings = [o for o in history.operations if o.response.names is not None]
+    for (side, name), array_steps in steps.items():
+        side_listings = [listing for listing in listings if listing.request.side == side]
+        array_steps += _build_listing_steps(name, array_steps, side_listings)
+        yield from _check_steps(f"{side}/{name}", array_steps)
+
+
+def _check_steps(array: str, steps: list[Step]) -> Iterator[Violation]:
+    try:
+        if find_counterexample(steps) is None:
+            return
+        # If the history is linearizable without the snapshots, then a snapshot is wrong.
+        others = [s for s in steps if s.mutate or s.operation.request.kind != "pull"]
+        counterexample = find_counterexample(others)
+        step, states = counterexample or find_counterexample(steps)
+    except SearchLimitError as error:
+        yield Violation("error", f"the history of {array} is undecided: {error}")
+        return
+    is_final = step.operation.client == FINAL_CLIENT
+    yield Violation(
+        "P2" if counterexample is None else "P6" if is_final else "P1",
+        f"{array} is not linearizable at {step.operation.format_summary()}; "
+        f"possible contents: {str(states)[:600]}",
+    )
+
+
+def _build_steps(operation: Operation) -> Iterator[Step]:
+    kind, start, end = operation.request.kind, operation.start, operation.end
+    if operation.has_error("ArrayNotFoundError", "ArrayExistsError"):
+        is_absent = operation.has_error("ArrayNotFoundError")
+        yield Step(operation, start, end, lambda state: (state is None) == is_absent)
+    elif kind in _MUTATIONS and (operation.is_successful or operation.is_unknown):
+        yield Step(
+            operation,
+            start,
+            math.inf if operation.is_unknown else end,
+            lambda state: _is_response_possible(operation, state),
+            lambda state: _apply_mutation(operation, state),
+        )
+    elif operation.is_successful:
+        yield Step(operation, start, end, lambda state: _is_response_possible(operation, state))
+
+
+def _is_response_possible(operation: Operation, state: Contents | None) -> bool:
+    request, response = operation.request, operation.response
+    if request.kind in ("create", "replace"):
+        return state is None or request.kind == "replace"
+    if state is None:
+        return False
+    if request.kind == "describe":
+        return response.row_count == model.count_rows(state)
+    selected = model.select_rows(state, request.selection)
+    if request.kind == "read":
+        return response.contents == selected
+    if request.kind == "query":
+        return response.contents == tuple(sorted(selected, key=lambda batch: batch.id))
+    return response.row_count in (None, model.count_rows(selected))
+
+
+def _apply_mutation(operation: Operation, state: Contents | None) -> Contents | None:
+    request = operation.request
+    match request.kind:
+        case "append":
+            return state + request.contents
+        case "update":
+            return model.update_rows(state, request.selection, request.operand)
+        case "delete":
+            return model.delete_rows(state, request.selection)
+        case "drop":
+            return None
+    return request.contents
+
+
+def _find_delivery(transfer: TransferHistory, steps: list[Step]) -> Operation | None:
+    """Return the first read, or else query, that saw something other than the replaced array."""
+    operations = [step.operation for step in steps]
+    replaced = [o.request.contents for o in operations if o.start < transfer.pulls[0].start]
+    candidates = [o for o in operations if o.response.contents not in (None, *replaced)]
+    return min(candidates, key=lambda o: (o.request.kind != "read", o.end), default=None)
+
+
+def _check_columns(transfer: TransferHistory, delivery: Operation | None) -> Iterator[Violation]:
+    expected = transfer.request.columns or tuple(SCHEMA.names)
+    if delivery is not None and delivery.response.columns not in (None, expected):
+        yield Violation("P1", f"expected columns {expected}: {delivery.format_summary()}")
+
+
+def _build_commit_steps(transfer: TransferHistory, delivery: Operation | None) -> Iterator[Step]:
+    if commit := transfer.find_first_report(lambda status: status.state == "committed"):
+        row_count = commit.response.status.row_count
+        contents = (
+            delivery.response.contents if delivery else model.build_opaque_contents(row_count)
+        )
+        yield Step(
+            commit,
+            transfer.pulls[0].start,
+            commit.end,
+            lambda state: state is None or transfer.request.replace,
+            lambda state: contents,
+        )
+
+
+def _build_snapshot_steps(transfer: TransferHistory, delivery: Operation | None) -> Iterator[Step]:
+    first_pull = transfer.pulls[0]
+    for pull in transfer.pulls:
+        if pull.has_error("ArrayNotFoundError"):
+            yield Step(pull, first_pull.start, pull.end, lambda state: state is None)
+    commit = transfer.find_first_report(lambda status: status.state == "committed")
+    acceptance = transfer.find_first_report(lambda status: status.source_version is not None)
+    if commit is None or acceptance is None:
+        return
+
+    def is_snapshot(state: Contents | None) -> bool:
+        if state is None:
+            return False
+        selected = model.select_rows(state, transfer.request.selection)
+        has_row_count = model.count_rows(selected) == commit.response.status.row_count
+        return has_row_count and (delivery is None or _is_response_possible(delivery, selected))
+
+    yield Step(first_pull, first_pull.start, acceptance.end, is_snapshot)
+
+
+def _build_listing_steps(name: str, steps: list[Step], listings: list[Operation]) -> list[Step]:
+    def build_step(listing: Operation) -> Step:
+        is_absent = name not in listing.response.names
+        return Step(listing, listing.start, listing.end, lambda state: (state is None) == is_absent)
+
+    first_start = min((step.start for step in steps), default=math.inf)
+    return [build_step(o) for o in listings if o.end >= first_start or name in o.response.names]

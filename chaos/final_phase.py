@@ -1,0 +1,84 @@
+"""After the last fault: resolve every transfer, read and drop every array, measure what is left."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from chaos.history import (
+    FINAL_STATES,
+    SIDES,
+    Operation,
+    Request,
+    Side,
+    Usage,
+    Violation,
+    append_record,
+    load_history,
+)
+from chaos.recorder import Recorder
+from chaos.transfer_checks import group_transfers
+from chaos.workload import WorkloadConfig
+
+_POLL_SECONDS = 0.25
+_RECOVERY_TIMEOUT = 10.0
+_THREAD_COUNT = 8
+
+
+def measure_usage(recorder: Recorder, side: Side) -> dict[str, int]:
+    status = recorder.clients[side].get_status()
+    return {
+        "pin_count": status.pin_count,
+        "used_bytes": sum(node.used_bytes for node in status.nodes),
+        "reserved_bytes": sum(node.reserved_bytes for node in status.nodes),
+    }
+
+
+def verify_and_drop_arrays(recorder: Recorder, config: WorkloadConfig) -> None:
+    pulls = [transfer.request for transfer in group_transfers(load_history(recorder.directory))]
+    with ThreadPoolExecutor(_THREAD_COUNT) as pool:
+        deadline = time.monotonic() + config.stall_timeout + _RECOVERY_TIMEOUT
+        list(pool.map(partial(_resolve_transfer, recorder, deadline), pulls))
+        deadline = time.monotonic() + _RECOVERY_TIMEOUT
+        for side in SIDES:
+            listing = _execute_with_retry(recorder, deadline, Request("list", side))
+            if not listing.is_successful:
+                violation = Violation("P6", f"cannot list arrays: {listing.format_summary()}")
+                append_record(recorder.directory, "runner", violation)
+            names = [n for n in listing.response.names or () if n.startswith(config.prefix)]
+            list(pool.map(partial(_read_and_drop_array, recorder, deadline, side), names))
+
+
+def record_final_usage(
+    recorder: Recorder, baselines: dict[Side, dict[str, int]], timeout: float
+) -> None:
+    deadline = time.monotonic() + timeout
+    for side, baseline in baselines.items():
+        while True:
+            usage = measure_usage(recorder, side)
+            if all(usage[name] <= baseline[name] for name in usage) or time.monotonic() > deadline:
+                break
+            time.sleep(_POLL_SECONDS)
+        append_record(recorder.directory, "runner", Usage(side, baseline, usage))
+
+
+def _resolve_transfer(recorder: Recorder, deadline: float, pull: Request) -> None:
+    request = Request("status", "destination", pull.array)
+    status = _execute_with_retry(recorder, deadline, request).response.status
+    if status is not None and status.state in ("committed", "cancelled"):
+        recorder.execute(pull)
+
+
+def _read_and_drop_array(recorder: Recorder, deadline: float, side: Side, name: str) -> None:
+    for kind in ("read", "drop"):
+        _execute_with_retry(recorder, deadline, Request(kind, side, name))
+
+
+def _execute_with_retry(recorder: Recorder, deadline: float, request: Request) -> Operation:
+    while True:
+        operation = recorder.execute(request)
+        status = operation.response.status
+        is_running = status is not None and status.state not in FINAL_STATES
+        is_transient = operation.has_error("DataUnavailableError", "OutcomeUnknownError")
+        if not (is_running or is_transient) or time.monotonic() > deadline:
+            return operation
+        time.sleep(_POLL_SECONDS)

@@ -1,0 +1,112 @@
+"""Executes requests through the public client and records each one with its response."""
+
+import itertools
+import time
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+import shardwire
+from chaos import tables
+from chaos.history import Operation, Request, Response, Side, TransferStatus, append_record
+from chaos.model import format_assignments
+
+_CLIENT_TIMEOUT = 20.0
+_WAIT_TIMEOUT = 0.7
+
+
+class Recorder:
+    """Thread-safe. `address_offset` selects the node that the client contacts first."""
+
+    def __init__(
+        self, name: str, directory: Path, profiles: Mapping[Side, str], address_offset: int = 0
+    ) -> None:
+        self.name = name
+        self.directory = directory
+        self.clients = {side: _connect(path, address_offset) for side, path in profiles.items()}
+        self._sequence = itertools.count()
+
+    def close(self) -> None:
+        for client in self.clients.values():
+            client.close()
+
+    def execute(self, request: Request) -> Operation:
+        operation_id = f"{self.name}.{next(self._sequence)}"
+        operation = Operation(operation_id, self.name, request, time.monotonic())
+        append_record(self.directory, self.name, operation)
+        try:
+            response = _call_client(
+                self.clients[request.side], request, self.clients["source"].cluster
+            )
+        except Exception as error:
+            error_types = tuple(base.__name__ for base in type(error).__mro__[:-2])
+            response = Response(error_types=error_types, error=str(error))
+        operation = replace(operation, end=time.monotonic(), response=response)
+        append_record(self.directory, self.name, operation)
+        return operation
+
+
+def _connect(profile: str, address_offset: int) -> shardwire.Client:
+    with shardwire.connect(profile) as client:
+        addresses = client.profile.addresses
+    offset = address_offset % len(addresses)
+    rotated = addresses[offset:] + addresses[:offset]
+    return shardwire.connect(profile, addresses=rotated, timeout=_CLIENT_TIMEOUT)
+
+
+def _call_client(client: shardwire.Client, request: Request, source_cluster: str) -> Response:
+    name, where = request.array, request.selection.format_sql()
+    match request.kind:
+        case "create" | "append" | "replace":
+            table = tables.build_table(request.contents)
+            client.write(name, table, mode=request.kind)
+            return Response()
+        case "drop":
+            client.drop(name)
+            return Response()
+        case "update":
+            assignments = format_assignments(request.operand)
+            return Response(row_count=client.update(name, assignments, where=where))
+        case "delete":
+            return Response(row_count=client.delete(name, where=where or "TRUE"))
+        case "read":
+            table = client.read(name, where=where).read_all()
+            return Response(
+                contents=tables.summarize_table(table), columns=tuple(table.schema.names)
+            )
+        case "query":
+            result = client.query(tables.format_query(name, where))
+            return Response(contents=tables.summarize_aggregates(result))
+        case "describe":
+            return Response(row_count=client.describe(name).row_count)
+        case "list":
+            return Response(names=frozenset(client.list_arrays()))
+        case "pull" | "conflicting_pull":
+            transfer = client.pull(
+                source_cluster,
+                request.source_array,
+                name=name,
+                columns=request.columns,
+                where=where if request.kind == "pull" else "row_index = 1",
+                partition=request.partition,
+                replace=request.replace,
+                transfer_id=name,
+                stall_timeout=request.stall_timeout,
+                deadline=request.deadline,
+            )
+        case "status":
+            transfer = client.get_transfer(name)
+        case "cancel":
+            transfer = client.get_transfer(name)
+            transfer.cancel()
+        case "wait":
+            transfer = client.get_transfer(name)
+            with suppress(TimeoutError, shardwire.TransferFailedError):
+                transfer.wait(_WAIT_TIMEOUT)
+        case _:
+            raise ValueError(f"unknown request kind {request.kind!r}")
+    status = msgspec.convert(transfer.last_status, TransferStatus, from_attributes=True)
+    return Response(status=status)

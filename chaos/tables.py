@@ -1,0 +1,106 @@
+"""Converts between the model's contents and Arrow tables, comparing every value."""
+
+from itertools import pairwise
+
+import numpy as np
+import pyarrow as pa
+
+from chaos.model import GROUP_COUNT, Batch, Contents, count_rows
+
+SCHEMA = pa.schema(
+    {
+        "batch_id": pa.int64(),
+        "row_index": pa.int32(),
+        "group_id": pa.int8(),
+        "counter": pa.int64(),
+        "value": pa.float64(),
+        "label": pa.string(),
+        "event_time": pa.timestamp("us"),
+        "is_alarm": pa.bool_(),
+    }
+)
+KEY_COLUMNS = tuple(SCHEMA.names[:4])
+PAYLOAD_COLUMNS = tuple(SCHEMA.names[4:])
+_LABELS = pa.array([None, "", *(f"é{index:x}" * (1 + index % 3) for index in range(1022))])
+
+
+class ContentMismatchError(Exception):
+    """A result that no sequence of the workload's writes can produce."""
+
+
+def build_table(contents: Contents) -> pa.Table:
+    return pa.Table.from_batches(map(_build_record_batch, contents), SCHEMA)
+
+
+def _build_record_batch(batch: Batch) -> pa.RecordBatch:
+    counters = np.array([-1 if value is None else value for value in batch.counters])
+    indices = np.flatnonzero(np.tile(counters >= 0, batch.rows_per_group))
+    groups = indices % GROUP_COUNT
+    # Arbitrary bit patterns include NaNs with payloads and subnormal numbers.
+    bits = (indices + batch.id).astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+    bits = (bits ^ bits >> 31) * np.uint64(0xBF58476D1CE4E5B9)
+    columns = [
+        np.full(len(indices), batch.id),
+        indices.astype(np.int32),
+        groups.astype(np.int8),
+        counters[groups],
+        pa.array(bits.view(np.float64), mask=bits >> 20 & 15 == 0),
+        _LABELS.take(bits >> 54),
+        pa.array(indices * 80 + (batch.id >> 12), pa.timestamp("us")),
+        pa.array(bits >> 30 & 1 == 0, mask=bits >> 40 & 7 == 0),
+    ]
+    return pa.record_batch(columns, schema=SCHEMA)
+
+
+def summarize_table(table: pa.Table) -> Contents:
+    """Return the contents that equal `table` bit for bit, or raise ContentMismatchError."""
+    names = table.schema.names
+    if not set(KEY_COLUMNS) <= set(names) or not set(table.schema) <= set(SCHEMA):
+        raise ContentMismatchError(f"unexpected schema: {table.schema}")
+    if any(table[name].null_count for name in KEY_COLUMNS):
+        raise ContentMismatchError("a key column contains nulls")
+    batch_ids, _, groups, values = (table[name].to_numpy() for name in KEY_COLUMNS)
+    starts = np.flatnonzero(np.diff(batch_ids, prepend=-1, append=-1)).tolist()
+    batches = []
+    for start, stop in pairwise(starts):
+        head = slice(start, min(stop, start + GROUP_COUNT))
+        counters = dict(zip(groups[head].tolist(), values[head].tolist(), strict=True))
+        batches.append(Batch(int(batch_ids[start]), tuple(map(counters.get, range(GROUP_COUNT)))))
+    contents = tuple(batches)
+    if count_rows(contents) != table.num_rows:
+        raise ContentMismatchError(
+            f"expected {count_rows(contents)} rows for {contents[:8]}, got {table.num_rows}"
+        )
+    expected = build_table(contents)
+    for name in names:
+        if not _view_bits(table[name]).equals(_view_bits(expected[name])):
+            raise ContentMismatchError(f"column {name!r} differs from {contents[:8]}")
+    return contents
+
+
+def _view_bits(column: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
+    return column.combine_chunks().view(pa.int64()) if column.type == pa.float64() else column
+
+
+def format_query(array: str, where: str | None) -> str:
+    return (
+        "SELECT batch_id, group_id, count(*), sum(row_index), min(counter), max(counter) "
+        f"FROM {array} {f'WHERE {where}' if where else ''} GROUP BY batch_id, group_id"
+    )
+
+
+def summarize_aggregates(result: pa.Table) -> Contents:
+    """Return the contents, sorted by batch ID, for which `format_query` gives `result`."""
+    counters: dict[int, dict[int, int]] = {}
+    for row in zip(*result.to_pydict().values(), strict=True):
+        batch_id, group, _, _, counter, _ = row
+        count = Batch(batch_id).rows_per_group
+        index_sum = group * count + GROUP_COUNT * count * (count - 1) // 2
+        expected = (batch_id, group, count, index_sum, counter, counter)
+        if row != expected or group in counters.setdefault(batch_id, {}):
+            raise ContentMismatchError(f"expected the aggregates {expected} once, got {row}")
+        counters[batch_id][group] = counter
+    return tuple(
+        Batch(batch_id, tuple(map(counters[batch_id].get, range(GROUP_COUNT))))
+        for batch_id in sorted(counters)
+    )
