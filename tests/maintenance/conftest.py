@@ -1,6 +1,7 @@
 import os
 import time
 
+import pyarrow as pa
 import pytest
 
 import shardwire
@@ -56,4 +57,4 @@ def cluster():
 
 @pytest.fixture(scope="session")
 def events():
-    return generate_events(0, 0, 400_000)
+    return pa.table(generate_events(0, 0, 400_000))

@@ -143,12 +143,18 @@ def save_manifest(
         manifest_id = f"{get_original_id(replaced_id)}+{xxh3_128_hexdigest(data)}"
     _write_local(context, intent_id, manifest_id, data)
     holder_sets = {extent.holders for extent in extents}
-    extent_holders = set[int]().union(*holder_sets)
     # A manifest needs no more copies than its best-replicated extent has.
     required_count = min(replicas, max(map(len, holder_sets)))
     request = WriteManifestRequest(intent_id, manifest_id, compute_checksum(data))
-    manifest_holders = _write_copies(context, request, data, extent_holders, required_count)
+    holders = _write_copies(context, request, data, set[int]().union(*holder_sets), required_count)
     _cache.put(manifest_id, tuple(extents))
+    return describe_shard(node, extents, manifest_id, holders)
+
+
+def describe_shard(
+    node: int, extents: Sequence[Extent], manifest_id: str, manifest_holders: tuple[int, ...]
+) -> Shard:
+    holder_sets = {extent.holders for extent in extents}
     return Shard(
         node,
         sum([extent.row_count for extent in extents]),
@@ -156,7 +162,7 @@ def save_manifest(
         sum([extent.stored_bytes for extent in extents]),
         manifest_id,
         manifest_holders,
-        tuple(sorted(extent_holders)),
+        tuple(sorted(set[int]().union(*holder_sets))),
         min(map(len, holder_sets)),
     )
 

@@ -31,6 +31,8 @@ from shardwire.rpc.endpoint import Empty
 
 logger = logging.getLogger(__name__)
 
+# Lets an idle node reuse the revision that its membership poll returned.
+MAX_REVISION_AGE = 1.2
 _INTERVAL_SECONDS = 1.0
 _MIN_INTERVAL_SECONDS = 0.1
 _WORKER_TIMEOUT = 120.0
@@ -46,7 +48,7 @@ class CollectionLoop:
         self._missing_bytes = 0
         # The last request that left the worker nothing to do, and the catalog state behind it.
         self._completed_request: CollectRequest | None = None
-        self._completed_revision = ("", 0)
+        self._completed_revision = 0
         self._local_shards: dict[VersionRecord, tuple[Shard, ...]] = {}
         # When this node first saw each retired version held by transfers alone.
         self._transfer_only_times: dict[str, float] = {}
@@ -63,9 +65,10 @@ class CollectionLoop:
     async def run_forever(self) -> None:
         is_failing = False
         while True:
+            is_hinted = self._hint.is_set()
             self._hint.clear()
             try:
-                await self.run_pass()
+                await self._run_pass(is_hinted)
                 is_failing = False
             except Exception as error:
                 if not is_failing and self._first_pass.is_set():
@@ -78,7 +81,7 @@ class CollectionLoop:
                 async with asyncio.timeout(_INTERVAL_SECONDS * random.uniform(0.7, 1.0)):
                     await self._hint.wait()
 
-    async def run_pass(self) -> None:
+    async def _run_pass(self, is_hinted: bool) -> None:
         catalog, rpc = self._context.catalog, self._context.rpc
         address = self._context.config.address
         completed = self._completed_request
@@ -87,11 +90,12 @@ class CollectionLoop:
             address, GET_STORE_STATE, StoreStateRequest(known_state), timeout=_WORKER_TIMEOUT
         )
         if completed and completed.state == state and not self._transfer_only_times:
-            revision = await catalog.get_revision()
-            if (catalog.identity.epoch, revision) == self._completed_revision:
+            is_urgent = is_hinted or bool(completed.expiring_versions or completed.open_intents)
+            revision = await catalog.get_revision(max_age=0 if is_urgent else MAX_REVISION_AGE)
+            if revision <= self._completed_revision:
                 return
         snapshot = await get_snapshot_reader(catalog).read_snapshot()
-        self._completed_revision = (catalog.identity.epoch, snapshot.revision)
+        self._completed_revision = snapshot.revision
         request = self._build_request(state, snapshot)
         if request != completed:
             response = await rpc.call_data(address, COLLECT, request, timeout=_WORKER_TIMEOUT)

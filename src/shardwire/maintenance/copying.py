@@ -121,8 +121,7 @@ class Copier:
             timeout=_READ_TIMEOUT + copy.stored_bytes / _MIN_BYTES_PER_SECOND,
         )
         with context.store.allocate(intent_id, header.block_sizes) as allocation:
-            arguments = (payload, effort, allocation.blocks, header.checksums)
-            context.bulk_pool.submit(_restore_blocks, *arguments).result()
+            _restore_blocks(payload, effort, allocation.blocks, header.checksums)
             context.store.seal(
                 allocation,
                 copy.object_id,

@@ -1,5 +1,6 @@
 """Long operations behind short calls: the caller repeats its request until the result is ready."""
 
+import os
 import threading
 import time
 from collections.abc import Callable, Hashable
@@ -13,6 +14,12 @@ Request = TypeVar("Request", bound=Hashable)
 Result = TypeVar("Result")
 
 LEASE_SECONDS = 5.0
+_NICENESS_INCREMENT = 10
+
+
+def lower_thread_priority() -> None:
+    """On Linux, niceness applies to the calling thread and to the threads that it starts."""
+    os.nice(_NICENESS_INCREMENT)
 
 
 class Lease:
@@ -57,6 +64,7 @@ class JobTable(Generic[Request, Result]):
         return future.result()
 
     def _complete_job(self, request: Request, future: Future[Result], lease: Lease) -> None:
+        lower_thread_priority()
         try:
             future.set_result(self._run_job(request, lease))
         except Exception as error:

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
+from shardwire.arrays.layout import MIN_EXTENT_BYTES
 from shardwire.arrays.manifests import read_manifest, save_manifest
 from shardwire.arrays.placement import SCATTER_WIDTH, choose_holders
 from shardwire.context import WorkerContext
@@ -80,12 +81,13 @@ class _Relocation:
             for member in self._context.directory.list_members()
         ]
         owner, replicas = self._request.shard.node, self._request.replicas
+        # Each target costs two TLS handshakes, so a small shard gets few targets.
+        width = max(1, self._request.shard.logical_bytes // MIN_EXTENT_BYTES)
         assignments = defaultdict(list)
         for index, holders in enumerate(self._holders):
             if len(holders) < replicas and self._extents[index].id not in self._source_errors:
-                chosen = choose_holders(
-                    members, owner, index, len(self._extents), replicas, holders
-                )
+                slot = index % width if width < SCATTER_WIDTH else index
+                chosen = choose_holders(members, owner, slot, len(self._extents), replicas, holders)
                 for target in chosen[len(holders) :]:
                     assignments[target].append(index)
         return assignments

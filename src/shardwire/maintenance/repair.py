@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Mapping
 
-from shardwire.arrays.placement import choose_holders, is_writable
+from shardwire.arrays.placement import choose_holders
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, NodeUnreachableError
 from shardwire.maintenance.health import estimate_absent_bytes, get_holders, needs_repair
@@ -27,7 +27,8 @@ async def replicate_shards(
         DataUnavailableError: Some rows have no reachable holder.
     """
     members = context.membership.list_members()
-    usable_nodes = frozenset(member.node for member in members if is_writable(member))
+    # A holder that is reported dead keeps its copy if it answers.
+    usable_nodes = frozenset(member.node for member in members if not member.is_draining)
     results = await relocate_shards(context, version, intent_id, usable_nodes, is_background=False)
     shards = []
     for shard in version.shards:
@@ -62,12 +63,12 @@ async def relocate_shards(
 
 async def _run_relocation(context: ControlContext, request: RelocateRequest) -> Shard:
     membership, shard = context.membership, request.shard
-    live_holders = list(filter(membership.is_alive, shard.manifest_holders))
     # The node that runs the relocation becomes a holder of the new manifest.
-    candidates = [node for node in live_holders if node not in request.excluded_nodes]
-    if live_holders and not candidates:
+    candidates = [node for node in shard.manifest_holders if node not in request.excluded_nodes]
+    candidates.sort(key=lambda node: not membership.is_alive(node))
+    if not candidates:
         candidates = list(choose_holders(membership.list_members(), shard.node, 0, None, 1))
-    cause = f"its manifest is on nodes {list(shard.manifest_holders)}"
+    cause = "no node accepts copies"
     for node in candidates:
         try:
             while True:
@@ -82,15 +83,13 @@ async def _run_relocation(context: ControlContext, request: RelocateRequest) -> 
 
 
 async def measure_under_replicated_bytes(
-    context: ControlContext, missing_bytes: Mapping[int, int] | None = None
+    context: ControlContext, missing_bytes: Mapping[int, int]
 ) -> int:
     """Estimate the size of the copies that current and pinned versions lack.
 
     `missing_bytes` has an entry for each reachable node: the size of the copies that it lost.
     """
     snapshot = await get_snapshot_reader(context.catalog).read_snapshot()
-    if missing_bytes is None:
-        missing_bytes = {m.node: 0 for m in context.membership.list_members() if m.is_alive}
     live_nodes = frozenset(missing_bytes)
     return sum(missing_bytes.values()) + sum(
         estimate_absent_bytes(shard, record.version.replicas, live_nodes)

@@ -19,6 +19,7 @@ from shardwire.catalog import Catalog, Transaction
 from shardwire.catalog.backend import ABSENT
 from shardwire.context import ControlContext
 from shardwire.errors import OverloadedError, ShardwireError
+from shardwire.maintenance.collection import MAX_REVISION_AGE
 from shardwire.maintenance.repair import relocate_shards
 from shardwire.maintenance.snapshot import CatalogSnapshot, VersionRecord, get_snapshot_reader
 from shardwire.model import Shard, Version
@@ -83,7 +84,8 @@ class RepairLoop:
         usable_nodes = self._list_usable_nodes()
         if not self._context.membership.is_leader():
             return
-        if self._healthy_state == (await self._context.catalog.get_revision(), usable_nodes):
+        revision = await self._context.catalog.get_revision(max_age=MAX_REVISION_AGE)
+        if self._healthy_state == (revision, usable_nodes):
             return
         snapshot = await self._reader.read_snapshot()
         # The snapshot may name a node that has only just joined.

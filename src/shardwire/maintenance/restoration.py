@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from shardwire.errors import CorruptDataError, DataUnavailableError, ShardwireError
 from shardwire.maintenance.copying import Copier
+from shardwire.maintenance.jobs import lower_thread_priority
 from shardwire.maintenance.messages import RESTORE_INTENT, Copy
 from shardwire.store import BlockStore
 
@@ -40,6 +41,7 @@ class Restorer:
                 self._thread.start()
 
     def _run_round(self) -> None:
+        lower_thread_priority()
         # Manifests come first. IDs are random, so their order spreads the load over the sources.
         queue = deque(
             sorted(self._missing.values(), key=lambda c: (not c.is_manifest, c.object_id))
@@ -78,6 +80,7 @@ class Restorer:
 
 def scrub_forever(store: BlockStore, corruption_found: threading.Event) -> None:
     """Verify every block at a low rate, so that corruption is found while another copy exists."""
+    lower_thread_priority()
     while True:
         corruption_found.wait(_SCRUB_PAUSE_SECONDS)
         corruption_found.clear()

@@ -49,7 +49,6 @@ class SnapshotReader:
     def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
         self._records: dict[str, VersionRecord] = {}
-        self._epoch = catalog.identity.epoch
 
     async def read_snapshot(self) -> CatalogSnapshot:
         ranges = [
@@ -75,13 +74,10 @@ class SnapshotReader:
 
     async def _load_records(self, listed: list[Entry]) -> dict[str, VersionRecord] | None:
         """Return each record at exactly its listed revision, or None if one has changed since."""
-        epoch = self._catalog.identity.epoch
-        # A recovered catalog starts its revisions again.
-        cached = self._records if epoch == self._epoch else {}
         records = {
             entry.key: record
             for entry in listed
-            if (record := cached.get(entry.key)) and record.revision == entry.revision
+            if (record := self._records.get(entry.key)) and record.revision == entry.revision
         }
         changed = [entry for entry in listed if entry.key not in records]
         for start in range(0, len(changed), _READ_BATCH_SIZE):
@@ -93,7 +89,7 @@ class SnapshotReader:
                 version = decode_record(entry.value, Version)
                 records[entry.key] = VersionRecord(version, entry.revision)
             await asyncio.sleep(0)
-        self._records, self._epoch = records, epoch
+        self._records = records
         return records
 
 

@@ -5,14 +5,15 @@ import time
 from collections.abc import Iterable
 
 from shardwire.errors import InsufficientMemoryError
-from shardwire.store.ranges import Range, RangeSet, align_range, merge_ranges, round_up
+from shardwire.store.ranges import Range, RangeSet, align_range, round_up
 from shardwire.store.segment import HUGE_PAGE_BYTES, Segment
 
 # A freed range stays resident, for reuse, for one to two intervals.
 TRIM_INTERVAL = 1.0
 # Smaller allocations use small pages, so a node with little data stays small.
 _MIN_HUGE_ALLOCATION_BYTES = 256 << 10
-# Bounds how long releasing pages holds the lock.
+# These bound how long releasing pages holds the lock.
+_TRIM_STEP_SECONDS = 0.002
 _TRIM_STEP_BYTES = 32 << 20
 
 
@@ -20,13 +21,16 @@ class Arena:
     """A thread-safe best-fit allocator that prefers ranges which are still resident."""
 
     def __init__(self, segment: Segment, used_ranges: Iterable[Range]) -> None:
+        """`used_ranges` are sorted and disjoint."""
         self._segment = segment
         self._lock = threading.Lock()
-        bounds = [0, *(bound for used in merge_ranges(used_ranges) for bound in used)]
+        bounds = [0, *(bound for used in used_ranges for bound in used)]
         self._free = RangeSet(zip(bounds[::2], [*bounds[1::2], segment.capacity], strict=True))
         # The free ranges that may be resident, and those of them that were so at the last trim.
-        self._resident = RangeSet(self._free.intersect(0, segment.file_size))
+        self._resident = RangeSet()
         self._expiring = RangeSet()
+        # A killed process may have left pages in any range that is free now.
+        self._inherited = list(zip(bounds[::2], [*bounds[1::2], segment.file_size], strict=True))
         self._trim_timer: threading.Timer | None = None
         self._is_closed = False
         self._schedule_trim()
@@ -97,7 +101,7 @@ class Arena:
         return None
 
     def _schedule_trim(self) -> None:
-        if self._resident and self._trim_timer is None and not self._is_closed:
+        if (self._resident or self._inherited) and self._trim_timer is None and not self._is_closed:
             self._expiring = RangeSet(self._resident)
             self._trim_timer = threading.Timer(TRIM_INTERVAL, self._run_trim)
             self._trim_timer.name = "store-trim"
@@ -115,12 +119,22 @@ class Arena:
     def _release_expiring(self) -> None:
         while True:
             with self._lock:
-                if self._is_closed or not self._expiring:
-                    return
-                start, stop = next(iter(self._expiring))
-                self._release_range(start, min(stop, start + _TRIM_STEP_BYTES))
+                deadline = time.monotonic() + _TRIM_STEP_SECONDS
+                while time.monotonic() < deadline:
+                    if self._is_closed or not (self._expiring or self._inherited):
+                        return
+                    self._release_next_range()
             # Python's locks are not fair, so let a waiting allocation run.
             time.sleep(0.0001)
+
+    def _release_next_range(self) -> None:
+        if self._expiring:
+            start, stop = self._expiring.get_last()
+        else:
+            start, stop = self._inherited.pop()
+            if stop - start > _TRIM_STEP_BYTES:
+                self._inherited.append((start, stop - _TRIM_STEP_BYTES))
+        self._release_range(max(start, stop - _TRIM_STEP_BYTES), stop)
 
     def _release_range(self, start: int, stop: int) -> None:
         # The kernel may keep a huge page that is released in parts, so include its free rest.
@@ -128,7 +142,7 @@ class Arena:
             self._segment.release_pages(*free_range)
             self._resident.remove(*free_range)
             self._expiring.remove(*free_range)
-        if not self._resident:
+        if self._free and not self._resident:
             self._truncate_free_tail()
 
     def _truncate_free_tail(self) -> None:

@@ -1,0 +1,100 @@
+"""The metadata of a 40 TB array, without its payload, for `benchmarks.metadata`.
+
+Nodes preload this module. It makes an extent without blocks count as if a filter had selected
+SELECTIVITY of its rows. Everything else in a count and a plan is the production code.
+"""
+
+import os
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
+from multiprocessing import get_context
+
+import numpy as np
+
+from shardwire.arrays.layout import MAX_EXTENT_BYTES, MAX_EXTENT_ROWS
+from shardwire.arrays.manifests import describe_shard, encode_manifest
+from shardwire.arrays.placement import choose_holders
+from shardwire.cluster.members import Member
+from shardwire.model import Extent, generate_id
+from shardwire.scan.messages import Size
+from shardwire.scan.selection import Selection
+from shardwire.store import BlockStore
+from shardwire.store.index import Index, Record
+from shardwire.store.objects import pack_blocks
+
+SELECTIVITY = 0.075
+EXTENT_STORED_BYTES = MAX_EXTENT_BYTES // 4
+COLUMN_COUNT = 12
+# The period of choose_holders for a large shard: 16 nodes with runs of 16 extents.
+_PLACEMENT_PERIOD = 256
+_EXTENT_SIZE = (MAX_EXTENT_ROWS, MAX_EXTENT_BYTES, EXTENT_STORED_BYTES)
+_SELECTED_SIZE = Size(*(int(value * SELECTIVITY) for value in _EXTENT_SIZE))
+ARRAY_NAME = "without_payload"
+
+_count_extent = Selection.count_extent
+
+
+def _count_extent_without_payload(selection, extent_id):
+    if selection.ticket.array == ARRAY_NAME:
+        return _SELECTED_SIZE
+    return _count_extent(selection, extent_id)
+
+
+Selection.count_extent = _count_extent_without_payload
+
+
+def populate_stores(configs, logical_bytes):
+    """Write two copies of every manifest and extent record to the stores of stopped nodes."""
+    members = [Member(config.address, config.failure_domain) for config in configs]
+    extent_count = max(1, int(logical_bytes / len(configs) / MAX_EXTENT_BYTES))
+    shards, extent_ids, manifests = [], defaultdict(list), defaultdict(dict)
+    for owner in range(len(configs)):
+        holders = [
+            choose_holders(members, owner, index, extent_count, 2)
+            for index in range(_PLACEMENT_PERIOD)
+        ]
+        extents = [
+            Extent(generate_id(), *_EXTENT_SIZE, holders[index % _PLACEMENT_PERIOD])
+            for index in range(extent_count)
+        ]
+        for extent in extents:
+            for node in extent.holders:
+                extent_ids[node].append(extent.id)
+        shards.append(describe_shard(owner, extents, generate_id(), holders[0]))
+        for node in holders[0]:
+            manifests[node][shards[-1].manifest_id] = encode_manifest(extents)
+    with ProcessPoolExecutor(min(6, os.cpu_count()), get_context("spawn")) as pool:
+        futures = [
+            pool.submit(_populate_store, config, extent_ids[config.node], manifests[config.node])
+            for config in configs
+        ]
+        for future in futures:
+            future.result()
+    return tuple(shards), len(encode_manifest(extents))
+
+
+def _populate_store(config, extent_ids, manifests):
+    intent_id = generate_id()
+    with closing(BlockStore(config.store_directory, config.memory_bytes)) as store:
+        for extent_id in extent_ids:
+            store.put(intent_id, extent_id, [])
+        for manifest_id, data in manifests.items():
+            store.put(intent_id, manifest_id, [np.frombuffer(data, np.uint8)])
+
+
+def write_sparse_store(directory, stored_bytes):
+    """Write the index of a full, fragmented store, whose segment is one large hole."""
+    object_count, intent_id = int(stored_bytes / EXTENT_STORED_BYTES), generate_id()
+    block_size, stride = EXTENT_STORED_BYTES // COLUMN_COUNT, 2 * EXTENT_STORED_BYTES
+    with closing(Index(directory / "index")) as index:
+        index.load(0)
+        for number in np.random.default_rng(0).permutation(object_count).tolist():
+            start, stop = number * stride, number * stride + EXTENT_STORED_BYTES
+            table = pack_blocks(
+                (offset, block_size, 0) for offset in range(start, stop, block_size)
+            )
+            index.add(Record(generate_id(), intent_id, b"", table, ((start, stop),), number))
+    with (directory / "segment").open("wb") as segment:
+        segment.truncate(object_count * stride)
+    return object_count
