@@ -22,6 +22,7 @@ if TYPE_CHECKING:
     from shardwire.security.audit import AuditLog
     from shardwire.security.authorizer import Authorizer
     from shardwire.security.signer import Signer
+    from shardwire.security.worker_authorizer import WorkerAuthorizer
     from shardwire.store import BlockStore
 
 logger = logging.getLogger(__name__)
@@ -66,6 +67,7 @@ class WorkerContext:
     store: BlockStore
     directory: Directory
     rpc: DataClient
+    authorizer: WorkerAuthorizer
     signer: Signer
     server: DataServer
     bulk_pool: ThreadPoolExecutor

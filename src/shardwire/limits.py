@@ -7,8 +7,8 @@ from collections.abc import Iterable
 from shardwire.errors import InvalidRequestError
 
 MAX_NAME_LENGTH = 255
-MAX_COLUMN_NAME_LENGTH = 1024
-MAX_COLUMN_COUNT = 16_384
+MAX_COLUMN_NAME_BYTES = 1024
+MAX_COLUMN_COUNT = 10_000
 MAX_VALUE_BYTES = 1 << 30
 MAX_FILTER_LENGTH = 256 << 10
 MAX_FILTER_DEPTH = 64

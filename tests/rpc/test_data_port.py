@@ -112,3 +112,10 @@ def test_pool_closes_idle_connections():
     pool.release("address", "connection")
     wait_until(lambda: closed == ["connection"])
     assert pool.acquire("address") is None
+
+
+def test_forked_process_does_not_reuse_pooled_connections(monkeypatch, close_after_test):
+    pool = close_after_test(ConnectionPool(lambda connection: None))
+    pool.release("address", "connection")
+    monkeypatch.setattr(os, "getpid", lambda: -1)
+    assert pool.acquire("address") is None

@@ -1,32 +1,34 @@
-"""The service packages that a node runs."""
+"""The services that each of a node's two processes runs."""
 
-import importlib
-import importlib.util
-from typing import Any
+from shardwire.arrays import control as arrays_control
+from shardwire.arrays import worker as arrays_worker
+from shardwire.cluster import control as cluster_control
+from shardwire.cluster import worker as cluster_worker
+from shardwire.maintenance import control as maintenance_control
+from shardwire.maintenance import worker as maintenance_worker
+from shardwire.monitoring import control as monitoring_control
+from shardwire.query import control as query_control
+from shardwire.query import worker as query_worker
+from shardwire.scan import worker as scan_worker
+from shardwire.security import control as security_control
+from shardwire.transfer import control as transfer_control
+from shardwire.transfer import worker as transfer_worker
 
-_PACKAGES = (
-    "cluster",
-    "security",
-    "arrays",
-    "maintenance",
-    "scan",
-    "transfer",
-    "query",
-    "monitoring",
+CONTROL_SERVICES = (
+    cluster_control.register_control,
+    security_control.register_control,
+    arrays_control.register_control,
+    maintenance_control.register_control,
+    transfer_control.register_control,
+    query_control.register_control,
+    monitoring_control.register_control,
 )
 
-
-def _load(process: str) -> list[Any]:
-    found = []
-    for package in _PACKAGES:
-        name = f"shardwire.{package}.{process}"
-        try:
-            found.append(getattr(importlib.import_module(name), f"register_{process}"))
-        except ImportError as error:
-            if error.name != name:
-                print(f"skipping {name}: {error}")
-    return found
-
-
-CONTROL_SERVICES = _load("control")
-WORKER_SERVICES = _load("worker")
+WORKER_SERVICES = (
+    cluster_worker.register_worker,
+    arrays_worker.register_worker,
+    maintenance_worker.register_worker,
+    scan_worker.register_worker,
+    transfer_worker.register_worker,
+    query_worker.register_worker,
+)

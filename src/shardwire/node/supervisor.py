@@ -56,6 +56,7 @@ class WorkerSupervisor:
             try:
                 await self._spawn_worker()
                 await self.wait_until_ready()
+                logger.info("the worker has restarted")
             except (ShardwireError, OSError) as error:
                 logger.error("the worker failed to start: %s", error)
                 await asyncio.sleep(_RESTART_RETRY_DELAY)

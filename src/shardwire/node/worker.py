@@ -21,7 +21,7 @@ from shardwire.rpc.data_server import DataServer
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.rpc.protocol import describe_error
 from shardwire.security.signer import load_signer
-from shardwire.security.token_verifier import TokenVerifier
+from shardwire.security.worker_authorizer import WorkerAuthorizer
 from shardwire.store import BlockStore
 from shardwire.threads import create_bulk_pool
 
@@ -52,14 +52,16 @@ def run_worker(config: NodeConfig, channel: socket.socket, control_pid: int) -> 
 
 def _start_services(config: NodeConfig) -> DataListener:
     credentials = NodeCredentials(config)
+    authorizer = WorkerAuthorizer(config, credentials)
     warm_up()
     context = WorkerContext(
         config=config,
         store=BlockStore(config.store_directory, config.memory_bytes),
         directory=Directory(config),
         rpc=DataClient(credentials),
+        authorizer=authorizer,
         signer=load_signer(config.credentials.secret_file),
-        server=DataServer(credentials, TokenVerifier(config, credentials).authenticate_token),
+        server=DataServer(credentials, authorizer.authenticate_token),
         bulk_pool=create_bulk_pool(config.core_count),
     )
     for register_worker in WORKER_SERVICES:

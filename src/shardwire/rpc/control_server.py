@@ -7,7 +7,7 @@ import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from typing import Any, Protocol
+from typing import Protocol
 
 import msgspec
 from aiohttp import web
@@ -52,7 +52,6 @@ class ControlServer:
     def __init__(
         self, credentials: NodeCredentials, authenticate_token: TokenAuthenticator
     ) -> None:
-        self.endpoints: dict[str, Endpoint[Any, Any]] = {}
         # Called after each request with the endpoint name, the seconds and the error's name.
         self.observers: list[Callable[[str, float, str | None], None]] = []
         self.routes: dict[str, Route] = {}
@@ -78,7 +77,6 @@ class ControlServer:
             endpoint.name, "POST", endpoint.access, needs_catalog, "application/json", respond
         )
         self._add_route(protocol.get_endpoint_path(endpoint.name), route)
-        self.endpoints[endpoint.name] = endpoint
 
     def register_page(
         self, path: str, content_type: str, render: Callable[[Caller], Awaitable[bytes]]

@@ -1,5 +1,6 @@
 """A thread-safe pool of idle connections that closes them after a timeout."""
 
+import os
 import threading
 import time
 from collections import deque
@@ -20,6 +21,10 @@ class ConnectionPool(Generic[Pooled]):
     ) -> None:
         self._close_connection = close_connection
         self._idle_timeout = idle_timeout
+        self._reset_state()
+
+    def _reset_state(self) -> None:
+        self._pid = os.getpid()
         self._lock = threading.Lock()
         self._idle: dict[NodeAddress, deque[tuple[float, Pooled]]] = {}
         self._has_expiry_thread = False
@@ -27,6 +32,9 @@ class ConnectionPool(Generic[Pooled]):
 
     def acquire(self, address: NodeAddress) -> Pooled | None:
         """Remove the most recently used connection, so that surplus ones expire."""
+        if self._pid != os.getpid():
+            # A forked child that shared a socket could receive its parent's response.
+            self._reset_state()
         with self._lock:
             connections = self._idle.get(address)
             return connections.pop()[1] if connections else None

@@ -94,6 +94,10 @@ class PrincipalService:
         )
         return Empty()
 
+    async def verify_read_grant(self, request: messages.ReadGrantRequest, caller: Caller) -> Empty:
+        await self._authorizer.require(request.reader, "read", request.array)
+        return Empty()
+
     async def _update_user(
         self, request: _UserRequest, caller: Caller, change: Callable[[Principal], Principal]
     ) -> None:
@@ -144,5 +148,6 @@ def register_control(context: ControlContext) -> None:
     )
     register(messages.LIST_PRINCIPALS, service.list_principals)
     register(messages.VERIFY_TOKEN, service.verify_token)
+    register(messages.VERIFY_READ_GRANT, service.verify_read_grant)
     register(messages.READ_AUDIT_LOG, partial(read_audit_log, context))
     register(messages.READ_NODE_AUDIT_LOG, partial(read_node_audit_log, context))

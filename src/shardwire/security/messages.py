@@ -5,7 +5,7 @@ from typing import Annotated, Any
 
 from msgspec import Meta, Struct
 
-from shardwire.rpc.endpoint import Access, Empty, Endpoint
+from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
 from shardwire.rpc.protocol import TokenMessage
 from shardwire.security.principals import Grant, PrincipalKind
 
@@ -40,6 +40,11 @@ class GrantRequest(Struct, frozen=True):
     kind: PrincipalKind
     name: str
     grant: Grant
+
+
+class ReadGrantRequest(Struct, frozen=True):
+    reader: Caller
+    array: str
 
 
 class PrincipalInfo(Struct, frozen=True):
@@ -85,4 +90,5 @@ REVOKE_ACCESS = Endpoint("revoke_access", GrantRequest, Empty, Access.USER)
 LIST_PRINCIPALS = Endpoint("list_principals", Empty, PrincipalList, Access.USER)
 READ_AUDIT_LOG = Endpoint("read_audit_log", AuditRequest, AuditReport, Access.USER)
 READ_NODE_AUDIT_LOG = Endpoint("read_node_audit_log", AuditRequest, AuditReport, Access.NODE)
+VERIFY_READ_GRANT = Endpoint("verify_read_grant", ReadGrantRequest, Empty, Access.NODE)
 VERIFY_TOKEN = Endpoint("verify_token", TokenMessage, Empty, Access.NODE)

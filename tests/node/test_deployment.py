@@ -1,0 +1,102 @@
+"""The operator's commands, from `init` to a granted pull between separately started nodes."""
+
+import json
+import shutil
+import socket
+import stat
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import pyarrow as pa
+import pytest
+
+import shardwire
+from shardwire.cli.main import main
+from shardwire.local.etcd import find_etcd
+from shardwire.local.resources import choose_loopback_subnet
+
+TABLE = pa.table({"value": range(10)})
+
+
+@pytest.fixture
+def run_command(capsys, monkeypatch, tmp_path):
+    monkeypatch.chdir(tmp_path)
+
+    def run(command, expected_code=0):
+        assert main([*command.split(), "--json"]) == expected_code, capsys.readouterr().err
+        output = capsys.readouterr()
+        return json.loads((output.err if expected_code else output.out).splitlines()[-1])
+
+    return run
+
+
+@pytest.fixture
+def start_process():
+    with ExitStack() as processes:
+
+        def start(*command, cwd=None):
+            process = processes.enter_context(subprocess.Popen(command, cwd=cwd))
+            processes.callback(process.kill)
+            return process
+
+        yield start
+
+
+@pytest.fixture
+def hosts():
+    """Loopback addresses on which nothing else uses the default ports."""
+    hosts = [str(host) for host in list(choose_loopback_subnet().hosts())[:2]]
+    for port in (7400, 7401, 7402, 7403):
+        socket.create_server((hosts[0], port)).close()
+    return hosts
+
+
+def test_operator_deploys_two_clusters(run_command, start_process, hosts, tmp_path):
+    options = f"--memory 256MiB --store-root {tmp_path}"
+    etcd = find_etcd()
+    catalog = f"--etcd-hosts {hosts[0]} --etcd-port 7402" if etcd else ""
+    run_command(f"init mother --hosts {hosts[0]} {options} {catalog}")
+    run_command(f"init lab --hosts {hosts[1]} {options} --no-tls")
+    run_command("trust mother lab")
+    files = [path for path in tmp_path.rglob("*") if path.is_file()]
+    assert {stat.S_IMODE(path.stat().st_mode) for path in files} == {0o600}
+
+    if etcd:
+        start_process(etcd, "--config-file", "etcd.yaml", cwd="mother/etcd-0")
+    # A node needs only its own directory.
+    shutil.move("mother/node-0", "moved")
+    shutil.rmtree("mother/authority")
+    nodes = [
+        start_process(sys.executable, "-m", "shardwire", "node", path)
+        for path in ("moved/node.toml", "lab/node-0/node.toml")
+    ]
+    with shardwire.connect("mother/admin.toml", timeout=240) as mother:
+        mother.write("events", TABLE)
+
+    token = run_command("user create alice -o alice.toml -p lab/admin.toml")
+    run_command("grant write events* --user alice -p lab/admin.toml")
+    denial = run_command("pull mother events -p alice.toml", expected_code=5)
+    assert "cluster 'lab' has no read grant" in denial["message"]
+    run_command("grant read events --cluster lab -p mother/admin.toml")
+    run_command("pull mother events -p alice.toml")
+    with shardwire.connect("alice.toml") as alice:
+        assert alice.read("events").read_all() == TABLE
+
+    run_command(f"user revoke-token alice {token['token_id']} -p lab/admin.toml")
+    run_command("ls -p alice.toml", expected_code=5)
+    principals = run_command("user list -p lab/admin.toml")
+    assert [item["name"] for item in principals] == ["mother", "admin", "alice"]
+    events = run_command("audit --name lab -p mother/admin.toml")["events"]
+    assert [event["action"] for event in events] == ["denied", "send"]
+    for node in nodes:
+        node.terminate()
+        assert node.wait(60) == 0
+
+
+def test_init_refuses_unsafe_requests(run_command):
+    command = "init mother --memory 1GB --hosts first"
+    assert "etcd" in run_command(f"{command},second", expected_code=2)["message"]
+    run_command(command)
+    assert "not empty" in run_command(command, expected_code=2)["message"]
+    assert "distinct names" in run_command("trust mother mother", expected_code=2)["message"]

@@ -1,0 +1,241 @@
+"""Calls every endpoint with each kind of insufficient credentials, then with malformed requests."""
+
+import random
+from contextlib import suppress
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from shardwire.arrays import messages as arrays
+from shardwire.errors import PermissionDeniedError, ShardwireError
+from shardwire.query import messages as query
+from shardwire.rpc.endpoint import Access
+from shardwire.rpc.node_credentials import NodeCredentials
+from shardwire.scan import messages as scan
+from shardwire.schema import serialize_schema
+from tests.security.endpoints import (
+    RequestGenerator,
+    get_declared_endpoints,
+    get_registered_ports,
+)
+
+ARRAY = "confidential"
+TABLE = pa.table({"value": np.random.default_rng(1).random(50_000)})
+
+# Only the cluster's own nodes may call these.
+NODE_ONLY = [
+    "arrays.check_store",
+    "arrays.merge_shards",
+    "cluster.collect_usage",
+    "cluster.get_backup",
+    "cluster.get_worker_usage",
+    "cluster.ping",
+    "cluster.probe_node",
+    "cluster.restore_catalog",
+    "cluster.save_checkpoint",
+    "count_extents",
+    "discard_attempt",
+    "get_capacity",
+    "list_coordinated",
+    "maintenance.collect",
+    "maintenance.copy_objects",
+    "maintenance.get_state",
+    "maintenance.hint_collection",
+    "maintenance.read_object",
+    "maintenance.relocate",
+    "manifests.read",
+    "manifests.write",
+    "query.cancel_scan",
+    "query.derive_extent",
+    "query.mutate_shard",
+    "query.probe_worker",
+    "query.query_shard",
+    "query.run_mutation",
+    "query.run_query",
+    "read_node_audit_log",
+    "receive_part",
+    "reserve_transfer",
+    "revoke_ticket",
+    "verify_read_grant",
+    "verify_token",
+]
+# These need a grant, ownership or a ticket.
+AUTHORIZED = [
+    "arrays.abort_intent",
+    "arrays.close_read",
+    "arrays.describe",
+    "arrays.discard_extent",
+    "arrays.move_extent",
+    "arrays.open_intent",
+    "arrays.open_read",
+    "arrays.open_write",
+    "arrays.pin_read",
+    "arrays.put_extent",
+    "arrays.renew_intent",
+    "arrays.save_shard",
+    "arrays.summarize_pins",
+    "cancel_outbound",
+    "cancel_transfer",
+    "cluster.drain_node",
+    "cluster.recover_catalog",
+    "cluster.remove_node",
+    "count_shard",
+    "create_token",
+    "create_user",
+    "drop_user",
+    "fetch_chunk",
+    "get_transfer",
+    "grant_access",
+    "limit_destination",
+    "list_outbound",
+    "pin_snapshot",
+    "plan_pull",
+    "query.fetch_result",
+    "query.select",
+    "read_audit_log",
+    "revoke_access",
+    "revoke_token",
+    # Fuzzing runs these last, because they can change the array.
+    "query.update",
+    "query.delete",
+    "pull",
+    "arrays.write",
+    "arrays.drop",
+]
+# These answer any user, and omit what that user may not see.
+ANY_USER = [
+    "/",
+    "/health",
+    "/metrics",
+    "/overview.json",
+    "/status.css",
+    "/status.js",
+    "arrays.list",
+    "authenticate",
+    "cluster.get_status",
+    "list_principals",
+    "list_transfers",
+]
+# A cluster can release its own pins after it has lost its grant.
+ANY_PEER = ["unpin_snapshot"]
+ALL_NAMES = NODE_ONLY + AUTHORIZED + ANY_USER + ANY_PEER
+
+
+@pytest.fixture(scope="module")
+def endpoints():
+    return get_declared_endpoints()
+
+
+@pytest.fixture(scope="module")
+def admin(platform, open_caller):
+    return open_caller(platform.get_credentials("mother"))
+
+
+@pytest.fixture(scope="module")
+def callers(platform, mother, get_credentials, open_caller):
+    revoked_token = mother.create_user("revoked")
+    mother.grant_access("admin", "*", user="revoked")
+    [principal] = [item for item in mother.list_principals() if item.name == "revoked"]
+    mother.revoke_token("revoked", principal.token_ids[0])
+    return {
+        "no credentials": open_caller(get_credentials(None)),
+        "revoked token": open_caller(get_credentials(revoked_token)),
+        "other user": open_caller(get_credentials(mother.create_user("other"))),
+        "ungranted cluster": open_caller(NodeCredentials(platform.get_node("ungranted", 0).config)),
+    }
+
+
+def create_resources(mother, admin, array):
+    """Return a function from an endpoint to field values that name the admin's real resources."""
+    mother.write(array, TABLE)
+    transfer = mother.pull("mother", array, name=f"{array}_copy")
+    transfer.wait()
+    sql, schema = f"SELECT * FROM {array}", serialize_schema(TABLE.schema)
+    read = admin.call(arrays.OPEN_READ, arrays.OpenReadRequest(array))
+    count = admin.call(scan.COUNT_SHARD, scan.CountRequest(read.ticket, read.shards[0]))
+    while not count.is_complete:
+        count = admin.call(scan.COUNT_SHARD, scan.CountRequest(read.ticket, read.shards[0]))
+
+    def get_field_values(endpoint):
+        # Query results and intents expire, so each endpoint gets new ones.
+        result = admin.call(query.QUERY, query.QueryRequest(sql))
+        write = admin.call(arrays.OPEN_WRITE, arrays.OpenWriteRequest(array, "replace", schema, 2))
+        return {
+            **dict.fromkeys(["array", "source_array", "name", "pattern"], array),
+            "source_cluster": "mother",
+            "cluster": "ungranted",
+            "transfer_id": transfer.id,
+            "sql": sql,
+            "schema": schema,
+            "token_hash": "0" * 64,
+            "version_id": read.version_id,
+            "intent_id": write.intent.intent_id,
+            "ticket": write.ticket if endpoint.name.startswith("arrays.") else read.ticket,
+            "shard": read.shards[0],
+            "extent_id": count.pieces[0].rows.extent_id,
+            "tag": count.pieces[0].rows.tag,
+            "result_id": result.result_id,
+        }
+
+    return get_field_values
+
+
+@pytest.fixture(scope="module")
+def get_field_values(mother, admin):
+    return create_resources(mother, admin, ARRAY)
+
+
+def test_table_lists_every_registered_endpoint(platform):
+    assert sorted(ALL_NAMES) == sorted(get_registered_ports(platform.get_node("mother", 0)))
+
+
+@pytest.mark.parametrize("name", ALL_NAMES)
+def test_insufficient_credentials_are_denied(name, endpoints, admin, callers, get_field_values):
+    request = {}
+    if name in NODE_ONLY:
+        callers = callers | {"admin": admin}
+    elif name in endpoints:
+        generator = RequestGenerator(get_field_values(endpoints[name]))
+        request = generator.generate_request(endpoints[name])
+
+    responses = {}
+    for label, caller in callers.items():
+        with suppress(PermissionDeniedError):
+            responses[label] = (
+                caller.call(endpoints[name], request)
+                if name in endpoints
+                else caller.get_page(name)
+            )
+
+    expected = ["other user"] * (name in ANY_USER) + ["ungranted cluster"] * (name in ANY_PEER)
+    assert list(responses) == expected
+    assert ARRAY not in repr(responses)
+
+
+@pytest.mark.parametrize("seed", [1])
+def test_fuzzed_requests_cause_no_internal_error(
+    platform, mother, admin, open_caller, endpoints, seed
+):
+    get_field_values = create_resources(mother, admin, f"fuzzed_{seed}")
+    peer = open_caller(NodeCredentials(platform.get_node("lab", 0).config))
+    internal_errors = {}
+    for name in AUTHORIZED + ANY_PEER:
+        # A valid drain request would remove a node that the other tests use.
+        if name == "cluster.drain_node":
+            continue
+        endpoint = endpoints[name]
+        caller = admin if Access.USER in endpoint.access else peer
+        choose = random.Random(f"{seed} {name}").choice
+        generator = RequestGenerator(get_field_values(endpoint), choose)
+        for _ in range(40):
+            request = generator.generate_request(endpoint)
+            try:
+                caller.call(endpoint, request)
+            except ShardwireError as error:
+                if "internal error" in str(error) or "timed out" in str(error):
+                    internal_errors[str(error)[:200]] = request
+
+    assert list(internal_errors) == []
+    mother.write(f"after_fuzzing_{seed}", TABLE)
+    assert mother.read(f"after_fuzzing_{seed}").read_all() == TABLE
