@@ -26,6 +26,7 @@ from shardwire.scan.tickets import compute_object_tag
 
 _BATCH_EXTENT_COUNT = 64
 _MAX_RUN_COUNT = 64
+_MAX_SPLIT_EXTENT_COUNT = 8
 _MAX_REMOTE_CALL_COUNT = 16
 
 
@@ -39,6 +40,7 @@ class ShardCounter:
         self._result: Future[None] | None = None
         self._extents: Sequence[Extent] = ()
         self._sizes: dict[str, Size] = {}
+        self._runs: tuple[Size, ...] = ()
         self._failure_count = 0
 
     def poll_count(self, request: CountRequest) -> CountResponse:
@@ -59,7 +61,7 @@ class ShardCounter:
             raise error
         sizes = [self._sizes[extent.id] for extent in self._extents]
         pieces = self._list_pieces(sizes, request.start, request.stop)
-        return CountResponse(True, len(sizes), merge_runs(sizes, _MAX_RUN_COUNT), pieces)
+        return CountResponse(True, len(sizes), self._runs, pieces)
 
     def _list_pieces(self, sizes: list[Size], start: int, stop: int | None) -> tuple[Piece, ...]:
         pieces = []
@@ -82,10 +84,18 @@ class ShardCounter:
             self._extents = load_manifest(self._context, request.shard.shard)
             self._count_local_extents()
             self._count_remote_extents(request.ticket, set(request.suspects))
+            self._runs = merge_runs(self._list_runs(), _MAX_RUN_COUNT)
         except Exception as error:
             result.set_exception(error)
         else:
             result.set_result(None)
+
+    def _list_runs(self) -> list[Size]:
+        selected = [extent.id for extent in self._extents if self._sizes[extent.id].row_count]
+        if len(selected) > _MAX_SPLIT_EXTENT_COUNT:
+            return [self._sizes[extent_id] for extent_id in selected]
+        # With few extents, skew inside one of them would unbalance the receivers.
+        return [run for i in selected for run in self._selection.split_run(i, self._sizes[i])]
 
     def _list_uncounted(self) -> list[Extent]:
         return [extent for extent in self._extents if extent.id not in self._sizes]

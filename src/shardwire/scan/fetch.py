@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from shardwire.checksum import compute_checksum
-from shardwire.encoding import Block, decompress_blocks, validate_block
+from shardwire.encoding import Block, decompress_blocks, validate_blocks
 from shardwire.errors import CorruptDataError, DataUnavailableError, NodeUnreachableError
 from shardwire.model import NodeAddress
 from shardwire.rpc.data_client import CallHandle, DataClient
@@ -81,8 +81,7 @@ def fetch_chunk(
     if compute_chunk_checksum(request, checksums) != header.checksum:
         raise CorruptDataError(f"a chunk from {sender} failed its checksum")
     row_count = sum(rows.stop - rows.start for rows in request.ranges)
-    for block in blocks:
-        validate_block(block, row_count)
+    validate_blocks(blocks, row_count)
     return Chunk(
         blocks,
         checksums,

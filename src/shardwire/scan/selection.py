@@ -1,5 +1,6 @@
 """Applies one ticket's filter and projection to the extents in the local store."""
 
+import math
 import threading
 from collections.abc import Sequence
 from contextlib import ExitStack
@@ -20,6 +21,8 @@ from shardwire.store import BlockStore, StoredObject
 Indices = NDArray[np.int32] | None
 
 _INDEX_CACHE_BYTES = 16 << 20
+_MAX_SPLIT_DEPTH = 7
+_SKEW_TOLERANCE = 0.1
 
 
 @lru_cache(maxsize=128)
@@ -63,6 +66,27 @@ class Selection:
         except DataUnavailableError:
             return None
 
+    def split_run(self, extent_id: str, size: Size) -> list[Size]:
+        """Bisect an extent's selection until the rows within each run have similar sizes."""
+
+        def bisect_run(indices: NDArray[np.int32], run: Size, depth: int) -> list[Size]:
+            if depth == _MAX_SPLIT_DEPTH or len(indices) < 2:
+                return [run]
+            halves = indices[: len(indices) // 2], indices[len(indices) // 2 :]
+            left, right = (Size(len(half), *measure_selection(blocks, half)) for half in halves)
+            if math.isclose(left.logical_bytes, right.logical_bytes, rel_tol=_SKEW_TOLERANCE):
+                return [run]
+            return bisect_run(halves[0], left, depth + 1) + bisect_run(halves[1], right, depth + 1)
+
+        try:
+            with self._store.open(extent_id) as stored:
+                blocks = self._get_blocks(stored)
+                indices, row_count = self._select_rows(extent_id, stored)
+                rows = np.arange(row_count, dtype=np.int32) if indices is None else indices
+                return bisect_run(rows, size, 0)
+        except DataUnavailableError:
+            return [size]
+
     def gather_ranges(
         self, ranges: Sequence[RowRange], resources: ExitStack
     ) -> tuple[Sequence[Block], list[int]]:
@@ -75,7 +99,8 @@ class Selection:
             # Reusing the stored checksums also detects corruption of the sender's memory.
             checksums = stored.checksums
             return pieces[0][0], [int(checksums[i]) for i in self.ticket.column_indices]
-        if len(pieces) > 1:
+        extent_bytes = sum(measure_selection(blocks, None)[0] for blocks, _ in pieces)
+        if len(pieces) > 1 and extent_bytes > MAX_CHUNK_LOGICAL_BYTES:
             logical_bytes = sum(measure_selection(*piece)[0] for piece in pieces)
             if logical_bytes > MAX_CHUNK_LOGICAL_BYTES:
                 raise InvalidRequestError(
