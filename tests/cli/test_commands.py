@@ -133,7 +133,7 @@ def test_ls_imports_no_large_library(platform):
     )
     modules = {line.rpartition("|")[2].strip() for line in result.stderr.splitlines()}
     assert "shardwire" in modules
-    assert not modules & {"pyarrow", "numpy", "numba", "aiohttp", "sqlglot", "cryptography"}
+    assert modules & {"pyarrow", "numpy", "numba", "aiohttp", "sqlglot", "duckdb"} == set()
 
 
 def test_up_and_down(tmp_path, monkeypatch):

@@ -11,12 +11,20 @@ import shardwire
 from shardwire.cli.command import Commands, add_command, parse_positive_integer
 from shardwire.cli.output import format_arrow_table, format_bytes, print_result
 from shardwire.cli.transfers import format_summary
+from shardwire.local.resources import get_store_capacity
 
 if TYPE_CHECKING:
     import pyarrow as pa
 
 _BATCH_ROWS = 131_072
 _CHANNEL_LIMIT = 300
+# The second value applies below _MIN_STORE_CAPACITY, and fits a container's 64 MiB /dev/shm.
+_DEFAULT_SIZES = {
+    "source_nodes": (64, 5),
+    "destination_nodes": (24, 3),
+    "rows": (2_000_000, 200_000),
+}
+_MIN_STORE_CAPACITY = 3 << 30
 _QUERY = (
     "SELECT site, count(*) AS alarms FROM slice WHERE is_alarm "
     "GROUP BY site ORDER BY alarms DESC, site LIMIT 5"
@@ -26,9 +34,11 @@ _QUERY = (
 def register_commands(commands: Commands) -> None:
     summary = "pull a filtered slice between two clusters on this machine"
     parser = add_command(commands, "demo", run_demo, summary, uses_client=False)
-    for option, default in (("--source-nodes", 64), ("--destination-nodes", 24), ("--rows", 2**21)):
+    for name, (default, small_default) in _DEFAULT_SIZES.items():
         parser.add_argument(
-            option, type=parse_positive_integer, default=default, help=f"default: {default}"
+            f"--{name.replace('_', '-')}",
+            type=parse_positive_integer,
+            help=f"default: {default}, or {small_default} on a machine with little memory",
         )
     parser.add_argument("--link-mbit", type=float, help="limit each node's link; requires root")
 
@@ -39,14 +49,19 @@ def run_demo(arguments: argparse.Namespace) -> None:
     def report_step(message: str) -> None:
         print(message, file=sys.stderr if arguments.json else sys.stdout, flush=True)
 
-    clusters = {"mother": arguments.source_nodes, "lab": arguments.destination_nodes}
+    is_small = get_store_capacity() < _MIN_STORE_CAPACITY
+    sizes = {
+        name: getattr(arguments, name) or (small_default if is_small else default)
+        for name, (default, small_default) in _DEFAULT_SIZES.items()
+    }
+    clusters = {"mother": sizes["source_nodes"], "lab": sizes["destination_nodes"]}
     report_step(
         f"Starting clusters mother ({clusters['mother']} nodes) and lab ({clusters['lab']} nodes). "
         "The first run also compiles the scan kernels."
     )
     with shardwire.LocalPlatform(clusters, link_mbit=arguments.link_mbit) as platform:
         mother, lab = platform.connect("mother"), platform.connect("lab")
-        events = _generate_table(arguments.rows)
+        events = _generate_table(sizes["rows"])
         report_step(f"Writing {len(events):,} events ({format_bytes(events.nbytes)}) to mother")
         mother.write("events", events)
 

@@ -2,12 +2,11 @@
 
 Each module in COMMAND_MODULES defines `register_commands(commands: Commands)`, which calls
 `shardwire.cli.command.add_command` once per command. All of them are imported on every
-invocation, so they import pyarrow, numba, aiohttp, sqlglot and cryptography inside handlers.
+invocation, so they import pyarrow, numba, aiohttp, sqlglot and duckdb inside handlers.
 """
 
 import argparse
 import importlib
-import importlib.util
 import json
 import os
 import sys
@@ -50,8 +49,6 @@ def build_parser() -> argparse.ArgumentParser:
     )
     commands = parser.add_subparsers(title="commands", metavar="COMMAND", required=True)
     for name in COMMAND_MODULES:
-        if importlib.util.find_spec(f"shardwire.cli.{name}") is None:
-            continue
         importlib.import_module(f"shardwire.cli.{name}").register_commands(commands)
     return parser
 

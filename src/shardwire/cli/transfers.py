@@ -132,7 +132,8 @@ def format_summary(status: TransferStatus) -> str:
 def _follow_transfer(arguments: argparse.Namespace, transfer: Transfer) -> None:
     from shardwire.client.progress import wait_with_progress
 
-    status = wait_with_progress(transfer, replicated=arguments.replicated)
+    wait = wait_with_progress if sys.stderr.isatty() else Transfer.wait
+    status = wait(transfer, replicated=arguments.replicated)
     print_result(arguments, status, format_summary(status))
 
 

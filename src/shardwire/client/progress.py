@@ -12,7 +12,7 @@ _BAR_FORMAT = "{l_bar}{bar}| {elapsed} elapsed, {remaining} left{postfix}"
 
 
 def wait_with_progress(transfer: Transfer, *, replicated: bool = False) -> TransferStatus:
-    """Like `Transfer.wait`, but show progress, wire rate and time left unless redirected."""
+    """Like `Transfer.wait`, but show progress, wire rate and time left."""
     has_finished = threading.Event()
     display = threading.Thread(target=_display_progress, args=(transfer, has_finished), daemon=True)
     display.start()
@@ -31,10 +31,9 @@ def _display_progress(transfer: Transfer, has_finished: threading.Event) -> None
         initial=initial.progress,
         bar_format=_BAR_FORMAT,
         leave=False,
-        disable=None,
     ) as bar:
         displayed = initial
-        while not bar.disable and not has_finished.wait(_REFRESH_SECONDS):
+        while not has_finished.wait(_REFRESH_SECONDS):
             if transfer.last_status is not displayed:
                 displayed = transfer.last_status
                 rate = (displayed.wire_bytes - initial.wire_bytes) / bar.format_dict["elapsed"]
