@@ -2,6 +2,7 @@
 
 from contextlib import contextmanager
 
+import pyarrow as pa
 import pytest
 
 import shardwire
@@ -64,6 +65,21 @@ def test_appends_continue_whichever_node_is_paused(client, nodes):
         with inject_fault(node, "pause"):
             client.write("events", TABLE.slice(10 + index, 1), mode="append")
     assert read_table(client, "events") == TABLE[:13]
+
+
+def test_append_does_not_need_the_only_holder_of_the_last_shard(client, nodes):
+    client.write("events", TABLE[:30], replicas=1)
+    with inject_fault(nodes[2], "kill"):
+        client.write("events", TABLE[30:40], mode="append")
+    assert read_table(client, "events") == TABLE[:40]
+
+
+def test_append_bypasses_a_full_node(client):
+    large, empty = build_table(2_500_000), TABLE[:0]
+    wait_until(lambda: get_used_bytes(client) == 0)
+    client.write_shards("events", [large, empty, empty], replicas=1)
+    client.write_shards("events", [large, empty, empty], mode="append")
+    assert read_table(client, "events") == pa.concat_tables([large, large])
 
 
 @pytest.mark.parametrize("fault", FAULTS)

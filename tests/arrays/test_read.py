@@ -4,6 +4,7 @@ import pyarrow.dataset as ds
 import pytest
 
 from shardwire import ArrayNotFoundError, InvalidRequestError
+from shardwire.arrays.messages import OPEN_READ, PIN_READ, OpenReadRequest
 from tests.arrays.helpers import build_table, count_pins, read_table, wait_until
 
 # Large enough to be streamed under a pin.
@@ -19,7 +20,8 @@ def stored_name(mother, array_name):
 
 def is_version_gone(client, name, version):
     try:
-        client.read(name, version=version).close()
+        # A read would pin the version, which postpones its deletion.
+        client._session.control.call(OPEN_READ, OpenReadRequest(name, version_id=version))
     except ArrayNotFoundError:
         return True
     return False
@@ -60,6 +62,22 @@ def test_reader_keeps_its_version_beyond_the_grace_period(mother, stored_name):
 
     assert reader.read_all() == TABLE
     assert count_pins(mother, stored_name) == 0
+
+
+def test_read_restarts_if_its_version_is_deleted_before_the_pin(
+    platform, mother, stored_name, monkeypatch
+):
+    client, old_version = platform.connect("mother"), mother.describe(stored_name).version
+    send_call = client._session.control.call
+
+    def call(endpoint, request, **options):
+        if endpoint is PIN_READ and request.version_id == old_version:
+            mother.write(stored_name, TABLE[:5], mode="replace")
+            wait_until(lambda: is_version_gone(mother, stored_name, old_version))
+        return send_call(endpoint, request, **options)
+
+    monkeypatch.setattr(client._session.control, "call", call)
+    assert read_table(client, stored_name) == TABLE[:5]
 
 
 def test_close_releases_the_pin_and_later_reads_fail(mother, stored_name):

@@ -14,6 +14,9 @@ from shardwire.model import Shard, Version
 
 # The first check bypasses a paused holder quickly. Later ones wait for a holder that is busy.
 _CHECK_TIMEOUTS = (1.0, 2.0, 4.0, 8.0)
+# Replacing the copies of a large write costs more than waiting.
+_BULK_CHECK_TIMEOUTS = (4.0, 4.0, 8.0, 16.0)
+_BULK_WRITE_BYTES = 32 << 20
 _CHECK_DELAY_SECONDS = 1.0
 # A paused node delays a merge by the first timeout. Large manifests need the later ones.
 _MERGE_TIMEOUTS = (1.0, 4.0, 16.0)
@@ -27,11 +30,13 @@ async def verify_staged_shards(
     manifest_ids = [proof.shard.manifest_id for proof in proofs if proof.shard.manifest_id]
     if len(set(manifest_ids)) < len(manifest_ids):
         raise InvalidRequestError("shards lists the same staged shard more than once")
-    for timeout in _CHECK_TIMEOUTS[:-1]:
+    is_bulk = sum(proof.shard.stored_bytes for proof in proofs) >= _BULK_WRITE_BYTES
+    timeouts = _BULK_CHECK_TIMEOUTS if is_bulk else _CHECK_TIMEOUTS
+    for timeout in timeouts[:-1]:
         with suppress(DataUnavailableError):
             return await _replace_lost_copies(context, ticket, proofs, timeout)
         await asyncio.sleep(_CHECK_DELAY_SECONDS)
-    return await _replace_lost_copies(context, ticket, proofs, _CHECK_TIMEOUTS[-1])
+    return await _replace_lost_copies(context, ticket, proofs, timeouts[-1])
 
 
 async def _replace_lost_copies(
@@ -105,9 +110,19 @@ async def assemble_shards(
     if not any(shard.row_count for shard in added):
         return existing or (added[0],)
     groups = layout.group_shards(existing, added, len(context.membership.list_members()))
-    merges = [_merge_shards(context, ticket, group) for group in groups if len(group.shards) > 1]
-    merged = iter(await asyncio.gather(*merges))
-    return tuple(next(merged) if len(group.shards) > 1 else group.shards[0] for group in groups)
+
+    async def merge_group(group: layout.ShardGroup) -> list[Shard]:
+        try:
+            return [await _merge_shards(context, ticket, group)]
+        except DataUnavailableError:
+            if not existing:
+                raise
+            # An append must not depend on the holders of older rows. A later one merges them.
+            return group.shards
+
+    merged = iter(await asyncio.gather(*(merge_group(g) for g in groups if len(g.shards) > 1)))
+    parts = [next(merged) if len(group.shards) > 1 else group.shards for group in groups]
+    return tuple(shard for part in parts for shard in part)
 
 
 async def _merge_shards(
@@ -120,7 +135,7 @@ async def _merge_shards(
     nodes = list(dict.fromkeys([*holders[:3], context.config.node]))
     errors = {}
     for timeout in _MERGE_TIMEOUTS:
-        for node in sorted(nodes, key=lambda node: not membership.is_alive(node)):
+        for node in [node for node in nodes if membership.is_alive(node)] or nodes:
             try:
                 address = membership.get_address(node)
                 return await context.rpc.call_data(

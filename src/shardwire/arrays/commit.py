@@ -108,9 +108,9 @@ async def publish_group(
     build_input, build_count = None, 0
     while True:
         async with lock if is_exclusive else nullcontext():
-            # In this order, a version that contains an intent's change implies a receipt.
-            state = await records.load_array(catalog, array)
-            states = await intents.load_intents(catalog, array, intent_ids)
+            state, states = await asyncio.gather(
+                records.load_array(catalog, array), intents.load_intents(catalog, array, intent_ids)
+            )
             if not (open_ids := list(states.open_revisions)):
                 return states.receipts
             transfer_id = state.version.pending_transfer if state.version else None

@@ -70,6 +70,7 @@ class WriteTicket(Struct, frozen=True, kw_only=True):
 
 class WritePlan(Struct, frozen=True, kw_only=True):
     intent: MutationRequest
+    mode: WriteMode
     ticket: bytes
     schema: bytes
     replicas: int

@@ -10,7 +10,7 @@ from shardwire.arrays.placement import choose_holders
 from shardwire.checksum import compute_checksum
 from shardwire.cluster.members import Member
 from shardwire.encoding import Block, get_row_count
-from shardwire.errors import DataUnavailableError, NodeUnreachableError
+from shardwire.errors import DataUnavailableError, InsufficientMemoryError, NodeUnreachableError
 from shardwire.model import generate_id
 from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.endpoint import Endpoint, Request, Response
@@ -18,7 +18,10 @@ from shardwire.rpc.payload import Buffer
 
 # The first attempt is short, to bypass a silent node. Each round doubles it for a busy one.
 _BASE_TIMEOUT_SECONDS = 1.2
-_TIMEOUT_SECONDS_PER_BYTE = 0.5e-6
+# Bulk writes fill links and CPUs, and a needless bypass leaves the placement uneven.
+_BULK_EXTENT_BYTES = 2 << 20
+_BULK_ALLOWANCE_SECONDS = 4.0
+_MIN_BYTES_PER_SECOND = 20e6
 _ROUND_DELAY_SECONDS = 0.1
 _MAX_ROUND_COUNT = 7
 _SUSPICION_SECONDS = 5.0
@@ -53,6 +56,7 @@ class Uploader:
         extent_count: int | None = None,
         *,
         is_temporary: bool = False,
+        skips_full_nodes: bool = False,
     ) -> StagedExtent:
         """Seal `blocks` in `replicas` failure domains, or raise DataUnavailableError."""
         sizes = [len(block) for block in blocks]
@@ -61,7 +65,7 @@ class Uploader:
             self._ticket, generate_id(), get_row_count(blocks[0]), sizes, checksums, is_temporary
         )
         copies: dict[int, StagedExtent] = {}
-        errors: dict[int, DataUnavailableError] = {}
+        errors: dict[int, Exception] = {}
         avoided = {node for node in self._members if self._is_suspect(node)}
         for timeout in self._iterate_timeouts(sum(sizes)):
             while len(copies) < self._replicas:
@@ -74,12 +78,17 @@ class Uploader:
                 node = holders[len(copies)]
                 try:
                     copies[node] = self.call_node(node, PUT_EXTENT, request, timeout, blocks)
-                except DataUnavailableError as error:
+                except (DataUnavailableError, InsufficientMemoryError) as error:
+                    if isinstance(error, InsufficientMemoryError) and not skips_full_nodes:
+                        raise
                     errors[node] = error
                     avoided.add(node)
             else:
                 extent = replace(next(iter(copies.values())).extent, holders=tuple(copies))
                 return StagedExtent(extent, [copy.proofs[0] for copy in copies.values()])
+            for cause in errors.values():
+                if isinstance(cause, InsufficientMemoryError):
+                    raise cause
             # Liveness is only a hint, so later rounds try every node.
             avoided.clear()
         raise DataUnavailableError(
@@ -146,7 +155,8 @@ class Uploader:
     def _iterate_timeouts(self, byte_count: int) -> Iterator[float]:
         """Yield the inactivity timeout of each round of attempts, sleeping between rounds."""
         deadline = time.monotonic() + self._timeout
-        first_timeout = _BASE_TIMEOUT_SECONDS + byte_count * _TIMEOUT_SECONDS_PER_BYTE
+        allowance = _BULK_ALLOWANCE_SECONDS * min(1, byte_count / _BULK_EXTENT_BYTES)
+        first_timeout = _BASE_TIMEOUT_SECONDS + allowance + byte_count / _MIN_BYTES_PER_SECOND
         for index in range(_MAX_ROUND_COUNT):
             delay = _ROUND_DELAY_SECONDS * (2**index // 2)
             if (remaining := deadline - time.monotonic() - delay) <= 0:

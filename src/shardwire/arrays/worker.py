@@ -57,8 +57,8 @@ class ExtentWriter:
             for block, source in zip(allocation.blocks, received, strict=True):
                 block[:] = source
             _verify_checksums(allocation.blocks, request.checksums)
-            for block in allocation.blocks:
-                validate_block(block, request.row_count)
+            for block, data_type in zip(allocation.blocks, schema.types, strict=True):
+                validate_block(block, request.row_count, data_type)
             logical_bytes = sum(map(get_logical_bytes, allocation.blocks))
             metadata = _TEMPORARY_METADATA if request.is_temporary else b""
             context.store.seal(allocation, extent_id, request.checksums, metadata)

@@ -44,7 +44,9 @@ class WriteService:
         context, array = self._context, request.array
         await authorize_array(context, caller, "write", array)
         validate_schema(deserialize_schema(request.schema))
-        await context.membership.refresh()
+        if request.mode != "append":
+            # A new array gets a shard on a node that has only just joined or returned.
+            await context.membership.refresh()
         members = context.membership.list_members()
         if not (owners := [member.node for member in members if is_writable(member)]):
             raise DataUnavailableError("every node is down or draining")
@@ -71,6 +73,7 @@ class WriteService:
         )
         return messages.WritePlan(
             intent=intent,
+            mode=request.mode,
             ticket=context.signer.sign(ticket),
             schema=schema,
             replicas=replicas,

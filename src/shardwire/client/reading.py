@@ -45,8 +45,23 @@ _MAX_ATTEMPT_COUNT = 6
 _RETRY_DELAY_SECONDS = 0.05
 
 
+class _VersionLostError(DataUnavailableError):
+    """The version was deleted during the read, because it had no pin."""
+
+
 def open_reader(session: Session, request: OpenReadRequest) -> pa.RecordBatchReader:
-    plan = session.control.call(messages.OPEN_READ, request)
+    deadline = time.monotonic() + session.timeout
+    while True:
+        plan = session.control.call(messages.OPEN_READ, request)
+        try:
+            return _start_reader(session, request, plan)
+        except (ArrayNotFoundError, _VersionLostError) as error:
+            # The grace period ended before the pin was taken. No row was returned, so start again.
+            if time.monotonic() >= deadline:
+                raise DataUnavailableError(f"cannot pin {request.array!r}: {error}") from error
+
+
+def _start_reader(session: Session, request: OpenReadRequest, plan: ReadPlan) -> ClosingReader:
     scan = _Scan(session, replace(request, version_id=plan.version_id), plan)
     pin = _ReadPin(session, ReadPinRequest(request.array, plan.version_id, generate_id()))
     batches: Iterator[pa.RecordBatch] = scan.iterate_batches()
@@ -164,7 +179,7 @@ class _Scan:
             with suppress(DataUnavailableError):
                 self._set_plan(self._session.control.call(messages.OPEN_READ, self._request))
         except ArrayNotFoundError as error:
-            raise DataUnavailableError(f"the read lost its pin: {error}") from error
+            raise _VersionLostError(f"the read lost its pin: {error}") from error
 
     def _resume_batches(self) -> Iterator[pa.RecordBatch]:
         shards = self._plan.shards
@@ -195,7 +210,7 @@ class _Scan:
                 self._plan.ticket,
                 signed,
                 start=start,
-                suspects=self._suspects.copy(),
+                suspects=self._suspects,
                 failure_count=self._failure_count,
             )
             row_count = start + sum(map(get_piece_row_count, pieces))

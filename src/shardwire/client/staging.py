@@ -56,8 +56,10 @@ class Stager:
         self._uploader = Uploader(
             session.data, plan.members, plan.ticket, plan.replicas, session.timeout
         )
-        is_append = plan.min_shard_bytes > 0
-        self._first_extent_index = get_scatter_offset(plan.intent.intent_id) if is_append else 0
+        self._is_append = plan.mode == "append"
+        self._first_extent_index = (
+            get_scatter_offset(plan.intent.intent_id) if self._is_append else 0
+        )
 
     def renew_intent(self) -> None:
         response = self._session.control.call(messages.RENEW_INTENT, self._plan.intent)
@@ -148,7 +150,12 @@ class Stager:
         blocks = self._encode_rows(task.batches)
         return self._wait_for_memory(
             lambda: self._uploader.upload_extent(
-                blocks, task.owner, task.extent_index, task.extent_count, is_temporary=is_temporary
+                blocks,
+                task.owner,
+                task.extent_index,
+                task.extent_count,
+                is_temporary=is_temporary,
+                skips_full_nodes=self._is_append,
             )
         )
 
