@@ -113,7 +113,7 @@ def generate_batch(rng, start_row, row_count):
 @pytest.mark.parametrize("seed", range(6))
 def test_random_filters_match_duckdb(seed):
     rng = random.Random(seed)
-    row_count = 101
+    row_count = 301
     batches = [generate_batch(rng, index * row_count, row_count) for index in range(8)]
     extents = list(map(encode_batch, batches))
     oracle = duckdb.connect(config={"threads": 1})

@@ -11,7 +11,6 @@ from shardwire.encoding import encode_batch
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions import compile_filter, resolve_columns
 from shardwire.expressions.masks import find_true_rows
-from shardwire.expressions.rows import Rows
 from shardwire.limits import MAX_FILTER_DEPTH, MAX_FILTER_LENGTH
 
 OPERATORS = {
@@ -95,7 +94,7 @@ def test_nan_follows_ieee_754(symbol, dtype, values):
     ],
 )
 def test_statistics_decide_blocks_without_decoding(monkeypatch, where, expected_count):
-    monkeypatch.delattr(Rows, "from_blocks")
+    monkeypatch.delattr("shardwire.expressions.filters.BlockRows")
     assert len(select_rows(where, pa.array(range(100, 200)))) == expected_count
 
 

@@ -179,6 +179,21 @@ def test_query_past_its_time_limit_fails(mother, oracle):
         mother.query(f"SELECT count(DISTINCT upper(message)) FROM {ARRAY}", timeout=1e-6)
 
 
+def test_long_scan_keeps_row_order_across_threads(mother, array_name):
+    ids = np.arange(1_500_000)
+    table = pa.table({"id": ids})
+    mother.write_shards(array_name, [table, *[table.slice(0, 0)] * 4])
+    where = "CAST(id AS VARCHAR) LIKE '%777'"
+
+    first_rows = mother.query(f"SELECT id FROM {array_name} WHERE {where} LIMIT 1000")
+    deleted_count = mother.delete(array_name, where=where)
+
+    assert first_rows["id"].to_pylist() == ids[777::1000][:1000].tolist()
+    assert deleted_count == 1500
+    assert np.array_equal(mother.read(array_name).read_all()["id"], ids[ids % 1000 != 777])
+    mother.drop(array_name)
+
+
 def test_sums_do_not_overflow(mother, array_name):
     row = {"signed": 2**63 - 1, "unsigned": 2**64 - 1, "wide": Decimal(10**38 - 1)}
     schema = pa.schema({"signed": pa.int64(), "unsigned": pa.uint64(), "wide": pa.decimal128(38)})

@@ -25,8 +25,11 @@ from shardwire.expressions.expression import (
     Expression,
     GetStatistics,
     Outcomes,
+    ValueRange,
+    attach_range,
     build_call,
     build_null,
+    build_predicate,
     collect_outcomes,
     reuse_operand,
 )
@@ -64,6 +67,10 @@ def build_comparison(name: str, left: Expression, right: Expression) -> Expressi
         return build_null(pa.bool_())
     if right.constant is not None and get_kind(left.type) in _NUMERIC_KINDS:
         return _compare_with_constant(name, left, _convert_to_physical(right, left.type))
+    if right.constant is not None:
+        return build_predicate(
+            lambda values: pc.call_function(name, [values, right.constant]), left
+        )
     return build_call(getattr(pc, name), pa.bool_(), *unify_operands([left, right]))
 
 
@@ -141,6 +148,11 @@ def _compare_with_constant(
         return {compare(minimum, bound), compare(nearest, bound), compare(maximum, bound)}
 
     result = build_call(compare_values, pa.bool_(), operand)
+    if operand.column_index is not None and isinstance(bound, int) and name != "not_equal":
+        minimum, maximum = get_physical_range(operand.type)
+        low = minimum if compare(bound - 1, bound) else bound + (not compare(bound, bound))
+        high = maximum if compare(bound + 1, bound) else bound - (not compare(bound, bound))
+        result = attach_range(result, ValueRange(operand.column_index, low, high))
     return _add_prediction(result, operand, predict_range, name == "not_equal")
 
 
@@ -193,7 +205,7 @@ def _build_set_lookup(operand: Expression, constants: Sequence[Expression]) -> E
         index = bisect_left(members, minimum)
         return {False, index < len(members) and members[index] <= maximum}
 
-    result = build_call(look_up_values, pa.bool_(), operand)
+    result = build_predicate(look_up_values, operand)
     return _add_prediction(result, operand, predict_range, False) if members else result
 
 

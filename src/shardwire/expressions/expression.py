@@ -3,13 +3,14 @@
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
-from typing import Concatenate, ParamSpec
+from typing import Concatenate, NamedTuple, ParamSpec
 
 import pyarrow as pa
 
 from shardwire.encoding import Statistics
 from shardwire.errors import InvalidRequestError
-from shardwire.expressions.data_types import Kind, OperandError, get_kind
+from shardwire.expressions.data_types import Kind, OperandError, get_kind, view_physical_values
+from shardwire.expressions.masks import pack_mask
 from shardwire.expressions.rows import Rows
 from shardwire.limits import MAX_VALUE_BYTES, check_limit
 
@@ -18,6 +19,14 @@ GetStatistics = Callable[[int], Statistics]
 # The values that a predicate may have on some row of a block. None stands for NULL.
 Outcomes = frozenset[bool | None]
 ANY_OUTCOME: Outcomes = frozenset({True, False, None})
+
+
+class ValueRange(NamedTuple):
+    """Inclusive bounds on a column's physical integers."""
+
+    column_index: int
+    low: int
+    high: int
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -29,6 +38,8 @@ class Expression:
     # Set if the expression is a bare column, to which block statistics apply.
     column_index: int | None = None
     predict_outcomes: Callable[[GetStatistics], Outcomes] = lambda _: ANY_OUTCOME
+    # Set if the expression only tests whether a column is in this range.
+    value_range: ValueRange | None = None
 
     @property
     def is_null(self) -> bool:
@@ -75,6 +86,39 @@ def build_call(
         )
 
     return Expression(result_type, evaluate)
+
+
+def build_predicate(function: Callable[[pa.Array], pa.Array], operand: Expression) -> Expression:
+    """Apply a test that is NULL for NULL. On a dictionary block it runs once per distinct value."""
+    result, index = build_call(function, pa.bool_(), operand), operand.column_index
+    if index is None:
+        return result
+
+    def evaluate(rows: Rows) -> pa.Array:
+        encoded = rows.get_dictionary(index)
+        if encoded is None:
+            return result.evaluate(rows)
+        return _expand_mask(function(encoded.dictionary), encoded.indices)
+
+    return replace(result, evaluate=evaluate)
+
+
+def _expand_mask(mask: pa.BooleanArray, codes: pa.Array) -> pa.BooleanArray:
+    if not len(mask):
+        return pa.nulls(len(codes), pa.bool_())
+    # The codes of null rows are arbitrary.
+    matches = mask.to_numpy(zero_copy_only=False).take(view_physical_values(codes), mode="clip")
+    return pack_mask(matches, codes)
+
+
+def attach_range(predicate: Expression, value_range: ValueRange) -> Expression:
+    """Evaluate a predicate that is equivalent to `value_range` on encoded values if possible."""
+
+    def evaluate(rows: Rows) -> pa.Array:
+        mask = rows.match_range(*value_range)
+        return predicate.evaluate(rows) if mask is None else mask
+
+    return replace(predicate, evaluate=evaluate, value_range=value_range)
 
 
 def reuse_operand(

@@ -10,9 +10,10 @@ from sqlglot import exp
 from shardwire.encoding import Indices, Statistics, get_statistics
 from shardwire.expressions.compiler import Compiler, split_terms
 from shardwire.expressions.expression import Expression, GetStatistics, report_evaluation_errors
+from shardwire.expressions.logic import intersect_ranges
 from shardwire.expressions.masks import find_true_rows
 from shardwire.expressions.parsing import parse_sql
-from shardwire.expressions.rows import GetBlock, Rows
+from shardwire.expressions.rows import BlockRows, GetBlock
 from shardwire.limits import MAX_FILTER_LENGTH
 
 _MAX_NARROWING_FRACTION = 0.2
@@ -24,9 +25,9 @@ class Filter:
     def __init__(self, condition: exp.Expr, schema: pa.Schema) -> None:
         compiler = Compiler(schema)
         self._schema = schema
-        self._terms = [
-            compiler.compile_node(term, pa.bool_()) for term in split_terms(condition, exp.And)
-        ]
+        self._terms = intersect_ranges(
+            [compiler.compile_node(term, pa.bool_()) for term in split_terms(condition, exp.And)]
+        )
         self.column_indices = sorted(compiler.column_indices)
 
     def may_match(self, get_column_statistics: GetStatistics) -> bool:
@@ -56,7 +57,7 @@ class Filter:
         """Narrow `indices` by each term. After a selective one, only its rows are decoded."""
         pending = deque(terms)
         while pending and (indices is None or len(indices)):
-            rows = Rows.from_blocks(self._schema, get_block, row_count, indices)
+            rows = BlockRows(self._schema, get_block, row_count, indices)
             mask = pending.popleft().evaluate(rows)
             while pending and mask.true_count > _MAX_NARROWING_FRACTION * rows.row_count:
                 mask = pc.and_kleene(mask, pending.popleft().evaluate(rows))

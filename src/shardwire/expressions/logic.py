@@ -1,5 +1,6 @@
 """Three-valued logic, null tests and conditional expressions."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import replace
 from functools import reduce
@@ -9,7 +10,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from shardwire.expressions.casts import coerce_operand, unify_operands
-from shardwire.expressions.expression import Expression, GetStatistics, Outcomes, build_call
+from shardwire.expressions.expression import (
+    Expression,
+    GetStatistics,
+    Outcomes,
+    ValueRange,
+    attach_range,
+    build_call,
+)
 from shardwire.expressions.masks import find_true_rows
 from shardwire.expressions.rows import Rows
 
@@ -25,7 +33,25 @@ def build_not(operand: Expression) -> Expression:
 
 
 def build_and(operands: Sequence[Expression]) -> Expression:
-    return _build_connective(operands, dominant=False)
+    terms = intersect_ranges(operands)
+    return terms[0] if len(terms) == 1 else _build_connective(terms, dominant=False)
+
+
+def intersect_ranges(conjuncts: Sequence[Expression]) -> list[Expression]:
+    """Combine the range tests of each column into one, which takes one pass over its block."""
+    groups: dict[object, list[Expression]] = defaultdict(list)
+    for term in conjuncts:
+        groups[term.value_range.column_index if term.value_range else term].append(term)
+    terms = []
+    for group in groups.values():
+        ranges = [term.value_range for term in group if term.value_range]
+        if len(ranges) < 2:
+            terms += group
+            continue
+        low, high = max(each.low for each in ranges), min(each.high for each in ranges)
+        intersection = ValueRange(ranges[0].column_index, low, high)
+        terms.append(attach_range(_build_connective(group, dominant=False), intersection))
+    return terms
 
 
 def build_or(operands: Sequence[Expression]) -> Expression:

@@ -7,8 +7,16 @@ from contextlib import contextmanager
 
 import pyarrow as pa
 
-from shardwire.encoding import Block, Indices, decode_column
+from shardwire.encoding import (
+    Block,
+    Indices,
+    decode_column,
+    decode_dictionary,
+    get_statistics,
+    match_range,
+)
 from shardwire.expressions.data_types import get_compute_type
+from shardwire.schema import is_string_type
 
 GetBlock = Callable[[int], Block]
 
@@ -21,25 +29,6 @@ class Rows:
         self._load_column = load_column
         self._arrays: dict[Hashable, pa.Array] = {}
         self._parent: tuple[Rows, Indices] | None = None
-
-    @classmethod
-    def from_blocks(
-        cls, schema: pa.Schema, get_block: GetBlock, row_count: int, indices: Indices | None = None
-    ) -> Rows:
-        """Wrap the rows at `indices` (all if None) of an extent that has `row_count` rows."""
-
-        def load_column(index: int) -> pa.Array:
-            stored_type = schema.field(index).type
-            compute_type = get_compute_type(stored_type)
-            if pa.types.is_decimal(stored_type):
-                return decode_column(get_block(index), stored_type, indices).cast(compute_type)
-            return decode_column(get_block(index), compute_type, indices)
-
-        return cls(row_count if indices is None else len(indices), load_column)
-
-    @classmethod
-    def from_table(cls, table: pa.Table) -> Rows:
-        return cls(table.num_rows, lambda index: table.column(index).combine_chunks())
 
     def get_column(self, index: int) -> pa.Array:
         if index not in self._arrays:
@@ -68,3 +57,48 @@ class Rows:
         subset = Rows(len(indices), lambda index: self.get_column(index).take(indices))
         subset._parent = (self, indices)
         return subset
+
+    def get_dictionary(self, index: int) -> pa.DictionaryArray | None:
+        """Return a string column as codes, if it is stored that way."""
+        return None
+
+    def match_range(self, index: int, low: int | None, high: int | None) -> pa.BooleanArray | None:
+        """Return `low <= column <= high`, if that can be computed without decoding the column."""
+        return None
+
+
+class BlockRows(Rows):
+    """The rows at `indices` (all if None) of an extent that has `row_count` rows."""
+
+    def __init__(
+        self, schema: pa.Schema, get_block: GetBlock, row_count: int, indices: Indices | None = None
+    ) -> None:
+        def load_column(index: int) -> pa.Array:
+            stored_type = schema.field(index).type
+            compute_type = get_compute_type(stored_type)
+            if pa.types.is_decimal(stored_type):
+                return decode_column(get_block(index), stored_type, indices).cast(compute_type)
+            return decode_column(get_block(index), compute_type, indices)
+
+        super().__init__(row_count if indices is None else len(indices), load_column)
+        self._schema = schema
+        self._get_block = get_block
+        self._indices = indices
+
+    def get_dictionary(self, index: int) -> pa.DictionaryArray | None:
+        stored_type = self._schema.field(index).type
+        if not is_string_type(stored_type):
+            return None
+        return decode_dictionary(
+            self._get_block(index), get_compute_type(stored_type), self._indices
+        )
+
+    def match_range(self, index: int, low: int | None, high: int | None) -> pa.BooleanArray | None:
+        block = self._get_block(index)
+        bitmap = match_range(block, low, high) if self._indices is None else None
+        if bitmap is None:
+            return None
+        null_count = get_statistics(block).null_count
+        validity = pa.py_buffer(match_range(block, None, None)) if null_count else None
+        buffers = [validity, pa.py_buffer(bitmap)]
+        return pa.Array.from_buffers(pa.bool_(), self.row_count, buffers, null_count)

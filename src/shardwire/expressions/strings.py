@@ -13,6 +13,7 @@ from shardwire.expressions.expression import (
     Expression,
     build_call,
     build_null,
+    build_predicate,
     check_string_size,
 )
 
@@ -38,7 +39,7 @@ def build_string_search(
     function: Callable[..., pa.Array], operand: Expression, pattern: Expression
 ) -> Expression:
     search = partial(function, pattern=get_string_constant(pattern))
-    return build_call(search, pa.bool_(), coerce_operand(operand, pa.string()))
+    return build_predicate(search, coerce_operand(operand, pa.string()))
 
 
 def build_length(operand: Expression) -> Expression:
@@ -86,7 +87,7 @@ def build_like(
         matcher = _choose_matcher(segments)
     # A pattern that is too large for the regex engine fails here, not in the middle of a scan.
     matcher(pa.array([""], pa.string()))
-    return build_call(matcher, pa.bool_(), operand)
+    return build_predicate(matcher, operand)
 
 
 def _split_like_pattern(pattern: str, escape: str | None) -> list[list[str | None]]:

@@ -8,6 +8,7 @@ therefore one GROUP BY, and several distinct counts take additive, not multiplic
 import math
 from dataclasses import dataclass
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.acero  # Table.group_by would import this during the first query.
 import pyarrow.compute as pc
@@ -21,6 +22,7 @@ from shardwire.expressions.data_types import (
     MAX_DECIMAL_PRECISION,
     Kind,
     OperandError,
+    view_physical_values,
 )
 from shardwire.expressions.expression import Expression, build_column, require_kind
 from shardwire.expressions.parsing import check_arguments
@@ -74,10 +76,13 @@ class Aggregation(Compiler):
         return pa.schema([(column.name, column.type) for column in self._columns])
 
     def compute_state(self, rows: Rows) -> pa.Table:
-        inputs = {"rows": pa.nulls(rows.row_count)}
+        if not self._key_names and not self._list_distinct_names():
+            # Scalar kernels have a fraction of the fixed cost of an Acero plan.
+            return pa.table({column.name: _reduce_rows(column, rows) for column in self._columns})
+        inputs = {}
         for column in self._columns:
             if column.argument is not None:
-                inputs[column.name] = _prepare_input(column, column.argument.evaluate(rows))
+                inputs[column.name] = _prepare_input(column.function, column.argument, rows)
         table = pa.table(inputs)
         aggregates: _Aggregates = {
             column.name: (column.name if column.argument else [], column.function)
@@ -202,12 +207,35 @@ def _plan_sum(argument: Expression) -> tuple[Expression, pa.DataType]:
     return build_cast(argument, addend_type), build_type(precision, argument.type.scale)
 
 
-def _prepare_input(column: _StateColumn, values: pa.Array) -> pa.Array:
+def _reduce_rows(column: _StateColumn, rows: Rows) -> pa.Array:
+    """Return the column's state for a single group."""
+    if column.argument is None:
+        return pa.array([rows.row_count], column.type)
+    encoded = _get_dictionary(column.argument, rows) if column.function in ("min", "max") else None
+    if encoded is None:
+        values = _prepare_input(column.function, column.argument, rows)
+    else:
+        is_used = np.zeros(len(encoded.dictionary), np.bool_)
+        is_used[view_physical_values(encoded.indices.drop_null())] = True
+        values = encoded.dictionary.filter(is_used)
+    state = pa.repeat(pc.call_function(column.function, [values]), 1)
+    return state if state.type == column.type else state.cast(column.type)
+
+
+def _get_dictionary(argument: Expression, rows: Rows) -> pa.DictionaryArray | None:
+    return None if argument.column_index is None else rows.get_dictionary(argument.column_index)
+
+
+def _prepare_input(function: str | None, argument: Expression, rows: Rows) -> pa.Array:
+    is_key = function in (None, "count_distinct")
+    if is_key and (encoded := _get_dictionary(argument, rows)) is not None:
+        return encoded
+    values = argument.evaluate(rows)
     if pa.types.is_duration(values.type):
         return values.view(pa.int64())
-    if column.function in (None, "count_distinct"):
+    if is_key:
         return normalize_key(values)
-    if column.function == "sum" and values.type in (pa.int64(), pa.uint64()):
+    if function == "sum" and values.type in (pa.int64(), pa.uint64()):
         magnitude = max(abs(bound or 0) for bound in pc.min_max(values).as_py().values())
         if magnitude * len(values) >= 2**63:
             return values.cast(_INTEGER_SUM_TYPE)

@@ -25,6 +25,7 @@ _REWRITE_TTL_SECONDS = 600
 
 @dataclass(frozen=True, slots=True)
 class _Rewrite:
+    row_count: int
     extents: list[Extent]
     incarnations: set[tuple[int, str]]
 
@@ -71,27 +72,24 @@ class MutationService:
         plan = compile_mutation(job.mutation, job.ticket.schema)
         writer = ReplacementWriter(self._context, self._scatter.liveness, message)
         rewrites: dict[int, _Rewrite] = {}
-        row_count = 0
 
         def rewrite_match(match: Match) -> bool:
-            nonlocal row_count
             key = (job, match.extent.id)
             with self._lock:
                 rewrite = self._rewrites.get(key)
             if rewrite is None:
                 blocks = plan.rewrite_blocks(match.get_block, match.extent.row_count, match.indices)
-                rewrite = (
-                    _Rewrite(*writer.write_extents(match, blocks))
-                    if blocks
-                    else _Rewrite([], set())
+                extents, incarnations = (
+                    writer.write_extents(match, blocks) if blocks else ([], set())
                 )
+                rewrite = _Rewrite(match.row_count, extents, incarnations)
                 with self._lock:
                     self._rewrites[key] = rewrite
             rewrites[match.extent_index] = rewrite
-            row_count += match.row_count
             return True
 
         report = self._runner.run_task(task, plan.filter, rewrite_match)
+        row_count = sum(rewrite.row_count for rewrite in rewrites.values())
         replacements = {index: rewrite.extents for index, rewrite in rewrites.items()}
         incarnations = {pair for rewrite in rewrites.values() for pair in rewrite.incarnations}
         if task.extent_indices is not None or report.missing:

@@ -15,7 +15,7 @@ from shardwire.expressions.compiler import Compiler
 from shardwire.expressions.data_types import view_physical_values
 from shardwire.expressions.masks import find_true_rows, pack_mask
 from shardwire.expressions.parsing import quote_sql
-from shardwire.expressions.rows import GetBlock, Rows
+from shardwire.expressions.rows import BlockRows, GetBlock, Rows
 from shardwire.query.aggregation import Aggregation, normalize_key
 from shardwire.query.statement import Statement, parse_select, resolve_statement
 from shardwire.schema import deserialize_schema
@@ -109,12 +109,12 @@ class _RowPlan(QueryPlan):
     def compute_state(
         self, get_block: GetBlock, row_count: int, indices: Indices | None, start_row: int
     ) -> pa.Table:
-        rows = Rows.from_blocks(self._schema, get_block, row_count, indices)
+        rows = BlockRows(self._schema, get_block, row_count, indices)
         if indices is None:
             indices = np.arange(row_count, dtype=np.int32)
         if (candidates := self._find_candidates(rows)) is not None:
             indices = indices[candidates]
-            rows = Rows.from_blocks(self._schema, get_block, row_count, indices)
+            rows = BlockRows(self._schema, get_block, row_count, indices)
         row_indices = indices.astype(np.int64) + start_row
         return self.merge_states(
             pa.table({**self._evaluate_expressions(rows), _ROW_INDEX: row_indices})
@@ -168,7 +168,7 @@ class _GroupPlan(QueryPlan):
     def compute_state(
         self, get_block: GetBlock, row_count: int, indices: Indices | None, start_row: int
     ) -> pa.Table:
-        rows = Rows.from_blocks(self._schema, get_block, row_count, indices)
+        rows = BlockRows(self._schema, get_block, row_count, indices)
         if self._aggregation.needs_only_row_count:
             return self._build_count_state(rows.row_count)
         return self._aggregation.compute_state(rows)

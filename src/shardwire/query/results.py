@@ -59,10 +59,11 @@ class QueryMemory:
 
 
 class StateAccumulator:
-    """Collects states, and merges them whenever they have doubled in size. Not thread-safe."""
+    """Collects states, and merges them whenever they have doubled in size."""
 
     def __init__(self, plan: QueryPlan, memory: QueryMemory) -> None:
         self.row_count = 0
+        self._lock = threading.Lock()
         self._plan = plan
         self._memory = memory
         self._states: list[pa.Table] = []
@@ -74,16 +75,21 @@ class StateAccumulator:
         return self._byte_count + added_bytes + overhead_bytes > self._merge_threshold
 
     def add_state(self, state: pa.Table) -> None:
-        self._states.append(state)
-        self._byte_count += _measure_table(state)
-        self.row_count += state.num_rows
-        if self._byte_count > self._merge_threshold:
-            merged = self.merge_states()
-            self._states, self._byte_count = [merged], _measure_table(merged)
-            self.row_count = merged.num_rows
-            growth = min(self._byte_count, self._memory.query_limit // 4)
-            self._merge_threshold = max(self._byte_count + growth, _MIN_MERGE_BYTES)
-            self._memory.set_usage(self, self._byte_count)
+        """Thread-safe, unlike the other methods."""
+        with self._lock:
+            self._states.append(state)
+            self._byte_count += _measure_table(state)
+            self.row_count += state.num_rows
+            if self._byte_count > self._merge_threshold:
+                self._compact_states()
+
+    def _compact_states(self) -> None:
+        merged = self.merge_states()
+        self._states, self._byte_count = [merged], _measure_table(merged)
+        self.row_count = merged.num_rows
+        growth = min(self._byte_count, self._memory.query_limit // 4)
+        self._merge_threshold = max(self._byte_count + growth, _MIN_MERGE_BYTES)
+        self._memory.set_usage(self, self._byte_count)
 
     def merge_states(self) -> pa.Table:
         if len(self._states) == 1:

@@ -13,7 +13,7 @@ from shardwire.expressions.compiler import Compiler
 from shardwire.expressions.data_types import get_compute_type
 from shardwire.expressions.expression import Expression, report_evaluation_errors
 from shardwire.expressions.parsing import parse_sql
-from shardwire.expressions.rows import GetBlock, Rows
+from shardwire.expressions.rows import BlockRows, GetBlock
 from shardwire.limits import MAX_QUERY_LENGTH, check_limit
 from shardwire.query.messages import Mutation
 from shardwire.schema import deserialize_schema
@@ -40,8 +40,8 @@ class MutationPlan:
             blocks = list(map(get_block, range(len(self._schema))))
             return dict(enumerate(gather_blocks([(blocks, remaining)])))
 
-        all_rows = Rows.from_blocks(self._schema, get_block, row_count)
-        matching_rows = Rows.from_blocks(self._schema, get_block, row_count, indices)
+        all_rows = BlockRows(self._schema, get_block, row_count)
+        matching_rows = BlockRows(self._schema, get_block, row_count, indices)
         replacements = {}
         for index, expression in self._assignments.items():
             field = self._schema.field(index)

@@ -2,11 +2,12 @@
 
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterator, MutableMapping
+from concurrent.futures import wait
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from itertools import accumulate
-from operator import length_hint
 
 import numpy as np
 from cachetools import LRUCache
@@ -20,9 +21,12 @@ from shardwire.expressions.rows import GetBlock
 from shardwire.model import Extent
 from shardwire.query.messages import RowSpan, Task, TaskReport
 from shardwire.query.statistics import merge_statistics
+from shardwire.threads import create_bulk_pool
 
 # CPU time that a task may use on its connection's thread, and then per turn in the bulk pool.
 _TIME_SLICE_SECONDS = 0.03
+# A short row range matches up to two extents, which predict nothing about the remaining ones.
+_MIN_PROJECTED_MATCH_COUNT = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,6 +63,8 @@ def build_timeout_error(timeout: float) -> InvalidRequestError:
 class TaskRunner:
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
+        # Separate from the transfers' pool, whose threads must not wait for an update's replicas.
+        self._pool = create_bulk_pool(context.config.core_count)
         self._lock = threading.Lock()
         self._cancelled_scans: MutableMapping[str, bool] = LRUCache(1024)
 
@@ -69,56 +75,85 @@ class TaskRunner:
     def run_task(
         self, task: Task, row_filter: Filter | None, consume_match: Callable[[Match], bool]
     ) -> TaskReport:
-        """Pass the matches to `consume_match` in row order, until it returns False.
+        """Pass the matches to `consume_match`, possibly from several threads.
 
-        `consume_match` must read all its blocks before it has an effect, because an extent with
-        a corrupt block is reported as missing.
+        Extents are started in row order, and none is started after `consume_match` returns False.
+        It must read all its blocks before it has an effect, because an extent with a corrupt block
+        is reported as missing.
         """
-        missing: list[RowSpan] = []
-        statistics: dict[int, list[Statistics]] = {index: [] for index in task.statistics_columns}
-        extents = load_manifest(self._context, task.shard)
-        start_rows = list(accumulate([each.row_count for each in extents], initial=task.start_row))
-        pending = iter(task.extent_indices or range(len(extents)))
-
-        def scan_extent(index: int) -> bool:
-            extent = extents[index]
-            with self._open_extent(extent) as get_block:
-                found = [get_statistics(get_block(column)) for column in statistics]
-                indices = (
-                    row_filter.select_rows(get_block, extent.row_count) if row_filter else None
-                )
-                match = Match(index, extent, start_rows[index], get_block, indices)
-                needs_more = consume_match(match) if match.row_count else True
-            for parts, part in zip(statistics.values(), found, strict=True):
-                parts.append(part)
-            return needs_more
-
-        def run_time_slice() -> bool:
-            stop_time = time.thread_time() + _TIME_SLICE_SECONDS
-            for index in pending:
-                try:
-                    if not scan_extent(index):
-                        break
-                except _MissingCopyError:
-                    extent = extents[index]
-                    missing.append(
-                        RowSpan(index, start_rows[index], extent.row_count, extent.holders)
-                    )
-                if length_hint(pending) and time.thread_time() > stop_time:
-                    return False
-            return True
-
         deadline = time.monotonic() + task.timeout
-        is_complete = task.scan_id not in self._cancelled_scans and run_time_slice()
-        while not is_complete:
+        scan = _LocalScan(self._context, task, row_filter, consume_match)
+        scan.run_time_slice(is_interactive=True)
+        while scan.pending:
             if task.scan_id in self._cancelled_scans:
                 raise ShardwireError(f"the coordinator cancelled scan {task.scan_id}")
             if time.monotonic() > deadline:
                 raise build_timeout_error(task.timeout)
-            is_complete = self._context.bulk_pool.submit(run_time_slice).result()
-        return TaskReport(
-            missing, {index: merge_statistics(parts) for index, parts in statistics.items()}
-        )
+            thread_count = min(self._context.config.core_count, len(scan.pending))
+            slices = [self._pool.submit(scan.run_time_slice) for _ in range(thread_count)]
+            for finished in wait(slices).done:
+                finished.result()
+        return scan.build_report()
+
+
+class _LocalScan:
+    def __init__(
+        self,
+        context: WorkerContext,
+        task: Task,
+        row_filter: Filter | None,
+        consume_match: Callable[[Match], bool],
+    ) -> None:
+        self._context = context
+        self._filter = row_filter
+        self._consume_match = consume_match
+        self._extents = load_manifest(context, task.shard)
+        row_counts = [extent.row_count for extent in self._extents]
+        self._start_rows = list(accumulate(row_counts, initial=task.start_row))
+        self._missing: list[RowSpan] = []
+        self._statistics: dict[int, list[Statistics]] = {
+            index: [] for index in task.statistics_columns
+        }
+        self.pending = deque(task.extent_indices or range(len(self._extents)))
+
+    def run_time_slice(self, is_interactive: bool = False) -> None:
+        """Scan pending extents. An interactive slice ends once it is unlikely to finish them."""
+        start_time, scanned_count, match_count = time.thread_time(), 0, 0
+        while True:
+            try:
+                index = self.pending.popleft()
+            except IndexError:
+                return
+            try:
+                match_count += self._scan_extent(index)
+            except _MissingCopyError:
+                extent = self._extents[index]
+                self._missing.append(
+                    RowSpan(index, self._start_rows[index], extent.row_count, extent.holders)
+                )
+            scanned_count += 1
+            seconds = time.thread_time() - start_time
+            if is_interactive and match_count >= _MIN_PROJECTED_MATCH_COUNT:
+                seconds *= 1 + len(self.pending) / scanned_count
+            if seconds > _TIME_SLICE_SECONDS:
+                return
+
+    def build_report(self) -> TaskReport:
+        statistics = {index: merge_statistics(parts) for index, parts in self._statistics.items()}
+        return TaskReport(self._missing, dict(statistics))
+
+    def _scan_extent(self, index: int) -> bool:
+        """Return whether the extent has a matching row."""
+        extent, row_filter = self._extents[index], self._filter
+        with self._open_extent(extent) as get_block:
+            statistics = [get_statistics(get_block(column)) for column in self._statistics]
+            indices = row_filter.select_rows(get_block, extent.row_count) if row_filter else None
+            match = Match(index, extent, self._start_rows[index], get_block, indices)
+            if match.row_count and not self._consume_match(match):
+                self.pending.clear()
+        for parts, part in zip(self._statistics.values(), statistics, strict=True):
+            parts.append(part)
+        return match.row_count > 0
 
     @contextmanager
     def _open_extent(self, extent: Extent) -> Iterator[GetBlock]:
