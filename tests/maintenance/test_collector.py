@@ -1,5 +1,6 @@
 """The collector's decisions, on a real store and scripted catalog snapshots."""
 
+import random
 from contextlib import closing
 
 import numpy as np
@@ -80,7 +81,8 @@ class CollectorHarness:
 
 
 @pytest.fixture
-def harness(tmp_path):
+def harness(tmp_path, monkeypatch):
+    monkeypatch.setattr("shardwire.maintenance.collector._MAX_PRUNING_SECONDS", 300)
     with closing(BlockStore(tmp_path, 64 << 20)) as store:
         yield CollectorHarness(store)
 
@@ -191,3 +193,34 @@ def test_extent_shared_with_a_current_version_is_not_pruned(harness):
         harness.build_reference("current", ["shared"]),
     )
     assert harness.list_columns("shared") == "abc"
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_random_history_never_frees_a_referenced_object_and_leaks_nothing(harness, seed):
+    generator = random.Random(seed)
+    versions, references, pinned, current = {"v0": []}, {}, set(), "v0"
+    for step in range(1, 200):
+        shared_ids = [key for key in versions[current] if generator.random() < 0.8]
+        current = f"v{step}"
+        harness.put_objects(f"extent{step}")
+        versions[current] = [*shared_ids, f"extent{step}"]
+        references[current] = harness.build_reference(current, versions[current])
+        pinned ^= {generator.choice(list(references))}
+        for key in sorted(versions.keys() - pinned - {current}):
+            if generator.random() < 0.3:
+                del versions[key]
+                references.pop(key, None)
+        if generator.random() < 0.5:
+            examined = sorted(pinned | {current})
+            manifests = harness.manifests
+            harness.manifests = {
+                key: manifests[key] for key in examined if generator.random() < 0.8
+            }
+            harness.collect_garbage(
+                *map(references.get, examined), expiring_versions=versions.keys() - examined
+            )
+            harness.manifests = manifests
+            assert harness.store.list_object_ids() >= set().union(*versions.values())
+
+    harness.collect_garbage(references[current])
+    assert harness.store.list_object_ids() == set(versions[current])

@@ -4,37 +4,18 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from shardwire.arrays.manifests import get_original_id
 from shardwire.errors import DataUnavailableError
-from shardwire.maintenance.messages import (
-    MANIFEST_BYTES,
-    RESTORE_INTENT,
-    CollectRequest,
-    Copy,
-    PinnedSelection,
-    Reference,
-    StoreState,
-)
+from shardwire.maintenance.messages import RESTORE_INTENT, CollectRequest, Copy, StoreState
 from shardwire.maintenance.pruning import prune_extent
+from shardwire.maintenance.references import ReferenceTracker, Selections
 from shardwire.model import Extent, Shard, generate_id
 from shardwire.store import BlockStore, ObjectInfo
 
 # Pruning evaluates filters, so it is spread over passes and cannot delay freeing for long.
 _MAX_PRUNING_SECONDS = 0.25
-
-
-@dataclass
-class _Requirements:
-    """The objects that a snapshot expects on this node."""
-
-    # Each manifest's local objects, with the selections that need them (None: every block).
-    manifests: list[tuple[dict[str, Copy], frozenset[PinnedSelection] | None]] = field(
-        default_factory=list
-    )
-    original_manifest_ids: set[str] = field(default_factory=set)
-    unreadable_shards: dict[str, Shard] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -49,16 +30,12 @@ class Collector:
         self, store: BlockStore, node: int, read_manifest: Callable[[Shard], Sequence[Extent]]
     ) -> None:
         self._store = store
-        self._node = node
-        self._read_manifest = read_manifest
+        self._references = ReferenceTracker(store, node, read_manifest)
         self._process_id = generate_id()
         self._lock = threading.Lock()
-        self._local_extents: dict[str, dict[str, Copy]] = {}
-        # The store's sequence number when each unreadable manifest first appeared.
-        self._unreadable_sequences: dict[str, int] = {}
         # For each unreferenced object, the expiring versions that might still refer to it.
         self._blocking_versions: dict[ObjectInfo, frozenset[str]] = {}
-        self._pruned_selections: dict[str, frozenset[PinnedSelection]] = {}
+        self._pruned_selections: dict[str, Selections] = {}
 
     def get_state(self) -> StoreState:
         corrupt_count = len(self._store.list_corrupt_ids())
@@ -68,110 +45,50 @@ class Collector:
         """Free what the snapshot does not need, and report what it needs but the store lacks."""
         if request.state.process_id != self._process_id:
             raise DataUnavailableError("the worker restarted after the store was listed")
+        references = self._references
         with self._lock:
             for intent_id, sequence in self._store.list_reservations().items():
                 if sequence <= request.state.sequence and intent_id not in request.open_intents:
                     self._store.release_reservation(intent_id)
-            requirements = self._resolve_references(request.references)
-            is_pruned = self._free_unreferenced(request, requirements)
-            missing_copies = self._list_missing_copies(requirements)
-        unreadable_shards = requirements.unreadable_shards.values()
-        lost_shards = [shard for shard in unreadable_shards if self._node in shard.manifest_holders]
-        return CollectionResult(
-            missing_copies,
-            sum(copy.stored_bytes for copy in missing_copies)
-            + sum(shard.stored_bytes for shard in lost_shards),
-            is_complete=is_pruned and not unreadable_shards and not missing_copies,
-        )
+            references.update_references(request.references)
+            pinned = references.list_pinned_candidates()
+            self._pruned_selections = dict(self._pruned_selections.items() & pinned.items())
+            unreferenced = self._exclude_blocked(
+                self._list_candidates(request), request.expiring_versions
+            )
+            self._free_objects(
+                [info for info in unreferenced if info.id not in pinned], request.state
+            )
+            is_pruned = self._prune_extents(
+                {info: pinned[info.id] for info in unreferenced if info.id in pinned}
+            )
+            missing = references.list_missing_copies()
+            is_resolved = references.get_unreadable_sequence() is None
+            return CollectionResult(
+                missing,
+                sum(copy.stored_bytes for copy in missing) + references.measure_unreadable_bytes(),
+                is_complete=is_pruned and is_resolved and not missing,
+            )
 
-    def _resolve_references(self, references: Sequence[Reference]) -> _Requirements:
-        requirements = _Requirements()
-        local_extents: dict[str, dict[str, Copy]] = {}
-        for reference in references:
-            for shard in reference.shards:
-                if (manifest_id := shard.manifest_id) is None:
-                    continue
-                requirements.original_manifest_ids.add(get_original_id(manifest_id))
-                if self._node in shard.manifest_holders:
-                    copy = Copy(manifest_id, MANIFEST_BYTES, shard.manifest_holders, True)
-                    requirements.manifests.append(({manifest_id: copy}, None))
-                if manifest_id in requirements.unreadable_shards:
-                    continue
-                try:
-                    local_extents[manifest_id] = self._load_local_extents(manifest_id, shard)
-                except DataUnavailableError:
-                    requirements.unreadable_shards[manifest_id] = shard
-                    continue
-                requirements.manifests.append((local_extents[manifest_id], reference.selections))
-        self._local_extents = local_extents
-        sequence = self._store.get_sequence()
-        self._unreadable_sequences = {
-            manifest_id: self._unreadable_sequences.get(manifest_id, sequence)
-            for manifest_id in requirements.unreadable_shards
-        }
-        return requirements
-
-    def _load_local_extents(self, manifest_id: str, shard: Shard) -> dict[str, Copy]:
-        if manifest_id not in self._local_extents:
-            extents = self._read_manifest(shard) if self._node in shard.extent_holders else ()
-            self._local_extents[manifest_id] = {
-                extent.id: Copy(extent.id, extent.stored_bytes, extent.holders)
-                for extent in extents
-                if self._node in extent.holders
-            }
-        return self._local_extents[manifest_id]
-
-    def _free_unreferenced(self, request: CollectRequest, requirements: _Requirements) -> bool:
-        """Return False if some extents are still to be pruned."""
-        candidate_ids = self._store.list_object_ids()
-        for copies, selections in requirements.manifests:
-            if selections is None:
-                candidate_ids.difference_update(copies)
-        pinned: dict[str, frozenset[PinnedSelection]] = {}
-        for copies, selections in requirements.manifests:
-            if selections is not None:
-                for object_id in candidate_ids.intersection(copies):
-                    earlier = pinned.get(object_id)
-                    pinned[object_id] = earlier | selections if earlier else selections
-        self._pruned_selections = dict(self._pruned_selections.items() & pinned.items())
-        candidate_ids.difference_update(self._pruned_selections)
-
+    def _list_candidates(self, request: CollectRequest) -> list[ObjectInfo]:
+        object_ids = self._references.candidate_ids.difference(self._pruned_selections)
+        # Running scans may still use a manifest that repair has replaced.
+        manifest_ids = set(map(get_original_id, self._references.list_manifest_ids()))
         candidates = [
             info
-            for info in self._store.describe_objects(candidate_ids, request.open_intents)
+            for info in self._store.describe_objects(object_ids, request.open_intents)
             if info.tagged_sequence <= request.state.sequence
-            # Running scans may still use a manifest that repair has replaced.
-            and get_original_id(info.id) not in requirements.original_manifest_ids
-            and not self._may_be_in_unreadable_manifest(info)
+            and get_original_id(info.id) not in manifest_ids
         ]
-        garbage: defaultdict[str, list[str]] = defaultdict(list)
-        unblocked = self._exclude_blocked(candidates, request.expiring_versions)
-        for info in unblocked:
-            if info.id not in pinned:
-                garbage[info.intent_id].append(info.id)
-        for intent_id, object_ids in garbage.items():
-            self._store.free(object_ids, intent_id, request.state.sequence)
-        return self._prune_extents(
-            {info: pinned[info.id] for info in unblocked if info.id in pinned}
-        )
-
-    def _prune_extents(self, extents: dict[ObjectInfo, frozenset[PinnedSelection]]) -> bool:
-        deadline = time.monotonic() + _MAX_PRUNING_SECONDS
-        for info, selections in extents.items():
-            if time.monotonic() > deadline:
-                return False
-            prune_extent(self._store, info.id, selections, info.tagged_sequence)
-            self._pruned_selections[info.id] = selections
-            # The pinned version blocks the rest of the extent once it is expiring.
-            del self._blocking_versions[info]
-        return True
-
-    def _may_be_in_unreadable_manifest(self, info: ObjectInfo) -> bool:
-        """A manifest lists no object that was created after it, apart from restored copies."""
-        return any(
-            info.created_sequence <= sequence or info.intent_id == RESTORE_INTENT
-            for sequence in self._unreadable_sequences.values()
-        )
+        unreadable_sequence = self._references.get_unreadable_sequence()
+        if unreadable_sequence is None:
+            return candidates
+        # A manifest lists no object that was created after it, apart from restored copies.
+        return [
+            info
+            for info in candidates
+            if info.created_sequence > unreadable_sequence and info.intent_id != RESTORE_INTENT
+        ]
 
     def _exclude_blocked(
         self, candidates: list[ObjectInfo], expiring_versions: frozenset[str]
@@ -187,18 +104,27 @@ class Collector:
             info: remaining[earlier[info]] if info in earlier else expiring_versions
             for info in candidates
         }
-        return [info for info in candidates if not self._blocking_versions[info]]
+        return [info for info, versions in self._blocking_versions.items() if not versions]
 
-    def _list_missing_copies(self, requirements: _Requirements) -> list[Copy]:
-        intact_ids = self._store.list_object_ids()
-        intact_ids -= self._store.list_corrupt_ids()
-        partial_ids = self._store.list_partial_ids()
-        missing: dict[str, Copy] = {}
-        for copies, selections in requirements.manifests:
-            for object_id in set(copies) - intact_ids:
-                # The holders of a pruned version may lack blocks that another version needs.
-                if selections is None or object_id not in missing:
-                    missing[object_id] = copies[object_id]
-            if selections is None and partial_ids:
-                missing.update((key, copies[key]) for key in partial_ids.intersection(copies))
-        return list(missing.values())
+    def _free_objects(self, objects: list[ObjectInfo], state: StoreState) -> None:
+        ids_by_intent = defaultdict(list)
+        for info in objects:
+            ids_by_intent[info.intent_id].append(info.id)
+            del self._blocking_versions[info]
+        for intent_id, object_ids in ids_by_intent.items():
+            self._store.free(object_ids, intent_id, state.sequence)
+            # An object that was tagged again since the listing is still there.
+            self._references.candidate_ids.difference_update(object_ids)
+            self._references.candidate_ids.update(self._store.filter_present(object_ids))
+
+    def _prune_extents(self, extents: dict[ObjectInfo, Selections]) -> bool:
+        """Return False if some extents are left for the next pass."""
+        deadline = time.monotonic() + _MAX_PRUNING_SECONDS
+        for info, selections in extents.items():
+            if time.monotonic() > deadline:
+                return False
+            prune_extent(self._store, info.id, selections, info.tagged_sequence)
+            self._pruned_selections[info.id] = selections
+            # The pinned version blocks the rest of the extent once it is expiring.
+            del self._blocking_versions[info]
+        return True

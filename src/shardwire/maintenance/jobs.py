@@ -1,6 +1,5 @@
 """Long operations behind short calls: the caller repeats its request until the result is ready."""
 
-import os
 import threading
 import time
 from collections.abc import Callable, Hashable
@@ -9,17 +8,12 @@ from typing import Generic, TypeVar
 
 from shardwire.errors import OverloadedError
 from shardwire.maintenance.messages import JOB_POLL_SECONDS
+from shardwire.threads import lower_thread_priority
 
 Request = TypeVar("Request", bound=Hashable)
 Result = TypeVar("Result")
 
 LEASE_SECONDS = 5.0
-_NICENESS_INCREMENT = 10
-
-
-def lower_thread_priority() -> None:
-    """On Linux, niceness applies to the calling thread and to the threads that it starts."""
-    os.nice(_NICENESS_INCREMENT)
 
 
 class Lease:

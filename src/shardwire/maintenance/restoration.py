@@ -9,9 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 from shardwire.errors import CorruptDataError, DataUnavailableError, ShardwireError
 from shardwire.maintenance.copying import Copier
-from shardwire.maintenance.jobs import lower_thread_priority
 from shardwire.maintenance.messages import RESTORE_INTENT, Copy
 from shardwire.store import BlockStore
+from shardwire.threads import lower_thread_priority
 
 logger = logging.getLogger(__name__)
 

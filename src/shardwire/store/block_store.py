@@ -221,16 +221,25 @@ class BlockStore:
         state = self._objects.get(object_id)
         return state is not None and state not in self._corrupt
 
+    def filter_present(self, object_ids: Iterable[str]) -> list[str]:
+        """Return those of the objects that exist, including corrupt ones."""
+        return [object_id for object_id in object_ids if object_id in self._objects]
+
     def describe_objects(
         self, object_ids: Iterable[str], excluded_intents: Collection[str] = ()
     ) -> list[ObjectInfo]:
         states = filter(None, map(self._objects.get, object_ids))
         return [s.describe() for s in states if s.record.intent_id not in excluded_intents]
 
-    def list_object_ids(self) -> set[str]:
-        """Return the ID of every object, including corrupt ones."""
+    def list_object_ids(self, after_sequence: int = -1) -> set[str]:
+        """Return the objects created after `after_sequence`, including corrupt ones."""
         with self._lock:
-            return set(self._objects)
+            # `_objects` is in order of creation.
+            states = itertools.takewhile(
+                lambda state: state.created_sequence > after_sequence,
+                reversed(self._objects.values()),
+            )
+            return {state.record.id for state in states}
 
     def list_corrupt_ids(self) -> set[str]:
         return self._list_current_ids(self._corrupt)

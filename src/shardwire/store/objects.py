@@ -87,7 +87,7 @@ class ObjectState(Struct, eq=False, gc=False):
             record.id,
             record.intent_id,
             record.metadata,
-            sum(size for _, size, _ in unpack_blocks(record)),
+            sum([size for _, size, _ in BLOCK_ENTRY.iter_unpack(record.block_table)]),
             self.created_sequence,
             self.tagged_sequence,
         )

@@ -1,7 +1,8 @@
 """Sets of half-open integer ranges."""
 
-from bisect import bisect_left, bisect_right, insort
 from collections.abc import Iterable, Iterator
+
+from sortedcontainers import SortedList
 
 Range = tuple[int, int]
 
@@ -32,8 +33,8 @@ class RangeSet:
 
     def __init__(self, ranges: Iterable[Range] = ()) -> None:
         self._stops = dict(merge_ranges(ranges))
-        self._starts = list(self._stops)
-        self._by_size = sorted((stop - start, start) for start, stop in self._stops.items())
+        self._starts = SortedList(self._stops)
+        self._by_size = SortedList((stop - start, start) for start, stop in self._stops.items())
 
     def __iter__(self) -> Iterator[Range]:
         return ((start, self._stops[start]) for start in self._starts)
@@ -68,24 +69,23 @@ class RangeSet:
 
     def find_best_fit(self, size: int) -> int | None:
         """Return the start of the smallest range of at least `size`."""
-        index = bisect_left(self._by_size, (size, 0))
-        return self._by_size[index][1] if index < len(self._by_size) else None
+        return next((start for _, start in self._by_size.irange((size, 0))), None)
 
     def _list_overlapping(self, start: int, stop: int) -> list[Range]:
-        if start >= stop:
-            return []
-        first = bisect_right(self._starts, start)
-        if first and self._stops[self._starts[first - 1]] > start:
-            first -= 1
-        last = bisect_left(self._starts, stop)
-        return [(other, self._stops[other]) for other in self._starts[first:last]]
+        overlapping: list[Range] = []
+        if start < stop:
+            for other_start in self._starts.irange(maximum=stop - 1, reverse=True):
+                if self._stops[other_start] <= start:
+                    break
+                overlapping.append((other_start, self._stops[other_start]))
+        return overlapping[::-1]
 
     def _insert(self, start: int, stop: int) -> None:
         self._stops[start] = stop
-        insort(self._starts, start)
-        insort(self._by_size, (stop - start, start))
+        self._starts.add(start)
+        self._by_size.add((stop - start, start))
 
     def _delete(self, start: int, stop: int) -> None:
         del self._stops[start]
-        del self._starts[bisect_left(self._starts, start)]
-        del self._by_size[bisect_left(self._by_size, (stop - start, start))]
+        self._starts.remove(start)
+        self._by_size.remove((stop - start, start))

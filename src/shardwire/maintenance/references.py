@@ -1,0 +1,143 @@
+"""Tracks which local objects the catalog's versions refer to.
+
+The cost of an update depends on what changed, not on the size of the store.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from shardwire.errors import DataUnavailableError
+from shardwire.maintenance.messages import MANIFEST_BYTES, Copy, PinnedSelection, Reference
+from shardwire.model import Extent, Shard
+from shardwire.store import BlockStore
+
+Selections = frozenset[PinnedSelection]
+
+
+@dataclass
+class _LocalShard:
+    """The part of one shard that this node must hold."""
+
+    shard: Shard
+    copies: dict[str, Copy]
+    # The store's sequence number when the shard first appeared in a snapshot.
+    first_sequence: int
+    # False until the manifest has been read, and `copies` includes the extents.
+    is_resolved: bool
+    # None if a version needs every block.
+    selections: Selections | None = None
+    has_all_objects: bool = False
+
+
+class ReferenceTracker:
+    """Not thread-safe."""
+
+    def __init__(
+        self, store: BlockStore, node: int, read_manifest: Callable[[Shard], Sequence[Extent]]
+    ) -> None:
+        self._store = store
+        self._node = node
+        self._read_manifest = read_manifest
+        self._shards: dict[str, _LocalShard] = {}
+        self._listed_sequence = -1
+        # The objects that no resolved manifest needs whole. The caller removes those it frees.
+        self.candidate_ids: set[str] = set()
+
+    def update_references(self, references: Sequence[Reference]) -> None:
+        sequence = self._store.get_sequence()
+        self.candidate_ids |= self._store.list_object_ids(self._listed_sequence)
+        self._listed_sequence = sequence
+
+        required = _merge_references(references)
+        for manifest_id, local in list(self._shards.items()):
+            if local.selections is None and (
+                manifest_id not in required or required[manifest_id][1] is not None
+            ):
+                self.candidate_ids.update(self._store.filter_present(local.copies))
+            if manifest_id not in required:
+                del self._shards[manifest_id]
+        for manifest_id, (shard, selections) in required.items():
+            local = self._shards.get(manifest_id) or self._add_shard(manifest_id, shard, sequence)
+            local.selections = selections
+            if not local.is_resolved:
+                self._resolve_extents(local)
+            if selections is None:
+                self.candidate_ids -= local.copies.keys() & self.candidate_ids
+
+    def list_manifest_ids(self) -> list[str]:
+        return list(self._shards)
+
+    def get_unreadable_sequence(self) -> int | None:
+        """Return the store's sequence number when the latest unreadable manifest appeared."""
+        shards = self._shards.values()
+        return max(
+            (local.first_sequence for local in shards if not local.is_resolved), default=None
+        )
+
+    def list_pinned_candidates(self) -> dict[str, Selections]:
+        """Return the candidates that pinned selections need in part."""
+        pinned: dict[str, Selections] = {}
+        for local in self._shards.values():
+            if local.selections is not None:
+                for object_id in local.copies.keys() & self.candidate_ids:
+                    earlier = pinned.get(object_id)
+                    pinned[object_id] = earlier | local.selections if earlier else local.selections
+        return pinned
+
+    def list_missing_copies(self) -> list[Copy]:
+        corrupt_ids = self._store.list_corrupt_ids()
+        incomplete_ids = corrupt_ids | self._store.list_partial_ids()
+        missing: dict[str, Copy] = {}
+        # The holders of a pruned version may lack blocks, so other versions' holders override them.
+        for local in sorted(self._shards.values(), key=lambda local: local.selections is None):
+            unusable_ids = incomplete_ids if local.selections is None else corrupt_ids
+            object_ids = local.copies.keys() & unusable_ids
+            if not local.has_all_objects:
+                object_ids.update(key for key in local.copies if not self._store.contains(key))
+                local.has_all_objects = local.is_resolved and not object_ids
+            missing.update((object_id, local.copies[object_id]) for object_id in object_ids)
+        return list(missing.values())
+
+    def measure_unreadable_bytes(self) -> int:
+        """Return the size of the shards whose manifest this node should hold but cannot get."""
+        return sum(
+            local.shard.stored_bytes
+            for local in self._shards.values()
+            if not local.is_resolved and self._node in local.shard.manifest_holders
+        )
+
+    def _add_shard(self, manifest_id: str, shard: Shard, sequence: int) -> _LocalShard:
+        local = _LocalShard(shard, {}, sequence, is_resolved=self._node not in shard.extent_holders)
+        if self._node in shard.manifest_holders:
+            local.copies[manifest_id] = Copy(
+                manifest_id, MANIFEST_BYTES, shard.manifest_holders, is_manifest=True
+            )
+        self._shards[manifest_id] = local
+        return local
+
+    def _resolve_extents(self, local: _LocalShard) -> None:
+        try:
+            extents = self._read_manifest(local.shard)
+        except DataUnavailableError:
+            return
+        for extent in extents:
+            if self._node in extent.holders:
+                local.copies[extent.id] = Copy(extent.id, extent.stored_bytes, extent.holders)
+        local.is_resolved = True
+
+
+def _merge_references(
+    references: Sequence[Reference],
+) -> dict[str, tuple[Shard, Selections | None]]:
+    """Combine the needs of the versions that share a manifest, by manifest ID."""
+    merged: dict[str, tuple[Shard, Selections | None]] = {}
+    for reference in references:
+        for shard in reference.shards:
+            if shard.manifest_id is None:
+                continue
+            selections = reference.selections
+            if selections is not None and shard.manifest_id in merged:
+                earlier = merged[shard.manifest_id][1]
+                selections = None if earlier is None else earlier | selections
+            merged[shard.manifest_id] = (shard, selections)
+    return merged
