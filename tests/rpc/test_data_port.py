@@ -7,7 +7,6 @@ import pytest
 
 from shardwire.errors import ArrayNotFoundError, NodeUnreachableError, ShardwireError
 from shardwire.rpc.data_client import CallHandle, DataClient
-from shardwire.rpc.pool import ConnectionPool
 from tests.rpc.servers import ECHO, TIMEOUT, Servers, Text, declare_endpoint, wait_until
 
 CUSTOM = declare_endpoint("custom")
@@ -106,16 +105,7 @@ def test_blocked_call_ends_on_abort_or_timeout(servers, data_client, is_aborted)
     finished.set()
 
 
-def test_pool_closes_idle_connections():
-    closed = []
-    pool = ConnectionPool(closed.append, idle_timeout=0.01)
-    pool.release("address", "connection")
-    wait_until(lambda: closed == ["connection"])
-    assert pool.acquire("address") is None
-
-
-def test_forked_process_does_not_reuse_pooled_connections(monkeypatch, close_after_test):
-    pool = close_after_test(ConnectionPool(lambda connection: None))
-    pool.release("address", "connection")
-    monkeypatch.setattr(os, "getpid", lambda: -1)
-    assert pool.acquire("address") is None
+def test_receive_window_can_be_limited_and_restored(servers, data_client):
+    content = os.urandom(1 << 20)
+    for byte_count in (256 << 10, None):
+        assert call_echo(data_client, servers, content, CallHandle(byte_count)) == content

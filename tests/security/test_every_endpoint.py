@@ -220,7 +220,7 @@ def test_fuzzed_requests_cause_no_internal_error(
     get_field_values = create_resources(mother, admin, f"fuzzed_{seed}")
     peer = open_caller(NodeCredentials(platform.get_node("lab", 0).config))
     internal_errors = {}
-    for name in AUTHORIZED + ANY_PEER:
+    for name in ANY_PEER + AUTHORIZED:
         # A valid drain request would remove a node that the other tests use.
         if name == "cluster.drain_node":
             continue

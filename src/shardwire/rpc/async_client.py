@@ -1,17 +1,28 @@
-"""Calls from a control process to other nodes' control and data ports."""
+"""Calls from an event loop to other nodes' control and data ports."""
 
 import asyncio
-import ssl
+import re
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from dataclasses import dataclass
-
-import aiohttp
-from yarl import URL
+from http import HTTPStatus
+from typing import TypeVar
 
 from shardwire.model import NodeAddress
 from shardwire.rpc import frames, protocol
 from shardwire.rpc.credentials import get_server_name
 from shardwire.rpc.endpoint import Endpoint, Request, Response
 from shardwire.rpc.node_credentials import NodeCredentials
+from shardwire.rpc.pool import EXPIRY_INTERVAL, IdleConnections
+from shardwire.rpc.sockets import set_socket_options
+
+Reply = TypeVar("Reply")
+
+# A ControlServer always sends Content-Length.
+_RESPONSE_HEAD = re.compile(
+    rb"HTTP/1\.1 (\d{3}) .*?\r\ncontent-length: (\d{1,10})\r\n", re.I | re.S
+)
 
 
 @dataclass(frozen=True)
@@ -19,22 +30,20 @@ class _Stream:
     reader: asyncio.StreamReader
     writer: asyncio.StreamWriter
 
+    def close(self) -> None:
+        self.writer.transport.abort()
+
 
 class AsyncClient:
     """Pools connections. `timeout` limits the whole call, and cancellation closes its socket."""
 
     def __init__(self, credentials: NodeCredentials) -> None:
         self._credentials = credentials
-        self._session: aiohttp.ClientSession | None = None
-        # Each idle data connection maps to the timer that closes it.
-        self._idle_streams: dict[NodeAddress, dict[_Stream, asyncio.TimerHandle]] = {}
+        self._idle = IdleConnections(_Stream.close)
+        self._expiry_timer: asyncio.TimerHandle | None = None
 
     async def close(self) -> None:
-        for address, streams in self._idle_streams.items():
-            for stream in list(streams):
-                self._close_idle_stream(address, stream)
-        if self._session is not None:
-            await self._session.close()
+        self._idle.close_all()
 
     async def call_control(
         self,
@@ -44,21 +53,12 @@ class AsyncClient:
         *,
         timeout: float,
     ) -> Response:
-        content = protocol.encode_json(request)
-        try:
-            async with asyncio.timeout(timeout):
-                try:
-                    is_success, body = await self._post(address, endpoint.name, content)
-                except aiohttp.ClientConnectorError:
-                    raise
-                except aiohttp.ClientConnectionError:
-                    # The pooled connection was stale.
-                    is_success, body = await self._post(address, endpoint.name, content)
-        except (OSError, aiohttp.ClientError) as error:
-            raise protocol.build_unreachable_error(
-                address, address.control_port, endpoint.name, error
-            ) from error
-        if not is_success:
+        path = protocol.get_endpoint_path(endpoint.name)
+        content = protocol.encode_http_request(path, protocol.encode_json(request), {})
+        status, body = await self._call_port(
+            address, address.control_port, endpoint.name, content, _read_http_response, timeout
+        )
+        if status != HTTPStatus.OK:
             raise protocol.decode_json(body, protocol.ErrorMessage).to_exception()
         return protocol.decode_json(body, endpoint.response_type)
 
@@ -72,69 +72,74 @@ class AsyncClient:
     ) -> Response:
         """Call a data endpoint that neither takes nor returns a payload."""
         content = frames.encode_frame(endpoint.name, request)
-        try:
-            async with asyncio.timeout(timeout):
-                frame = await self._send_frame(address, content)
-        except (OSError, EOFError) as error:
-            raise protocol.build_unreachable_error(
-                address, address.data_port, endpoint.name, error
-            ) from error
+        frame = await self._call_port(
+            address, address.data_port, endpoint.name, content, _read_frame, timeout
+        )
         return frames.decode_response(frame, endpoint.response_type)
 
-    async def _post(self, address: NodeAddress, name: str, content: bytes) -> tuple[bool, bytes]:
-        if self._session is None:
-            self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(
-                    limit=0, keepalive_timeout=protocol.CLIENT_IDLE_TIMEOUT
-                ),
-                timeout=aiohttp.ClientTimeout(),
-                cookie_jar=aiohttp.DummyCookieJar(),
-                skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
-            )
-        path = protocol.get_endpoint_path(name)
-        async with self._session.post(
-            URL.build(scheme="https", host=address.host, port=address.control_port, path=path),
-            data=content,
-            ssl=self._credentials.get_client_context(address.cluster),
-            server_hostname=get_server_name(address.node),
-            allow_redirects=False,
-        ) as response:
-            return response.ok, await response.read()
-
-    async def _send_frame(self, address: NodeAddress, content: bytes) -> frames.Frame:
-        if idle_streams := self._idle_streams.get(address):
-            stream, timer = idle_streams.popitem()
-            timer.cancel()
+    async def _call_port(
+        self,
+        address: NodeAddress,
+        port: int,
+        endpoint_name: str,
+        content: bytes,
+        read_reply: Callable[[asyncio.StreamReader], Awaitable[Reply]],
+        timeout: float,
+    ) -> Reply:
+        async def exchange_messages(stream: _Stream) -> Reply:
             try:
-                if not stream.writer.is_closing():
-                    return await self._exchange_frames(address, stream, content)
-            except (ConnectionError, EOFError, ssl.SSLError):
-                pass  # The pooled connection was stale.
+                stream.writer.write(content)
+                reply = await read_reply(stream.reader)
+            except BaseException:
+                stream.close()
+                raise
+            self._idle.add((address, port), stream, time.monotonic())
+            self._schedule_expiry()
+            return reply
+
+        try:
+            async with asyncio.timeout(timeout):
+                pooled = self._idle.pop((address, port))
+                if pooled is not None and not pooled.writer.is_closing():
+                    # The node may have restarted since the connection was last used.
+                    with suppress(OSError, EOFError):
+                        return await exchange_messages(pooled)
+                return await exchange_messages(await self._open_stream(address, port))
+        except (OSError, EOFError, asyncio.LimitOverrunError) as error:
+            raise protocol.build_unreachable_error(address, port, endpoint_name, error) from error
+
+    async def _open_stream(self, address: NodeAddress, port: int) -> _Stream:
         reader, writer = await asyncio.open_connection(
             address.host,
-            address.data_port,
+            port,
             ssl=self._credentials.get_client_context(address.cluster),
             server_hostname=get_server_name(address.node),
         )
-        return await self._exchange_frames(address, _Stream(reader, writer), content)
+        # The socket is None if the node has already closed the connection.
+        if (tcp_socket := writer.get_extra_info("socket")) is not None:
+            set_socket_options(tcp_socket)
+        return _Stream(reader, writer)
 
-    async def _exchange_frames(
-        self, address: NodeAddress, stream: _Stream, content: bytes
-    ) -> frames.Frame:
-        try:
-            stream.writer.write(content)
-            prefix = frames.parse_prefix(await stream.reader.readexactly(frames.PREFIX_BYTES))
-            if prefix.payload_size:
-                raise ConnectionError(f"unexpected payload of {prefix.payload_size} bytes")
-            body = await stream.reader.readexactly(prefix.body_size)
-        except BaseException:
-            stream.writer.transport.abort()
-            raise
-        self._idle_streams.setdefault(address, {})[stream] = asyncio.get_running_loop().call_later(
-            protocol.CLIENT_IDLE_TIMEOUT, self._close_idle_stream, address, stream
-        )
-        return frames.parse_body(prefix, body)
+    def _schedule_expiry(self) -> None:
+        if self._idle and self._expiry_timer is None:
+            loop = asyncio.get_running_loop()
+            self._expiry_timer = loop.call_later(EXPIRY_INTERVAL, self._close_expired)
 
-    def _close_idle_stream(self, address: NodeAddress, stream: _Stream) -> None:
-        self._idle_streams[address].pop(stream).cancel()
-        stream.writer.transport.abort()
+    def _close_expired(self) -> None:
+        self._expiry_timer = None
+        self._idle.close_expired(time.monotonic())
+        self._schedule_expiry()
+
+
+async def _read_http_response(reader: asyncio.StreamReader) -> tuple[int, bytes]:
+    head = _RESPONSE_HEAD.match(await reader.readuntil(b"\r\n\r\n"))
+    if head is None:
+        raise ConnectionError("the HTTP response has no status or no Content-Length")
+    return int(head[1]), await reader.readexactly(int(head[2]))
+
+
+async def _read_frame(reader: asyncio.StreamReader) -> frames.Frame:
+    prefix = frames.parse_prefix(await reader.readexactly(frames.PREFIX_BYTES))
+    if prefix.payload_size:
+        raise ConnectionError(f"unexpected payload of {prefix.payload_size} bytes")
+    return frames.parse_body(prefix, await reader.readexactly(prefix.body_size))

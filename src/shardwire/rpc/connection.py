@@ -1,12 +1,16 @@
 """A blocking data-port connection, as both its ends use it."""
 
 import os
+import socket
 import ssl
 from collections.abc import Callable, Sequence
 
 from shardwire.limits import MAX_MESSAGE_BYTES
 from shardwire.rpc import frames
 from shardwire.rpc.payload import Buffer, PayloadReader, send_payload, view_bytes
+
+# The largest window that TCP window scaling can express.
+_MAX_WINDOW_BYTES = 65535 << 14
 
 
 class Connection:
@@ -16,6 +20,15 @@ class Connection:
         self.stream = stream
         self._accepts_plaintext = not tls
         self._sends_plaintext = False
+        self._has_window_limit = False
+
+    def limit_receive_window(self, byte_count: int | None) -> None:
+        """Bound the bytes that the other end has in flight. None removes the bound."""
+        # Buffer autotuning can raise the clamp, so an unchanged limit is also set again.
+        if byte_count is not None or self._has_window_limit:
+            clamp = min(byte_count or _MAX_WINDOW_BYTES, _MAX_WINDOW_BYTES)
+            self.stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, clamp)
+        self._has_window_limit = byte_count is not None
 
     def send_frame(self, name: str, message: object, payload: Sequence[Buffer] = ()) -> None:
         views = [view_bytes(buffer) for buffer in payload]

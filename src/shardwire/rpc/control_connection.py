@@ -6,15 +6,14 @@ from collections.abc import Callable, Mapping
 
 from shardwire.model import NodeAddress
 from shardwire.rpc.credentials import Credentials, get_server_name
-from shardwire.rpc.protocol import HEARTBEAT_RESPONSE
+from shardwire.rpc.protocol import HEARTBEAT_RESPONSE, encode_http_request
 from shardwire.rpc.sockets import create_socket
 
 
 class ControlConnection:
     def __init__(self, address: NodeAddress, credentials: Credentials, timeout: float) -> None:
-        self._server_name = get_server_name(address.node)
         self._stream = credentials.get_client_context(address.cluster).wrap_socket(
-            create_socket(address.host), server_hostname=self._server_name
+            create_socket(address.host), server_hostname=get_server_name(address.node)
         )
         try:
             self._stream.settimeout(timeout)
@@ -38,10 +37,8 @@ class ControlConnection:
         self, path: str, body: bytes, headers: Mapping[str, str], get_timeout: Callable[[], float]
     ) -> tuple[int, bytes]:
         """Return the status and body. Calls `get_timeout` again after each heartbeat."""
-        headers = {"Host": self._server_name, "Content-Length": str(len(body)), **headers}
-        header_lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
         self._stream.settimeout(get_timeout())
-        self._stream.sendall(f"POST {path} HTTP/1.1\r\n{header_lines}\r\n".encode() + body)
+        self._stream.sendall(encode_http_request(path, body, headers))
         with http.client.HTTPResponse(self._stream, method="POST") as response:
             # A heartbeat is one TLS record, so peek returns all of it or none of it.
             while response.fp.peek().startswith(HEARTBEAT_RESPONSE):

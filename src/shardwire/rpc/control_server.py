@@ -170,7 +170,7 @@ async def _read_body(request: web.BaseRequest) -> bytes:
         raise InvalidRequestError("a request with a body needs a Content-Length header")
     check_limit("request size in bytes", size, MAX_REQUEST_BYTES)
     try:
-        async with asyncio.timeout(protocol.SERVER_IDLE_TIMEOUT):
+        async with asyncio.timeout(protocol.SERVER_INACTIVITY_TIMEOUT):
             return await request.content.readexactly(size)
     except (OSError, EOFError, web.RequestPayloadError):
         raise OverloadedError(f"the request body of {size} bytes did not arrive") from None

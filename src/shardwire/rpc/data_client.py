@@ -1,7 +1,6 @@
 """Blocking calls to data ports, for workers and for users' clients."""
 
 import socket
-import ssl
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -23,9 +22,10 @@ _MIN_TIMEOUT = 0.001
 
 
 class CallHandle:
-    """Lets another thread observe or abort a call."""
+    """Lets another thread observe or abort a call, and optionally bounds its TCP window."""
 
-    def __init__(self) -> None:
+    def __init__(self, receive_window_bytes: int | None = None) -> None:
+        self.receive_window_bytes = receive_window_bytes
         self.received_bytes = 0
         self.is_aborted = False
         self._lock = threading.Lock()
@@ -117,6 +117,7 @@ class DataClient:
         build_error = partial(build_unreachable_error, address, address.data_port, endpoint.name)
 
         def exchange_frames(connection: Connection) -> Frame:
+            connection.limit_receive_window(handle.receive_window_bytes)
             connection.send_frame(endpoint.name, request, payload)
             return connection.receive_frame()
 
@@ -153,8 +154,7 @@ class DataClient:
             except BaseException as error:
                 handle._detach()
                 connection.stream.close()
-                is_stale = pooled is not None and isinstance(error, ConnectionError | ssl.SSLError)
-                if not is_stale or handle.is_aborted:
+                if pooled is None or handle.is_aborted or not _is_connection_loss(error):
                     raise
                 pooled = None
 
@@ -169,3 +169,9 @@ class DataClient:
         if token := self._credentials.token:
             connection.send_frame(AUTHENTICATE.name, TokenMessage(token))
             decode_response(connection.receive_frame(), Empty)
+
+
+def _is_connection_loss(error: BaseException) -> bool:
+    # The caller's timeout has no errno. A failed keepalive has ETIMEDOUT.
+    is_caller_timeout = isinstance(error, TimeoutError) and error.errno is None
+    return isinstance(error, OSError) and not is_caller_timeout

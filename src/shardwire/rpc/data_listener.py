@@ -11,7 +11,7 @@ from shardwire.rpc.admission import EXPIRY_INTERVAL, ConnectionTable
 from shardwire.rpc.connection import Connection
 from shardwire.rpc.endpoint import Caller
 from shardwire.rpc.node_credentials import NodeCredentials
-from shardwire.rpc.protocol import SERVER_IDLE_TIMEOUT
+from shardwire.rpc.protocol import SERVER_IDLE_TIMEOUT, SERVER_INACTIVITY_TIMEOUT
 from shardwire.rpc.sockets import abort_socket
 
 logger = logging.getLogger(__name__)
@@ -88,7 +88,7 @@ class DataListener:
         except OSError:
             accepted.close()
             return
-        stream.settimeout(SERVER_IDLE_TIMEOUT)
+        stream.settimeout(SERVER_INACTIVITY_TIMEOUT)
         self._table.add(stream, time.monotonic())
         self._add_idle(AcceptedConnection(stream, tls=self._tls))
 

@@ -1,70 +1,107 @@
-"""A thread-safe pool of idle connections that closes them after a timeout."""
+"""Pools of idle connections.
 
+A TLS handshake costs as much CPU time as dozens of calls, so a few connections to each address
+stay open for minutes. Those that a burst opened in addition close after seconds.
+"""
+
+import math
 import os
 import threading
 import time
+import weakref
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from typing import Generic, TypeVar
-
-from shardwire.model import NodeAddress
-from shardwire.rpc.protocol import CLIENT_IDLE_TIMEOUT
 
 Pooled = TypeVar("Pooled")
 
+RETAINED_CONNECTION_COUNT = 2
+RETAINED_IDLE_TIMEOUT = 600.0
+SURPLUS_IDLE_TIMEOUT = 15.0
+EXPIRY_INTERVAL = 2.0
+
+
+class IdleConnections(Generic[Pooled]):
+    """The expiry policy, without locking or timers."""
+
+    def __init__(self, close_connection: Callable[[Pooled], None]) -> None:
+        self._close_connection = close_connection
+        self._idle: dict[Hashable, deque[tuple[float, Pooled]]] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self._idle)
+
+    def add(self, address: Hashable, connection: Pooled, now: float) -> None:
+        self._idle.setdefault(address, deque()).append((now, connection))
+
+    def pop(self, address: Hashable) -> Pooled | None:
+        """Remove the most recently used connection, so that surplus ones expire."""
+        connections = self._idle.get(address)
+        return connections.pop()[1] if connections else None
+
+    def close_expired(self, now: float) -> None:
+        for address, connections in list(self._idle.items()):
+            while connections and now - connections[0][0] >= _get_idle_timeout(len(connections)):
+                self._close_connection(connections.popleft()[1])
+            if not connections:
+                del self._idle[address]
+
+    def close_all(self) -> None:
+        self.close_expired(math.inf)
+
+
+def _get_idle_timeout(connection_count: int) -> float:
+    is_surplus = connection_count > RETAINED_CONNECTION_COUNT
+    return SURPLUS_IDLE_TIMEOUT if is_surplus else RETAINED_IDLE_TIMEOUT
+
 
 class ConnectionPool(Generic[Pooled]):
-    """The expiry thread runs only while the pool holds connections."""
+    """Thread-safe. The expiry thread runs only while the pool holds connections."""
 
-    def __init__(
-        self, close_connection: Callable[[Pooled], None], idle_timeout: float = CLIENT_IDLE_TIMEOUT
-    ) -> None:
+    def __init__(self, close_connection: Callable[[Pooled], None]) -> None:
         self._close_connection = close_connection
-        self._idle_timeout = idle_timeout
         self._reset_state()
 
-    def _reset_state(self) -> None:
-        self._pid = os.getpid()
-        self._lock = threading.Lock()
-        self._idle: dict[NodeAddress, deque[tuple[float, Pooled]]] = {}
-        self._has_expiry_thread = False
-        self._closed = threading.Event()
-
-    def acquire(self, address: NodeAddress) -> Pooled | None:
-        """Remove the most recently used connection, so that surplus ones expire."""
+    def acquire(self, address: Hashable) -> Pooled | None:
         if self._pid != os.getpid():
             # A forked child that shared a socket could receive its parent's response.
             self._reset_state()
         with self._lock:
-            connections = self._idle.get(address)
-            return connections.pop()[1] if connections else None
+            return self._idle.pop(address)
 
-    def release(self, address: NodeAddress, connection: Pooled) -> None:
+    def release(self, address: Hashable, connection: Pooled) -> None:
         with self._lock:
             if self._closed.is_set():
                 self._close_connection(connection)
                 return
-            self._idle.setdefault(address, deque()).append((time.monotonic(), connection))
+            self._idle.add(address, connection, time.monotonic())
             if not self._has_expiry_thread:
-                threading.Thread(target=self._run_expiry, name="pool-expiry", daemon=True).start()
+                # The weak reference lets a client that was never closed be collected.
+                arguments = (weakref.WeakMethod(self._close_expired), self._closed)
+                threading.Thread(target=_run_expiry, args=arguments, daemon=True).start()
                 self._has_expiry_thread = True
 
     def close(self) -> None:
         with self._lock:
             self._closed.set()
-            self._close_released_before(float("inf"))
+            self._idle.close_all()
 
-    def _run_expiry(self) -> None:
-        while not self._closed.wait(self._idle_timeout / 8):
-            with self._lock:
-                self._close_released_before(time.monotonic() - self._idle_timeout)
-                if not self._idle:
-                    self._has_expiry_thread = False
-                    return
+    def _reset_state(self) -> None:
+        self._lock = threading.Lock()
+        self._idle = IdleConnections(self._close_connection)
+        self._has_expiry_thread: bool = False
+        self._closed: threading.Event = threading.Event()
+        self._pid = os.getpid()
+        weakref.finalize(self, self._idle.close_all).atexit = False
 
-    def _close_released_before(self, cutoff: float) -> None:
-        for address, connections in list(self._idle.items()):
-            while connections and connections[0][0] < cutoff:
-                self._close_connection(connections.popleft()[1])
-            if not connections:
-                del self._idle[address]
+    def _close_expired(self) -> bool:
+        """Return whether any connection remains."""
+        with self._lock:
+            self._idle.close_expired(time.monotonic())
+            self._has_expiry_thread = bool(self._idle)
+            return self._has_expiry_thread
+
+
+def _run_expiry(reference: weakref.WeakMethod[Callable[[], bool]], closed: threading.Event) -> None:
+    while not closed.wait(EXPIRY_INTERVAL) and (close_expired := reference()) and close_expired():
+        del close_expired

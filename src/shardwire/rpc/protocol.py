@@ -1,6 +1,7 @@
 """The parts of the wire protocol that the control and data ports share."""
 
 import logging
+from collections.abc import Mapping
 from functools import cache
 from typing import Any, TypeVar
 
@@ -18,6 +19,7 @@ from shardwire.errors import (
 )
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
+from shardwire.rpc.pool import RETAINED_IDLE_TIMEOUT
 
 logger = logging.getLogger(__name__)
 
@@ -32,8 +34,9 @@ HEARTBEAT_RESPONSE = b"HTTP/1.1 102 Processing\r\n\r\n"
 HEARTBEAT_INTERVAL = 0.25
 
 # Clients close idle connections first, so a request rarely races with the server's close.
-CLIENT_IDLE_TIMEOUT = 15.0
-SERVER_IDLE_TIMEOUT = 20.0
+SERVER_IDLE_TIMEOUT = RETAINED_IDLE_TIMEOUT + 30
+# Applies while a server receives a request or sends a response.
+SERVER_INACTIVITY_TIMEOUT = 20.0
 
 _MAX_ERROR_LENGTH = 8192
 _ERROR_TYPES = {
@@ -87,6 +90,12 @@ def describe_caller(caller: Caller) -> str:
 
 def get_endpoint_path(endpoint_name: str) -> str:
     return f"/v{PROTOCOL_VERSION}/{endpoint_name}"
+
+
+def encode_http_request(path: str, body: bytes, headers: Mapping[str, str]) -> bytes:
+    headers = {"Host": "node", "Content-Length": str(len(body)), **headers}
+    header_lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+    return f"POST {path} HTTP/1.1\r\n{header_lines}\r\n".encode() + body
 
 
 def build_unreachable_error(

@@ -6,6 +6,14 @@ from contextlib import suppress
 from shardwire.errors import InvalidRequestError
 
 _LISTEN_BACKLOG = 4096
+_OPTIONS = (
+    (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
+    # Keepalive ends an idle connection to a lost host within 45 s.
+    (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 30),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 3),
+)
 
 
 def create_listener(host: str, port: int) -> socket.socket:
@@ -15,7 +23,7 @@ def create_listener(host: str, port: int) -> socket.socket:
     except OSError as error:
         raise InvalidRequestError(f"cannot listen on {host}:{port}: {error}") from None
     # Accepted sockets inherit the options.
-    _set_options(listener)
+    set_socket_options(listener)
     listener.setblocking(False)
     return listener
 
@@ -23,7 +31,7 @@ def create_listener(host: str, port: int) -> socket.socket:
 def create_socket(host: str) -> socket.socket:
     """Create a socket that can connect to `host`."""
     stream = socket.socket(_get_family(host))
-    _set_options(stream)
+    set_socket_options(stream)
     return stream
 
 
@@ -38,8 +46,9 @@ def _get_family(host: str) -> socket.AddressFamily:
     return socket.AF_INET6 if ":" in host else socket.AF_INET
 
 
-def _set_options(stream: socket.socket) -> None:
-    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+def set_socket_options(stream: socket.socket) -> None:
+    for level, option, value in _OPTIONS:
+        stream.setsockopt(level, option, value)
     # CUBIC needs less sender CPU than BBR. The kernel may not permit it for this user.
     with suppress(OSError):
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
