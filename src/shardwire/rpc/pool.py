@@ -58,6 +58,9 @@ def _get_idle_timeout(connection_count: int) -> float:
 class ConnectionPool(Generic[Pooled]):
     """Thread-safe. The expiry thread runs only while the pool holds connections."""
 
+    _has_expiry_thread: bool
+    _closed: threading.Event
+
     def __init__(self, close_connection: Callable[[Pooled], None]) -> None:
         self._close_connection = close_connection
         self._reset_state()
@@ -89,8 +92,8 @@ class ConnectionPool(Generic[Pooled]):
     def _reset_state(self) -> None:
         self._lock = threading.Lock()
         self._idle = IdleConnections(self._close_connection)
-        self._has_expiry_thread: bool = False
-        self._closed: threading.Event = threading.Event()
+        self._has_expiry_thread = False
+        self._closed = threading.Event()
         self._pid = os.getpid()
         weakref.finalize(self, self._idle.close_all).atexit = False
 
