@@ -194,6 +194,19 @@ def test_long_scan_keeps_row_order_across_threads(mother, array_name):
     mother.drop(array_name)
 
 
+def test_cached_shard_statistics_skip_no_matching_row(mother, array_name):
+    shards = [[1.0, 2.0], [None], [math.nan], [5.0, math.nan], [5.0, None]]
+    mother.write_shards(array_name, [pa.table({"x": pa.array(x, pa.float64())}) for x in shards])
+    expected_counts = {"x = 5": 2, "x <> 5": 4, "NOT x < 9": 2, "x IS NULL": 2, "x > 9": 0}
+
+    def count_rows(where):
+        return mother.query(f"SELECT x FROM {array_name} WHERE {where}").num_rows
+
+    assert {where: count_rows(where) for where in expected_counts} == expected_counts
+    mother.update(array_name, {"x": "10"}, where="x = 1")
+    assert count_rows("x > 9") == 1
+
+
 def test_sums_do_not_overflow(mother, array_name):
     row = {"signed": 2**63 - 1, "unsigned": 2**64 - 1, "wide": Decimal(10**38 - 1)}
     schema = pa.schema({"signed": pa.int64(), "unsigned": pa.uint64(), "wide": pa.decimal128(38)})
