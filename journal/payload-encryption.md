@@ -45,8 +45,8 @@ call. Making the handshake itself cheaper failed (two runs, in memory, both ends
 | Without the CA certificate in the chain | 6.4, 6.5 |
 | Resumed from a session ticket | 6.2, 6.9 |
 
-Pools now keep two connections to each address for ten minutes. The cost is that socket counts return
-to a bounded level after 15 s, but to their cold level only after ten minutes.
+Pools now keep two connections to each address for 60 s and the others for 15 s. Ten minutes would
+save more handshakes, but descriptors would take that long to return to their baseline.
 
 ## Not adopted: SO_RCVLOWAT
 

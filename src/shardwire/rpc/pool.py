@@ -1,7 +1,7 @@
 """Pools of idle connections.
 
 A TLS handshake costs as much CPU time as dozens of calls, so a few connections to each address
-stay open for minutes. Those that a burst opened in addition close after seconds.
+stay open for a minute. Those that a burst opened in addition close sooner.
 """
 
 import math
@@ -16,7 +16,7 @@ from typing import Generic, TypeVar
 Pooled = TypeVar("Pooled")
 
 RETAINED_CONNECTION_COUNT = 2
-RETAINED_IDLE_TIMEOUT = 600.0
+RETAINED_IDLE_TIMEOUT = 60.0
 SURPLUS_IDLE_TIMEOUT = 15.0
 EXPIRY_INTERVAL = 2.0
 
