@@ -8,6 +8,7 @@ from shardwire import encoding
 from tests.encoding.columns import (
     ALL_TYPES,
     ROW_COUNTS,
+    STRING_TYPES,
     generate_column,
     generate_indices,
     list_exact_values,
@@ -52,11 +53,26 @@ def test_gather_concatenates_selected_rows(data_type):
         assert encoding.get_statistics(block).null_count == expected.count(None)
 
 
-def test_decompress_restores_stored_form(data_type):
-    blocks = [encoding.encode_column(array) for _, _, array in generate_cases(data_type, 60)]
+def assert_wire_round_trip(blocks):
     for effort in range(1, encoding.MAX_EFFORT + 1):
         payload = b"".join(encoding.compress_blocks(blocks, effort))
         outputs = [np.full_like(block, 0xAA) for block in blocks]
         encoding.decompress_blocks(memoryview(payload), outputs)
         for seed, (output, block) in enumerate(zip(outputs, blocks, strict=True)):
             assert np.array_equal(output, block), f"{seed=}, {effort=}"
+
+
+def test_decompress_restores_stored_form(data_type):
+    cases = generate_cases(data_type, 60)
+    assert_wire_round_trip([encoding.encode_column(array) for _, _, array in cases])
+
+
+def test_decompress_restores_columns_that_depend_on_a_key(data_type):
+    for _, rng, lookup in generate_cases(data_type, 20):
+        if data_type in STRING_TYPES:
+            lookup = pa.array(list_exact_values(lookup), pa.binary())
+        row_count = rng.choice([300, 5000]) if len(lookup) else 0
+        keys = rng.zipf(1.2, row_count) % max(len(lookup), 1)
+        is_null = rng.random(row_count) < rng.choice([0, 0, 0, 0.1])
+        columns = [pa.array(keys * rng.choice([1, 1, 1000]), mask=is_null), lookup.take(keys)]
+        assert_wire_round_trip(list(map(encoding.encode_column, columns * 2)))

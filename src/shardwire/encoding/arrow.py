@@ -1,16 +1,15 @@
 """Conversion between Arrow arrays and whole blocks."""
 
-from functools import lru_cache
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from shardwire.encoding.bits import PADDING_BYTES, allocate_words, view_bytes, view_words
+from shardwire.encoding.bits import PADDING_BYTES, allocate_words, view_words
 from shardwire.encoding.jit import Bytes, Words
 from shardwire.encoding.layout import (
     FLAGS,
     FLOAT,
+    HEADER_WORDS,
     KEEPS_DICTIONARY,
     KIND,
     MAX_ROW_COUNT,
@@ -28,10 +27,10 @@ from shardwire.encoding.layout import (
     get_stream,
     read_header,
 )
-from shardwire.encoding.nulls import get_bitmap
 from shardwire.encoding.numbers import decode_numbers, encode_numbers
-from shardwire.encoding.streams import COUNT
+from shardwire.encoding.streams import COUNT, STREAM_HEADER_WORDS
 from shardwire.encoding.strings import (
+    DECODE_PADDING_BYTES,
     MAX_KEPT_DICTIONARY_BYTES,
     decode_strings,
     encode_strings,
@@ -44,17 +43,25 @@ from shardwire.schema import is_string_type, is_supported_type
 # Sorted dictionaries compress better, and are often equal between extents, which makes merging
 # them free. Large ones are rarely equal and take long to sort.
 _MAX_SORTED_ENTRY_COUNT = 8192
+_BITMAP_OFFSET = 8 * (HEADER_WORDS + STREAM_HEADER_WORDS)
 _NO_WORDS = np.empty(0, np.int64)
 _NO_TEXT = np.zeros(PADDING_BYTES, np.uint8)
+_formats: dict[int, tuple[int, int]] = {}
 
 
 class TypeOverflowError(InvalidRequestError):
     """The rows do not fit in one array with the type's offsets or dictionary indices."""
 
 
-@lru_cache(maxsize=1024)
 def _get_format(data_type: pa.DataType) -> tuple[int, int]:
     """Return the kind and value bits that store data_type."""
+    # Hashing a type formats it as text, which is too slow for every column of every chunk.
+    if data_type.id not in _formats or pa.types.is_dictionary(data_type):
+        _formats[data_type.id] = _choose_format(data_type)
+    return _formats[data_type.id]
+
+
+def _choose_format(data_type: pa.DataType) -> tuple[int, int]:
     if not is_supported_type(data_type):
         raise InvalidRequestError(f"type {data_type} is not supported")
     if is_string_type(data_type):
@@ -152,7 +159,10 @@ def _encode_dictionary(array: pa.DictionaryArray) -> Block:
             f"{len(dictionary)} entries"
         )
     if dictionary.null_count:
-        return _encode_plain_strings(dictionary.cast(pa.large_binary()).take(array.indices))
+        is_null = np.asarray(dictionary.is_null())
+        indices = pa.array(np.cumsum(~is_null) - 1, mask=is_null).take(array.indices)
+        entries = dictionary.cast(pa.large_binary()).drop_null()
+        return _encode_dictionary(pa.DictionaryArray.from_arrays(indices, entries))
     is_kept = dictionary.nbytes <= MAX_KEPT_DICTIONARY_BYTES
     if not is_kept:
         used_codes, codes = np.unique(codes, return_inverse=True)
@@ -188,7 +198,7 @@ def has_dictionary(block: Block) -> bool:
 
 def _allocate_output(byte_count: int) -> Bytes:
     # Arrow's pool recycles pages that malloc would return to the kernel.
-    return np.frombuffer(pa.allocate_buffer(byte_count + PADDING_BYTES), np.uint8)
+    return np.frombuffer(pa.allocate_buffer(byte_count + DECODE_PADDING_BYTES), np.uint8)
 
 
 def _decode_validity(block: Block, header: tuple[int, ...]) -> pa.Buffer | None:
@@ -197,7 +207,7 @@ def _decode_validity(block: Block, header: tuple[int, ...]) -> pa.Buffer | None:
     byte_count = (header[ROW_COUNT] + 7) // 8
     if header[NULL_COUNT] == header[ROW_COUNT]:
         return pa.py_buffer(bytes(byte_count))
-    return pa.py_buffer(view_bytes(get_bitmap(view_words(block)))[:byte_count].tobytes())
+    return pa.py_buffer(block[_BITMAP_OFFSET : _BITMAP_OFFSET + byte_count].tobytes())
 
 
 def _decode_fixed_width(block: Block, header: tuple[int, ...], data_type: pa.DataType) -> pa.Array:

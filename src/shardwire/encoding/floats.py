@@ -38,12 +38,9 @@ _SAMPLE_SIZE = 64
 
 @subroutine
 def _unscale_value(scaled: int, factor: float, value_bits: int) -> int:
-    bits: int
     if value_bits == 32:
-        bits = signed(np.float32(scaled / factor).view(np.int32))
-    else:
-        bits = signed(np.float64(scaled / factor).view(np.int64))
-    return bits
+        return int(np.float32(scaled / factor).view(np.int32))
+    return int(np.float64(scaled / factor).view(np.int64))
 
 
 @subroutine

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 
 from shardwire.encoding.bits import (
+    allocate_words,
     make_mask,
     shift_right,
     signed,
@@ -22,6 +23,7 @@ from shardwire.encoding.jit import Bytes, Indices, Words, subroutine
 _LANE_BITS = 5
 _LANE_COUNT = 1 << _LANE_BITS
 TILE_SIZE = 64 * _LANE_COUNT
+_BATCH_SIZE = 512
 
 
 @subroutine
@@ -137,21 +139,62 @@ def unpack_values(data: Bytes, width: int, base: int, step: int, values: Words) 
 
 
 @subroutine
+def _unpack_dense(
+    data: Bytes, width: int, base: int, step: int, indices: Indices, values: Words
+) -> None:
+    tile = allocate_words(TILE_SIZE)
+    done = 0
+    while done < len(indices):
+        start = indices[done] & -TILE_SIZE
+        unpack_values(data[start * width >> 3 :], width, base + step * start, step, tile)
+        count = _count_below(indices[done : done + TILE_SIZE], start + TILE_SIZE)
+        for output in range(done, done + count):
+            values[unsigned(output)] = tile[unsigned(indices[unsigned(output)] - start)]
+        done += count
+
+
+@subroutine
+def _unpack_sparse(
+    words: Words, width: int, base: int, step: int, indices: Indices, values: Words
+) -> None:
+    # The loads have their own loop, so the arithmetic vectorizes and more cache misses overlap.
+    lows, highs, mask = allocate_words(_BATCH_SIZE), allocate_words(_BATCH_SIZE), make_mask(width)
+    for start in range(0, len(indices), _BATCH_SIZE):
+        count = min(len(indices) - start, _BATCH_SIZE)
+        for slot in range(count):
+            index = indices[unsigned(start + slot)]
+            position, lane = (index >> _LANE_BITS) * (width & 63), index & (_LANE_COUNT - 1)
+            lows[slot] = _get_lane_start(position) + lane
+            highs[slot] = _get_lane_start(position + width - 1) + lane
+        for slot in range(count):
+            lows[slot], highs[slot] = words[unsigned(lows[slot])], words[unsigned(highs[slot])]
+        for slot in range(count):
+            index = indices[unsigned(start + slot)]
+            field = _join_words(lows[slot], highs[slot], (index >> _LANE_BITS) * (width & 63) & 63)
+            values[unsigned(start + slot)] = (field & mask) + base + step * index
+
+
+@subroutine
+def _count_below(indices: Indices, limit: int) -> int:
+    count, remaining = 0, len(indices)
+    while remaining:
+        half = (remaining + 1) >> 1
+        count += half * (indices[unsigned(count + half - 1)] < limit)
+        remaining -= half
+    return count
+
+
+@subroutine
 def unpack_selected(
     data: Bytes, count: int, width: int, base: int, step: int, indices: Indices, values: Words
 ) -> None:
-    """Unpack the values at the sorted indices, out of count packed values."""
-    words, source, mask = view_words(data), view_unaligned(data), make_mask(width)
-    interleaved_count = _count_interleaved(count, width)
-    split = len(indices) if interleaved_count else 0
-    while split and indices[unsigned(split - 1)] >= interleaved_count:
-        split -= 1
-    for output in range(split):
-        index = signed(indices[output])
-        position, lane = (index >> _LANE_BITS) * width, index & (_LANE_COUNT - 1)
-        low = words[unsigned(_get_lane_start(position) + lane)]
-        high = words[unsigned(_get_lane_start(position + width - 1) + lane)]
-        values[output] = (_join_words(low, high, position & 63) & mask) + base + step * index
+    """Unpack the values at the strictly increasing indices, out of count packed values."""
+    split = _count_below(indices, _count_interleaved(count, width))
+    if split and indices[split - 1] - indices[0] < 3 * split:
+        _unpack_dense(data, width, base, step, indices[:split], values)
+    elif split:
+        _unpack_sparse(view_words(data), width, base, step, indices[:split], values)
+    source, mask = view_unaligned(data), make_mask(width)
     for output in range(split, len(indices)):
         index = signed(indices[unsigned(output)])
         values[unsigned(output)] = (load_bits(source, index * width) & mask) + base + step * index

@@ -49,7 +49,7 @@ Piece = tuple[Sequence[Block], Indices | None]
 
 @short_kernel
 def _is_valid_selection(blocks: BufferList, rows: Indices, bounds: Words) -> bool:
-    """Check arguments of gather_columns."""
+    """Return whether each piece's rows strictly increase and exist in all its blocks."""
     piece_count = len(bounds) - 1
     error_count = 0
     for piece in range(piece_count):
@@ -162,7 +162,8 @@ def decode_dictionary(
     """Return int32 codes into values of type, or None unless block is dictionary-encoded."""
     if not has_dictionary(block):
         return None
-    return decode_column(block, pa.dictionary(pa.int32(), type), indices)
+    value_type = type.value_type if pa.types.is_dictionary(type) else type
+    return decode_column(block, pa.dictionary(pa.int32(), value_type), indices)
 
 
 def decode_column(block: Block, type: pa.DataType, indices: Indices | None = None) -> pa.Array:

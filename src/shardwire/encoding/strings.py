@@ -47,6 +47,8 @@ from shardwire.encoding.streams import (
 
 # Larger Arrow dictionaries lose their unused entries, since each block holds its own copy.
 MAX_KEPT_DICTIONARY_BYTES = 128 * 1024
+# Decoding copies this much of every prefix if any is long, which beats a branch on its length.
+DECODE_PADDING_BYTES = 2 * PADDING_BYTES
 
 
 @subroutine
@@ -165,11 +167,16 @@ def encode_strings(
 
 @kernel
 def decode_strings(block_bytes: Bytes, offsets: Words, text: Bytes) -> None:
-    """Write the Arrow offsets of every row, and TEXT_BYTES bytes to the padded text."""
+    """Write the Arrow offsets of every row, and the text, which needs DECODE_PADDING_BYTES."""
     block, target = view_words(block_bytes), view_unaligned(text)
     codes = read_stream(get_stream(block, VALUES))
     prefix_offsets = read_stream(get_stream(block, PREFIX_OFFSETS))
-    prefixes = view_unaligned(get_data(get_stream(block, PREFIX_TEXT)))
+    prefix_text = allocate_padded(prefix_offsets[-1] + DECODE_PADDING_BYTES)
+    copy_elements(get_data(get_stream(block, PREFIX_TEXT)), prefix_text)
+    prefixes, min_length = view_unaligned(prefix_text), 0
+    for code in range(len(prefix_offsets) - 1):
+        length = prefix_offsets[code + 1] - prefix_offsets[code]
+        min_length = max(min_length, min(length, DECODE_PADDING_BYTES))
     suffix_stream = get_stream(block, SUFFIX_TEXT)
     suffixes, has_suffixes = view_unaligned(get_data(suffix_stream)), suffix_stream[COUNT] > 0
     suffix_offsets = read_stream(get_stream(block, SUFFIX_OFFSETS)) if has_suffixes else codes
@@ -177,7 +184,7 @@ def decode_strings(block_bytes: Bytes, offsets: Words, text: Bytes) -> None:
     for index in range(len(codes)):
         start = prefix_offsets[unsigned(codes[index])]
         length = prefix_offsets[unsigned(codes[index] + 1)] - start
-        copy_span(prefixes, start, target, position, length)
+        copy_span(prefixes, start, target, position, max(length, min_length))
         position += length
         if has_suffixes:
             length = suffix_offsets[index + 1] - suffix_offsets[index]

@@ -9,6 +9,7 @@ from shardwire.encoding.bits import count_set_bits, find_range, view_words
 from shardwire.encoding.floats import MAX_EXPONENT
 from shardwire.encoding.jit import BufferList, Words, build_buffer_list, kernel, subroutine
 from shardwire.encoding.layout import (
+    EXCEPTIONS,
     EXPONENT,
     HEADER_WORDS,
     KIND,
@@ -17,6 +18,7 @@ from shardwire.encoding.layout import (
     PREFIX_OFFSETS,
     PREFIX_TEXT,
     ROW_COUNT,
+    SCALED_FLOAT,
     SIGNED,
     STRING,
     STRING_VALUE_BITS,
@@ -73,7 +75,7 @@ def has_valid_header(block: Words) -> bool:
         and count_set_bits(value_bits) == 1
         and value_bits & allowed_bits != 0
         and 0 <= block[NULL_COUNT] <= block[ROW_COUNT] <= MAX_ROW_COUNT
-        and 0 <= block[EXPONENT] <= MAX_EXPONENT
+        and 0 <= block[EXPONENT] <= (MAX_EXPONENT if kind == SCALED_FLOAT else 0)
         and (kind == STRING or block[TEXT_BYTES] == 0)
     )
 
@@ -145,6 +147,8 @@ def _find_defect(block: Words) -> int:
     for limb in range(count_limbs(block[VALUE_BITS])):
         if get_stream(block, VALUES + limb)[COUNT] != value_count:
             return _BAD_COUNTS
+    if block[KIND] == SCALED_FLOAT and get_stream(block, EXCEPTIONS)[COUNT] > value_count:
+        return _BAD_COUNTS
     if block[KIND] != STRING:
         return _NO_DEFECT
 

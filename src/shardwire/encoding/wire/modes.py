@@ -10,6 +10,7 @@ FRAME = 1
 BYTES = 2
 # Text as entropy-coded planes, by position in the strings of the preceding offsets stream.
 PLANES = 3
+# In the modes below, a factor and a remainder that all values share precede the sequences.
 # The values as one binned sequence.
 BINNED = 4
 # The distinct values, then references to them.

@@ -57,7 +57,7 @@ from shardwire.encoding.wire.transforms import (
     measure_planes,
     transpose_text,
 )
-from shardwire.encoding.wire.varint import FAILED, read_bounded, read_varints
+from shardwire.encoding.wire.varint import FAILED, read_bounded, read_varint, read_varints
 
 
 @subroutine
@@ -102,6 +102,8 @@ def _read_integers(
     payload: Bytes, position: int, stream: Words, mode: int, groups: Words, group_count: int
 ) -> int:
     values = allocate_words(stream[COUNT])
+    factor, position = read_varint(payload, position)
+    remainder, position = read_varint(payload, position)
     head_count = 0
     if mode != BINNED:
         head_count, position = read_bounded(payload, position, 0, len(values))
@@ -115,6 +117,8 @@ def _read_integers(
         if len(groups) != len(values):
             return FAILED
         values = decode_by_key(values, head_count, groups, group_count)
+    for index in range(len(values) if factor != 1 else 0):
+        values[index] = values[index] * factor + remainder
     pack_values(values, stream[WIDTH], stream[BASE], stream[STEP], get_data(stream))
     return position
 
@@ -138,6 +142,9 @@ def read_records(records: Bytes, frames: BufferList, outputs: BufferList) -> int
                 return column
             stream, mode = get_stream(block, stream_index), signed(payload[position])
             position += 1
+            # This keeps the work proportional to the size of outputs.
+            if mode > KEYED or (mode != RAW and stream[WIDTH] == 0):
+                return column
             groups = key_groups
             if mode == KEYED:
                 key, position = read_bounded(payload, position, 0, column - 1)
@@ -164,9 +171,9 @@ def read_records(records: Bytes, frames: BufferList, outputs: BufferList) -> int
                 )
             elif mode == PLANES:
                 position = _read_planes(payload, position, block, stream_index)
-            elif mode <= KEYED:
+            else:
                 position = _read_integers(payload, position, stream, mode, groups, group_count)
-            if mode > KEYED or position > len(payload):
+            if position > len(payload):
                 return column
             clear_padding(stream)
             size += len(stream)

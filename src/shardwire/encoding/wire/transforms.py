@@ -6,6 +6,7 @@ import numpy as np
 
 from shardwire.encoding.bits import (
     HASH_MULTIPLIER,
+    INT64_MAX,
     allocate_padded,
     allocate_words,
     copy_elements,
@@ -14,6 +15,8 @@ from shardwire.encoding.bits import (
     get_bit_length,
     shift_right,
     signed,
+    subtract_wrapping,
+    take_sample,
     unsigned,
     view_unaligned,
 )
@@ -23,6 +26,30 @@ _MAX_PLANE_COUNT = 64
 _TRANSPOSE_BATCH_SIZE = 512
 # A repeated window must hold this much information before a back-reference to it pays off.
 _MATCH_BITS = 30
+_PROBE_LENGTH = 8
+_LONG_PERIOD_REPETITION = 0.3
+
+
+@subroutine
+def remove_common_factor(values: Words) -> tuple[int, int]:
+    """Replace each value, in place, with q in factor * q + remainder. Returns those two.
+
+    Coarse timestamps in fine units and floats widened from float32 have such a factor.
+    """
+    sample, factor = take_sample(values, 32), 0
+    for index in range(len(sample)):
+        other = abs(subtract_wrapping(sample[index], values[0])) & INT64_MAX
+        while other and factor != 1:
+            factor, other = other, factor % other
+    if factor <= 1:
+        return 1, 0
+    remainder = values[0] % factor
+    for index in range(len(values)):
+        if values[index] % factor != remainder:
+            return 1, 0
+    for index in range(len(values)):
+        values[index] //= factor
+    return factor, remainder
 
 
 @subroutine
@@ -171,10 +198,29 @@ def transpose_text(
 
 
 @subroutine
-def measure_repetition(values: Any, bits_per_value: float) -> float:
+def _occurs_earlier(values: Any, start: int) -> bool:
+    is_found = False
+    for index in range(start):
+        is_match = True
+        for offset in range(_PROBE_LENGTH):
+            is_match &= values[unsigned(index + offset)] == values[unsigned(start + offset)]
+        is_found |= is_match
+    return is_found
+
+
+@subroutine
+def measure_repetition(values: Any, bits_per_value: float, window_size: int) -> float:
     """Return the fraction of values that end a window which occurred before, as LZ77 would find."""
-    if len(values) == 0:
-        return 0.0
+    minimum = 0.0
+    # Two vectorized probes find the periods that are longer than window_size.
+    if (
+        len(values) > window_size
+        and _PROBE_LENGTH * bits_per_value > get_bit_length(len(values)) + 6
+        and _occurs_earlier(values, len(values) * 5 // 8)
+        and _occurs_earlier(values, len(values) * 7 // 8)
+    ):
+        minimum = _LONG_PERIOD_REPETITION
+    values = values[:window_size]
     # Each value leaves the rolling hash after 64 / shift steps.
     shift = min(max(int(64 * bits_per_value / _MATCH_BITS + 0.5), 1), 32)
     slot_bits = min(get_bit_length(len(values)), 16)
@@ -188,4 +234,4 @@ def measure_repetition(values: Any, bits_per_value: float) -> float:
         slot, fingerprint = unsigned(shift_right(digest, 64 - slot_bits)), np.int32(digest >> 20)
         match_count += slots[slot] == fingerprint
         slots[slot] = fingerprint
-    return match_count / len(values)
+    return max(minimum, match_count / len(values))

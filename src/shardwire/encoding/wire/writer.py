@@ -51,6 +51,7 @@ from shardwire.encoding.wire.transforms import (
     encode_repeats,
     measure_planes,
     measure_repetition,
+    remove_common_factor,
     transpose_text,
 )
 from shardwire.encoding.wire.varint import FAILED, write_varint, write_varints
@@ -109,7 +110,7 @@ def _write_byte_record(
     if len(data) > _MAX_CODED_TEXT_BYTES:
         return FAILED, True
     bits_per_byte = estimate_bits(take_sample(data, 2048), len(data), 0, 0, 256) / len(data)
-    repetition = measure_repetition(data[: 4 * settings.match_window], bits_per_byte)
+    repetition = measure_repetition(data, bits_per_byte, 4 * settings.match_window)
     is_repetitive = repetition > settings.min_repetition
     # zstd has its own entropy stage, which makes this one redundant on clearly repetitive data.
     if 8 - bits_per_byte < settings.min_gain_bits or (
@@ -178,6 +179,7 @@ def _write_integer_record(
     if stream[WIDTH] <= settings.min_gain_bits:
         return FAILED, False
     values, count = read_stream(stream), stream[COUNT]
+    factor, remainder = remove_common_factor(values)
     pass_bits = settings.min_gain_bits * count
     # Every mode but BINNED writes a sequence of heads before its main sequence.
     mode, key_column, heads, main = BINNED, 0, values, values
@@ -206,7 +208,8 @@ def _write_integer_record(
             uses_keys or max_gain_bits > 1 + 3 * settings.min_gain_bits
         ):
             groups, first = assign_groups(values)
-            if uses_keys and block[NULL_COUNT] == 0:
+            # The reader derives the same groups from the stored values.
+            if uses_keys and block[NULL_COUNT] == 0 and factor == 1:
                 _add_key(keys, column, groups, len(first))
             second = encode_repeats(groups)
             first_plan, second_plan = plan_values(first), plan_values(second)
@@ -215,7 +218,7 @@ def _write_integer_record(
                 head_plan, main_plan = first_plan, second_plan
                 bit_count = first_plan.bit_count + second_plan.bit_count
 
-    repetition = measure_repetition(values[: settings.match_window], bit_count / count)
+    repetition = measure_repetition(values, bit_count / count, settings.match_window)
     is_repetitive = repetition > max(settings.min_repetition, 0.1)
     if bit_count + pass_bits > count * stream[WIDTH]:
         return FAILED, is_repetitive
@@ -223,6 +226,8 @@ def _write_integer_record(
     position += 1
     if mode == KEYED:
         position = write_varint(output, position, key_column)
+    position = write_varint(output, position, factor)
+    position = write_varint(output, position, remainder)
     if mode != BINNED:
         position = write_varint(output, position, len(heads))
         position = write_values(output, position, heads, head_plan)

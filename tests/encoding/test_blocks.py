@@ -1,0 +1,107 @@
+"""Statistics, filters on the stored form, dictionary types and unusual arrays."""
+
+import math
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from shardwire import encoding
+from shardwire.errors import InvalidRequestError
+from tests.encoding.columns import INTEGER_TYPES, ROW_COUNTS, generate_column, generate_indices
+
+
+@pytest.mark.parametrize(
+    "data_type",
+    [*INTEGER_TYPES, pa.bool_(), pa.float32(), pa.float64(), pa.decimal128(38)],
+    ids=str,
+)
+def test_statistics_bound_the_gathered_values(data_type):
+    for seed in range(100):
+        rng = np.random.default_rng(seed)
+        array = generate_column(rng, data_type, rng.choice(ROW_COUNTS[:-3]))
+        indices = generate_indices(rng, len(array))
+        [block] = encoding.gather_blocks([([encoding.encode_column(array)], indices)])
+        values = (array if indices is None else array.take(indices)).drop_null().to_pylist()
+        numbers = [value for value in values if not math.isnan(value)]
+        expected = (min(numbers, default=None), max(numbers, default=None))
+        if numbers and data_type == pa.uint64() and expected[0] < 2**63 <= expected[1]:
+            expected = (0, 2**64 - 1)
+        if pa.types.is_decimal(data_type) and not all(-(2**63) <= item < 2**63 for item in numbers):
+            expected = (None, None)
+        statistics = encoding.get_statistics(block)
+        assert (statistics.minimum, statistics.maximum) == expected, f"{seed=}"
+        assert statistics.has_nan == (len(numbers) < len(values)), f"{seed=}"
+
+
+@pytest.mark.parametrize("data_type", [*INTEGER_TYPES, pa.bool_()], ids=str)
+def test_match_range_agrees_with_python_comparisons(data_type):
+    for seed in range(100):
+        rng = np.random.default_rng(seed)
+        array = generate_column(rng, data_type, rng.choice(ROW_COUNTS))
+        values = array.to_pylist()
+        candidates = [None, -(2**70), -1, 2**63, 2**70, *values[:5], *values[-5:]]
+        low, high = (candidates[index] for index in rng.integers(len(candidates), size=2))
+        expected = [
+            row
+            for row, value in enumerate(values)
+            if value is not None
+            and (low is None or low <= value)
+            and (high is None or value <= high)
+        ]
+        bitmap = encoding.match_range(encoding.encode_column(array), low, high)
+        assert encoding.list_set_bits(bitmap, len(array)).tolist() == expected, f"{seed=}"
+
+
+def test_fast_paths_decline_other_encodings():
+    assert encoding.match_range(encoding.encode_column(pa.array([1.0])), 0, 1) is None
+    assert encoding.decode_dictionary(encoding.encode_column(pa.array(["a"])), pa.string()) is None
+
+
+def test_written_dictionary_keeps_its_order_and_unused_entries():
+    indices = pa.array([2, None, 0, 2], pa.int8())
+    array = pa.DictionaryArray.from_arrays(indices, ["low", "medium", "high"], ordered=True)
+    block = encoding.encode_column(array)
+    assert encoding.decode_column(block, array.type).equals(array)
+    assert encoding.decode_column(block, array.type, np.array([3], np.int32)).equals(array[3:])
+
+
+def test_large_written_dictionary_is_pruned_in_order():
+    dictionary = pa.array([f"entry-{index}" for index in range(50_000, 0, -1)])
+    array = pa.DictionaryArray.from_arrays(pa.array([49_999, 0]), dictionary, ordered=True)
+    decoded = encoding.decode_column(encoding.encode_column(array), array.type)
+    assert decoded.to_pylist() == ["entry-1", "entry-50000"]
+    assert decoded.dictionary.to_pylist() == ["entry-50000", "entry-1"]
+
+
+def test_null_dictionary_entry_becomes_a_null_row():
+    array = pa.DictionaryArray.from_arrays(pa.array([2, 1, None, 0]), ["z", None, "a"])
+    decoded = encoding.decode_column(encoding.encode_column(array), array.type)
+    assert decoded.to_pylist() == ["a", None, None, "z"]
+    assert decoded.dictionary.to_pylist() == ["z", "a"]
+
+
+def test_out_of_range_dictionary_index_is_refused():
+    array = pa.DictionaryArray.from_arrays(pa.array([5]), pa.array(["a"]), safe=False)
+    with pytest.raises(InvalidRequestError, match="span 5 to 5"):
+        encoding.encode_column(array)
+
+
+def test_merged_dictionaries_that_overflow_the_index_type_decode_as_several_batches():
+    schema = pa.schema({"name": pa.dictionary(pa.int8(), pa.string())})
+    names = [f"name-{index}" for index in range(300)]
+    arrays = [pa.array(names[start : start + 100], schema[0].type) for start in (0, 100, 200)]
+    blocks = encoding.gather_blocks([([encoding.encode_column(array)], None) for array in arrays])
+    table = pa.Table.from_batches(encoding.decode_batches(blocks, schema))
+    assert table.schema == schema
+    assert table["name"].to_pylist() == names
+
+
+def test_string_larger_than_a_chunk_round_trips():
+    array = pa.array(["before", "x" * (40 << 20), None, "after"])
+    blocks = encoding.gather_blocks([([encoding.encode_column(array)], np.arange(1, 4))])
+    payload = b"".join(encoding.compress_blocks(blocks, 2))
+    output = np.empty_like(blocks[0])
+    encoding.decompress_blocks(memoryview(payload), [output])
+    assert len(payload) < 1 << 20
+    assert encoding.decode_column(output, pa.string()).equals(array[1:])

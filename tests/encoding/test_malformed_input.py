@@ -1,0 +1,148 @@
+"""Decoders reject or survive any input, and never touch memory outside their buffers."""
+
+import ctypes
+import mmap
+import os
+from contextlib import suppress
+
+import numpy as np
+import pyarrow as pa
+import pytest
+import zstandard
+
+from shardwire import encoding
+from shardwire.encoding import layout, streams
+from shardwire.errors import CorruptDataError, VersionMismatchError
+from shardwire.sample_data import generate_events
+from tests.encoding.columns import ALL_TYPES, generate_column, generate_indices
+
+# Set SHARDWIRE_FUZZ_SEEDS for a longer run.
+SEEDS = range(int(os.environ.get("SHARDWIRE_FUZZ_SEEDS", "2")))
+
+
+def copy_before_guard_page(data):
+    """Return a copy of data that ends where an access causes a segmentation fault."""
+    size = -(-len(data) // mmap.PAGESIZE) * mmap.PAGESIZE
+    memory = np.frombuffer(mmap.mmap(-1, size + mmap.PAGESIZE), np.uint8)
+    guard_address = ctypes.c_void_p(memory.ctypes.data + size)
+    assert ctypes.CDLL(None).mprotect(guard_address, mmap.PAGESIZE, 0) == 0
+    copy = memory[size - len(data) : size]
+    copy[:] = data
+    return copy
+
+
+def mutate_bytes(rng, original):
+    data = np.frombuffer(original, np.uint8).copy()
+    for _ in range(rng.integers(1, 3)):
+        # Headers are a small share of the bytes, but most of the structure.
+        limit = min(rng.choice([32, 200, len(data), len(data)]), len(data))
+        position = rng.integers(limit) & rng.choice([-1, -8])
+        data[position] = rng.choice([0, 1, 8, 64, 127, 255, data[position] ^ 1 << rng.integers(8)])
+    return copy_before_guard_page(data[: rng.integers(len(data))] if rng.random() < 0.05 else data)
+
+
+def compress_and_restore(blocks, effort):
+    payload = np.frombuffer(b"".join(encoding.compress_blocks(blocks, effort)), np.uint8)
+    outputs = [copy_before_guard_page(~block) for block in blocks]
+    encoding.decompress_blocks(copy_before_guard_page(payload).data, outputs)
+    return outputs
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_block_that_passes_validation_is_safe_in_every_kernel(seed):
+    rng = np.random.default_rng(seed)
+    rejected_count = 0
+    for data_type in ALL_TYPES * 3:
+        row_count = rng.choice([1, 40, 300, 2100])
+        original = encoding.encode_column(generate_column(rng, data_type, row_count))
+        for _ in range(25):
+            block = mutate_bytes(rng, original)
+            try:
+                encoding.validate_block(block, row_count, data_type)
+            except (CorruptDataError, VersionMismatchError):
+                rejected_count += 1
+                continue
+            indices = generate_indices(rng, row_count)
+            encoding.get_statistics(block)
+            encoding.match_range(block, 0, 100)
+            encoding.measure_selection([block], indices)
+            encoding.decode_column(block, data_type).validate()
+            [gathered] = encoding.gather_blocks([([block], indices), ([original], None)])
+            encoding.validate_block(gathered, encoding.get_row_count(gathered), data_type)
+            [restored] = compress_and_restore([block], encoding.MAX_EFFORT)
+            assert np.array_equal(restored, block)
+    assert 0.2 < rejected_count / (len(ALL_TYPES) * 3 * 25) < 0.9
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("effort", range(1, encoding.MAX_EFFORT + 1))
+def test_mutated_payload_stays_within_its_buffers(seed, effort):
+    rng = np.random.default_rng([seed, effort])
+    chunks = [encoding.encode_batch(generate_events(seed, 0, 600))] * 10
+    chunks += [[encoding.encode_column(generate_column(rng, item, 2100))] for item in ALL_TYPES]
+    rejected_count = 0
+    for blocks in chunks:
+        payload = b"".join(encoding.compress_blocks(blocks, effort))
+        outputs = list(map(copy_before_guard_page, blocks))
+        for _ in range(30):
+            try:
+                encoding.decompress_blocks(mutate_bytes(rng, payload).data, outputs)
+            except CorruptDataError:
+                rejected_count += 1
+            with suppress(CorruptDataError, VersionMismatchError):
+                encoding.validate_blocks(outputs, encoding.get_row_count(blocks[0]))
+    assert rejected_count > 100
+
+
+def test_every_truncation_is_rejected():
+    blocks = encoding.encode_batch(generate_events(0, 0, 100))
+    payload = memoryview(b"".join(encoding.compress_blocks(blocks, encoding.MAX_EFFORT)))
+    for length in range(len(payload)):
+        with pytest.raises(CorruptDataError):
+            encoding.decompress_blocks(payload[:length], list(map(np.empty_like, blocks)))
+    for length in range(len(blocks[-1])):
+        with pytest.raises(CorruptDataError):
+            encoding.validate_block(blocks[-1][:length], 100)
+
+
+def test_oversized_frame_is_rejected_before_decompression():
+    frame = zstandard.compress(bytes(1 << 20))
+    payload = (1).to_bytes(4, "little") + len(frame).to_bytes(8, "little") + frame
+    with pytest.raises(CorruptDataError, match="declares 1048576 bytes"):
+        encoding.decompress_blocks(memoryview(payload), [np.empty(1024, np.uint8)])
+
+
+@pytest.mark.parametrize(
+    ("stream_index", "field", "value", "message"),
+    [
+        (layout.VALUES, streams.BASE, 1, "codes are out of range"),
+        (layout.VALUES, streams.BASE, -1, "codes are out of range"),
+        (layout.VALUES, streams.COUNT, 1 << 61, "streams do not match"),
+        (layout.PREFIX_OFFSETS, streams.BASE, 5, "offsets"),
+        (layout.SUFFIX_OFFSETS, streams.STEP, 1, "offsets"),
+        (layout.VALIDITY, streams.STREAM_HEADER_WORDS, -1, "validity bitmap"),
+    ],
+)
+def test_validation_names_the_defect(stream_index, field, value, message):
+    block = encoding.encode_column(pa.array(["a", "bb", None] * 100))
+    layout.get_stream(block.view(np.int64), stream_index)[field] = value
+    with pytest.raises(CorruptDataError, match=message):
+        encoding.validate_block(block, 300)
+
+
+def test_validation_checks_row_count_type_and_version():
+    block = encoding.encode_column(pa.array([1, 2, 3]))
+    with pytest.raises(CorruptDataError, match="3 rows, expected 4"):
+        encoding.validate_block(block, 4)
+    with pytest.raises(CorruptDataError, match="cannot hold int32"):
+        encoding.validate_block(block, 3, pa.int32())
+    block[0] = 99
+    with pytest.raises(VersionMismatchError, match="version 99"):
+        encoding.validate_block(block, 3)
+
+
+@pytest.mark.parametrize("indices", [[-1], [3], [1, 1], [2, 0]])
+def test_invalid_indices_are_rejected(indices):
+    block = encoding.encode_column(pa.array([1, 2, 3]))
+    with pytest.raises(ValueError, match="strictly increasing"):
+        encoding.decode_column(block, pa.int64(), np.array(indices, np.int32))

@@ -1,0 +1,111 @@
+"""Each encoding is chosen for the data that it suits. Sizes are deterministic, unlike times."""
+
+import argparse
+import inspect
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from benchmarks.codecs import write_ipc
+from shardwire import encoding
+from shardwire.sample_data import generate_events
+
+ROW_COUNT = 30_000
+
+
+def generate_tokens(rng, count, byte_count=16):
+    return pa.array([rng.bytes(byte_count).hex() for _ in range(count)])
+
+
+COLUMNS = {
+    "random integers": lambda rng: rng.integers(-(2**63), 2**63, ROW_COUNT),
+    "few wide integers": lambda rng: rng.choice(rng.integers(2**62, size=20), ROW_COUNT),
+    "thousands of floats": lambda rng: rng.choice(rng.random(3000), ROW_COUNT),
+    "short runs": lambda rng: rng.random(ROW_COUNT // 3).repeat(3),
+    "long runs": lambda rng: rng.integers(2**40, size=ROW_COUNT // 500).repeat(500),
+    "short period": lambda rng: np.resize(rng.integers(1000, size=365), ROW_COUNT),
+    "long period": lambda rng: np.resize(rng.integers(100_000, size=5000), ROW_COUNT),
+    "sawtooth": lambda rng: np.arange(ROW_COUNT) % 24,
+    "outliers": lambda rng: (
+        rng.integers(100, size=ROW_COUNT) << 50 * (rng.random(ROW_COUNT) < 0.01)
+    ),
+    "mostly zero": lambda rng: rng.random(ROW_COUNT) * (rng.random(ROW_COUNT) < 0.05),
+    "half NaN": lambda rng: np.where(rng.random(ROW_COUNT) < 0.5, np.nan, rng.random(ROW_COUNT)),
+    "normal floats": lambda rng: rng.standard_normal(ROW_COUNT),
+    "widened float32": lambda rng: rng.standard_normal(ROW_COUNT, np.float32).astype(np.float64),
+    "whole seconds in ns": lambda rng: rng.integers(10**8, size=ROW_COUNT) * 10**9,
+    "aligned addresses": lambda rng: rng.integers(2**20, size=ROW_COUNT) << 32,
+    "sorted booleans": lambda rng: np.arange(ROW_COUNT) > 1234,
+    "rare booleans": lambda rng: rng.random(ROW_COUNT) < 0.01,
+    "source code": lambda rng: inspect.getsource(argparse).splitlines(),
+    "hex tokens": lambda rng: generate_tokens(rng, ROW_COUNT),
+    "repeated tokens": lambda rng: generate_tokens(rng, 9000).take(
+        rng.integers(9000, size=ROW_COUNT)
+    ),
+    "cyclic tokens": lambda rng: generate_tokens(rng, 2000).take(np.arange(ROW_COUNT) % 2000),
+    "URLs": lambda rng: [
+        f"https://s3.example/item/{key}?page=1" for key in rng.integers(10**9, size=ROW_COUNT)
+    ],
+    "random binary": lambda rng: [rng.bytes(100) for _ in range(3000)],
+}
+
+
+def measure_wire_bytes(blocks, effort):
+    payload = memoryview(b"".join(encoding.compress_blocks(blocks, effort)))
+    outputs = [~block for block in blocks]
+    encoding.decompress_blocks(payload, outputs)
+    assert b"".join(outputs) == b"".join(blocks)
+    return len(payload)
+
+
+@pytest.mark.parametrize("effort", range(2, encoding.MAX_EFFORT + 1))
+@pytest.mark.parametrize("name", COLUMNS)
+def test_wire_size_is_no_worse_than_ipc_with_zstd(name, effort):
+    batch = pa.record_batch({"column": COLUMNS[name](np.random.default_rng(0))})
+    # The lower efforts skip passes that save little.
+    allowance = len(batch) // 4 if effort == 2 else 0
+    wire_bytes = measure_wire_bytes(encoding.encode_batch(batch), effort)
+    ipc_bytes = len(write_ipc(batch))
+    assert wire_bytes <= 1.03 * ipc_bytes + allowance
+
+
+def test_sensor_events_shrink_with_each_effort():
+    blocks = encoding.encode_batch(generate_events(0, 0, 131_072))
+    assert sum(map(len, blocks)) / 131_072 < 25
+    for effort, max_row_bytes in enumerate([23, 17.2, 15.8, 14.3], start=1):
+        assert measure_wire_bytes(blocks, effort) / 131_072 < max_row_bytes
+
+
+def test_column_that_depends_on_an_earlier_one_is_nearly_free():
+    rng = np.random.default_rng(0)
+    keys = rng.integers(500, size=ROW_COUNT)
+    dependent = pa.array(rng.integers(2**40, size=500)[keys], mask=rng.random(ROW_COUNT) < 0.01)
+    blocks = encoding.encode_batch(pa.record_batch({"key": keys, "dependent": dependent}))
+    key_bytes = measure_wire_bytes(blocks[:1], encoding.MAX_EFFORT)
+    assert measure_wire_bytes(blocks, encoding.MAX_EFFORT) < 1.15 * key_bytes
+
+
+def test_gather_merges_and_prunes_dictionaries():
+    first = encoding.encode_column(pa.array(["a", "b", "c"] * 50))
+    second = encoding.encode_column(pa.array(["b", "d", "e"] * 50))
+    indices = np.array([0, 1, 3], np.int32)
+    [block] = encoding.gather_blocks([([first], indices), ([second], indices)])
+    assert encoding.decode_dictionary(block, pa.string()).dictionary.to_pylist() == ["a", "b", "d"]
+
+
+@pytest.mark.parametrize("selection", ["few", "scattered", "range", "long messages"])
+def test_measure_selection_predicts_the_gathered_size(selection):
+    batch = generate_events(0, 0, 131_072)
+    is_selected = {
+        "few": batch["channel"].to_numpy() < 5,
+        "scattered": batch["channel"].to_numpy() < 75,
+        "range": batch["event_id"].to_numpy() < 50_000,
+        "long messages": np.diff(np.frombuffer(batch["message"].buffers()[1], np.int32)) > 60,
+    }[selection]
+    blocks, indices = encoding.encode_batch(batch), np.flatnonzero(is_selected).astype(np.int32)
+    gathered = encoding.gather_blocks([(blocks, indices)])
+    logical_bytes, stored_bytes = encoding.measure_selection(blocks, indices)
+    assert logical_bytes == pytest.approx(batch.take(indices).nbytes, rel=0.02)
+    assert logical_bytes == pytest.approx(sum(map(encoding.get_logical_bytes, gathered)), rel=0.02)
+    assert 0.97 < stored_bytes / sum(map(len, gathered)) < 1.4
