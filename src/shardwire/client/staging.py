@@ -1,6 +1,5 @@
 """Encodes record batches and stores them as the shards of an open write."""
 
-import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -29,8 +28,8 @@ from shardwire.limits import MAX_VALUE_BYTES, check_limit
 
 Result = TypeVar("Result")
 
-# Each thread holds one extent. Threads also wait for the network, so they outnumber the cores.
-_THREAD_COUNT = min(32, max(16, 2 * len(os.sched_getaffinity(0))))
+# Each thread holds one extent and keeps one link busy. See journal/write-path.md.
+_THREAD_COUNT = 16
 # Shards of a stream of unknown length are cut between extents, so those start small.
 _MIN_STREAM_EXTENT_BYTES = 128 << 10
 # Long enough for the memory of an array that was just dropped or replaced to be freed.
