@@ -1,0 +1,57 @@
+"""Short runs against real processes and etcd. Latency is checked only by the command line."""
+
+from itertools import islice
+
+import pytest
+
+from chaos.checker import check_history
+from chaos.defects import DEFECTS
+from chaos.history import load_history
+from chaos.runner import PlatformOptions, WorkloadOptions, run_local_seed
+from chaos.schedule import FAULT_KINDS, SEQUENCES, generate_faults
+from shardwire.local.etcd import find_etcd
+
+requires_etcd = pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed")
+SMALL_WORKLOAD = {"client_count": 2, "thread_count": 2, "max_row_count": 20_000}
+
+
+def list_violations(history):
+    return [violation for violation in check_history(history) if not violation.is_timing]
+
+
+def test_schedule_depends_only_on_seed_and_covers_every_kind():
+    def list_faults(seed):
+        sequences = (generate_faults(seed, roles, FAULT_KINDS) for roles in SEQUENCES)
+        return [fault for sequence in sequences for fault in islice(sequence, 60)]
+
+    assert list_faults(1) == list_faults(1) != list_faults(2)
+    assert {fault.kind for fault in list_faults(1)} == set(FAULT_KINDS)
+
+
+@requires_etcd
+def test_seed_has_no_violation(tmp_path):
+    run_local_seed(1, tmp_path, PlatformOptions(fault_count=16), WorkloadOptions(**SMALL_WORKLOAD))
+
+    history = load_history(tmp_path)
+    assert list_violations(history) == []
+    assert sum(fault.is_triggered for fault in history.faults) >= 16
+    kinds = {operation.request.kind for operation in history.operations if operation.is_successful}
+    assert kinds >= {"pull", "create", "read", "query", "drop"}
+
+
+@requires_etcd
+def test_broken_build_is_detected(tmp_path):
+    defects = ("partial_publish", "pin_leak", "ignored_conflict", "single_copy")
+    options = PlatformOptions(
+        source_node_count=2,
+        destination_node_count=2,
+        fault_count=6,
+        kinds=("wipe",),
+        defects=defects,
+    )
+    run_local_seed(
+        2, tmp_path, options, WorkloadOptions(**SMALL_WORKLOAD, stall_timeout=3, cleanup_timeout=0)
+    )
+
+    promises = {violation.promise for violation in list_violations(load_history(tmp_path))}
+    assert promises >= {DEFECTS[name].promise for name in defects}
