@@ -1,0 +1,74 @@
+# Wire codecs
+
+## Problem
+
+On a slow link, time is bytes. Arrow IPC with zstd(1) sends 28 bytes for a sensor row, and the
+per-column entropy is 15.0. The codec must find that from the data, and cost little where there is
+nothing to find.
+
+## Decision
+
+One tANS coder in Numba works on the stored streams, whatever their column type. An effort is
+mainly a threshold: the bits per value that a pass must save. zstd runs only on streams in which a
+rolling hash or two probes find repeated sequences.
+
+Times are CPU time on a machine at load averages of 80 to 160, and vary by up to 2x between runs.
+
+## Each lever
+
+One chunk of 49,000 rows from a 7.5% slice of the sensor table; it takes about 26.5 bytes a row as
+stored.
+
+| Settings | Bytes a row | Gain |
+|---|---|---|
+| Threshold of 5.7 bits (deltas and offsets) | 22.36 | |
+| Threshold of 2 bits (adds text and float exponents) | 17.16 | 5.20 |
+| Threshold of 0.05 bits (A) | 16.58 | 0.58 |
+| A without zstd (the `site` dictionary) | 16.94 | -0.36 |
+| A with planes only | 15.91 | 0.67 |
+| A with keyed prediction only | 15.27 | 1.31 |
+
+Keyed prediction goes below the per-column entropy, because it finds that `site` and `value` depend
+on `sensor_id`. It also gains on real data that it was not designed on: see nycflights below, where
+effort 4 adds it and a higher zstd level.
+
+## Tables not tuned on
+
+Bytes a row at 30%, from the first version of the codec.
+
+| Table | IPC zstd(1) | Effort 1 | 2 | 3 | 4 |
+|---|---|---|---|---|---|
+| incompressible | 68.0 | 67.9 | 67.9 | 67.8 | 67.8 |
+| wide | 448.5 | 291.2 | 232.2 | 230.8 | 230.7 |
+| text | 134.1 | 332.3 | 128.8 | 123.3 | 119.9 |
+| high-entropy | 67.0 | 83.9 | 67.8 | 59.7 | 59.7 |
+| nulls | 13.5 | 16.6 | 10.6 | 10.5 | 10.4 |
+| skewed | 24.6 | 51.3 | 21.3 | 20.3 | 19.7 |
+| nycflights | 34.4 | 20.5 | 16.0 | 14.6 | 13.1 |
+
+Effort 1 leaves free text alone, since zstd costs 5 to 8 s/GB on it. Level 6 costs 27 s/GB.
+
+## What failed
+
+A test of 23 single columns against IPC with zstd(1) found four on which the first version lost:
+
+| Column | First version, bytes | IPC | Fix |
+|---|---|---|---|
+| float32 widened to float64 | 208,517 | 137,808 | Divide by the common factor |
+| Integers with 32 low zero bits | 195,079 | 106,448 | The same |
+| Integers with period 5,000 | 63,814 | 15,176 | Two probes over the whole stream |
+| Strings with period 2,000 | 480,144 | 113,424 | The same |
+
+All 23 are now at most 3% above IPC at efforts 3 and 4; effort 2 may add 2 bits a row.
+
+zstd as a Huffman coder (`hash_log=6, min_match=7`) took 10.5 to 15.7 ns a row to encode the
+`message` suffixes and 5.2 to 6.3 to decode them. tANS took about 17 and 11. It was not adopted,
+because it needs a Python call and a GIL release per stream. It remains the clearest way to make
+effort 2 cheaper on narrow tables.
+
+Transposing text into planes string by string took 15.0 ns a string. Going plane by plane over a
+shrinking list of strings, with no branch on their lengths, takes 7.4.
+
+Fuzzing found one defect: an integer block with a nonzero exponent passed validation, and then
+failed in a gather. A run with 60 seeds (121,500 mutated blocks and 266,400 mutated payloads, each
+next to a guard page) found no others.
