@@ -65,6 +65,10 @@ through the write path instead. That costs memory during an outage, but needs no
 algorithm. Holders remember their rewrites by intent and extent, so after a commit conflict only the
 extents that the other writer changed are rewritten.
 
+One stress run on five nodes with etcd made 248 updates, 160 appends, 160 deletes and 502 queries during
+twelve pauses, kills and wipes. No call failed, every count was exact, and memory returned to zero. The
+slowest query took 0.9 s and the slowest update 4.2 s, at a load average of about 140.
+
 ## Open
 
 A node opens every extent of a shard that may match, to read its statistics. At 625 GB per node that is

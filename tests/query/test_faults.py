@@ -1,6 +1,5 @@
 """Queries, updates and deletes with failed nodes and exhausted memory."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -8,6 +7,7 @@ import pyarrow as pa
 import pytest
 
 import shardwire
+from tests.arrays.helpers import wait_until
 
 NODE_COUNT = 4
 # Three extents per shard, whose second copies are on different nodes.
@@ -33,13 +33,6 @@ def write_rows(client, replicas=None):
 def query_totals(client):
     result = client.query("SELECT count(id), sum(id * value) FROM numbers")
     return [column[0].as_py() for column in result]
-
-
-def wait_until(condition, timeout=60):
-    deadline = time.monotonic() + timeout
-    while not (is_satisfied := condition()) and time.monotonic() < deadline:
-        time.sleep(0.1)
-    return is_satisfied
 
 
 def get_used_bytes(client):
@@ -98,7 +91,7 @@ def test_update_shares_unchanged_blocks_and_frees_the_rest(cluster):
     # The retired version is still stored, so a copy of the noise column would exceed this.
     assert get_used_bytes(client) - empty_bytes < 1.5 * array_bytes
     client.drop("numbers")
-    assert wait_until(lambda: get_used_bytes(client) == empty_bytes)
+    wait_until(lambda: get_used_bytes(client) == empty_bytes)
 
 
 def test_slow_query_pins_its_version_and_waits_for_the_only_holder(cluster):
@@ -108,11 +101,11 @@ def test_slow_query_pins_its_version_and_waits_for_the_only_holder(cluster):
 
     with ThreadPoolExecutor(1) as pool:
         totals = pool.submit(query_totals, client)
-        assert wait_until(lambda: client.get_status().pin_count == 1)
+        wait_until(lambda: client.get_status().pin_count == 1)
         node.resume()
 
     assert totals.result() == [len(ids), ids @ values]
-    assert wait_until(lambda: client.get_status().pin_count == 0)
+    wait_until(lambda: client.get_status().pin_count == 0)
 
 
 def test_query_past_its_memory_limit_fails_and_releases_its_memory(cluster):
