@@ -82,6 +82,7 @@ class LocalPlatform:
         self.core_count = _require_positive("core_count", core_count)
         self.network: ShapedNetwork | None = None
         self._tls = tls
+        self._poll_interval_scale = resources.choose_poll_interval_scale(sum(clusters.values()))
         self._clusters: dict[str, _Cluster] = {}
         self._loopback_hosts = iter(resources.choose_loopback_subnet().hosts())
         self._resources = ExitStack()
@@ -235,6 +236,7 @@ class LocalPlatform:
             failure_domain=f"node-{index}",
             memory_bytes=self.node_memory_bytes,
             core_count=self.core_count,
+            poll_interval_scale=self._poll_interval_scale,
             store_directory=str(self.store_directory / f"{cluster.name}-{index}"),
             state_directory=str(cluster.directory / f"node-{index}"),
             tls=self._tls,

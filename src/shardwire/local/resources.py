@@ -35,6 +35,11 @@ def choose_core_count(node_count: int) -> int:
     return min(core_count, max(2, core_count // node_count))
 
 
+def choose_poll_interval_scale(node_count: int) -> float:
+    """Lengthen polling intervals above 8 nodes per core, where polling starves bulk threads."""
+    return max(1.0, node_count / (8 * len(os.sched_getaffinity(0))))
+
+
 def reserve_port() -> socket.socket:
     """Bind a port, which the kernel assigns to no other socket until the result is closed.
 
