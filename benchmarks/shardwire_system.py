@@ -139,17 +139,20 @@ class ShardwireSystem:
         return self._details.result()
 
     def verify_result(self, oracle: Oracle) -> list[int]:
+        return self.verify_array(self._result_name, oracle)
+
+    def verify_array(self, name: str, oracle: Oracle) -> list[int]:
         network = self.topology.network
         link_mbit = network.link_mbit
         network.set_link_rate(None)
-        shards = self._destination.describe(self._result_name).shards
+        shards = self._destination.describe(name).shards
         profile_path = self._platform.get_profile_path(DESTINATION_CLUSTER)
         digests = self._pool.map(
-            partial(compute_shard_digests, profile_path, self._result_name),
+            partial(compute_shard_digests, profile_path, name),
             range(len(shards)),
             [oracle.locate_rows(shard.start, shard.stop) for shard in shards],
         )
         oracle.check_digests(list(chain(*digests)))
-        self._destination.drop(self._result_name)
+        self._destination.drop(name)
         network.set_link_rate(link_mbit)
         return [shard.logical_bytes for shard in shards]

@@ -103,7 +103,7 @@ class TransferCommands:
         """Start copying a slice of the source's array, and return once its snapshot is pinned.
 
         Repeating the call with the same transfer_id joins the transfer, or retries a failed one
-        on its original snapshot.
+        on its original snapshot. Weights in `partition` divide the rows.
         """
         spec = _build_spec(
             source_cluster, source_array, name, columns, where, partition, replicas, replace

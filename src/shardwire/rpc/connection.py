@@ -26,7 +26,9 @@ class Connection:
         """Bound the bytes that the other end has in flight. None removes the bound."""
         # Buffer autotuning can raise the clamp, so an unchanged limit is also set again.
         if byte_count is not None or self._has_window_limit:
-            clamp = min(byte_count or _MAX_WINDOW_BYTES, _MAX_WINDOW_BYTES)
+            # Loss recovery without a timeout needs several segments in flight.
+            minimum = 4 * self.stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+            clamp = min(max(byte_count or _MAX_WINDOW_BYTES, minimum), _MAX_WINDOW_BYTES)
             self.stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, clamp)
         self._has_window_limit = byte_count is not None
 

@@ -1,7 +1,7 @@
 """The calling side of a scan: list a shard's pieces, and fetch verified chunks."""
 
 import time
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -106,16 +106,17 @@ def list_pieces(
     *,
     start: int = 0,
     stop: int | None = None,
-    suspects: Collection[int] = (),
+    suspects: set[int] | None = None,
     failure_count: int = 0,
 ) -> tuple[Piece, ...]:
     """List the shard's selected rows [start, stop), trying each manifest holder once.
 
+    Nodes in `suspects` are tried last, and nodes that do not answer are added to it.
     `failure_count` is the number of earlier calls that raised DataUnavailableError.
     """
     if shard.shard.manifest_id is None:
         return ()
-    unreachable = set(suspects)
+    unreachable = set() if suspects is None else suspects
     causes = []
     holders = [node for node in shard.shard.manifest_holders if node in addresses]
     for node in sorted(holders, key=unreachable.__contains__):

@@ -51,7 +51,7 @@ def assign_parts(
     if not any(weights):
         raise DataUnavailableError("no destination node with a positive weight is reachable")
     row_counts = [run.row_count for run in runs]
-    costs = row_counts if partition == "rows" else [run.logical_bytes for run in runs]
+    costs = [run.logical_bytes for run in runs] if partition == "bytes" else row_counts
     run_offsets = [0, *accumulate(row_counts)]
 
     def estimate_stored_bytes(start: int, stop: int) -> int:

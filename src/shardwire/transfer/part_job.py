@@ -109,7 +109,9 @@ class PartJob:
         fetch = self._scheduler.start_fetch(now, self._tuner.get_chunk_bytes())
         if fetch is None:
             return False
-        stream = self._streams[fetch] = _Stream(CallHandle(), now)
+        stream = self._streams[fetch] = _Stream(
+            CallHandle(receive_window_bytes=self._tuner.window_bytes), now
+        )
         self._peak_stream_count = max(self._peak_stream_count, len(self._streams))
         self._pool.executor.submit(self._run_fetch, self._scheduler, fetch, stream.handle)
         return True
@@ -162,7 +164,7 @@ class PartJob:
                 source.shard,
                 start=source.start,
                 stop=source.stop,
-                suspects=self.request.suspects,
+                suspects=set(self.request.suspects),
                 failure_count=failure_count,
             )
             row_count, expected = sum(map(get_piece_row_count, pieces)), source.stop - source.start
@@ -270,8 +272,9 @@ def _build_sample(chunk: Chunk) -> ChunkSample:
         effort=header.effort,
         wire_bytes=chunk.wire_bytes,
         stored_bytes=sum(header.block_sizes),
+        header_seconds=chunk.header_seconds,
         round_trip_seconds=max(0.0, chunk.header_seconds - service_seconds),
         compute_seconds=header.compute_seconds + chunk.decode_seconds,
-        receive_seconds=header.queue_seconds + chunk.receive_seconds,
+        link_seconds=header.queue_seconds + chunk.receive_seconds,
         total_seconds=chunk.header_seconds + chunk.receive_seconds + chunk.decode_seconds,
     )

@@ -13,6 +13,7 @@ from shardwire.scan.pieces import get_piece_row_count, slice_piece
 
 _SUSPICION_SECONDS = 10.0
 _RETRY_SECONDS = 0.2
+_TAIL_CHUNK_COUNT = 6
 # A split repeats the filter and the extent's dictionaries, so a small excess is kept whole.
 _SPLIT_FACTOR = 1.5
 # Sending this much costs about ten times the CPU of the TLS handshake that a new holder needs.
@@ -100,11 +101,14 @@ class ChunkScheduler:
     ) -> None:
         """is_sender_bound says that the owners' links alone cannot fill the receivers' links."""
         self.remaining_row_count = sum(task.stop - task.start for task in tasks)
+        self._pending_bytes = 0
         self._holders = {node: _Holder() for task in tasks for node in task.piece.holders}
         for task in reversed(tasks):
             self._enqueue_task(task)
+        owners = {task.piece.holders[0] for task in tasks}
+        is_scattered = len(self._holders.keys() - owners) > 1
+        self._busy_owners = owners if is_sender_bound and is_scattered else set()
         if not is_sender_bound:
-            owners = {task.piece.holders[0] for task in tasks}
             for node in self._holders.keys() - owners:
                 holder = self._holders[node]
                 holder.is_standby = holder.backlog_bytes < _MIN_OPTIONAL_HOLDER_BYTES
@@ -113,7 +117,7 @@ class ChunkScheduler:
 
     def start_fetch(self, now: float, chunk_bytes: int) -> Fetch | None:
         """Choose about chunk_bytes of stored data from the least loaded holder."""
-        node = self._choose_holder(now)
+        node = self._choose_holder(now, self._pending_bytes < _TAIL_CHUNK_COUNT * chunk_bytes)
         if node is None:
             return None
         holder = self._holders[node]
@@ -167,7 +171,7 @@ class ChunkScheduler:
             if task.is_pending:
                 self._enqueue_task(task)
 
-    def _choose_holder(self, now: float) -> int | None:
+    def _choose_holder(self, now: float, is_tail: bool) -> int | None:
         ranks = []
         for node, holder in self._holders.items():
             while holder.queue and not _can_take(holder.queue[0], node):
@@ -179,7 +183,9 @@ class ChunkScheduler:
                 and not (is_suspect and holder.fetch_count)
             ):
                 load = (holder.fetch_count, -holder.backlog_bytes)
-                ranks.append((is_suspect, holder.is_standby, load, node))
+                # Several receivers share a busy owner's link, so its chunk would finish last.
+                is_standby = holder.is_standby or (is_tail and node in self._busy_owners)
+                ranks.append((is_suspect, is_standby, load, node))
         return min(ranks)[-1] if ranks else None
 
     def _enqueue_task(self, task: Task) -> None:
@@ -189,6 +195,7 @@ class ChunkScheduler:
                 self._holders[node].queue.appendleft(task)
 
     def _add_backlog(self, task: Task, sign: int) -> None:
+        self._pending_bytes += sign * task.piece.stored_bytes
         for node in task.piece.holders:
             self._holders[node].backlog_bytes += sign * task.piece.stored_bytes
 

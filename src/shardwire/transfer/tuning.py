@@ -1,19 +1,29 @@
-"""Adapts chunk size, compression effort and hedge delays to measurements. It does no I/O."""
+"""Adapts chunk size, receive window, compression effort and hedge delays. It does no I/O."""
 
+import math
 from collections import deque
 from dataclasses import dataclass
 
-_MIN_CHUNK_WIRE_BYTES = 256 << 10
-_MAX_CHUNK_STORED_BYTES = 6 << 20
+# Each chunk carries its own dictionaries and entropy tables, so smaller ones compress worse.
+_MIN_CHUNK_BYTES = 2 << 20
+_MAX_CHUNK_BYTES = 8 << 20
+_TARGET_CHUNK_SECONDS = 0.05
+_CHUNK_ROUND_TRIP_COUNT = 6
 # The queueing delay that a receiver's bytes in flight may add to its control traffic.
-_TARGET_QUEUE_SECONDS = 0.06
-_RATE_SAMPLE_COUNT = 16
-_SMOOTHING = 0.25
+_TARGET_QUEUE_SECONDS = 0.01
+_WINDOW_ROUND_TRIP_COUNT = 4
+_INITIAL_WINDOW_BYTES = 128 << 10
+# Fixed costs dominate a smaller chunk, so it says nothing about the link.
+_MIN_SAMPLE_BYTES = 64 << 10
+_SAMPLE_COUNT = 4
 _MIN_SILENCE_SECONDS = 0.5
-_MIN_DURATION_SECONDS = 1.5
-_HEDGE_FACTOR = 5
-_RAISE_EFFORT_RATIO = 6.0
-_LOWER_EFFORT_RATIO = 1.0
+_MIN_DURATION_SECONDS = 2.0
+_HEDGE_FACTOR = 4
+# Bounds on link time over compute time. One more effort level costs about _EFFORT_COST_FACTOR.
+_RAISE_EFFORT_RATIO = 5.0
+_LOWER_EFFORT_RATIO = 2.0
+_EFFORT_COST_FACTOR = 1.7
+_INITIAL_EFFORT = 2
 
 
 @dataclass(frozen=True)
@@ -21,10 +31,12 @@ class ChunkSample:
     effort: int
     wire_bytes: int
     stored_bytes: int
+    header_seconds: float
     round_trip_seconds: float
     # Wall time in the sender's and receiver's kernels, including waits for a core.
     compute_seconds: float
-    receive_seconds: float
+    # Time for the payload to arrive, including the sender's bandwidth cap.
+    link_seconds: float
     total_seconds: float
 
 
@@ -32,48 +44,55 @@ class LinkTuner:
     """One receiver's view of the path from one source cluster."""
 
     def __init__(self, max_effort: int) -> None:
-        self.effort = min(2, max_effort)
+        self.effort = _INITIAL_EFFORT
+        # The stored size of the next chunk, and the bytes that its stream may have in flight.
+        self.chunk_bytes = _MIN_CHUNK_BYTES
+        self.window_bytes = _INITIAL_WINDOW_BYTES
         self._max_effort = max_effort
-        self._samples: deque[ChunkSample] = deque(maxlen=_RATE_SAMPLE_COUNT)
+        self._samples: deque[ChunkSample] = deque(maxlen=_SAMPLE_COUNT)
         self._effort_samples: list[ChunkSample] = []
-        self._chunk_seconds = 0.0
+        self._round_trip_seconds = math.inf
 
     def record_chunk(self, sample: ChunkSample) -> None:
-        self._chunk_seconds += _SMOOTHING * (sample.total_seconds - self._chunk_seconds)
-        if sample.wire_bytes < _MIN_CHUNK_WIRE_BYTES // 4:
-            # Fixed costs dominate a small chunk, so it says nothing about the link.
+        # The minimum excludes queueing, which would otherwise enlarge the window that caused it.
+        self._round_trip_seconds = min(self._round_trip_seconds, sample.round_trip_seconds)
+        if sample.wire_bytes < _MIN_SAMPLE_BYTES:
             return
         self._samples.append(sample)
+        self._adjust_sizes()
         if sample.effort == self.effort:
             self._effort_samples.append(sample)
-        if len(self._effort_samples) >= 3:
+        if len(self._effort_samples) == _SAMPLE_COUNT - 1:
             self._adjust_effort()
 
-    def get_chunk_bytes(self) -> int:
-        """Return the stored size of the next chunk."""
-        if not self._samples:
-            return 2 * _MIN_CHUNK_WIRE_BYTES
-        wire_bytes = sum(sample.wire_bytes for sample in self._samples)
-        stream_rate = wire_bytes / sum(sample.total_seconds for sample in self._samples)
-        round_trip = min(sample.round_trip_seconds for sample in self._samples)
-        compute = sum(sample.compute_seconds for sample in self._samples) / len(self._samples)
-        # A chunk occupies the network only outside its compute time.
-        chunk_wire_bytes = stream_rate * (_TARGET_QUEUE_SECONDS + 3 * round_trip + compute)
-        expansion = sum(sample.stored_bytes for sample in self._samples) / wire_bytes
-        chunk_bytes = max(chunk_wire_bytes, _MIN_CHUNK_WIRE_BYTES) * expansion
-        return int(min(chunk_bytes, _MAX_CHUNK_STORED_BYTES))
-
     def should_hedge(self, silent_seconds: float, elapsed_seconds: float) -> bool:
-        return silent_seconds > max(
-            _MIN_SILENCE_SECONDS, 2 * self._chunk_seconds
-        ) or elapsed_seconds > max(_MIN_DURATION_SECONDS, _HEDGE_FACTOR * self._chunk_seconds)
+        latency = max((sample.header_seconds for sample in self._samples), default=0.0)
+        duration = max((sample.total_seconds for sample in self._samples), default=math.inf)
+        is_silent = silent_seconds > max(_MIN_SILENCE_SECONDS, _HEDGE_FACTOR * latency)
+        return is_silent or elapsed_seconds > max(_MIN_DURATION_SECONDS, _HEDGE_FACTOR * duration)
+
+    def _adjust_sizes(self) -> None:
+        link_seconds = sum(sample.link_seconds for sample in self._samples)
+        wire_rate = sum(sample.wire_bytes for sample in self._samples) / link_seconds
+        stored_rate = sum(sample.stored_bytes for sample in self._samples) / link_seconds
+        round_trip = self._round_trip_seconds
+        window_seconds = _TARGET_QUEUE_SECONDS + _WINDOW_ROUND_TRIP_COUNT * round_trip
+        chunk_seconds = _TARGET_CHUNK_SECONDS + _CHUNK_ROUND_TRIP_COUNT * round_trip
+        self.window_bytes = math.ceil(wire_rate * window_seconds)
+        self.chunk_bytes = min(
+            max(int(stored_rate * chunk_seconds), _MIN_CHUNK_BYTES), _MAX_CHUNK_BYTES
+        )
 
     def _adjust_effort(self) -> None:
         """Requests accumulate at the bottleneck, so the stage with more wall time is the limit."""
-        link_seconds = sum(sample.receive_seconds for sample in self._effort_samples)
+        link_seconds = sum(sample.link_seconds for sample in self._effort_samples)
         compute_seconds = sum(sample.compute_seconds for sample in self._effort_samples)
-        if link_seconds > _RAISE_EFFORT_RATIO * compute_seconds:
-            self.effort = min(self.effort + 1, self._max_effort)
-        elif link_seconds < _LOWER_EFFORT_RATIO * compute_seconds:
-            self.effort = max(self.effort - 1, 0)
         self._effort_samples.clear()
+        while (
+            self.effort < self._max_effort and link_seconds > _RAISE_EFFORT_RATIO * compute_seconds
+        ):
+            self.effort += 1
+            compute_seconds *= _EFFORT_COST_FACTOR
+        while self.effort > 0 and link_seconds < _LOWER_EFFORT_RATIO * compute_seconds:
+            self.effort -= 1
+            compute_seconds /= _EFFORT_COST_FACTOR
