@@ -84,6 +84,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     # False leaves bulk data unencrypted. Every connection still authenticates with TLS.
     tls: bool = True
     log_level: Literal["debug", "info", "warning", "error"] = "info"
+    # Multiplies the heartbeat and catalog polling intervals, for machines with many nodes per core.
+    poll_interval_scale: Annotated[float, Meta(ge=1)] = 1.0
     catalog: CatalogConfig
     credentials: CredentialsConfig
     peers: tuple[PeerConfig, ...] = ()

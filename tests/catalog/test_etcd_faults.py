@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from shardwire.catalog import Entry
+from shardwire.catalog.adaptive_timeout import AdaptiveTimeout
 from shardwire.catalog.etcd_gateway import EtcdGateway
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
 
@@ -44,7 +45,7 @@ async def test_commit_with_a_lost_response_applies_once(harness, catalog, monkey
         entries.append(await other.get("key"))
         await other.transact({}, {"key": b"later"})
 
-    monkeypatch.setattr("shardwire.catalog.etcd_gateway._HEDGE_DELAY_SECONDS", 60)
+    monkeypatch.setattr(AdaptiveTimeout, "seconds", 60)
     intercept_next_request(monkeypatch, deliver_and_overwrite)
     revision = await catalog.transact({}, {"key": b"earlier"})
 

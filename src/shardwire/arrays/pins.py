@@ -82,6 +82,9 @@ async def acquire_pin(
             # The pointer may have moved on since the first read.
             missing_version_id = pin.version_id
             continue
+        if retirement is not None and existing is None and version_id is None:
+            # Collection may have pruned a retired version to the rows that its pins select.
+            continue
         write_pin = Transaction(
             {
                 pin_key: existing.revision if existing else ABSENT,

@@ -3,17 +3,23 @@
 import asyncio
 import random
 import ssl
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 import aiohttp
 
+from shardwire.catalog.adaptive_timeout import AdaptiveTimeout
 from shardwire.catalog.backend import REQUEST_TIMEOUT_SECONDS
 from shardwire.errors import CatalogUnavailableError
 
 # A paused member accepts connections and never answers, so silence triggers another attempt.
 # Earlier attempts stay open: a cluster that is merely slow still answers before the deadline.
-_HEDGE_DELAY_SECONDS = 0.25
+_MIN_HEDGE_DELAY_SECONDS = 0.25
+_MAX_HEDGE_DELAY_SECONDS = 1.2
+# Attempts outlive their request. Cancelling one would close its connection, and the resulting
+# TLS handshakes keep an overloaded cluster overloaded.
+_ATTEMPT_TIMEOUT_SECONDS = 4.0
 _RETRY_DELAY_SECONDS = 0.05
 # Requests wait for an election, but not once an outage has outlasted one. This is just long
 # enough to try each of three members, and lets a client hear from three nodes within 2 s.
@@ -39,11 +45,14 @@ class EtcdGateway:
     def __init__(self, endpoints: Sequence[str], ssl_context: ssl.SSLContext | None) -> None:
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
         self._preferred_index = random.randrange(len(endpoints))
+        self._hedge_delay = AdaptiveTimeout(_MIN_HEDGE_DELAY_SECONDS, _MAX_HEDGE_DELAY_SECONDS)
+        self._open_attempts: set[asyncio.Task[bytes | None]] = set()
         # When the first request after the latest response started.
         self._silence_start_time: float | None = None
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=ssl_context or True, limit=0, limit_per_host=32),
             headers=_HEADERS,
+            timeout=aiohttp.ClientTimeout(_ATTEMPT_TIMEOUT_SECONDS),
             cookie_jar=aiohttp.DummyCookieJar(),
         )
 
@@ -64,7 +73,7 @@ class EtcdGateway:
                     attempt = self._post(self._endpoints[index], request, failures)
                     attempts[asyncio.create_task(attempt)] = index
                     index = (index + 1) % len(self._endpoints)
-                    next_attempt_time = now + _HEDGE_DELAY_SECONDS
+                    next_attempt_time = now + self._hedge_delay.seconds
                 timeout = min(next_attempt_time, request.deadline) - now
                 if not attempts:
                     await asyncio.sleep(timeout)
@@ -75,6 +84,7 @@ class EtcdGateway:
                 for task in finished:
                     endpoint_index = attempts.pop(task)
                     if (body := task.result()) is not None:
+                        request.unresolved_count -= 1
                         self._preferred_index = endpoint_index
                         self._silence_start_time = None
                         return body
@@ -83,7 +93,8 @@ class EtcdGateway:
                     next_attempt_time = min(next_attempt_time, now + _RETRY_DELAY_SECONDS)
         finally:
             for task in attempts:
-                task.cancel()
+                self._open_attempts.add(task)
+                task.add_done_callback(self._open_attempts.discard)
         details = "; ".join(f"{endpoint}: {reason}" for endpoint, reason in failures.items())
         raise CatalogUnavailableError(f"the etcd catalog is unavailable ({details})")
 
@@ -97,6 +108,7 @@ class EtcdGateway:
         """Return the response body, or None after recording the reason in `failures`."""
         failures.setdefault(endpoint, _NO_RESPONSE)
         request.unresolved_count += 1
+        start_time = time.monotonic()
         try:
             async with self._session.post(f"{endpoint}/v3/kv/txn", data=request.body) as response:
                 body = await response.read()
@@ -105,12 +117,15 @@ class EtcdGateway:
                 request.unresolved_count -= 1
             failures[endpoint] = repr(error.__cause__ or error)
             return None
-        if response.ok or any(refusal in body for refusal in _REFUSALS):
+        if not response.ok and any(refusal in body for refusal in _REFUSALS):
             request.unresolved_count -= 1
         if response.ok:
+            self._hedge_delay.record_latency(time.monotonic() - start_time)
             return body
         failures[endpoint] = f"HTTP {response.status} {body[:120].decode(errors='replace')}"
         return None
 
     async def close(self) -> None:
+        for task in self._open_attempts:
+            task.cancel()
         await self._session.close()

@@ -47,8 +47,11 @@ def _start_failure_detection(context: ControlContext) -> None:
     context.server.register(
         messages.PROBE_NODE, lambda request, _: detector.ping_node(request.address)
     )
-    context.start_task(run_periodically(detector.probe_successors, PROBE_INTERVAL_SECONDS))
-    context.start_task(run_periodically(detector.maintain_registration, _REFRESH_INTERVAL_SECONDS))
+    scale = context.config.poll_interval_scale
+    context.start_task(run_periodically(detector.probe_successors, scale * PROBE_INTERVAL_SECONDS))
+    context.start_task(
+        run_periodically(detector.maintain_registration, scale * _REFRESH_INTERVAL_SECONDS)
+    )
 
 
 def _start_expiry(context: ControlContext) -> None:

@@ -10,6 +10,7 @@ import random
 import time
 from collections.abc import Sequence
 
+from shardwire.catalog.adaptive_timeout import AdaptiveTimeout
 from shardwire.cluster.members import Member
 from shardwire.cluster.messages import PING, PROBE_NODE, ProbeRequest
 from shardwire.context import ControlContext
@@ -20,8 +21,9 @@ from shardwire.rpc.endpoint import Empty
 logger = logging.getLogger(__name__)
 
 PROBE_INTERVAL_SECONDS = 0.5
-PROBE_TIMEOUT_SECONDS = 0.7
-_MAX_PROBE_WIDTH = 64
+_MIN_TIMEOUT_SECONDS = 0.7
+_MAX_TIMEOUT_SECONDS = 5.0
+_MAX_PROBE_WIDTH = 32
 _MAX_FAILED_REJOIN_COUNT = 15
 
 
@@ -37,14 +39,18 @@ class FailureDetector:
     def __init__(self, context: ControlContext) -> None:
         self._address = context.config.address
         self._membership = context.membership
-        self._rpc = context.rpc
+        self._context = context
+        self._timeout = AdaptiveTimeout(_MIN_TIMEOUT_SECONDS, _MAX_TIMEOUT_SECONDS)
         self._probe_width = 1
         self._failed_rejoin_count = 0
         self._successors: list[Member] = []
         self._successors_revision = -1
 
     async def ping_node(self, address: NodeAddress) -> Empty:
-        return await self._rpc.call_control(address, PING, Empty(), timeout=PROBE_TIMEOUT_SECONDS)
+        start_time = time.monotonic()
+        await self._context.rpc.call_control(address, PING, Empty(), timeout=_MAX_TIMEOUT_SECONDS)
+        self._timeout.record_latency(time.monotonic() - start_time)
+        return Empty()
 
     async def probe_successors(self) -> None:
         membership = self._membership
@@ -58,7 +64,7 @@ class FailureDetector:
         targets = self._successors[: self._probe_width]
         failures = await asyncio.gather(*map(self._probe_member, targets))
         # Adjacent nodes fail together when a rack does, so a failure widens the next round.
-        self._probe_width = min(8 * self._probe_width, _MAX_PROBE_WIDTH) if any(failures) else 1
+        self._probe_width = min(2 * self._probe_width, _MAX_PROBE_WIDTH) if any(failures) else 1
         if any(failures):
             await membership.refresh()
 
@@ -87,27 +93,33 @@ class FailureDetector:
             return False
         candidates = [other for other in self._successors if other.node != member.node]
         witnesses = [None, *random.sample(candidates, min(1, len(candidates)))]
-        start_time = time.monotonic()
+        start_time, timeout = time.monotonic(), self._timeout.seconds
         results = await asyncio.gather(
             *(self._is_reachable(member.address, witness) for witness in witnesses)
         )
-        # If this process was paused or starved, its timeouts say nothing about the member.
-        if any(results) or time.monotonic() - start_time > 1.5 * PROBE_TIMEOUT_SECONDS:
+        # A timeout is no evidence if this process was paused, or if a late answer has arrived.
+        if (
+            any(results)
+            or max(time.monotonic() - start_time, self._timeout.seconds) > 1.2 * timeout
+        ):
             return False
         await self._membership.report_failure(member)
         logger.warning("node %d does not answer heartbeats", member.node)
         return True
 
     async def _is_reachable(self, address: NodeAddress, witness: Member | None = None) -> bool:
+        # The probe outlives the wait: its late answer raises the timeout and keeps its connection.
+        probe = self._context.start_task(self._send_probe(address, witness))
+        await asyncio.wait([probe], timeout=self._timeout.seconds)
+        return probe.done() and probe.result()
+
+    async def _send_probe(self, address: NodeAddress, witness: Member | None) -> bool:
         try:
             if witness is None:
                 await self.ping_node(address)
             else:
-                await self._rpc.call_control(
-                    witness.address,
-                    PROBE_NODE,
-                    ProbeRequest(address),
-                    timeout=PROBE_TIMEOUT_SECONDS,
+                await self._context.rpc.call_control(
+                    witness.address, PROBE_NODE, ProbeRequest(address), timeout=_MAX_TIMEOUT_SECONDS
                 )
         except (NodeUnreachableError, OverloadedError) as error:
             return isinstance(error, OverloadedError)

@@ -38,9 +38,8 @@ class ProbeRequest(Struct, frozen=True):
 class UsageRequest(Struct, frozen=True):
     # The callee refreshes its view if that is older.
     membership_revision: int
-    # Further nodes that the callee asks on the caller's behalf, within `timeout` seconds.
+    # Further nodes that the callee asks on the caller's behalf.
     relayed: list[NodeAddress]
-    timeout: float
 
 
 class UsageReport(Struct, frozen=True):

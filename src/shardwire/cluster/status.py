@@ -23,11 +23,16 @@ from shardwire.maintenance.repair import measure_under_replicated_bytes
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Empty
 
-_USAGE_TIMEOUT_SECONDS = 1.5
-# A relay answers before its caller gives up, even if one of its own nodes is silent.
-_RELAY_TIMEOUT_SHARE = 0.8
+_CALL_TIMEOUT_SECONDS = 10.0
+# A node counts as silent only if it is also much slower than the nodes that did answer.
+# A fixed timeout would report every node of an overloaded cluster as dead.
+_STRAGGLER_FACTOR = 2
+_MIN_WAIT_SECONDS = 0.7
+_MIN_RELAY_WAIT_SECONDS = 0.3
 # Larger clusters are asked through relays, which bounds the connections of each node.
 _MAX_FAN_OUT = 32
+
+_Usage = dict[int, NodeUsage]
 
 
 async def collect_status(context: ControlContext) -> ClusterStatus:
@@ -35,7 +40,7 @@ async def collect_status(context: ControlContext) -> ClusterStatus:
     members = context.membership.list_members()
     addresses = [member.address for member in members if member.is_alive]
     usage, pins = await asyncio.gather(
-        _collect_usage(context, addresses, _USAGE_TIMEOUT_SECONDS),
+        _collect_usage(context, addresses),
         context.catalog.list_prefix(PIN_PREFIX, keys_only=True),
     )
     missing_bytes = {node: node_usage.missing_bytes for node, node_usage in usage.items()}
@@ -61,14 +66,15 @@ async def collect_status(context: ControlContext) -> ClusterStatus:
 async def report_usage(context: ControlContext, request: UsageRequest) -> UsageReport:
     if context.membership.revision < request.membership_revision:
         await context.membership.refresh()
-    missing_bytes, local_usage, usage = await asyncio.gather(
-        get_missing_bytes(context),
-        fetch_worker_usage(context, request.timeout),
-        _collect_usage(context, request.relayed, request.timeout),
-    )
-    if local_usage is not None:
-        usage[context.config.node] = replace(local_usage, missing_bytes=missing_bytes)
-    return UsageReport(usage)
+
+    async def fetch_local_usage() -> _Usage:
+        missing_bytes, usage = await asyncio.gather(
+            get_missing_bytes(context), fetch_worker_usage(context, _CALL_TIMEOUT_SECONDS)
+        )
+        return {context.config.node: replace(usage, missing_bytes=missing_bytes)} if usage else {}
+
+    calls = [context.start_task(fetch_local_usage()), *_start_calls(context, request.relayed)]
+    return UsageReport(await _wait_for_calls(calls, _MIN_RELAY_WAIT_SECONDS))
 
 
 async def fetch_worker_usage(context: ControlContext, timeout: float) -> NodeUsage | None:
@@ -80,32 +86,48 @@ async def fetch_worker_usage(context: ControlContext, timeout: float) -> NodeUsa
         return None
 
 
-async def _collect_usage(
-    context: ControlContext, addresses: Sequence[NodeAddress], timeout: float
-) -> dict[int, NodeUsage]:
-    groups = [addresses[start::_MAX_FAN_OUT] for start in range(min(len(addresses), _MAX_FAN_OUT))]
-    reports = await asyncio.gather(*(_collect_group(context, group, timeout) for group in groups))
-    return {node: usage for report in reports for node, usage in report.items()}
+async def _collect_usage(context: ControlContext, addresses: Sequence[NodeAddress]) -> _Usage:
+    # This node is asked directly, so that one answer arrives even if all relays are silent.
+    others = [address for address in addresses if address.node != context.config.node]
+    calls = _start_calls(context, [context.config.address]) + _start_calls(context, others)
+    usage = await _wait_for_calls(calls, _MIN_WAIT_SECONDS)
+    # A silent relay must not make its whole group look dead.
+    for address in others:
+        if address.node not in usage:
+            calls += _start_calls(context, [address])
+    return await _wait_for_calls(calls, _MIN_WAIT_SECONDS)
 
 
-async def _collect_group(
-    context: ControlContext, group: Sequence[NodeAddress], timeout: float
-) -> dict[int, NodeUsage]:
-    relay, *relayed = group
-    deadline = time.monotonic() + timeout
-    request = UsageRequest(context.membership.revision, relayed, timeout * _RELAY_TIMEOUT_SHARE)
-
-    async def call_relay() -> dict[int, NodeUsage]:
+def _start_calls(
+    context: ControlContext, addresses: Sequence[NodeAddress]
+) -> list[asyncio.Task[_Usage]]:
+    async def call_relay(relay: NodeAddress, *relayed: NodeAddress) -> _Usage:
+        request = UsageRequest(context.membership.revision, list(relayed))
         try:
-            report = await context.rpc.call_control(relay, COLLECT_USAGE, request, timeout=timeout)
+            report = await context.rpc.call_control(
+                relay, COLLECT_USAGE, request, timeout=_CALL_TIMEOUT_SECONDS
+            )
         except DataUnavailableError:
             return {}
         return report.nodes
 
-    relay_call = context.start_task(call_relay())
-    await asyncio.wait([relay_call], timeout=timeout / 2)
-    if relay_call.done() and relay_call.result():
-        return relay_call.result()
-    # A silent relay must not make its whole group look dead.
-    usage = await _collect_usage(context, relayed, max(deadline - time.monotonic(), timeout / 4))
-    return usage | await relay_call
+    return [
+        context.start_task(call_relay(*addresses[start::_MAX_FAN_OUT]))
+        for start in range(min(len(addresses), _MAX_FAN_OUT))
+    ]
+
+
+async def _wait_for_calls(calls: Sequence[asyncio.Task[_Usage]], min_seconds: float) -> _Usage:
+    """Merge the results so far. Stragglers keep running, which preserves their connections."""
+    start_time = time.monotonic()
+    pending = set(calls)
+    timeout = None
+    while pending:
+        finished, pending = await asyncio.wait(
+            pending, timeout=timeout, return_when=asyncio.FIRST_COMPLETED
+        )
+        if not finished:
+            break
+        elapsed = time.monotonic() - start_time
+        timeout = max(min_seconds, _STRAGGLER_FACTOR * elapsed) - elapsed
+    return {node: usage for call in calls if call.done() for node, usage in call.result().items()}

@@ -22,6 +22,8 @@ MEMBER_COUNT = 3
 
 Spawn = Callable[..., "subprocess.Popen[bytes]"]
 
+# Idle Go scheduler threads spin, and would take CPU time from the nodes on this machine.
+_ENVIRONMENT = {"GOMAXPROCS": str(max(1, len(os.sched_getaffinity(0)) // 8)), "GOGC": "400"}
 _OPTIONS = {
     # An election then ends within one catalog request timeout.
     "heartbeat-interval": "50",
@@ -63,7 +65,9 @@ class EtcdMember:
     def start(self) -> None:
         if self.pid is None:
             with self.log_path.open("ab") as log:
-                self._process = self._spawn(self._command, stdout=log, stderr=log)
+                self._process = self._spawn(
+                    self._command, stdout=log, stderr=log, env=os.environ | _ENVIRONMENT
+                )
 
     def kill(self, wipe: bool = False) -> None:
         """Send SIGKILL. A wiped member can start again only if a majority was wiped."""

@@ -14,10 +14,10 @@ from prometheus_client.registry import Collector
 
 from shardwire.arrays.pins import PIN_PREFIX
 from shardwire.arrays.records import ARRAY_PREFIX
+from shardwire.cluster.status import collect_status
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.collection import get_missing_bytes
-from shardwire.maintenance.repair import measure_under_replicated_bytes
 from shardwire.monitoring.health import check_health
 from shardwire.rpc.endpoint import Caller
 from shardwire.transfer.records import ACTIVE_PREFIX
@@ -95,12 +95,12 @@ class NodeMetrics(Collector):
 
     async def _measure_cluster(self) -> dict[str, int]:
         context = self._context
-        members = context.membership.list_members()
+        status = await collect_status(context)
         entries = await context.catalog.list_prefixes(_COUNTED_PREFIXES.values(), keys_only=True)
         return {
-            "cluster_nodes": len(members),
-            "cluster_live_nodes": sum(member.is_alive for member in members),
-            "cluster_under_replicated_bytes": await measure_under_replicated_bytes(context),
+            "cluster_nodes": len(status.nodes),
+            "cluster_live_nodes": sum(node.is_alive for node in status.nodes),
+            "cluster_under_replicated_bytes": status.under_replicated_bytes,
         } | {
             name: sum(entry.key.startswith(prefix) for entry in entries)
             for name, prefix in _COUNTED_PREFIXES.items()
