@@ -12,6 +12,8 @@ from collections.abc import Iterable
 from contextlib import suppress
 from functools import cache
 
+from msgspec.structs import replace
+
 from shardwire.arrays.records import RETIREMENT_GRACE_SECONDS
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
@@ -43,6 +45,8 @@ _FIRST_PASS_TIMEOUT = 0.5
 class CollectionLoop:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
+        self._interval_scale = context.config.poll_interval_scale
+        self._last_state: StoreState | None = None
         self._hint = asyncio.Event()
         self._first_pass = asyncio.Event()
         self._missing_bytes = 0
@@ -77,8 +81,9 @@ class CollectionLoop:
                 is_failing = True
                 self._completed_request = None
             await asyncio.sleep(_MIN_INTERVAL_SECONDS)
+            interval = _INTERVAL_SECONDS * self._interval_scale * random.uniform(0.7, 1.0)
             with suppress(TimeoutError):
-                async with asyncio.timeout(_INTERVAL_SECONDS * random.uniform(0.7, 1.0)):
+                async with asyncio.timeout(interval):
                     await self._hint.wait()
 
     async def _run_pass(self, is_hinted: bool) -> None:
@@ -89,11 +94,19 @@ class CollectionLoop:
         state = await rpc.call_data(
             address, GET_STORE_STATE, StoreStateRequest(known_state), timeout=_WORKER_TIMEOUT
         )
-        if completed and completed.state == state and not self._transfer_only_times:
-            is_urgent = is_hinted or bool(completed.expiring_versions or completed.open_intents)
-            revision = await catalog.get_revision(max_age=0 if is_urgent else MAX_REVISION_AGE)
-            if revision <= self._completed_revision:
-                return
+        previous_state, self._last_state = self._last_state, state
+        if completed and not self._transfer_only_times:
+            # New objects alone need no pass until they stop arriving.
+            is_growing = (
+                not is_hinted
+                and state != previous_state
+                and replace(completed.state, sequence=state.sequence) == state
+            )
+            if is_growing or state == completed.state:
+                is_urgent = is_hinted or bool(completed.expiring_versions)
+                max_age = 0 if is_urgent else MAX_REVISION_AGE * self._interval_scale
+                if await catalog.get_revision(max_age=max_age) <= self._completed_revision:
+                    return
         snapshot = await get_snapshot_reader(catalog).read_snapshot()
         self._completed_revision = snapshot.revision
         request = self._build_request(state, snapshot)

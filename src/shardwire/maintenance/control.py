@@ -19,6 +19,5 @@ def register_control(context: ControlContext) -> None:
 
     context.server.register(HINT_COLLECTION, accept_hint)
     context.start_task(collection.run_forever())
-    context.start_task(
-        run_periodically(RepairLoop(context).start_repairs, _REPAIR_INTERVAL_SECONDS)
-    )
+    repair_interval = _REPAIR_INTERVAL_SECONDS * context.config.poll_interval_scale
+    context.start_task(run_periodically(RepairLoop(context).start_repairs, repair_interval))

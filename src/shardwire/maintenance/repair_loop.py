@@ -84,7 +84,8 @@ class RepairLoop:
         usable_nodes = self._list_usable_nodes()
         if not self._context.membership.is_leader():
             return
-        revision = await self._context.catalog.get_revision(max_age=MAX_REVISION_AGE)
+        max_age = MAX_REVISION_AGE * self._context.config.poll_interval_scale
+        revision = await self._context.catalog.get_revision(max_age=max_age)
         if self._healthy_state == (revision, usable_nodes):
             return
         snapshot = await self._reader.read_snapshot()
