@@ -106,7 +106,7 @@ class PartJob:
         if self._is_stopped or self._scheduler is None:
             return False
         now = time.monotonic()
-        fetch = self._scheduler.start_fetch(now, self._tuner.get_chunk_bytes())
+        fetch = self._scheduler.start_fetch(now, self._tuner.chunk_bytes)
         if fetch is None:
             return False
         stream = self._streams[fetch] = _Stream(
