@@ -130,7 +130,8 @@ class TransferCommands:
             except errors.OutcomeUnknownError:
                 break
             if status.has_reached("accepted"):
-                if status.state == "failed" and "accept" not in status.phase_seconds:
+                is_pinned = status.source_version is not None and "accept" in status.phase_seconds
+                if status.state == "failed" and not is_pinned:
                     _require_success(status)
                 return Transfer(self._session, status)
             request = msgspec.structs.replace(request, has_joined=True)

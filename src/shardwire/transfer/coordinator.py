@@ -39,8 +39,8 @@ class Coordinator:
         self._delivery = Delivery(attempt)
         self._ended = asyncio.Event()
         record = attempt.record
-        # Only a takeover depends on the wall clock.
-        elapsed_seconds = max(0.0, time.time() - record.status.start_time)
+        # Nodes' clocks may differ, so a takeover counts only the recorded phases.
+        elapsed_seconds = sum(record.status.phase_seconds.values())
         self._deadline_time = time.monotonic() + (record.deadline or float("inf")) - elapsed_seconds
 
     def get_status(self) -> TransferStatus:
