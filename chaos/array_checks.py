@@ -16,7 +16,7 @@ from chaos.tables import SCHEMA
 from chaos.transfer_checks import TransferHistory, group_transfers
 
 _MUTATIONS = ("create", "append", "replace", "update", "delete", "drop")
-_OBSERVATIONS = ("read", "query", "describe")
+_OBSERVATIONS = ("read", "select", "query", "describe")
 
 
 def check_arrays(history: History) -> Iterator[Violation]:
@@ -82,7 +82,7 @@ def _is_response_possible(operation: Operation, state: Contents | None) -> bool:
     if request.kind == "describe":
         return response.row_count == model.count_rows(state)
     selected = model.select_rows(state, request.selection)
-    if request.kind == "read":
+    if request.kind in ("read", "select"):
         return response.contents == selected
     if request.kind == "query":
         return response.contents == tuple(sorted(selected, key=lambda batch: batch.id))
@@ -104,11 +104,11 @@ def _apply_mutation(operation: Operation, state: Contents | None) -> Contents | 
 
 
 def _find_delivery(transfer: TransferHistory, steps: list[Step]) -> Operation | None:
-    """Return the first read, or else query, that saw something other than the replaced array."""
+    """Return the first result that is not from the replaced array. Aggregates lack row order."""
     operations = [step.operation for step in steps]
     replaced = [o.request.contents for o in operations if o.start < transfer.pulls[0].start]
     candidates = [o for o in operations if o.response.contents not in (None, *replaced)]
-    return min(candidates, key=lambda o: (o.request.kind != "read", o.end), default=None)
+    return min(candidates, key=lambda o: (o.request.kind == "query", o.end), default=None)
 
 
 def _check_columns(transfer: TransferHistory, delivery: Operation | None) -> Iterator[Violation]:

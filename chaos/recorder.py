@@ -72,8 +72,11 @@ def _call_client(client: shardwire.Client, request: Request, source_cluster: str
             return Response(row_count=client.update(name, assignments, where=where))
         case "delete":
             return Response(row_count=client.delete(name, where=where or "TRUE"))
-        case "read":
-            table = client.read(name, where=where).read_all()
+        case "read" | "select":
+            if request.kind == "read":
+                table = client.read(name, where=where).read_all()
+            else:
+                table = client.query(f"SELECT * FROM {name} WHERE {where or 'TRUE'}")
             return Response(
                 contents=tables.summarize_table(table), columns=tuple(table.schema.names)
             )

@@ -200,7 +200,7 @@ class Workload:
             self._execute(Request("describe", "destination", pull.array))
 
     def _observe_array(self, side: Side, name: str, selection: Selection) -> None:
-        kind = self._random.choice(["read", "query", "describe"])
+        kind = self._random.choice(["read", "select", "query", "describe"])
         self._execute(Request(kind, side, name, selection))
 
     def _mutate_array(self, side: Side, name: str) -> Operation:
