@@ -129,6 +129,7 @@ class SaveShardRequest(Struct, frozen=True):
 
     ticket: bytes
     owner: int
+    checksum: int
 
 
 class ShardProof(Struct, frozen=True, array_like=True):

@@ -87,6 +87,8 @@ class ExtentWriter:
     def save_shard(self, request: messages.SaveShardRequest, call: DataCall) -> StagedShard:
         context = self._context
         ticket = self._verify_ticket(request.ticket, call.caller)
+        if compute_checksum(call.payload) != request.checksum:
+            raise CorruptDataError("the list of extent proofs failed its checksum in transit")
         try:
             signed_proofs = msgspec.msgpack.decode(call.payload, type=list[list[bytes]])
         except msgspec.DecodeError as error:

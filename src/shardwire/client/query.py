@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from shardwire.client.session import Session
@@ -14,6 +15,7 @@ if TYPE_CHECKING:
 
 # The cluster enforces the time limit. The client waits this much longer for the error.
 _REPLY_MARGIN_SECONDS = 1.0
+_MAX_RERUN_COUNT = 2
 
 
 class QueryCommands:
@@ -34,12 +36,12 @@ class QueryCommands:
             call_timeout = request.timeout + _REPLY_MARGIN_SECONDS
             return self._session.control.call(messages.QUERY, request, timeout=call_timeout)
 
-        reference = run_query()
-        try:
-            return fetch_table(self._session.data, reference)
-        except DataUnavailableError:
-            # The node failed while it held the result.
-            return fetch_table(self._session.data, run_query())
+        for _ in range(_MAX_RERUN_COUNT):
+            reference = run_query()
+            # The node can fail while it holds the result, and the result can arrive corrupt.
+            with suppress(DataUnavailableError):
+                return fetch_table(self._session.data, reference)
+        return fetch_table(self._session.data, run_query())
 
     def update(self, name: str, assignments: Mapping[str, str], *, where: str | None = None) -> int:
         """Atomically set columns to SQL expressions, and return the count of matching rows.

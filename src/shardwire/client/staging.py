@@ -14,6 +14,7 @@ from shardwire.arrays import layout, messages
 from shardwire.arrays.messages import StagedExtent, StagedShard, WritePlan
 from shardwire.arrays.placement import get_scatter_offset
 from shardwire.arrays.upload import Uploader
+from shardwire.checksum import compute_checksum
 from shardwire.client.parallel import map_parallel
 from shardwire.client.session import Session
 from shardwire.client.splitting import BatchCursor, measure_batches
@@ -195,8 +196,8 @@ class Stager:
         if not extents:
             return StagedShard(owner)
         nodes = list(dict.fromkeys(node for staged in extents for node in staged.extent.holders))
-        request = messages.SaveShardRequest(self._plan.ticket, owner)
         proofs = msgpack.encode([staged.proofs for staged in extents])
+        request = messages.SaveShardRequest(self._plan.ticket, owner, compute_checksum(proofs))
         return self._wait_for_memory(
             lambda: self._uploader.call_any_node(
                 nodes, messages.SAVE_SHARD, request, len(proofs), [proofs]

@@ -30,9 +30,17 @@ class JsonFormatter(logging.Formatter):
         return json.dumps(fields, default=str)
 
 
+def _is_reportable(record: logging.LogRecord) -> bool:
+    """Exclude uvloop's traceback for a TLS write after a TCP reset. The call fails by itself."""
+    error = record.exc_info[1] if record.exc_info else None
+    is_reset = isinstance(error, RuntimeError) and "the handler is closed" in str(error)
+    return not (is_reset and record.getMessage().startswith("Fatal error on SSL"))
+
+
 def configure_logging(config: NodeConfig, process: str) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(cluster=config.cluster, node=config.node, process=process))
     logging.basicConfig(handlers=[handler], force=True)
     logging.getLogger("shardwire").setLevel(config.log_level.upper())
+    logging.getLogger("asyncio").addFilter(_is_reportable)
     logging.captureWarnings(True)

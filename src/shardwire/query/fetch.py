@@ -2,6 +2,8 @@
 
 import pyarrow as pa
 
+from shardwire.checksum import compute_checksum
+from shardwire.errors import CorruptDataError
 from shardwire.query.messages import FETCH_RESULT, FetchResultRequest, ResultReference
 from shardwire.rpc.data_client import DataClient
 
@@ -14,4 +16,8 @@ def fetch_table(client: DataClient, reference: ResultReference) -> pa.Table:
     if reference.holder is not None:
         request = FetchResultRequest(reference.result_id)
         _, data = client.call(reference.holder, FETCH_RESULT, request, timeout=_INACTIVITY_TIMEOUT)
+        if compute_checksum(data) != reference.checksum:
+            raise CorruptDataError(
+                f"a query result from node {reference.holder.node} failed its checksum in transit"
+            )
     return pa.ipc.open_stream(pa.py_buffer(data), options=_READ_OPTIONS).read_all()

@@ -30,6 +30,8 @@ class ResultReference(Struct, frozen=True):
     data: bytes = b""
     holder: NodeAddress | None = None
     result_id: str = ""
+    # Of a held result, which travels as a payload: with tls=False nothing else protects it.
+    checksum: int = 0
 
 
 class Mutation(Struct, frozen=True):

@@ -71,10 +71,6 @@ class QueryPlan(ABC):
     def compute_result(self, states: pa.Table) -> pa.Table:
         """Return the query's result, given the concatenated states of all extents."""
 
-    def derive_state(self, row_count: int) -> pa.Table | None:
-        """Return the whole array's state if its row count determines it."""
-        return None
-
     def _evaluate_expressions(self, rows: Rows) -> dict[str, pa.Array]:
         return {name: expression.evaluate(rows) for name, expression in self._expressions.items()}
 
@@ -172,10 +168,6 @@ class _GroupPlan(QueryPlan):
         if self._aggregation.needs_only_row_count:
             return self._build_count_state(rows.row_count)
         return self._aggregation.compute_state(rows)
-
-    def derive_state(self, row_count: int) -> pa.Table | None:
-        is_derivable = self.filter is None and self._aggregation.needs_only_row_count
-        return self._build_count_state(row_count) if is_derivable else None
 
     def merge_states(self, states: pa.Table) -> pa.Table:
         return self._aggregation.merge_states(states)

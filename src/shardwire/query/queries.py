@@ -33,11 +33,8 @@ class QueryService:
     def run_query(self, request: messages.RunQueryRequest, call: DataCall) -> ResultReference:
         plan = compile_query(request.query.sql, request.version.schema)
         with report_evaluation_errors("the query"), open_accumulator(plan, self._memory) as states:
-            state = plan.derive_state(sum(shard.row_count for shard in request.version.shards))
-            if state is None:
-                self._collect_states(request, plan, states)
-                state = states.concatenate_states()
-            result = plan.compute_result(state)
+            self._collect_states(request, plan, states)
+            result = plan.compute_result(states.concatenate_states())
         reader = Caller(Access.USER, request.user)
         return self._results.publish_table(result, reader, _RESULT_TTL_SECONDS)
 

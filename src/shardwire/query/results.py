@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 import pyarrow as pa
 
+from shardwire.checksum import compute_checksum
 from shardwire.config import NodeConfig
 from shardwire.errors import (
     DataUnavailableError,
@@ -140,7 +141,8 @@ class ResultStore:
         self._results[result_id] = _HeldResult(data, scan_id, reader, expiry)
         expiry.daemon = True
         expiry.start()
-        return ResultReference(holder=self._address, result_id=result_id)
+        checksum = compute_checksum(memoryview(data))
+        return ResultReference(holder=self._address, result_id=result_id, checksum=checksum)
 
     def get_result(self, result_id: str, caller: Caller) -> memoryview:
         result = self._results.get(result_id)
