@@ -1,6 +1,6 @@
 """Expected results, computed with Arrow kernels and none of the measured systems' filter code."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from functools import partial
 from itertools import accumulate, groupby, pairwise
@@ -18,6 +18,11 @@ from benchmarks.slices import Predicate
 
 class WrongResultError(Exception):
     """A system delivered rows that differ from the oracle's."""
+
+
+def check_equal(actual: object, expected: object) -> None:
+    if actual != expected:
+        raise WrongResultError(f"expected {expected}, got {actual}")
 
 
 class RowRange(NamedTuple):
@@ -65,7 +70,10 @@ def compute_stream_digests(
 
 
 def filter_shard(directory: Path, predicate: Predicate, source: int) -> pa.Table:
-    table = map_shard(directory, source)
+    return filter_rows(map_shard(directory, source), predicate)
+
+
+def filter_rows(table: pa.Table, predicate: Predicate) -> pa.Table:
     mask = pa.chunked_array([pa.repeat(True, table.num_rows)])
     for interval in predicate:
         column = table[interval.column]
@@ -99,14 +107,20 @@ def merge_ranges(ranges: Iterable[RowRange]) -> list[RowRange]:
     return merged
 
 
-class Oracle:
-    """Checks results for one slice. Expected digests are computed in parallel and cached."""
+class SliceOracle:
+    """Checks results for one slice, and caches the expected digests.
 
-    def __init__(self, pool: Executor, directory: Path, shard_count: int, predicate: Predicate):
-        self._pool = pool
-        self._compute_digests = partial(compute_expected_digests, directory, predicate)
+    `sizes` has each source shard's selected rows and bytes. `compute_digests` takes groups of
+    ranges, each from one source, and returns the digests of each group.
+    """
+
+    def __init__(
+        self,
+        sizes: Sequence[tuple[int, int]],
+        compute_digests: Callable[[list[list[RowRange]]], Iterable[dict[RowRange, str]]],
+    ):
+        self._compute_digests = compute_digests
         self._digests: dict[RowRange, str] = {}
-        sizes = list(pool.map(partial(measure_slice, directory, predicate), range(shard_count)))
         self._row_counts = [row_count for row_count, _ in sizes]
         self._ranges = [
             RowRange(source, 0, row_count)
@@ -122,7 +136,7 @@ class Oracle:
             raise WrongResultError(f"expected row ranges {self._ranges}, got {merged}")
         missing = [rows for rows in ranges if rows not in self._digests]
         groups = [list(group) for _, group in groupby(missing, key=lambda rows: rows.source)]
-        for digests in self._pool.map(self._compute_digests, groups):
+        for digests in self._compute_digests(groups):
             self._digests |= digests
         for rows, digest in actual:
             if digest != self._digests[rows]:
@@ -130,3 +144,13 @@ class Oracle:
 
     def locate_rows(self, start: int, stop: int) -> list[RowRange]:
         return intersect_shards(self._row_counts, start, stop)
+
+
+class Oracle(SliceOracle):
+    """The oracle of a dataset whose shards are files in `directory`."""
+
+    def __init__(self, pool: Executor, directory: Path, shard_count: int, predicate: Predicate):
+        super().__init__(
+            list(pool.map(partial(measure_slice, directory, predicate), range(shard_count))),
+            partial(pool.map, partial(compute_expected_digests, directory, predicate)),
+        )

@@ -1,0 +1,1 @@
+"""Benchmarks against clusters that already run, on any number of machines."""
