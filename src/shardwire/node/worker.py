@@ -29,12 +29,16 @@ from shardwire.threads import create_bulk_pool
 READY_LINE = b"ready\n"
 
 _PR_SET_PDEATHSIG = 1
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_TRIM_INTERVAL_SECONDS = 5
+
+_libc = ctypes.CDLL(None)
 
 
 def run_worker(config: NodeConfig, channel: socket.socket, control_pid: int) -> NoReturn:
     """Serve until killed. The store needs no shutdown, so SIGKILL is the only way to stop."""
     try:
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
+        _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
         # A terminal sends SIGINT to both processes.
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         configure_logging(config, "worker")
@@ -42,7 +46,9 @@ def run_worker(config: NodeConfig, channel: socket.socket, control_pid: int) -> 
         if os.getppid() == control_pid:
             listener = _start_services(config)
             channel.sendall(READY_LINE)
-            listener.thread.join()
+            while listener.thread.is_alive():
+                listener.thread.join(_TRIM_INTERVAL_SECONDS)
+                _libc.malloc_trim(0)
     except Exception as error:
         channel.sendall(msgspec.json.encode(describe_error("worker start", error)) + b"\n")
     finally:
@@ -50,9 +56,18 @@ def run_worker(config: NodeConfig, channel: socket.socket, control_pid: int) -> 
         os._exit(1)
 
 
+def _configure_allocator() -> None:
+    """Let glibc reuse chunk buffers. By default it unmaps them, and each use faults them in."""
+    _libc.mallopt(_M_MMAP_THRESHOLD, 16 << 20)
+    _libc.mallopt(_M_TRIM_THRESHOLD, 32 << 20)
+    # Each arena keeps its own free memory.
+    _libc.mallopt(_M_ARENA_MAX, 1)
+
+
 def _start_services(config: NodeConfig) -> DataListener:
     credentials = NodeCredentials(config)
     authorizer = WorkerAuthorizer(config, credentials)
+    _configure_allocator()
     warm_up()
     context = WorkerContext(
         config=config,

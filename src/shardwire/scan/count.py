@@ -5,6 +5,8 @@ from collections import defaultdict
 from collections.abc import Collection, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 
+from msgspec.structs import replace
+
 from shardwire.arrays.manifests import load_manifest
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError
@@ -20,7 +22,7 @@ from shardwire.scan.messages import (
     RowRange,
     Size,
 )
-from shardwire.scan.pieces import merge_runs, slice_piece
+from shardwire.scan.pieces import merge_runs, select_pieces
 from shardwire.scan.selection import Selection
 from shardwire.scan.tickets import compute_object_tag
 
@@ -40,6 +42,7 @@ class ShardCounter:
         self._result: Future[None] | None = None
         self._extents: Sequence[Extent] = ()
         self._sizes: dict[str, Size] = {}
+        self._pieces: list[Piece] = []
         self._runs: tuple[Size, ...] = ()
         self._failure_count = 0
 
@@ -59,31 +62,36 @@ class ShardCounter:
                     self._result = None
                     self._failure_count += 1
             raise error
-        sizes = [self._sizes[extent.id] for extent in self._extents]
-        pieces = self._list_pieces(sizes, request.start, request.stop)
-        return CountResponse(True, len(sizes), self._runs, pieces)
+        limit = request.max_piece_count
+        is_listed = limit is None or len(self._pieces) <= limit
+        pieces = select_pieces(self._pieces, request.start, request.stop) if is_listed else ()
+        return CountResponse(
+            True, len(self._sizes), self._runs, tuple(map(self._sign_piece, pieces))
+        )
 
-    def _list_pieces(self, sizes: list[Size], start: int, stop: int | None) -> tuple[Piece, ...]:
-        pieces = []
-        offset = 0
-        for extent, size in zip(self._extents, sizes, strict=True):
-            if stop is not None and offset >= stop:
-                break
-            first = max(start - offset, 0)
-            last = size.row_count if stop is None else min(stop - offset, size.row_count)
-            if first < last:
-                tag = compute_object_tag(self._context.signer, self._selection.ticket.id, extent.id)
-                rows = RowRange(extent.id, tag, 0, size.row_count)
-                piece = Piece(rows, size.logical_bytes, size.stored_bytes, extent.holders)
-                pieces.append(slice_piece(piece, first, last))
-            offset += size.row_count
-        return tuple(pieces)
+    def _sign_piece(self, piece: Piece) -> Piece:
+        rows = piece.rows
+        tag = compute_object_tag(self._context.signer, self._selection.ticket.id, rows.extent_id)
+        return replace(piece, rows=replace(rows, tag=tag))
+
+    def _build_pieces(self) -> list[Piece]:
+        return [
+            Piece(
+                RowRange(extent.id, b"", 0, size.row_count),
+                size.logical_bytes,
+                size.stored_bytes,
+                extent.holders,
+            )
+            for extent in self._extents
+            if (size := self._sizes[extent.id]).row_count
+        ]
 
     def _run(self, request: CountRequest, result: Future[None]) -> None:
         try:
             self._extents = load_manifest(self._context, request.shard.shard)
             self._count_local_extents()
             self._count_remote_extents(request.ticket, set(request.suspects))
+            self._pieces = self._build_pieces()
             self._runs = merge_runs(self._list_runs(), _MAX_RUN_COUNT)
         except Exception as error:
             result.set_exception(error)
@@ -91,7 +99,7 @@ class ShardCounter:
             result.set_result(None)
 
     def _list_runs(self) -> list[Size]:
-        selected = [extent.id for extent in self._extents if self._sizes[extent.id].row_count]
+        selected = [piece.rows.extent_id for piece in self._pieces]
         if len(selected) > _MAX_SPLIT_EXTENT_COUNT:
             return [self._sizes[extent_id] for extent_id in selected]
         # With few extents, skew inside one of them would unbalance the receivers.

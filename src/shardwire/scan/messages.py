@@ -63,6 +63,8 @@ class CountRequest(Struct, frozen=True):
     stop: int | None = None
     # Nodes that the caller could not reach, which are asked last.
     suspects: tuple[int, ...] = ()
+    # A shard with more selected extents than this lists no pieces.
+    max_piece_count: int | None = None
 
 
 class CountResponse(Struct, frozen=True):

@@ -1,7 +1,9 @@
 """Pure arithmetic on pieces and run sizes."""
 
 from collections.abc import Sequence
+from itertools import accumulate
 
+from shardwire.planning import intersect_range
 from shardwire.scan.messages import Piece, RowRange, Size
 
 
@@ -17,6 +19,16 @@ def slice_piece(piece: Piece, start: int, stop: int) -> Piece:
         piece.logical_bytes * (stop - start) // row_count,
         piece.stored_bytes * (stop - start) // row_count,
         piece.holders,
+    )
+
+
+def select_pieces(pieces: Sequence[Piece], start: int, stop: int | None) -> tuple[Piece, ...]:
+    """Return rows [start, stop) of consecutive pieces. None means the end."""
+    offsets = [0, *accumulate(map(get_piece_row_count, pieces))]
+    stop = offsets[-1] if stop is None else min(stop, offsets[-1])
+    return tuple(
+        slice_piece(pieces[index], first - offsets[index], last - offsets[index])
+        for index, first, last in intersect_range(offsets, max(start, 0), stop)
     )
 
 

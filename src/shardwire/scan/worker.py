@@ -18,6 +18,10 @@ from shardwire.scan.fetch import compute_chunk_checksum
 from shardwire.scan.selection import Selection
 from shardwire.scan.tickets import verify_object_tag
 
+# A small chunk does not queue behind bulk work, and compression would only delay it.
+_SMALL_CHUNK_VALUE_COUNT = 2048
+_MIN_COMPRESSED_BYTES = 8 << 10
+
 
 class Sender:
     def __init__(self, context: WorkerContext) -> None:
@@ -59,19 +63,23 @@ class Sender:
             )
         for rows in request.ranges:
             verify_object_tag(self._context.signer, ticket.id, rows.extent_id, rows.tag)
-        effort = min(max(request.effort, 0), MAX_EFFORT)
+        row_count = sum(rows.stop - rows.start for rows in request.ranges)
+        is_small = row_count * len(ticket.column_indices) <= _SMALL_CHUNK_VALUE_COUNT
 
-        def build_chunk() -> tuple[tuple[int, ...], int]:
+        def build_chunk() -> tuple[tuple[int, ...], int, int]:
             blocks, checksums = selection.gather_ranges(request.ranges, call.resources)
+            block_sizes = tuple(map(len, blocks))
+            max_effort = MAX_EFFORT if sum(block_sizes) >= _MIN_COMPRESSED_BYTES else 0
+            effort = min(max(request.effort, 0), max_effort)
             call.reply_payload = list(compress_blocks(blocks, effort) if effort else blocks)
-            return tuple(map(len, blocks)), compute_chunk_checksum(request, checksums)
+            return block_sizes, compute_chunk_checksum(request, checksums), effort
 
         call.resources.enter_context(self._gate.acquire_slot(ticket.holder, ticket.id))
         admission_time = time.monotonic()
-        if call.caller.kind is Access.USER:
-            block_sizes, checksum = build_chunk()
+        if is_small or call.caller.kind is Access.USER:
+            block_sizes, checksum, effort = build_chunk()
         else:
-            block_sizes, checksum = self._context.bulk_pool.submit(build_chunk).result()
+            block_sizes, checksum, effort = self._context.bulk_pool.submit(build_chunk).result()
         compute_seconds = time.monotonic() - admission_time
         if ticket.bytes_per_second is not None:
             wire_bytes = sum(memoryview(buffer).nbytes for buffer in call.reply_payload)

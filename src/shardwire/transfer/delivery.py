@@ -24,7 +24,7 @@ from shardwire.transfer.messages import (
     SourceRange,
     TransferStatus,
 )
-from shardwire.transfer.receivers import CALL_TIMEOUT_SECONDS, get_free_bytes, set_reservations
+from shardwire.transfer.receivers import get_call_timeout, get_free_bytes, set_reservations
 from shardwire.transfer.tasks import gather_results
 
 _RETRY_SECONDS = 0.1
@@ -115,7 +115,7 @@ class Delivery:
         try:
             address = self._context.membership.get_address(part.node)
             status = await self._context.rpc.call_data(
-                address, RECEIVE_PART, request, timeout=CALL_TIMEOUT_SECONDS
+                address, RECEIVE_PART, request, timeout=get_call_timeout(self._context)
             )
         except DataUnavailableError as error:
             self._unreachable_since.setdefault(part.node, start_time)
@@ -156,7 +156,12 @@ class Delivery:
         overlaps = intersect_range(offsets, part.start, part.stop)
         largest_share = max(record.source_row_counts[index] for index, _, _ in overlaps)
         sources = tuple(
-            SourceRange(snapshot.shards[index], start - offsets[index], stop - offsets[index])
+            SourceRange(
+                snapshot.shards[index],
+                start - offsets[index],
+                stop - offsets[index],
+                self._attempt.counter.pieces.get(snapshot.shards[index], ()),
+            )
             for index, start, stop in overlaps
         )
         shards = [source.shard.shard for source in sources]

@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from shardwire.model import NodeAddress, Shard
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
-from shardwire.scan.messages import SignedShard
+from shardwire.scan.messages import Piece, SignedShard
 
 State = Literal["accepting", "counting", "streaming", "committed", "failed", "cancelled"]
 Milestone = Literal["accepted", "finished", "replicated"]
@@ -211,6 +211,8 @@ class SourceRange(Struct, frozen=True, array_like=True):
     shard: SignedShard
     start: int
     stop: int
+    # All of the shard's pieces, if they are few. Otherwise the receiver asks a holder.
+    shard_pieces: tuple[Piece, ...] = ()
 
 
 class Fence(Struct, frozen=True, array_like=True):

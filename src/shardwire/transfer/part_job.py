@@ -19,7 +19,7 @@ from shardwire.model import Shard, generate_id
 from shardwire.rpc.data_client import CallHandle
 from shardwire.scan.fetch import Chunk, fetch_chunk, list_pieces
 from shardwire.scan.messages import ChunkRequest, Piece
-from shardwire.scan.pieces import get_piece_row_count
+from shardwire.scan.pieces import get_piece_row_count, select_pieces
 from shardwire.store import Allocation
 from shardwire.transfer.ledger import LedgerEntry, encode_entry, list_part_extents, load_ledger
 from shardwire.transfer.messages import PartStatus, ReceiveRequest, SourceRange
@@ -157,7 +157,7 @@ class PartJob:
 
     def _list_pieces(self, failure_count: int) -> list[Piece]:
         def list_source(source: SourceRange) -> tuple[Piece, ...]:
-            pieces = list_pieces(
+            pieces = select_pieces(source.shard_pieces, source.start, source.stop) or list_pieces(
                 self._context.rpc,
                 self._addresses,
                 self.request.ticket,
@@ -172,8 +172,13 @@ class PartJob:
                 raise CorruptDataError(f"the source listed {row_count} rows; {expected=}")
             return pieces
 
+        sources = self.request.sources
         with ThreadPoolExecutor(_MAX_LISTING_THREAD_COUNT) as executor:
-            return [p for pieces in executor.map(list_source, self.request.sources) for p in pieces]
+            needs_calls = not all(source.shard_pieces for source in sources)
+            listings = (
+                executor.map(list_source, sources) if needs_calls else map(list_source, sources)
+            )
+            return [piece for pieces in listings for piece in pieces]
 
     def _hedge_slow_fetches(self, scheduler: ChunkScheduler) -> None:
         now = time.monotonic()

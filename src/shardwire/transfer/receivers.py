@@ -16,9 +16,13 @@ from shardwire.transfer.messages import (
 )
 from shardwire.transfer.tasks import gather_results
 
-CALL_TIMEOUT_SECONDS = 2.0
+_CALL_TIMEOUT_SECONDS = 2.0
 _RESERVE_TRY_COUNT = 5
 _MAX_BACKOFF_SECONDS = 0.1
+
+
+def get_call_timeout(context: ControlContext) -> float:
+    return _CALL_TIMEOUT_SECONDS * context.config.poll_interval_scale
 
 
 async def _call_nodes(
@@ -31,7 +35,7 @@ async def _call_nodes(
         try:
             address = context.membership.get_address(node)
             return node, await context.rpc.call_data(
-                address, endpoint, build_request(node), timeout=CALL_TIMEOUT_SECONDS
+                address, endpoint, build_request(node), timeout=get_call_timeout(context)
             )
         except ShardwireError as error:
             return node, error

@@ -12,7 +12,7 @@ from shardwire.errors import (
 )
 from shardwire.rpc.endpoint import Endpoint, Request, Response
 from shardwire.scan.fetch import get_count_timeout
-from shardwire.scan.messages import COUNT_SHARD, CountRequest, SignedShard, Size
+from shardwire.scan.messages import COUNT_SHARD, CountRequest, Piece, SignedShard, Size
 from shardwire.transfer.messages import (
     PIN_SNAPSHOT,
     UNPIN_SNAPSHOT,
@@ -23,6 +23,9 @@ from shardwire.transfer.messages import (
 )
 from shardwire.transfer.progress import Progress
 from shardwire.transfer.tasks import gather_results
+
+# Passing a few pieces through the coordinator saves each receiver of a small pull a call.
+_MAX_INLINE_PIECE_COUNT = 32
 
 
 class SourceClient:
@@ -84,6 +87,7 @@ class SliceCounter:
     def __init__(self, context: ControlContext, progress: Progress) -> None:
         self._context = context
         self._progress = progress
+        self.pieces: dict[SignedShard, tuple[Piece, ...]] = {}
         self._runs: dict[int, tuple[Size, ...]] = {}
         self._scanned_counts: Counter[int] = Counter()
         self._failure_counts: Counter[int] = Counter()
@@ -98,7 +102,9 @@ class SliceCounter:
 
         async def count_on_node(index: int, shard: SignedShard, node: int) -> None:
             suspects = (*snapshot.suspects, *self._failure_counts)
-            request = CountRequest(snapshot.ticket, shard, 0, 0, suspects)
+            request = CountRequest(
+                snapshot.ticket, shard, 0, None, suspects, _MAX_INLINE_PIECE_COUNT
+            )
             timeout = get_count_timeout(self._failure_counts[node])
             while index not in self._runs:
                 response = await self._context.rpc.call_data(
@@ -106,6 +112,7 @@ class SliceCounter:
                 )
                 if response.is_complete:
                     self._runs[index] = response.runs
+                    self.pieces[shard] = response.pieces
                 if response.scanned_extent_count > self._scanned_counts[index]:
                     self._scanned_counts[index] = response.scanned_extent_count
                     self._progress.record_progress()

@@ -85,7 +85,7 @@ class Supervisor:
                 context.membership.get_address(node),
                 LIST_COORDINATED,
                 Empty(),
-                timeout=_PROBE_TIMEOUT_SECONDS,
+                timeout=_PROBE_TIMEOUT_SECONDS * context.config.poll_interval_scale,
             )
         except DataUnavailableError:
             return set()

@@ -101,7 +101,8 @@ def _needs_restart(job: PartJob, request: ReceiveRequest) -> bool:
     if job.finished.is_set():
         return job.has_lost_extents()
     # Repair on the source has changed the holders.
-    return (job.request.sources, job.request.addresses) != (request.sources, request.addresses)
+    old_shards, new_shards = ([s.shard for s in r.sources] for r in (job.request, request))
+    return old_shards != new_shards or job.request.addresses != request.addresses
 
 
 def register_worker(context: WorkerContext) -> None:
