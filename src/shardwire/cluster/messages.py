@@ -10,8 +10,8 @@ class NodeUsage(Struct, frozen=True):
     used_bytes: int = 0
     reserved_bytes: int = 0
     budget_bytes: int = 0
-    # Copies that the node lost and has not restored yet.
-    missing_bytes: int = 0
+    # Copies that the node lost and has not restored yet. None until it has checked.
+    missing_bytes: int | None = 0
 
 
 class NodeStatus(NodeUsage, frozen=True, kw_only=True):

@@ -43,7 +43,12 @@ async def collect_status(context: ControlContext) -> ClusterStatus:
         _collect_usage(context, addresses),
         context.catalog.list_prefix(PIN_PREFIX, keys_only=True),
     )
-    missing_bytes = {node: node_usage.missing_bytes for node, node_usage in usage.items()}
+    # A node that has not checked its store may have restarted empty, so it counts as absent.
+    missing_bytes = {
+        node: node_usage.missing_bytes
+        for node, node_usage in usage.items()
+        if node_usage.missing_bytes is not None
+    }
     nodes = [
         NodeStatus(
             node=member.node,

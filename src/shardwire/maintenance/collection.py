@@ -60,11 +60,11 @@ class CollectionLoop:
     def schedule_pass(self) -> None:
         self._hint.set()
 
-    async def get_missing_bytes(self) -> int:
+    async def get_missing_bytes(self) -> int | None:
         with suppress(TimeoutError):
             async with asyncio.timeout(_FIRST_PASS_TIMEOUT):
                 await self._first_pass.wait()
-        return self._missing_bytes
+        return self._missing_bytes if self._first_pass.is_set() else None
 
     async def run_forever(self) -> None:
         is_failing = False
@@ -171,8 +171,11 @@ def get_collection_loop(context: ControlContext) -> CollectionLoop:
     return CollectionLoop(context)
 
 
-async def get_missing_bytes(context: ControlContext) -> int:
-    """Return the size of the copies that this node has lost and not yet restored."""
+async def get_missing_bytes(context: ControlContext) -> int | None:
+    """Return the size of the copies that this node has lost and not yet restored.
+
+    None means that the node has not compared its store with the catalog since it started.
+    """
     return await get_collection_loop(context).get_missing_bytes()
 
 

@@ -27,6 +27,8 @@ _MIN_BYTES_PER_SECOND = 10e6
 # The share of time in which a background copy may run while transfers are active.
 _BACKGROUND_DUTY_CYCLE = 0.1
 _MAX_BACKGROUND_PAUSE_SECONDS = 2.0
+# A small copy's duration is latency and queueing, not link time, so its size bounds its pause.
+_MIN_BACKGROUND_BYTES_PER_SECOND = 2e6
 
 
 class Copier:
@@ -71,7 +73,7 @@ class Copier:
             lease.require_valid()
             if self._context.store.retag(copy.object_id, request.intent_id):
                 continue
-            with self.acquire_slot(request.is_background):
+            with self.acquire_slot(copy, request.is_background):
                 lease.require_valid()
                 try:
                     self.fetch_object(copy, request.intent_id, unreachable)
@@ -80,7 +82,7 @@ class Copier:
         return failures
 
     @contextmanager
-    def acquire_slot(self, is_background: bool) -> Iterator[None]:
+    def acquire_slot(self, copy: Copy, is_background: bool) -> Iterator[None]:
         is_busy = self.has_outbound_transfers or self._context.store.get_usage().reserved_bytes
         if not (is_background and is_busy):
             with self._slots:
@@ -91,7 +93,8 @@ class Copier:
                 start_time = time.monotonic()
                 yield
             pause_seconds = (time.monotonic() - start_time) * (1 / _BACKGROUND_DUTY_CYCLE - 1)
-            time.sleep(min(pause_seconds, _MAX_BACKGROUND_PAUSE_SECONDS))
+            size_limit_seconds = copy.stored_bytes / _MIN_BACKGROUND_BYTES_PER_SECOND
+            time.sleep(min(pause_seconds, size_limit_seconds, _MAX_BACKGROUND_PAUSE_SECONDS))
 
     def fetch_object(self, copy: Copy, intent_id: str, unreachable: dict[int, str]) -> None:
         """Try each source. `unreachable` records silent ones, so each costs one timeout."""

@@ -53,7 +53,7 @@ class Restorer:
         def restore_queued() -> None:
             while copy := self._take_next(queue):
                 try:
-                    with self._copier.acquire_slot(is_background=True):
+                    with self._copier.acquire_slot(copy, is_background=True):
                         self._copier.fetch_object(copy, RESTORE_INTENT, unreachable)
                 except ShardwireError as error:
                     errors.append(str(error))

@@ -80,9 +80,10 @@ class NodeMetrics(Collector):
         health = await check_health(self._context)
         gauges = {
             "catalog_up": int(health.catalog_error is None),
-            "missing_bytes": await get_missing_bytes(self._context),
             "worker_up": int(health.usage is not None),
         }
+        if (missing_bytes := await get_missing_bytes(self._context)) is not None:
+            gauges["missing_bytes"] = missing_bytes
         if health.usage is not None:
             gauges["memory_used_bytes"] = health.usage.used_bytes
             gauges["memory_reserved_bytes"] = health.usage.reserved_bytes
