@@ -36,6 +36,7 @@ NODE_ONLY = [
     "cluster.save_checkpoint",
     "count_extents",
     "discard_attempt",
+    "fetch_principals",
     "get_capacity",
     "list_coordinated",
     "maintenance.collect",
@@ -57,6 +58,7 @@ NODE_ONLY = [
     "receive_part",
     "reserve_transfer",
     "revoke_ticket",
+    "store_principals",
     "verify_read_grant",
     "verify_token",
 ]
@@ -114,6 +116,7 @@ ANY_USER = [
     "arrays.list",
     "authenticate",
     "cluster.get_status",
+    "list_addresses",
     "list_principals",
     "list_transfers",
 ]

@@ -13,11 +13,11 @@ from shardwire.maintenance.repair import relocate_shards
 from shardwire.model import Shard, Version
 
 # The first check bypasses a paused holder quickly. Later ones wait for a holder that is busy.
-_CHECK_TIMEOUTS = (1.0, 2.0, 4.0, 8.0)
+_CHECK_TIMEOUTS = (0.5, 1.0, 2.0, 4.0, 8.0)
 # Replacing the copies of a large write costs more than waiting.
 _BULK_CHECK_TIMEOUTS = (4.0, 4.0, 8.0, 16.0)
 _BULK_WRITE_BYTES = 32 << 20
-_CHECK_DELAY_SECONDS = 1.0
+_MAX_CHECK_DELAY_SECONDS = 1.0
 # A paused node delays a merge by the first timeout. Large manifests need the later ones.
 _MERGE_TIMEOUTS = (1.0, 4.0, 16.0)
 
@@ -35,7 +35,7 @@ async def verify_staged_shards(
     for timeout in timeouts[:-1]:
         with suppress(DataUnavailableError):
             return await _replace_lost_copies(context, ticket, proofs, timeout)
-        await asyncio.sleep(_CHECK_DELAY_SECONDS)
+        await asyncio.sleep(min(timeout / 4, _MAX_CHECK_DELAY_SECONDS))
     return await _replace_lost_copies(context, ticket, proofs, timeouts[-1])
 
 

@@ -15,16 +15,16 @@ from shardwire.model import generate_id
 from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.endpoint import Endpoint, Request, Response
 from shardwire.rpc.payload import Buffer
+from shardwire.rpc.suspects import Suspects
 
 # The first attempt is short, to bypass a silent node. Each round doubles it for a busy one.
-_BASE_TIMEOUT_SECONDS = 1.2
+_BASE_TIMEOUT_SECONDS = 0.6
 # Bulk writes fill links and CPUs, and a needless bypass leaves the placement uneven.
 _BULK_EXTENT_BYTES = 2 << 20
 _BULK_ALLOWANCE_SECONDS = 4.0
 _MIN_BYTES_PER_SECOND = 20e6
 _ROUND_DELAY_SECONDS = 0.1
 _MAX_ROUND_COUNT = 7
-_SUSPICION_SECONDS = 5.0
 
 
 class Uploader:
@@ -37,12 +37,15 @@ class Uploader:
         ticket: bytes,
         replicas: int,
         timeout: float,
+        silent_nodes: Suspects | None = None,
     ) -> None:
+        """`silent_nodes` shares timeouts with other writes. A refusal is cheap to learn again."""
         self._client = client
         self._ticket = ticket
         self._replicas = replicas
         self._timeout = timeout
-        self._suspicion_deadlines: dict[int, float] = {}
+        self._silent_nodes = silent_nodes or Suspects()
+        self._failed_nodes = Suspects()
         self.set_members(members)
 
     def set_members(self, members: Sequence[Member]) -> None:
@@ -123,16 +126,18 @@ class Uploader:
         timeout: float = _BASE_TIMEOUT_SECONDS,
         payload: Sequence[Buffer] = (),
     ) -> Response:
+        if (member := self._members.get(node)) is None:
+            raise NodeUnreachableError(f"node {node} is not a member of the cluster")
         try:
-            if (member := self._members.get(node)) is None:
-                raise NodeUnreachableError(f"node {node} is not a member of the cluster")
             response, _ = self._client.call(
                 member.address, endpoint, request, timeout=timeout, payload=payload
             )
-        except NodeUnreachableError:
-            self._suspicion_deadlines[node] = time.monotonic() + _SUSPICION_SECONDS
+        except NodeUnreachableError as error:
+            is_silent = isinstance(error.__cause__, TimeoutError)
+            (self._silent_nodes if is_silent else self._failed_nodes).add(member.address)
             raise
-        self._suspicion_deadlines.pop(node, None)
+        self._silent_nodes.discard(member.address)
+        self._failed_nodes.discard(member.address)
         return response
 
     def list_responsive(self, nodes: Sequence[int]) -> list[int]:
@@ -140,8 +145,9 @@ class Uploader:
 
     def _is_suspect(self, node: int) -> bool:
         member = self._members.get(node)
-        has_failed = time.monotonic() < self._suspicion_deadlines.get(node, 0)
-        return has_failed or member is None or not member.is_alive
+        if member is None or not member.is_alive:
+            return True
+        return member.address in self._silent_nodes or member.address in self._failed_nodes
 
     def _list_members(self, avoided: set[int]) -> list[Member]:
         """Return the members, with exactly those in `avoided` marked as dead."""

@@ -76,6 +76,9 @@ class Backend(Protocol):
             OutcomeUnknownError: The transaction may have applied, or may apply later.
         """
 
+    def check_responsive(self) -> None:
+        """Raise CatalogUnavailableError if recent requests are overdue. Sends no request."""
+
     async def close(self) -> None: ...
 
 

@@ -81,6 +81,9 @@ class EtcdBackend:
         )
         self._idle_slots: list[_WriterSlot] = []
 
+    def check_responsive(self) -> None:
+        self._gateway.check_responsive()
+
     async def read(self, ranges: Sequence[KeyRange]) -> Snapshot:
         body = msgspec.json.encode({"success": [_build_range(item) for item in ranges]})
         response = await self._send(GatewayRequest(body, _compute_deadline()))

@@ -22,8 +22,10 @@ _MAX_HEDGE_DELAY_SECONDS = 1.2
 _ATTEMPT_TIMEOUT_SECONDS = 4.0
 _RETRY_DELAY_SECONDS = 0.05
 # Requests wait for an election, but not once an outage has outlasted one. This is just long
-# enough to try each of three members, and lets a client hear from three nodes within 2 s.
+# enough to try each of three members.
 _OUTAGE_TIMEOUT_SECONDS = 0.55
+# A request is overdue once a second member has had time to answer it.
+_OVERDUE_HEDGE_FACTOR = 1.8
 # With this header a member without a leader refuses a request at once, before proposing it.
 _HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
 _NO_RESPONSE = "no response"
@@ -56,6 +58,16 @@ class EtcdGateway:
             cookie_jar=aiohttp.DummyCookieJar(),
         )
 
+    def check_responsive(self) -> None:
+        if self._silence_start_time is None:
+            return
+        seconds = asyncio.get_running_loop().time() - self._silence_start_time
+        if seconds > _OVERDUE_HEDGE_FACTOR * self._hedge_delay.seconds:
+            raise CatalogUnavailableError(
+                f"the etcd catalog is unavailable: no request to {self._endpoints} "
+                f"has succeeded for {seconds:.1f} s"
+            )
+
     async def send(self, request: GatewayRequest) -> bytes:
         """Return the first response from any member, or raise CatalogUnavailableError."""
         loop = asyncio.get_running_loop()
@@ -86,7 +98,6 @@ class EtcdGateway:
                     if (body := task.result()) is not None:
                         request.unresolved_count -= 1
                         self._preferred_index = endpoint_index
-                        self._silence_start_time = None
                         return body
                     if self._is_outage(failures):
                         request.deadline = min(request.deadline, outage_deadline)
@@ -120,6 +131,7 @@ class EtcdGateway:
         if not response.ok and any(refusal in body for refusal in _REFUSALS):
             request.unresolved_count -= 1
         if response.ok:
+            self._silence_start_time = None
             self._hedge_delay.record_latency(time.monotonic() - start_time)
             return body
         failures[endpoint] = f"HTTP {response.status} {body[:120].decode(errors='replace')}"

@@ -42,6 +42,9 @@ class SqliteBackend:
         self._reader = _ConnectionThread(path)
         self._writer = _ConnectionThread(path)
 
+    def check_responsive(self) -> None:
+        """A local file has no quorum to lose."""
+
     async def read(self, ranges: Sequence[KeyRange]) -> Snapshot:
         return await self._reader.run(lambda connection: _read_snapshot(connection, ranges))
 

@@ -1,5 +1,6 @@
 """Registers the cluster's endpoints and background tasks in the control process."""
 
+import random
 from functools import partial
 
 from shardwire.arrays.expiry import RecordExpiry
@@ -17,9 +18,11 @@ from shardwire.cluster.recovery import GET_BACKUP, RESTORE_CATALOG, CatalogRecov
 from shardwire.cluster.status import collect_status, report_usage
 from shardwire.context import ControlContext
 from shardwire.rpc.endpoint import Caller, Empty
+from shardwire.rpc.protocol import LIST_ADDRESSES, AddressList
 
 _REFRESH_INTERVAL_SECONDS = 1.0
 _EXPIRY_INTERVAL_SECONDS = 0.25
+_MAX_LISTED_ADDRESS_COUNT = 32
 
 
 def register_control(context: ControlContext) -> None:
@@ -28,6 +31,7 @@ def register_control(context: ControlContext) -> None:
     server.register(messages.COLLECT_USAGE, lambda request, _: report_usage(context, request))
     server.register(messages.DRAIN_NODE, partial(drain_node, context))
     server.register(messages.REMOVE_NODE, partial(remove_node, context))
+    server.register(LIST_ADDRESSES, lambda request, _: _list_addresses(context))
     _start_failure_detection(context)
     _start_expiry(context)
     _start_checkpoints(context)
@@ -36,6 +40,11 @@ def register_control(context: ControlContext) -> None:
     server.register(messages.RECOVER_CATALOG, recovery.recover_catalog, needs_catalog=False)
     server.register(GET_BACKUP, recovery.get_backup)
     server.register(RESTORE_CATALOG, recovery.restore_catalog)
+
+
+async def _list_addresses(context: ControlContext) -> AddressList:
+    addresses = [member.address for member in context.membership.list_members() if member.is_alive]
+    return AddressList(random.sample(addresses, min(len(addresses), _MAX_LISTED_ADDRESS_COUNT)))
 
 
 def _start_failure_detection(context: ControlContext) -> None:

@@ -25,6 +25,7 @@ from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.security.audit import AuditLog
 from shardwire.security.authorizer import Authorizer
 from shardwire.security.registry import PrincipalRegistry
+from shardwire.security.replication import PrincipalReplicator
 from shardwire.security.signer import load_signer
 
 logger = logging.getLogger(__name__)
@@ -59,6 +60,7 @@ async def _serve(
         # A node must start without a catalog, so that an operator can recover the catalog from it.
         with suppress(CatalogUnavailableError):
             await context.membership.refresh()
+            await context.authorizer.registry.replicator.poll_catalog()
         await supervisor.wait_until_ready()
         for register_control in CONTROL_SERVICES:
             register_control(context)
@@ -78,16 +80,20 @@ async def _create_context(config: NodeConfig, resources: AsyncExitStack) -> Cont
     catalog = await open_catalog(config)
     resources.push_async_callback(catalog.close)
     audit = AuditLog(config.state_directory, config.node)
-    authorizer = Authorizer(PrincipalRegistry(config, catalog), audit)
+    membership, rpc = Membership(config, catalog), AsyncClient(credentials)
+    replicator = PrincipalReplicator(config, catalog, membership, rpc)
+    authorizer = Authorizer(PrincipalRegistry(config, catalog, replicator), audit)
     context = ControlContext(
         config=config,
         catalog=catalog,
-        membership=Membership(config, catalog),
-        rpc=AsyncClient(credentials),
+        membership=membership,
+        rpc=rpc,
         authorizer=authorizer,
         audit=audit,
         signer=signer,
-        server=ControlServer(credentials, authorizer.authenticate_token),
+        server=ControlServer(
+            credentials, authorizer.authenticate_token, catalog.backend.check_responsive
+        ),
     )
     resources.push_async_callback(context.rpc.close)
     resources.push_async_callback(context.cancel_tasks)

@@ -1,10 +1,12 @@
 """Blocking control-port calls that fail over between the nodes of one cluster."""
 
 import http.client
+import math
 import random
 import ssl
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 
 from shardwire.errors import (
@@ -15,14 +17,16 @@ from shardwire.errors import (
     OutcomeUnknownError,
     OverloadedError,
     PermissionDeniedError,
+    ShardwireError,
 )
 from shardwire.limits import MAX_REQUEST_BYTES, check_limit
 from shardwire.model import NodeAddress
 from shardwire.rpc import protocol
 from shardwire.rpc.control_connection import ControlConnection
 from shardwire.rpc.credentials import Credentials
-from shardwire.rpc.endpoint import Endpoint, Request, Response
+from shardwire.rpc.endpoint import Empty, Endpoint, Request, Response
 from shardwire.rpc.pool import ConnectionPool
+from shardwire.rpc.suspects import Suspects
 
 # Four heartbeat intervals. It grows after each timeout, so an overloaded cluster still answers.
 _INITIAL_INACTIVITY_TIMEOUT = 1.0
@@ -31,6 +35,9 @@ _INITIAL_RETRY_DELAY = 0.01
 _MAX_RETRY_DELAY = 0.5
 # One node may be partitioned from the catalog. If this many are, the catalog has no quorum.
 _MAX_CATALOG_FAILURES = 3
+_DISCOVERY_INTERVAL = 30.0
+_DISCOVERY_RETRY_DELAY = 1.0
+_DISCOVERY_TIMEOUT = 0.5
 
 _RETRYABLE_ERRORS = (
     NodeUnreachableError,
@@ -48,7 +55,9 @@ class _Call:
     body: bytes
     deadline: float
     inactivity_timeout: float
+    is_mutation: bool = False
     may_have_executed: bool = False
+    catalog_failure_count: int = 0
 
     def get_timeout(self) -> float:
         """Return the timeout for the next socket operation."""
@@ -62,9 +71,18 @@ class ControlClient:
     """Thread-safe. Uses one node until it fails; retries require idempotent endpoints."""
 
     def __init__(
-        self, addresses: Sequence[NodeAddress], credentials: Credentials, timeout: float = 60.0
+        self,
+        addresses: Sequence[NodeAddress],
+        credentials: Credentials,
+        timeout: float = 60.0,
+        *,
+        discovers_members: bool = False,
+        suspects: Suspects | None = None,
     ) -> None:
+        """`discovers_members` adds live members to `addresses`. Timeouts add to `suspects`."""
         self.set_addresses(addresses)
+        self._discovery_time = -math.inf if discovers_members else math.inf
+        self._suspects = suspects or Suspects()
         self._address = random.choice(self._addresses)
         self._credentials = credentials
         self._timeout = timeout
@@ -77,7 +95,7 @@ class ControlClient:
         """Replace the nodes to fail over to."""
         if not addresses:
             raise InvalidRequestError("addresses must name at least one node")
-        self._addresses = tuple(dict.fromkeys(addresses))
+        self._seeds = self._addresses = tuple(dict.fromkeys(addresses))
 
     def close(self) -> None:
         self._pool.close()
@@ -98,20 +116,35 @@ class ControlClient:
         body = protocol.encode_json(request)
         check_limit("request size in bytes", len(body), MAX_REQUEST_BYTES)
         deadline = time.monotonic() + (self._timeout if timeout is None else timeout)
-        call = _Call(endpoint.name, body, deadline, _INITIAL_INACTIVITY_TIMEOUT)
+        call = _Call(endpoint.name, body, deadline, _INITIAL_INACTIVITY_TIMEOUT, is_mutation)
         try:
-            return protocol.decode_json(self._retry_call(call), endpoint.response_type)
+            content = self._retry_call(call)
         except (DataUnavailableError, PermissionDeniedError) as error:
             if is_mutation and call.may_have_executed:
                 raise OutcomeUnknownError(
                     f"{endpoint.name} may or may not have taken effect: {error}"
                 ) from error
             raise
+        if time.monotonic() >= self._discovery_time:
+            self._discover_members()
+        return protocol.decode_json(content, endpoint.response_type)
+
+    def _discover_members(self) -> None:
+        """Make one short attempt on the node that has just answered."""
+        endpoint, now = protocol.LIST_ADDRESSES, time.monotonic()
+        self._discovery_time = now + _DISCOVERY_RETRY_DELAY
+        body = protocol.encode_json(Empty())
+        call = _Call(endpoint.name, body, now + _DISCOVERY_TIMEOUT, _DISCOVERY_TIMEOUT)
+        with suppress(ShardwireError):
+            content = self._attempt_call(self._address, call)
+            members = protocol.decode_json(content, endpoint.response_type).addresses
+            unique = {(item.host, item.control_port): item for item in (*members, *self._seeds)}
+            self._addresses = tuple(unique.values())
+            self._discovery_time = now + _DISCOVERY_INTERVAL
 
     def _retry_call(self, call: _Call) -> bytes:
         failed: set[NodeAddress] = set()
         untrusted: set[NodeAddress] = set()
-        catalog_failure_count = 0
         retry_delay = _INITIAL_RETRY_DELAY
         while True:
             address = self._address
@@ -128,10 +161,10 @@ class ControlClient:
                     time.sleep(max(0, min(retry_delay, call.deadline - time.monotonic())))
                     retry_delay = min(2 * retry_delay, _MAX_RETRY_DELAY)
                 self._fail_over(failed)
-                catalog_failure_count += isinstance(error, CatalogUnavailableError)
+                call.catalog_failure_count += isinstance(error, CatalogUnavailableError)
                 # After an ambiguous attempt, use the whole timeout to learn the outcome.
-                has_no_quorum = catalog_failure_count >= _MAX_CATALOG_FAILURES
-                is_final = has_no_quorum and not call.may_have_executed
+                has_no_quorum = call.catalog_failure_count >= _MAX_CATALOG_FAILURES
+                is_final = has_no_quorum and not (call.is_mutation and call.may_have_executed)
                 if is_final or time.monotonic() >= call.deadline:
                     raise
 
@@ -139,7 +172,8 @@ class ControlClient:
         candidates = [address for address in self._addresses if address not in failed]
         # Another thread may already have selected a different node.
         if candidates and self._address in failed:
-            self._address = random.choice(candidates)
+            responsive = [address for address in candidates if address not in self._suspects]
+            self._address = random.choice(responsive or candidates)
 
     def _attempt_call(self, address: NodeAddress, call: _Call) -> bytes:
         try:
@@ -147,6 +181,7 @@ class ControlClient:
         except (OSError, http.client.HTTPException) as cause:
             if isinstance(cause, TimeoutError):
                 call.inactivity_timeout *= _INACTIVITY_TIMEOUT_FACTOR
+                self._suspects.add(address)
             raise protocol.build_unreachable_error(
                 address, address.control_port, call.endpoint_name, cause
             ) from cause
@@ -157,12 +192,15 @@ class ControlClient:
         raise error
 
     def _exchange(self, address: NodeAddress, call: _Call) -> tuple[int, bytes]:
+        headers = self._headers
+        if call.catalog_failure_count:
+            headers = headers | {protocol.CATALOG_FAILURE_HEADER: "1"}
         connection = self._acquire_connection(address, call)
         try:
             result = connection.post(
                 protocol.get_endpoint_path(call.endpoint_name),
                 call.body,
-                self._headers,
+                headers,
                 call.get_timeout,
             )
         except BaseException:

@@ -50,13 +50,17 @@ class Route:
 
 class ControlServer:
     def __init__(
-        self, credentials: NodeCredentials, authenticate_token: TokenAuthenticator
+        self,
+        credentials: NodeCredentials,
+        authenticate_token: TokenAuthenticator,
+        check_catalog: Callable[[], None] = lambda: None,
     ) -> None:
         # Called after each request with the endpoint name, the seconds and the error's name.
         self.observers: list[Callable[[str, float, str | None], None]] = []
         self.routes: dict[str, Route] = {}
         self._credentials = credentials
         self._authenticate_token = authenticate_token
+        self._check_catalog = check_catalog
         self._table = ConnectionTable()
         self._rate_limiter = RateLimiter()
 
@@ -118,6 +122,8 @@ class ControlServer:
     async def _route_request(
         self, request: web.BaseRequest, stream: socket.socket, route: Route | None
     ) -> web.Response:
+        if protocol.CATALOG_FAILURE_HEADER in request.headers:
+            self._check_catalog()
         caller = await self._authenticate(request, route is None or route.needs_catalog)
         self._table.assign_caller(stream, caller)
         if caller.kind is Access.USER:

@@ -32,6 +32,9 @@ PROTOCOL_VERSION = 1
 HEARTBEAT_HEADER = "Shardwire-Heartbeat"
 HEARTBEAT_RESPONSE = b"HTTP/1.1 102 Processing\r\n\r\n"
 HEARTBEAT_INTERVAL = 0.25
+# Sent after another node has reported the catalog as unavailable. A node whose own catalog
+# requests are overdue then confirms that at once, so the client waits for only one timeout.
+CATALOG_FAILURE_HEADER = "Shardwire-Catalog-Failure"
 
 # Clients close idle connections first, so a request rarely races with the server's close.
 SERVER_IDLE_TIMEOUT = RETAINED_IDLE_TIMEOUT + 30
@@ -58,8 +61,14 @@ class TokenMessage(Struct, frozen=True):
     token: str
 
 
+class AddressList(Struct, frozen=True):
+    addresses: list[NodeAddress]
+
+
 # A user's first call on a data connection.
 AUTHENTICATE = Endpoint("authenticate", TokenMessage, Empty, Access.USER)
+# Returns a sample of the live members, for a client to fail over to.
+LIST_ADDRESSES = Endpoint("list_addresses", Empty, AddressList, Access.USER)
 
 
 def describe_error(endpoint_name: str, error: Exception) -> ErrorMessage:

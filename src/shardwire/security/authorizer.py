@@ -35,8 +35,6 @@ class Authorizer:
         self._lookups: MutableMapping[_Key, asyncio.Task[Principal]] = TTLCache(
             float("inf"), PRINCIPAL_CACHE_SECONDS, time.monotonic
         )
-        # Each value is the start time of a catalog read and its result.
-        self._last_known: dict[_Key, tuple[float, Principal]] = {}
 
     async def authenticate_token(
         self, token: str, *, needs_catalog: bool = True, use_cache: bool = True
@@ -51,7 +49,11 @@ class Authorizer:
         except InvalidRequestError:
             is_valid = False
         except CatalogUnavailableError:
-            is_valid = not needs_catalog and _has_token(self._get_last_known(key), token)
+            is_valid = (
+                not needs_catalog
+                and await self.registry.replicator.catch_up_replica()
+                and _has_token(self.registry.get_last_known(*key), token)
+            )
             if not is_valid:
                 raise
         if not is_valid:
@@ -64,7 +66,7 @@ class Authorizer:
         key = (get_principal_kind(caller), caller.name)
         if caller.kind is Access.USER:
             # Authentication loaded the record at the start of this request.
-            return self._get_last_known(key).allows(permission, array)
+            return self.registry.get_last_known(*key).allows(permission, array)
         return (await self._load_principal(key)).allows(permission, array)
 
     async def require(self, caller: Caller, permission: Permission, array: str) -> None:
@@ -76,26 +78,14 @@ class Authorizer:
                 f"{describe_caller(caller)} has no {permission} grant on {target}"
             )
 
-    def _get_last_known(self, key: _Key) -> Principal:
-        known = self._last_known.get(key)
-        return known[1] if known else self.registry.get_initial(*key)
-
     async def _load_principal(self, key: _Key) -> Principal:
         lookup = self._lookups.get(key)
         if lookup is None or (lookup.done() and lookup.exception()):
-            if len(self._lookups) >= _MAX_LOOKUP_COUNT and not self._get_last_known(key).exists:
+            is_known = self.registry.get_last_known(*key).exists
+            if len(self._lookups) >= _MAX_LOOKUP_COUNT and not is_known:
                 raise OverloadedError(f"more than {_MAX_LOOKUP_COUNT} users are authenticating")
-            lookup = self._lookups[key] = asyncio.create_task(self._read_principal(key))
+            lookup = self._lookups[key] = asyncio.create_task(self.registry.load_principal(*key))
         return await asyncio.shield(lookup)
-
-    async def _read_principal(self, key: _Key) -> Principal:
-        start_time = time.monotonic()
-        principal = await self.registry.load_principal(*key)
-        known = self._last_known.get(key)
-        # A slow read must not replace the result of a later one.
-        if known[0] < start_time if known else principal.exists:
-            self._last_known[key] = (start_time, principal)
-        return principal
 
 
 def _has_token(principal: Principal, token: str) -> bool:

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable
 from functools import partial
 
+from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InvalidRequestError
 from shardwire.model import NodeAddress
@@ -16,6 +17,7 @@ from shardwire.security.tokens import get_token_id
 
 _AUDIT_READ_TIMEOUT = 10.0
 _AUDIT_READ_CONCURRENCY = 32
+_POLL_RETRY_SECONDS = 1.0
 
 _UserRequest = messages.TokenRequest | messages.RevokeTokenRequest | messages.DropUserRequest
 
@@ -87,6 +89,9 @@ class PrincipalService:
             ]
         )
 
+    async def fetch_principals(self, request: Empty, caller: Caller) -> messages.PrincipalRecords:
+        return messages.PrincipalRecords(self._registry.replicator.replica.list_records())
+
     async def verify_token(self, request: TokenMessage, caller: Caller) -> Empty:
         # The worker caches the result, and two caches in series would double the staleness.
         await self._authorizer.authenticate_token(
@@ -151,3 +156,10 @@ def register_control(context: ControlContext) -> None:
     register(messages.VERIFY_READ_GRANT, service.verify_read_grant)
     register(messages.READ_AUDIT_LOG, partial(read_audit_log, context))
     register(messages.READ_NODE_AUDIT_LOG, partial(read_node_audit_log, context))
+
+    replicator = context.authorizer.registry.replicator
+    register(messages.FETCH_PRINCIPALS, service.fetch_principals)
+    register(
+        messages.STORE_PRINCIPALS, lambda request, _: replicator.store_records(request.records)
+    )
+    context.start_task(run_periodically(replicator.poll_catalog, _POLL_RETRY_SECONDS))

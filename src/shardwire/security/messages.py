@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 
 from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
 from shardwire.rpc.protocol import TokenMessage
-from shardwire.security.principals import Grant, PrincipalKind
+from shardwire.security.principals import Grant, Principal, PrincipalKind
 
 # A process reuses a principal's record for this long after it began to read it. Every change
 # waits this long before it is acknowledged, so it is then in effect on both ports of every node.
@@ -58,6 +58,15 @@ class PrincipalList(Struct, frozen=True):
     principals: list[PrincipalInfo]
 
 
+class PrincipalRecord(Struct, frozen=True):
+    revision: int
+    principal: Principal
+
+
+class PrincipalRecords(Struct, frozen=True):
+    records: list[PrincipalRecord]
+
+
 class AuditEvent(Struct, frozen=True):
     time: datetime
     node: int
@@ -90,5 +99,7 @@ REVOKE_ACCESS = Endpoint("revoke_access", GrantRequest, Empty, Access.USER)
 LIST_PRINCIPALS = Endpoint("list_principals", Empty, PrincipalList, Access.USER)
 READ_AUDIT_LOG = Endpoint("read_audit_log", AuditRequest, AuditReport, Access.USER)
 READ_NODE_AUDIT_LOG = Endpoint("read_node_audit_log", AuditRequest, AuditReport, Access.NODE)
+STORE_PRINCIPALS = Endpoint("store_principals", PrincipalRecords, Empty, Access.NODE)
+FETCH_PRINCIPALS = Endpoint("fetch_principals", Empty, PrincipalRecords, Access.NODE)
 VERIFY_READ_GRANT = Endpoint("verify_read_grant", ReadGrantRequest, Empty, Access.NODE)
 VERIFY_TOKEN = Endpoint("verify_token", TokenMessage, Empty, Access.NODE)

@@ -10,29 +10,36 @@ from shardwire.catalog.backend import ABSENT
 from shardwire.config import NodeConfig
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import suggest_name, validate_name
-from shardwire.security.messages import PRINCIPAL_CACHE_SECONDS
+from shardwire.security.messages import PRINCIPAL_CACHE_SECONDS, PrincipalRecord
 from shardwire.security.principals import CLUSTER_ADMIN, Grant, Principal, PrincipalKind
+from shardwire.security.replication import PRINCIPAL_PREFIX, PrincipalReplicator
 from shardwire.security.tokens import ADMIN_USER
 
-_KEY_PREFIX = "principals/"
 _REMEMBERED_REQUEST_COUNT = 64
 # Covers timer resolution and clock rate differences between nodes.
 _CACHE_EXPIRY_MARGIN = 0.02
 
 
 class PrincipalRegistry:
-    def __init__(self, config: NodeConfig, catalog: Catalog) -> None:
+    def __init__(
+        self, config: NodeConfig, catalog: Catalog, replicator: PrincipalReplicator
+    ) -> None:
+        self.replicator = replicator
         self._catalog = catalog
         self._initial = {(item.kind, item.name): item for item in _list_initial_principals(config)}
 
-    def get_initial(self, kind: PrincipalKind, name: str) -> Principal:
-        return self._initial.get((kind, name), Principal(kind, name, exists=False))
+    def get_last_known(self, kind: PrincipalKind, name: str) -> Principal:
+        return self.replicator.replica.get_principal(kind, name) or self._get_initial(kind, name)
 
     async def load_principal(self, kind: PrincipalKind, name: str) -> Principal:
-        return self._decode_entry(kind, name, await self._catalog.get(_get_key(kind, name)))
+        entry = await self._catalog.get(_get_key(kind, name))
+        principal = self._decode_entry(kind, name, entry)
+        if entry:
+            self.replicator.replica.merge_records([PrincipalRecord(entry.revision, principal)])
+        return principal
 
     async def list_principals(self) -> list[Principal]:
-        entries = await self._catalog.list_prefix(_KEY_PREFIX)
+        entries = await self._catalog.list_prefix(PRINCIPAL_PREFIX)
         stored = (decode_record(entry.value, Principal) for entry in entries)
         principals = self._initial | {(item.kind, item.name): item for item in stored}
         return [principals[key] for key in sorted(principals) if principals[key].exists]
@@ -55,22 +62,30 @@ class PrincipalRegistry:
         while True:
             entry = await self._catalog.get(key)
             principal = self._decode_entry(kind, name, entry)
+            revision = entry.revision if entry else ABSENT
             if request_id in principal.request_ids:
                 break
             request_ids = (*principal.request_ids, request_id)[-_REMEMBERED_REQUEST_COUNT:]
-            record = encode_record(replace(change(principal), request_ids=request_ids))
-            revision = entry.revision if entry else ABSENT
-            if await self._catalog.transact({key: revision}, {key: record}):
+            principal = replace(change(principal), request_ids=request_ids)
+            puts = {key: encode_record(principal)}
+            if new_revision := await self._catalog.transact({key: revision}, puts):
+                revision = new_revision
                 break
-        await asyncio.sleep(PRINCIPAL_CACHE_SECONDS + _CACHE_EXPIRY_MARGIN)
+        await asyncio.gather(
+            self.replicator.push_record(PrincipalRecord(revision, principal)),
+            asyncio.sleep(PRINCIPAL_CACHE_SECONDS + _CACHE_EXPIRY_MARGIN),
+        )
+
+    def _get_initial(self, kind: PrincipalKind, name: str) -> Principal:
+        return self._initial.get((kind, name), Principal(kind, name, exists=False))
 
     def _decode_entry(self, kind: PrincipalKind, name: str, entry: Entry | None) -> Principal:
-        return decode_record(entry.value, Principal) if entry else self.get_initial(kind, name)
+        return decode_record(entry.value, Principal) if entry else self._get_initial(kind, name)
 
 
 def _get_key(kind: PrincipalKind, name: str) -> str:
     validate_name(kind, name)
-    return f"{_KEY_PREFIX}{kind}/{name}"
+    return f"{PRINCIPAL_PREFIX}{kind}/{name}"
 
 
 def _list_initial_principals(config: NodeConfig) -> list[Principal]:

@@ -1,0 +1,23 @@
+"""Remembers the nodes that recently failed a call, so that later calls try others first."""
+
+import time
+
+from shardwire.model import NodeAddress
+
+_SUSPICION_SECONDS = 5.0
+
+
+class Suspects:
+    """Thread-safe. Keys are hosts and ports, because a seed address has no node ID."""
+
+    def __init__(self) -> None:
+        self._deadlines: dict[tuple[str, int], float] = {}
+
+    def add(self, address: NodeAddress) -> None:
+        self._deadlines[address.host, address.control_port] = time.monotonic() + _SUSPICION_SECONDS
+
+    def discard(self, address: NodeAddress) -> None:
+        self._deadlines.pop((address.host, address.control_port), None)
+
+    def __contains__(self, address: NodeAddress) -> bool:
+        return time.monotonic() < self._deadlines.get((address.host, address.control_port), 0)

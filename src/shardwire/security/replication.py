@@ -1,0 +1,104 @@
+"""Keeps every node's principal replica current, so a catalog outage revives no revoked token."""
+
+import asyncio
+import math
+import random
+import time
+from contextlib import suppress
+
+from shardwire.catalog import Catalog, decode_record
+from shardwire.cluster.members import Member, MemberView
+from shardwire.config import NodeConfig
+from shardwire.errors import ShardwireError
+from shardwire.rpc.async_client import AsyncClient
+from shardwire.rpc.endpoint import Empty
+from shardwire.security import messages
+from shardwire.security.messages import PrincipalRecord, PrincipalRecords
+from shardwire.security.principals import Principal
+from shardwire.security.replica import PrincipalReplica
+
+PRINCIPAL_PREFIX = "principals/"
+
+# Changes are pushed, so polling serves only the nodes that missed a push.
+_POLL_INTERVAL_SECONDS = 10.0
+_PUSH_TIMEOUT_SECONDS = 2.0
+_PUSH_CONCURRENCY = 32
+_FETCH_TIMEOUT_SECONDS = 1.0
+_FETCH_NODE_COUNT = 16
+
+
+class PrincipalReplicator:
+    def __init__(
+        self, config: NodeConfig, catalog: Catalog, membership: MemberView, rpc: AsyncClient
+    ) -> None:
+        self.replica = PrincipalReplica(config.state_directory)
+        self._node = config.node
+        self._catalog = catalog
+        self._membership = membership
+        self._rpc = rpc
+        # The highest revision that polling has read. None until this process's first poll.
+        self._polled_revision: int | None = None
+        self._poll_time = self._fetch_time = -math.inf
+        self._fetch_lock = asyncio.Lock()
+
+    async def poll_catalog(self) -> None:
+        if time.monotonic() - self._poll_time < _POLL_INTERVAL_SECONDS:
+            return
+        revision = self._polled_revision or 0
+        entries = await self._catalog.list_prefix(PRINCIPAL_PREFIX, min_revision=revision + 1)
+        await self.store_records(
+            [
+                PrincipalRecord(entry.revision, decode_record(entry.value, Principal))
+                for entry in entries
+            ]
+        )
+        self._polled_revision = max((entry.revision for entry in entries), default=revision)
+        self._poll_time = time.monotonic()
+
+    async def store_records(self, records: list[PrincipalRecord]) -> Empty:
+        self.replica.merge_records(records)
+        await self.replica.save_records()
+        return Empty()
+
+    async def push_record(self, record: PrincipalRecord) -> None:
+        """Store `record` on this node, and on every live node that answers."""
+        request, semaphore = PrincipalRecords([record]), asyncio.Semaphore(_PUSH_CONCURRENCY)
+
+        async def push_to_member(member: Member) -> None:
+            with suppress(ShardwireError):
+                async with semaphore:
+                    await self._rpc.call_control(
+                        member.address,
+                        messages.STORE_PRINCIPALS,
+                        request,
+                        timeout=_PUSH_TIMEOUT_SECONDS,
+                    )
+
+        members = [member for member in self._list_other_members() if member.is_alive]
+        await asyncio.gather(self.store_records([record]), *map(push_to_member, members))
+
+    async def catch_up_replica(self) -> bool:
+        """Return whether the replica can substitute for the unavailable catalog.
+
+        A process that never reached the catalog may have missed revocations while it was down.
+        Recovery of a lost catalog needs a token even then, so other nodes supply their records.
+        """
+        if not self._catalog.is_lost:
+            return self._polled_revision is not None
+        async with self._fetch_lock:
+            if time.monotonic() - self._fetch_time >= _FETCH_TIMEOUT_SECONDS:
+                members = self._list_other_members()
+                sample = random.sample(members, min(len(members), _FETCH_NODE_COUNT))
+                await asyncio.gather(*map(self._fetch_records, sample))
+                self._fetch_time = time.monotonic()
+        return True
+
+    async def _fetch_records(self, member: Member) -> None:
+        with suppress(ShardwireError):
+            response = await self._rpc.call_control(
+                member.address, messages.FETCH_PRINCIPALS, Empty(), timeout=_FETCH_TIMEOUT_SECONDS
+            )
+            await self.store_records(response.records)
+
+    def _list_other_members(self) -> list[Member]:
+        return [member for member in self._membership.list_members() if member.node != self._node]
