@@ -55,3 +55,16 @@ class Version(Struct, frozen=True, kw_only=True):
     shards: tuple[Shard, ...]
     # The transfer whose pinned source snapshot still serves as the second copy.
     pending_transfer: str | None = None
+    # The row count of each shard that a pending transfer published. If it then loses a receiver,
+    # it splits that shard over other nodes. Empty for versions whose shards cannot split.
+    published_row_counts: tuple[int, ...] = ()
+
+    def list_published_shards(self) -> list[slice]:
+        """Return the slice of `shards` behind each shard index that users see."""
+        slices, stop = [], 0
+        for row_count in self.published_row_counts or [shard.row_count for shard in self.shards]:
+            start, stop = stop, stop + 1
+            while (row_count := row_count - self.shards[stop - 1].row_count) > 0:
+                stop += 1
+            slices.append(slice(start, stop))
+        return slices

@@ -94,3 +94,16 @@ def test_pin_does_not_expire_between_commit_and_replication(clusters):
             other.start()
         pull.result().wait(60, replicated=True)
     assert_array_equal(clusters.lab, "events", TABLE)
+
+
+def test_onward_pull_is_exact_when_recovery_divides_its_source_shards(clusters):
+    fault = stop_coordinator(clusters, "SIGSTOP", "after", "commit", "_onward", stall_timeout=9)
+    clusters.lab.limit_destination("mother", node_mbit=1)
+    with fault as (_, pull, node):
+        onward = clusters.mother.pull("lab", "events", name="onward")
+        wait_until(lambda: onward.get_status().state != "counting")
+        node.kill(wipe=True)
+        pull.result().wait(60, replicated=True)
+    clusters.lab.limit_destination("mother")
+    onward.wait(60)
+    assert_array_equal(clusters.mother, "onward", TABLE)

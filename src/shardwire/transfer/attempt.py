@@ -40,6 +40,7 @@ class Attempt:
         self.counter = SliceCounter(context, self.progress)
         self.record_changed = asyncio.Event()
         self._snapshot: Snapshot | None = None
+        self._first_pin_lock = asyncio.Lock()
         self._pin_time = time.monotonic()
 
     async def save_record(self, record: TransferRecord, extra: Transaction | None = None) -> None:
@@ -80,7 +81,8 @@ class Attempt:
         return time.monotonic() - self._pin_time
 
     async def get_snapshot(self) -> Snapshot:
-        return self._snapshot or await self.pin_snapshot()
+        async with self._first_pin_lock:
+            return self._snapshot or await self.pin_snapshot()
 
     async def pin_snapshot(self, is_expiring: bool = True) -> Snapshot:
         """Take or renew the pin. The reply also brings the source's current holders."""

@@ -12,6 +12,7 @@ from shardwire.arrays.placement import is_writable
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError
 from shardwire.model import Shard
 from shardwire.planning import intersect_range
+from shardwire.scan.pieces import sum_sizes
 from shardwire.transfer.assignment import compute_reservations, exclude_members, reassign_part
 from shardwire.transfer.attempt import Attempt
 from shardwire.transfer.messages import (
@@ -50,7 +51,7 @@ class Delivery:
         self._is_resumed = bool(attempt.record.parts)
 
     def add_statistics(self, status: TransferStatus, with_flows: bool = False) -> TransferStatus:
-        reports = self._statuses.values()
+        reports = [self._statuses[part] for part in self._list_parts() if part in self._statuses]
         if not reports:
             return status
         flows: Counter[tuple[int, int]] = Counter()
@@ -110,7 +111,8 @@ class Delivery:
             await asyncio.sleep(_RETRY_SECONDS * (10 if is_lost else 1))
 
     async def _poll_part(self, part: Part) -> None:
-        request = self._build_request(part, await self._attempt.get_snapshot())
+        snapshot = await self._attempt.get_snapshot()
+        request = self._build_request(part, snapshot, await self._get_source_offsets(snapshot))
         start_time = time.monotonic()
         try:
             address = self._context.membership.get_address(part.node)
@@ -150,11 +152,21 @@ class Delivery:
             if not all(report.shard for report in reports):
                 progress.record_progress(min(report.idle_seconds or 0 for report in reports))
 
-    def _build_request(self, part: Part, snapshot: Snapshot) -> ReceiveRequest:
+    async def _get_source_offsets(self, snapshot: Snapshot) -> list[int]:
+        """Return the slice index at which each of the snapshot's shards starts."""
         record = self._attempt.record
-        offsets = [0, *accumulate(record.source_row_counts)]
+        row_counts = record.source_row_counts
+        if snapshot.layout != record.source_layout:
+            # The rows and their slice indices are the same, so the parts stay valid.
+            async with self._replan_lock:
+                shard_runs = await self._attempt.counter.count_shards(snapshot)
+            row_counts = tuple(sum_sizes(runs).row_count for runs in shard_runs)
+        return [0, *accumulate(row_counts)]
+
+    def _build_request(self, part: Part, snapshot: Snapshot, offsets: list[int]) -> ReceiveRequest:
+        record = self._attempt.record
         overlaps = intersect_range(offsets, part.start, part.stop)
-        largest_share = max(record.source_row_counts[index] for index, _, _ in overlaps)
+        largest_share = max(offsets[index + 1] - offsets[index] for index, _, _ in overlaps)
         sources = tuple(
             SourceRange(
                 snapshot.shards[index],

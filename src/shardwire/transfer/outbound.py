@@ -9,6 +9,7 @@ import pyarrow as pa
 from shardwire.arrays.pins import acquire_pin, list_pins, load_pin, release_pin
 from shardwire.arrays.records import require_array
 from shardwire.catalog import decode_record, encode_record
+from shardwire.checksum import compute_checksum
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError, TransferLimitError
 from shardwire.expressions import compile_filter, resolve_columns
@@ -116,6 +117,7 @@ class OutboundService:
             schema=schema,
             ticket=context.signer.sign(ticket),
             shards=sign_shards(context.signer, pin_id, version),
+            layout=compute_checksum(repr([shard.row_count for shard in version.shards]).encode()),
             addresses=tuple(member.address for member in members),
             suspects=tuple(member.node for member in members if not member.is_alive),
         )

@@ -54,7 +54,8 @@ async def accept_transfer(attempt: Attempt) -> None:
 async def plan_transfer(attempt: Attempt) -> None:
     """Count the slice, partition it and reserve the receivers' memory."""
     context, record = attempt.context, attempt.record
-    shard_runs = await attempt.counter.count_shards(await attempt.get_snapshot())
+    snapshot = await attempt.get_snapshot()
+    shard_runs = await attempt.counter.count_shards(snapshot)
     attempt.progress.finish_phase("count")
     runs = list(chain.from_iterable(shard_runs))
     excluded: set[int] = set()
@@ -73,7 +74,9 @@ async def plan_transfer(attempt: Attempt) -> None:
         state="streaming", row_count=total.row_count, logical_bytes=total.logical_bytes
     )
     row_counts = tuple(sum_sizes(sizes).row_count for sizes in shard_runs)
-    record = replace(record, source_row_counts=row_counts, parts=parts)
+    record = replace(
+        record, source_layout=snapshot.layout, source_row_counts=row_counts, parts=parts
+    )
     if _is_small(record):
         # The commit records the plan. Until then a successor would plan again.
         attempt.set_record(record)

@@ -33,7 +33,8 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
     epoch: int = 1
     # Source pins that this cluster must still release. The last is the current attempt's.
     pin_keys: tuple[str, ...] = ()
-    # The plan: selected rows per source shard, and the destination's partition.
+    # The plan: Snapshot.layout, the selected rows per source shard, and the destination's parts.
+    source_layout: int = 0
     source_row_counts: tuple[int, ...] = ()
     parts: tuple[Part, ...] = ()
     # The catalog revision at which this was read. It is not stored.

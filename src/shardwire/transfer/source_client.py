@@ -88,8 +88,8 @@ class SliceCounter:
         self._context = context
         self._progress = progress
         self.pieces: dict[SignedShard, tuple[Piece, ...]] = {}
-        self._runs: dict[int, tuple[Size, ...]] = {}
-        self._scanned_counts: Counter[int] = Counter()
+        self._runs: dict[SignedShard, tuple[Size, ...]] = {}
+        self._scanned_counts: Counter[SignedShard] = Counter()
         self._failure_counts: Counter[int] = Counter()
 
     @property
@@ -100,21 +100,21 @@ class SliceCounter:
         """Return each shard's runs of selected rows."""
         addresses = {address.node: address for address in snapshot.addresses}
 
-        async def count_on_node(index: int, shard: SignedShard, node: int) -> None:
+        async def count_on_node(shard: SignedShard, node: int) -> None:
             suspects = (*snapshot.suspects, *self._failure_counts)
             request = CountRequest(
                 snapshot.ticket, shard, 0, None, suspects, _MAX_INLINE_PIECE_COUNT
             )
             timeout = get_count_timeout(self._failure_counts[node])
-            while index not in self._runs:
+            while shard not in self._runs:
                 response = await self._context.rpc.call_data(
                     addresses[node], COUNT_SHARD, request, timeout=timeout
                 )
                 if response.is_complete:
-                    self._runs[index] = response.runs
+                    self._runs[shard] = response.runs
                     self.pieces[shard] = response.pieces
-                if response.scanned_extent_count > self._scanned_counts[index]:
-                    self._scanned_counts[index] = response.scanned_extent_count
+                if response.scanned_extent_count > self._scanned_counts[shard]:
+                    self._scanned_counts[shard] = response.scanned_extent_count
                     self._progress.record_progress()
 
         async def count_shard(index: int, shard: SignedShard) -> str | None:
@@ -123,7 +123,7 @@ class SliceCounter:
             holders.sort(key=lambda node: (node in snapshot.suspects, self._failure_counts[node]))
             for node in holders:
                 try:
-                    await count_on_node(index, shard, node)
+                    await count_on_node(shard, node)
                     return None
                 except DataUnavailableError as error:
                     causes.append(str(error))
@@ -134,8 +134,8 @@ class SliceCounter:
         faults = await gather_results(
             count_shard(index, shard)
             for index, shard in enumerate(snapshot.shards)
-            if shard.shard.row_count and index not in self._runs
+            if shard.shard.row_count and shard not in self._runs
         )
         if fault := next(filter(None, faults), None):
             raise DataUnavailableError(fault)
-        return [self._runs.get(index, ()) for index in range(len(snapshot.shards))]
+        return [self._runs.get(shard, ()) for shard in snapshot.shards]
