@@ -1,0 +1,1 @@
+"""Command latency on a source and twelve destination clusters while all of them pull."""
