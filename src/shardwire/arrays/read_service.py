@@ -95,14 +95,15 @@ class ReadService:
 
 
 def _select_shards(version: Version, shard_index: int | None) -> slice:
-    shard_count = len(version.shards)
     if shard_index is None:
-        return slice(0, shard_count)
+        return slice(0, len(version.shards))
+    slices = version.list_published_shards()
+    shard_count = len(slices)
     if not 0 <= shard_index < shard_count:
         raise InvalidRequestError(
             f"shard={shard_index} is out of range: array {version.array!r} has {shard_count} shards"
         )
-    return slice(shard_index, shard_index + 1)
+    return slices[shard_index]
 
 
 def _get_pin_id(request: ReadPinRequest, caller: Caller) -> str:

@@ -7,6 +7,7 @@ intents/ID           an open writer; its blocks are kept for as long as this key
 """
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT
@@ -111,6 +112,8 @@ async def list_current_versions(catalog: Catalog) -> list[Version]:
 def build_publish(state: ArrayState, version: Version) -> Transaction:
     """Make `version` current and retire its predecessor, if the array still has `state`."""
     version_key = get_version_key(version.array, version.id)
+    splittable = version.shards if version.pending_transfer else ()
+    version = replace(version, published_row_counts=tuple(shard.row_count for shard in splittable))
     return _build_supersede(state) | Transaction(
         {version_key: ABSENT},
         {

@@ -46,8 +46,12 @@ def describe_version(version: Version) -> ArrayDescription:
         replicas=version.replicas,
         shards=[
             ShardDescription(
-                shard.node, start, start + shard.row_count, shard.logical_bytes, shard.stored_bytes
+                version.shards[indices.start].node,
+                offsets[indices.start],
+                offsets[indices.stop],
+                sum(shard.logical_bytes for shard in version.shards[indices]),
+                sum(shard.stored_bytes for shard in version.shards[indices]),
             )
-            for shard, start in zip(version.shards, offsets, strict=False)
+            for indices in version.list_published_shards()
         ],
     )

@@ -5,6 +5,7 @@ import time
 import weakref
 from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import suppress
+from itertools import accumulate
 
 import pyarrow as pa
 from msgspec.structs import replace
@@ -151,6 +152,7 @@ class _Scan:
         # The shard that is being read, and how many of its selected rows were yielded.
         self._shard_index = 0
         self._row_index = 0
+        self._may_have_split = False
 
     def iterate_batches(self) -> Generator[pa.RecordBatch, None, None]:
         progress_time = time.monotonic()
@@ -177,11 +179,30 @@ class _Scan:
         """Learn the holders that repair has added, and the nodes that have failed or returned."""
         try:
             with suppress(DataUnavailableError):
-                self._set_plan(self._session.control.call(messages.OPEN_READ, self._request))
+                self._replace_plan(self._session.control.call(messages.OPEN_READ, self._request))
         except ArrayNotFoundError as error:
             raise _VersionLostError(f"the read lost its pin: {error}") from error
 
+    def _replace_plan(self, plan: ReadPlan) -> None:
+        """A transfer that loses a receiver after its commit splits that receiver's shard."""
+        if len(plan.shards) != len(self._plan.shards):
+            start_row = _list_start_rows(self._plan)[self._shard_index]
+            self._shard_index = _list_start_rows(plan).index(start_row)
+            self._may_have_split = True
+        self._set_plan(plan)
+
+    def _skip_yielded_shards(self) -> None:
+        """After a split, the rows that were yielded from one shard can span several."""
+        while self._may_have_split and self._row_index:
+            row_count = sum(map(get_piece_row_count, self._list_pieces(self._shard_index, 0)))
+            if self._row_index < row_count:
+                break
+            self._shard_index += 1
+            self._row_index -= row_count
+        self._may_have_split = False
+
     def _resume_batches(self) -> Iterator[pa.RecordBatch]:
+        self._skip_yielded_shards()
         shards = self._plan.shards
         starts = [
             (index, self._row_index if index == self._shard_index else 0)
@@ -253,12 +274,16 @@ class _Scan:
         return [batch for piece in pieces for batch in self._fetch_pieces([piece])]
 
     def _build_shard_error(self, shard_index: int, cause: Exception) -> DataUnavailableError:
-        row_counts = [signed.shard.row_count for signed in self._plan.shards]
-        start = self._plan.start_row + sum(row_counts[:shard_index])
+        start, stop = _list_start_rows(self._plan)[shard_index : shard_index + 2]
         return DataUnavailableError(
-            f"cannot read the shard with rows [{start}, {start + row_counts[shard_index]}) "
+            f"cannot read the shard with rows [{start}, {stop}) "
             f"of array {self._request.array!r}: {cause}"
         )
+
+
+def _list_start_rows(plan: ReadPlan) -> list[int]:
+    row_counts = (signed.shard.row_count for signed in plan.shards)
+    return list(accumulate(row_counts, initial=plan.start_row))
 
 
 def _coalesce_pieces(pieces: Iterable[Piece]) -> Iterator[list[Piece]]:
