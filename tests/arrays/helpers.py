@@ -1,9 +1,13 @@
 """Tables and cluster observations that the array tests share."""
 
+import asyncio
 import time
 
 import numpy as np
 import pyarrow as pa
+
+from shardwire.catalog import Catalog
+from shardwire.catalog.factory import create_backend
 
 
 def build_table(row_count, start=0):
@@ -27,6 +31,17 @@ def count_pins(client, name):
 
 def get_used_bytes(client):
     return sum(node.used_bytes for node in client.get_status().nodes)
+
+
+def run_on_catalog(config, state_directory, operation):
+    async def run_operation():
+        catalog = await Catalog.open(create_backend(config, "test"), state_directory)
+        try:
+            return await operation(catalog)
+        finally:
+            await catalog.close()
+
+    return asyncio.run(run_operation())
 
 
 def wait_until(condition, timeout=60):

@@ -32,7 +32,15 @@ def test_category_order_survives_a_pull_and_an_append(mother, lab, array_name):
     lab.pull("mother", array_name).wait()
 
     assert lab.read(array_name).read_all() == pa.table(frame)
-    assert lab.describe(array_name).schema.field("level").metadata is None
+    schemas = [
+        lab.describe(array_name).schema,
+        lab.read(array_name).schema,
+        lab.read(array_name).read_next_batch().schema,
+        lab.read(array_name, columns=["level"], where="level = 'unused'").read_all().schema,
+        lab.query(f"SELECT * FROM {array_name}").schema,
+        lab.query(f"SELECT level, count(*) FROM {array_name} GROUP BY level").schema,
+    ]
+    assert [schema.field("level").metadata for schema in schemas] == [None] * len(schemas)
 
     lab.write(array_name, {"level": ["new"]}, mode="append")
     actual = lab.read(array_name).read_pandas()["level"]

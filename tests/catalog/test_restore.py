@@ -100,6 +100,8 @@ async def test_catalog_restored_from_an_old_backup_is_refused(harness, catalog, 
     revision = await catalog.transact({}, {"key": b""})
     await catalog.save_state()
     restarted = await harness.open()
+    unaware = await harness.open(node=1)
+    await unaware.get("key")
 
     async def read_old_backup(ranges):
         return Snapshot(revision - 1, (await catalog.backend.read(ranges)).ranges)
@@ -107,6 +109,10 @@ async def test_catalog_restored_from_an_old_backup_is_refused(harness, catalog, 
     monkeypatch.setattr(restarted.backend, "read", read_old_backup)
     with pytest.raises(CatalogUnavailableError, match=f"at revision {revision} or later"):
         await restarted.transact({}, {"key": b""})
+
+    # Otherwise its writes would raise the revision until no node could detect the rollback.
+    with pytest.raises(CatalogUnavailableError, match="shardwire recover"):
+        await unaware.transact({}, {"key": b""})
 
 
 async def test_log_is_truncated_only_up_to_the_published_checkpoint(catalog):

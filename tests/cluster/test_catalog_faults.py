@@ -1,10 +1,10 @@
 """A running cluster whose etcd loses its leader, its quorum or its contents."""
 
-import asyncio
+import dataclasses
 import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pyarrow as pa
@@ -12,13 +12,16 @@ import pytest
 from msgspec.structs import replace
 
 import shardwire
-from shardwire.catalog import Catalog, decode_record, encode_record
+from shardwire.catalog import decode_record, encode_record
 from shardwire.catalog.checkpoint import load_coverage
-from shardwire.catalog.factory import create_backend
 from shardwire.cli.main import main
 from shardwire.cluster.membership import CHANGE_KEY, MEMBER_PREFIX, Member
 from shardwire.local.etcd import find_etcd
-from tests.arrays.helpers import wait_until
+from shardwire.rpc.control_client import ControlClient
+from shardwire.rpc.node_credentials import NodeCredentials
+from shardwire.rpc.protocol import TokenMessage
+from shardwire.security.messages import VERIFY_TOKEN
+from tests.arrays.helpers import run_on_catalog, wait_until
 
 pytestmark = pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed")
 
@@ -52,17 +55,6 @@ def is_healthy(client):
     with suppress(shardwire.DataUnavailableError):
         status = client.get_status()
         return all(node.is_alive for node in status.nodes) and not status.under_replicated_bytes
-
-
-def run_on_catalog(etcd, state_directory, operation):
-    async def run_operation():
-        catalog = await Catalog.open(create_backend(etcd.config, "test"), state_directory)
-        try:
-            return await operation(catalog)
-        finally:
-            await catalog.close()
-
-    return asyncio.run(run_operation())
 
 
 def restart_etcd(etcd, *, wipe=False, while_stopped=lambda member: None):
@@ -108,6 +100,9 @@ def test_lost_quorum_is_unavailable_and_frees_nothing(platform, client, etcd, ar
         client.describe("events")
     with pytest.raises(shardwire.DataUnavailableError, match="unavailable"):
         client.write(array_name, TABLE)
+    # The second and third node confirm the outage from their own overdue requests.
+    with pytest.raises(shardwire.DataUnavailableError, match=r"no request to .* has succeeded"):
+        client.list_arrays()
     node = platform.get_node("mother", 1)
     node.kill()
     node.start()
@@ -126,7 +121,7 @@ def test_nodes_wrongly_reported_dead_register_again(client, etcd, tmp_path):
         }
         await catalog.transact({}, puts | {CHANGE_KEY: b""})
 
-    run_on_catalog(etcd, tmp_path, report_all_dead)
+    run_on_catalog(etcd.config, tmp_path, report_all_dead)
 
     assert client.read("events").read_all() == TABLE
     wait_until(lambda: is_healthy(client))
@@ -182,8 +177,8 @@ def test_old_etcd_backup_is_refused_until_recovery(client, etcd, array_name, tmp
 
 
 def test_recovery_without_every_commit_log_requires_force(platform, client, etcd, tmp_path):
-    revision, _ = run_on_catalog(etcd, tmp_path, load_coverage)
-    wait_until(lambda: run_on_catalog(etcd, tmp_path, load_coverage)[1] >= revision)
+    revision, _ = run_on_catalog(etcd.config, tmp_path, load_coverage)
+    wait_until(lambda: run_on_catalog(etcd.config, tmp_path, load_coverage)[1] >= revision)
     node = platform.get_node("mother", 2)
     node.kill(wipe=True)
     shutil.rmtree(Path(node.config.state_directory))
@@ -200,3 +195,46 @@ def test_recovery_without_every_commit_log_requires_force(platform, client, etcd
     assert client.read("events").read_all() == TABLE
     node.start()
     wait_until(lambda: is_healthy(client))
+
+
+def accepts_token(node, token):
+    """Make the check that guards the data port, the monitoring pages and recovery."""
+    client = ControlClient([node.config.address], NodeCredentials(node.config))
+    with closing(client), suppress(shardwire.DataUnavailableError):
+        client.call(VERIFY_TOKEN, TokenMessage(token))
+        return True
+    return False
+
+
+def test_revoked_bootstrap_token_stays_invalid_without_a_catalog():
+    with shardwire.LocalPlatform({"mother": 3}, catalog="etcd") as platform:
+        etcd, nodes = platform.get_catalog("mother"), platform.list_nodes("mother")
+        bootstrap = platform.get_credentials("mother")
+        # Node 0 commits the revocation, node 1 serves no request about it, and node 2 is down.
+        addresses = platform.get_addresses("mother")[:1]
+        nodes[2].kill()
+        token = platform.connect("mother", addresses=addresses).create_token("admin")
+        credentials = dataclasses.replace(bootstrap, token=token)
+        admin = platform.connect("mother", addresses=addresses, credentials=credentials)
+        [principal] = [item for item in admin.list_principals() if item.name == "admin"]
+        admin.revoke_token("admin", principal.token_ids[0])
+
+        def list_acceptances(token):
+            with ThreadPoolExecutor(len(nodes)) as pool:
+                return list(pool.map(lambda node: accepts_token(node, token), nodes))
+
+        for member in etcd.members:
+            member.kill()
+        nodes[2].start()
+        assert list_acceptances(bootstrap.token) == [False, False, False]
+        assert list_acceptances(token) == [True, True, False]
+
+        restart_etcd(etcd, wipe=True)
+        for node in nodes:
+            node.kill()
+            node.start()
+        assert list_acceptances(bootstrap.token) == [False, False, False]
+        assert list_acceptances(token) == [True, True, True]
+        admin.recover_catalog()
+        with pytest.raises(shardwire.PermissionDeniedError):
+            platform.connect("mother").list_arrays()

@@ -13,7 +13,7 @@ NODE_COUNT = 6
 
 @pytest.fixture(scope="module")
 def platform():
-    preload = ["tests.cluster.small_fan_out"]
+    preload = ["tests.cluster.small_fan_out", "tests.cluster.suspended_collection"]
     with shardwire.LocalPlatform({"mother": NODE_COUNT}, preload=preload) as platform:
         yield platform
 
@@ -42,6 +42,33 @@ def test_adjacent_failures_reach_the_status_and_every_worker(platform, fault, re
     wait_until(lambda: have_dead_nodes([]))
     budgets = [node.budget_bytes for node in client.get_status().nodes]
     assert budgets == [platform.node_memory_bytes] * NODE_COUNT
+
+
+def test_client_fails_over_to_a_member_that_it_was_not_given(platform):
+    client = platform.connect("mother", addresses=platform.get_addresses("mother")[:1])
+    expected_names = client.list_arrays()
+    node = platform.get_node("mother", 0)
+    node.kill()
+    try:
+        assert client.list_arrays() == expected_names
+    finally:
+        node.start()
+
+
+def test_wiped_node_counts_as_absent_until_it_has_checked_its_store(platform, monkeypatch):
+    client, node = platform.connect("mother"), platform.get_node("mother", 3)
+    client.write("unchecked", {"id": range(600)}, replicas=3)
+    node.kill(wipe=True)
+    with monkeypatch.context() as patch:
+        patch.setitem(node.environment, "SUSPEND_COLLECTION", "1")
+        node.start()
+    wait_until(lambda: client.get_status().nodes[3].is_alive)
+
+    assert client.get_status().under_replicated_bytes > 0
+
+    node.kill()
+    node.start()
+    wait_until(lambda: client.get_status().under_replicated_bytes == 0)
 
 
 def test_commands_drain_and_remove_a_node(platform, capsys):

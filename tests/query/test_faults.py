@@ -74,10 +74,17 @@ def test_lost_rows_fail_statements_instead_of_shrinking_them(cluster):
     with pytest.raises(shardwire.DataUnavailableError, match=r"rows \[300000, 600000\)"):
         query_totals(client)
     with pytest.raises(shardwire.DataUnavailableError, match=r"rows \[300000, 600000\)"):
+        client.query("SELECT count(*) FROM numbers")
+    with pytest.raises(shardwire.DataUnavailableError, match=r"rows \[300000, 600000\)"):
         client.update("numbers", {"value": "0"})
 
     node.start()
     assert query_totals(client) == [len(ids), ids @ values]
+
+    node.kill(wipe=True)
+    node.start()
+    with pytest.raises(shardwire.DataUnavailableError, match=r"rows \[300000, 600000\)"):
+        client.query("SELECT count(*) FROM numbers")
 
 
 def test_update_shares_unchanged_blocks_and_frees_the_rest(cluster):

@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import Struct
@@ -19,10 +20,15 @@ from shardwire.catalog.backend import (
     scan_entries,
 )
 from shardwire.catalog.commit_log import REJECTED, CommitLog
-from shardwire.catalog.identity import IDENTITY_KEY, Identity, load_or_create_identity
+from shardwire.catalog.identity import (
+    IDENTITY_KEY,
+    Identity,
+    build_install_identity,
+    load_or_create_identity,
+)
 from shardwire.catalog.serialization import decode_record
 from shardwire.catalog.state_files import load_state_file, save_state_file
-from shardwire.errors import CatalogUnavailableError
+from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
 from shardwire.limits import check_limit
 
 # etcd's default limits (128 operations, 1.5 MiB), less room for the epoch and the writer slot.
@@ -51,6 +57,7 @@ class Catalog:
         self._epoch_revision: int | None = None
         # Whether the latest answer from the backend showed a lost catalog.
         self.is_lost = False
+        self._rolled_back_identity: Identity | None = None
         self.commit_log = self._open_commit_log()
 
     @classmethod
@@ -108,7 +115,11 @@ class Catalog:
             if identity != self.identity:
                 continue
             found = decode_record(entries[0].value, Identity) if entries else None
-            if found == identity and snapshot.revision >= latest_revision:
+            if found == identity and snapshot.revision < latest_revision:
+                self._rolled_back_identity = identity
+            if found == identity == self._rolled_back_identity:
+                await self._fence_epoch(identity, entries[0].revision - identity.revision_offset)
+            elif found == identity:
                 self._epoch_revision = entries[0].revision - identity.revision_offset
                 self._latest_revision = max(self._latest_revision, snapshot.revision)
                 self._read_time = time.monotonic()
@@ -127,6 +138,12 @@ class Catalog:
             if found.cluster_uuid != identity.cluster_uuid:
                 self.commit_log = self._open_commit_log()
             await self.save_state()
+
+    async def _fence_epoch(self, identity: Identity, identity_revision: int) -> None:
+        """Make every node refuse a restored backup, also those that saw no later revision."""
+        fence = build_install_identity(replace(identity, is_restoring=True), identity_revision)
+        with suppress(CatalogUnavailableError, OutcomeUnknownError):
+            await self.backend.commit(fence)
 
     async def transact(
         self, expected: Mapping[str, int], puts: Mapping[str, bytes], deletes: Collection[str] = ()
