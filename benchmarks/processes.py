@@ -63,10 +63,10 @@ def initialize_pool_worker() -> None:
     threading.Thread(target=exit_with_parent, daemon=True).start()
 
 
-def create_process_pool() -> ProcessPoolExecutor:
-    """Return the pool that generates shards and computes expected digests."""
+def create_process_pool(max_size: int = MAX_POOL_SIZE) -> ProcessPoolExecutor:
+    """Return a pool whose processes exit with the caller."""
     return ProcessPoolExecutor(
-        min(MAX_POOL_SIZE, len(os.sched_getaffinity(0))),
+        min(max_size, len(os.sched_getaffinity(0))),
         multiprocessing.get_context("spawn"),
         initialize_pool_worker,
     )
