@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import sys
+import time
 from typing import NoReturn
 
 import msgspec
@@ -30,7 +31,8 @@ READY_LINE = b"ready\n"
 
 _PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
-_TRIM_INTERVAL_SECONDS = 5
+_TRIM_INTERVAL_SECONDS = 30
+_IDLE_CPU_SECONDS = 0.15
 
 _libc = ctypes.CDLL(None)
 
@@ -46,14 +48,21 @@ def run_worker(config: NodeConfig, channel: socket.socket, control_pid: int) -> 
         if os.getppid() == control_pid:
             listener = _start_services(config)
             channel.sendall(READY_LINE)
-            while listener.thread.is_alive():
-                listener.thread.join(_TRIM_INTERVAL_SECONDS)
-                _libc.malloc_trim(0)
+            _trim_heap_while_idle(listener)
     except Exception as error:
         channel.sendall(msgspec.json.encode(describe_error("worker start", error)) + b"\n")
     finally:
         # A forked child must not return into the code that called run_node.
         os._exit(1)
+
+
+def _trim_heap_while_idle(listener: DataListener) -> None:
+    """Return free heap memory to the operating system, until the listener ends."""
+    while listener.thread.is_alive():
+        start_cpu_seconds = time.process_time()
+        listener.thread.join(_TRIM_INTERVAL_SECONDS)
+        if time.process_time() - start_cpu_seconds < _IDLE_CPU_SECONDS:
+            _libc.malloc_trim(0)
 
 
 def _configure_allocator() -> None:
@@ -71,7 +80,7 @@ def _start_services(config: NodeConfig) -> DataListener:
     warm_up()
     context = WorkerContext(
         config=config,
-        store=BlockStore(config.store_directory, config.memory_bytes),
+        store=BlockStore(config.store_directory, config.memory_bytes, config.preallocate),
         directory=Directory(config),
         rpc=DataClient(credentials),
         authorizer=authorizer,

@@ -62,6 +62,8 @@ class PartJob:
         self._streams: dict[Fetch, _Stream] = {}
         self._entries: list[LedgerEntry] = []
         self._streaming_ended = threading.Event()
+        # Slow start: if all streams began together, the link would idle while they all compress.
+        self._stream_limit = max(1, context.config.core_count // 2)
         self._is_stopped = False
         self._shard: Shard | None = None
         self._fault: str | None = None
@@ -104,6 +106,8 @@ class PartJob:
 
     def start_stream(self) -> bool:
         if self._is_stopped or self._scheduler is None:
+            return False
+        if self.count_streams()[0] >= self._stream_limit:
             return False
         now = time.monotonic()
         fetch = self._scheduler.start_fetch(now, self._tuner.chunk_bytes)
@@ -153,7 +157,12 @@ class PartJob:
             while not self._streaming_ended.wait(_TICK_SECONDS):
                 with self._pool.lock:
                     self._hedge_slow_fetches(self._scheduler)
-                    self._pool.start_streams()
+                self._raise_stream_limit()
+
+    def _raise_stream_limit(self) -> None:
+        with self._pool.lock:
+            self._stream_limit += 2
+            self._pool.start_streams()
 
     def _list_pieces(self, failure_count: int) -> list[Piece]:
         def list_source(source: SourceRange) -> tuple[Piece, ...]:
@@ -217,6 +226,7 @@ class PartJob:
         with ExitStack() as resources:
 
             def allocate(block_sizes: Sequence[int]) -> Sequence[Block]:
+                self._raise_stream_limit()
                 allocation = self._context.store.allocate(self.request.fence.intent_id, block_sizes)
                 allocations.append(resources.enter_context(allocation))
                 return allocations[0].blocks
