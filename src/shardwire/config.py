@@ -78,6 +78,10 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     data_port: Port
     failure_domain: str
     memory_bytes: PositiveInt
+    # Keeps all of memory_bytes resident, so that a receiver never waits for new pages. It is off
+    # because an idle node then holds its whole budget. Turn it on for a dedicated host, above all
+    # a virtual machine. See journal/memory-preallocation.md.
+    preallocate: bool = False
     core_count: Annotated[int, Meta(ge=0)] = field(default_factory=_count_cores)
     store_directory: str
     state_directory: str

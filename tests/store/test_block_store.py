@@ -298,3 +298,23 @@ def test_full_tmpfs_raises_an_error_and_still_allows_freeing(small_tmpfs):
         store.free(["first"], "intent")
         store.put("intent", "second", blocks)
         assert_object_equals(store, "second", blocks)
+
+
+def test_preallocation_keeps_contents_and_retains_the_budget_until_close(
+    store_directory, monkeypatch
+):
+    monkeypatch.setattr(arena, "TRIM_INTERVAL", 0.01)
+    budget_bytes, blocks = 64 * MIB, generate_blocks(0, [3 * MIB, 100])
+    with closing(BlockStore(store_directory, budget_bytes)) as store:
+        store.put("intent", "old", blocks)
+    with closing(BlockStore(store_directory, budget_bytes, preallocate=True)) as store:
+        store.put("intent", "new", blocks)
+        while get_resident_bytes(store_directory) < budget_bytes:
+            time.sleep(0.01)
+        for object_id in ("old", "new"):
+            assert_object_equals(store, object_id, blocks)
+        store.free(["old", "new"], "intent")
+        time.sleep(10 * arena.TRIM_INTERVAL)
+        assert store.get_usage() == Usage(0, 0, budget_bytes)
+        assert budget_bytes <= get_resident_bytes(store_directory) < budget_bytes + MIB
+    assert get_resident_bytes(store_directory) < MIB

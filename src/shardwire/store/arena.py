@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from shardwire.errors import InsufficientMemoryError
 from shardwire.store.ranges import Range, RangeSet, align_range, round_up
 from shardwire.store.segment import HUGE_PAGE_BYTES, Segment
+from shardwire.threads import lower_thread_priority
 
 # A freed range stays resident, for reuse, for one to two intervals.
 TRIM_INTERVAL = 1.0
@@ -15,13 +16,18 @@ _MIN_HUGE_ALLOCATION_BYTES = 256 << 10
 # These bound how long releasing pages holds the lock.
 _TRIM_STEP_SECONDS = 0.002
 _TRIM_STEP_BYTES = 32 << 20
+_PREALLOCATION_STEP_BYTES = 16 << 20
 
 
 class Arena:
     """A thread-safe best-fit allocator that prefers ranges which are still resident."""
 
-    def __init__(self, segment: Segment, used_ranges: Iterable[Range]) -> None:
-        """`used_ranges` are sorted and disjoint."""
+    def __init__(self, segment: Segment, used_ranges: Iterable[Range], retained_bytes: int) -> None:
+        """`used_ranges` are sorted and disjoint.
+
+        The first `retained_bytes` are committed in the background and stay resident while free.
+        """
+        self._retained_bytes = retained_bytes - retained_bytes % HUGE_PAGE_BYTES
         self._segment = segment
         self._lock = threading.Lock()
         bounds = [0, *(bound for used in used_ranges for bound in used)]
@@ -30,12 +36,16 @@ class Arena:
         self._resident = RangeSet()
         self._expiring = RangeSet()
         # A killed process may have left pages in any range that is free now.
-        self._inherited = list(zip(bounds[::2], [*bounds[1::2], segment.file_size], strict=True))
+        self._inherited = self._free.intersect(self._retained_bytes, segment.file_size)
         self._trim_timer: threading.Timer | None = None
         self._is_closed = False
         self._schedule_trim()
+        self._preallocation = threading.Thread(target=self._preallocate_pages, daemon=True)
+        self._preallocation.start()
 
     def close(self) -> None:
+        self._retained_bytes = 0
+        self._preallocation.join()
         self.trim_all()
         with self._lock:
             self._is_closed = True
@@ -100,9 +110,27 @@ class Arena:
         self.free([(start, stop)])
         return None
 
+    def _preallocate_pages(self) -> None:
+        lower_thread_priority()
+        start = 0
+        while start < (stop := min(start + _PREALLOCATION_STEP_BYTES, self._retained_bytes)):
+            with self._lock:
+                if stop > self._segment.file_size:
+                    self._segment.resize(stop)
+            self._segment.request_huge_pages(start, stop)
+            if not self._segment.commit_pages(start, stop):
+                return
+            with self._lock:
+                for free_range in self._free.intersect(start, stop):
+                    self._resident.add(*free_range)
+            start = stop
+
     def _schedule_trim(self) -> None:
-        if (self._resident or self._inherited) and self._trim_timer is None and not self._is_closed:
-            self._expiring = RangeSet(self._resident)
+        if self._trim_timer is not None or self._is_closed:
+            return
+        idle_ranges = self._resident.intersect(self._retained_bytes, self._segment.capacity)
+        if idle_ranges or self._inherited:
+            self._expiring = RangeSet(idle_ranges)
             self._trim_timer = threading.Timer(TRIM_INTERVAL, self._run_trim)
             self._trim_timer.name = "store-trim"
             self._trim_timer.daemon = True

@@ -47,7 +47,7 @@ _MAX_ADDRESS_SPACE_BYTES = 16 << 40
 class BlockStore:
     """Thread-safe. Opening a directory re-attaches the objects that it holds."""
 
-    def __init__(self, directory: str | Path, budget_bytes: int) -> None:
+    def __init__(self, directory: str | Path, budget_bytes: int, preallocate: bool = False) -> None:
         directory = Path(directory)
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         capacity = min(_ADDRESS_SPACE_FACTOR * budget_bytes + (1 << 30), _MAX_ADDRESS_SPACE_BYTES)
@@ -59,7 +59,7 @@ class BlockStore:
             resources.callback(self._index.close)
             records = self._index.load(self._segment.file_size)
             used_ranges = merge_ranges(pages for record in records for pages in record.ranges)
-            self._arena = Arena(self._segment, used_ranges)
+            self._arena = Arena(self._segment, used_ranges, budget_bytes if preallocate else 0)
             resources.callback(self._arena.close)
             self._resources = resources.pop_all()
         self.incarnation = self._index.incarnation
