@@ -100,3 +100,33 @@ def test_init_refuses_unsafe_requests(run_command):
     run_command(command)
     assert "not empty" in run_command(command, expected_code=2)["message"]
     assert "distinct names" in run_command("trust mother mother", expected_code=2)["message"]
+
+
+def test_operator_adds_drains_and_moves_nodes(run_command, start_process, hosts, tmp_path):
+    def start_node(node, port):
+        path = f"mother/node-{node}/node.toml"
+        process = start_process(sys.executable, "-m", "shardwire", "node", path)
+        address = f"{hosts[0]}:{port}"
+        client = shardwire.connect("mother/admin.toml", addresses=[address], timeout=240)
+        while port not in [item.address.control_port for item in client.get_status().nodes]:
+            assert process.poll() is None
+        return process, client
+
+    run_command(f"init mother --hosts {hosts[0]} --memory 64MiB --store-root {tmp_path}")
+    assert "SQLite" in run_command(f"add-node mother {hosts[1]}", expected_code=2)["message"]
+    run_command(f"add-node mother {hosts[0]} --replace 1", expected_code=2)
+    first_process, client = start_node(0, 7400)
+    with client:
+        client.write("events", TABLE)
+
+    run_command(f"add-node mother {hosts[0]} --port 7402")
+    second_process, client = start_node(1, 7402)
+    with client:
+        client.drain_node(0)
+    for process in (first_process, second_process):
+        process.terminate()
+        assert process.wait(60) == 0
+
+    run_command(f"add-node mother {hosts[0]} --port 7404 --replace 1")
+    with start_node(1, 7404)[1] as client:
+        assert client.read("events").read_all() == TABLE

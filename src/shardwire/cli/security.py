@@ -44,12 +44,20 @@ def _register_provisioning_commands(commands: Commands) -> None:
     add("cluster")
     add("--hosts", type=parse_names, required=True, help="comma-separated, one for each node")
     add("--memory", type=parse_byte_count, required=True, help="memory budget of each node")
+    add("--preallocate", action="store_true", help="keep each budget resident, on dedicated hosts")
     add("--etcd-hosts", type=parse_names, default=[], help="default: SQLite, for one host only")
     add("--port", type=int, default=7400, help="control port; the next is the data port")
     add("--etcd-port", type=int, default=2379, help="client port; the next is the peer port")
     add("--store-root", type=Path, default="/dev/shm", help="a tmpfs mount on every host")
     add("--no-tls", action="store_true", help="leave bulk data unencrypted on a trusted fabric")
     add("-o", "--output-directory", type=Path, help="default: ./CLUSTER")
+
+    summary = "create the configuration of a new or replacement node"
+    parser = add_command(commands, "add-node", add_node, summary, uses_client=False)
+    parser.add_argument("directory", type=Path, help="the output directory of init")
+    parser.add_argument("host")
+    parser.add_argument("--port", type=int, default=7400, help="control port")
+    parser.add_argument("--replace", type=int, metavar="NODE", help="move this node ID to the host")
 
     summary = "let two clusters authenticate each other"
     parser = add_command(commands, "trust", trust_cluster, summary, uses_client=False)
@@ -82,6 +90,7 @@ def initialize_cluster(arguments: argparse.Namespace) -> None:
         etcd_hosts=arguments.etcd_hosts,
         etcd_port=arguments.etcd_port,
         memory_bytes=arguments.memory,
+        preallocate=arguments.preallocate,
         store_root=arguments.store_root,
         tls=not arguments.no_tls,
     )
@@ -97,6 +106,15 @@ def initialize_cluster(arguments: argparse.Namespace) -> None:
         command = "etcd --config-file etcd.yaml"
         steps.insert(0, f"Copy {directory}/etcd-N to etcd host N, and run in it: {command}")
     print_result(arguments, {"directory": directory, "profile": profile_path}, "\n".join(steps))
+
+
+def add_node(arguments: argparse.Namespace) -> None:
+    from shardwire.security import provisioning
+
+    host = arguments.host
+    directory = provisioning.add_node(arguments.directory, host, arguments.port, arguments.replace)
+    text = f"Copy {directory} to {host}, and run in it: shardwire node node.toml"
+    print_result(arguments, {"directory": directory}, text)
 
 
 def trust_cluster(arguments: argparse.Namespace) -> None:

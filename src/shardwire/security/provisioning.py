@@ -53,6 +53,7 @@ class ClusterLayout:
     etcd_hosts: Sequence[str]
     etcd_port: int
     memory_bytes: int
+    preallocate: bool
     store_root: Path
     tls: bool
 
@@ -89,10 +90,7 @@ def load_description(path: Path) -> ClusterDescription:
 
 def add_peer(directory: Path, peer: ClusterDescription) -> None:
     """Make every node in the cluster directory trust `peer`, without granting it anything."""
-    paths = sorted(directory.glob("node-*/node.toml"))
-    if not paths:
-        raise InvalidRequestError(f"{directory} contains no node-*/node.toml")
-    for index, path in enumerate(paths):
+    for index, path in enumerate(_list_node_configs(directory)):
         # Rotating the seeds spreads the requests over the peer's nodes.
         offset = index % len(peer.addresses)
         entry = PeerConfig(
@@ -106,6 +104,53 @@ def add_peer(directory: Path, peer: ClusterDescription) -> None:
         config = replace(config, peers=(*others, entry))
         write_private_file(path.parent / entry.ca_file, peer.ca_certificate)
         save_config(config, path)
+
+
+def add_node(directory: Path, host: str, port: int, node: int | None = None) -> Path:
+    """Create a node directory with the settings of the node that has the highest ID.
+
+    With the ID of an existing `node`, keep that node's settings and move it to `host`.
+    """
+    paths = {load_toml(path, NodeConfig).node: path for path in _list_node_configs(directory)}
+    if node is not None and node not in paths:
+        raise InvalidRequestError(f"{directory} has no configuration for {node=}")
+    template_path = paths[max(paths) if node is None else node]
+    template = load_toml(template_path, NodeConfig)
+    if template.catalog.sqlite_path and host != template.host:
+        raise InvalidRequestError(f"with a SQLite catalog, {host=} must be {template.host!r}")
+    seed = parse_address(template.cluster, _assign_ports([host], port)[0])
+    output_directory = template_path.parent
+    if node is None:
+        node = template.node + 1
+        output_directory = directory / f"node-{node}"
+        authority = ClusterAuthority(template.cluster, directory / "authority")
+        _copy_certificate_files(authority.issue_node_credentials(node), output_directory)
+        for name in (template.credentials.secret_file, *(peer.ca_file for peer in template.peers)):
+            contents = read_credential(template_path.parent / name)
+            write_private_file(output_directory / name, contents)
+    store_root = Path(template.store_directory).parent
+    config = replace(
+        template,
+        node=node,
+        host=seed.host,
+        control_port=seed.control_port,
+        data_port=seed.control_port + 1,
+        failure_domain=seed.host,
+        store_directory=_get_store_directory(store_root, template.cluster, node),
+    )
+    save_config(config, output_directory / "node.toml")
+    return output_directory
+
+
+def _list_node_configs(directory: Path) -> list[Path]:
+    paths = sorted(directory.glob("node-*/node.toml"))
+    if not paths:
+        raise InvalidRequestError(f"{directory} contains no node-*/node.toml")
+    return paths
+
+
+def _get_store_directory(store_root: Path, cluster: str, node: int) -> str:
+    return str(store_root / f"shardwire-{cluster}-{node}")
 
 
 def _assign_ports(hosts: Sequence[str], first_port: int) -> tuple[str, ...]:
@@ -148,8 +193,9 @@ def _write_node_files(
         data_port=seed.control_port + 1,
         failure_domain=seed.host,
         memory_bytes=layout.memory_bytes,
+        preallocate=layout.preallocate,
         core_count=ALL_CORES,
-        store_directory=str(layout.store_root / f"shardwire-{layout.cluster}-{node}"),
+        store_directory=_get_store_directory(layout.store_root, layout.cluster, node),
         state_directory="state",
         tls=layout.tls,
         catalog=catalog,
@@ -183,6 +229,9 @@ def _write_etcd_files(
         "initial-cluster-token": layout.cluster,
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "5m",
+        # An election then normally ends within one catalog request's timeout.
+        "heartbeat-interval": 50,
+        "election-timeout": 500,
         "pre-vote": True,
         # In a configuration file, unlike on the command line, the gateway is off by default.
         "enable-grpc-gateway": True,
