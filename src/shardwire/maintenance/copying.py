@@ -19,8 +19,10 @@ from shardwire.maintenance.messages import (
     ReadObjectRequest,
 )
 from shardwire.rpc.data_server import DataCall
+from shardwire.threads import create_bulk_pool
 
 _COMPRESSION_EFFORT = 1
+_MAX_SLOT_COUNT = 16
 _READ_TIMEOUT = 5.0
 # Extends the timeout for a large object, which is compressed before its first byte is sent.
 _MIN_BYTES_PER_SECOND = 10e6
@@ -35,7 +37,7 @@ class Copier:
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
         # Bounds the node's incoming bytes in flight to this many objects.
-        self.slot_count = min(4, max(2, context.config.core_count // 2))
+        self.slot_count = min(_MAX_SLOT_COUNT, max(2, context.config.core_count))
         self._slots = threading.Semaphore(self.slot_count)
         self._throttle_lock = threading.Lock()
         self.has_outbound_transfers = False
@@ -69,16 +71,21 @@ class Copier:
         """Store the objects here under the request's intent. Return the causes of failures."""
         failures = {}
         unreachable: dict[int, str] = {}
-        for copy in request.copies:
+
+        def copy_object(copy: Copy) -> None:
             lease.require_valid()
             if self._context.store.retag(copy.object_id, request.intent_id):
-                continue
+                return
             with self.acquire_slot(copy, request.is_background):
                 lease.require_valid()
                 try:
                     self.fetch_object(copy, request.intent_id, unreachable)
                 except DataUnavailableError as error:
                     failures[copy.object_id] = str(error)
+
+        # In a small cluster, too few requests arrive at a time to fill the slots.
+        with create_bulk_pool(1 if request.is_background else self.slot_count // 2) as pool:
+            list(pool.map(copy_object, request.copies))
         return failures
 
     @contextmanager
