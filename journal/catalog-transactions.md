@@ -33,4 +33,13 @@ Medians of 300 calls, including the commit log, from `python -m benchmarks.contr
 
 A catalog request gives up after 1.7 s, which leaves room for an election, and after 0.55 s once
 the outage is older than that. A client asks three nodes. Its first command failed after 2.8 to
-3.0 s and later ones after 1.7 s, so the first misses 2 s as the client sees it.
+3.0 s and later ones after 1.7 s, so the first missed 2 s as the client saw it.
+[Timeouts in series](failover-timeouts.md) has the fix.
+
+## A restored backup
+
+A node detects an old backup by a revision below the highest that it has seen. A test showed the
+gap: a node that had not yet seen the last commit accepted the backup and reported an existing array
+as absent. Its writes could also raise the revision until no node noticed. The first node that
+detects the rollback now marks the catalog's identity, which fences every node. Until then, a node
+that has not seen the later revisions can still answer from the backup.

@@ -182,6 +182,12 @@ def register_manifest_endpoints(context: WorkerContext) -> None:
     context.server.register(WRITE_MANIFEST, handle_write)
 
 
+def is_responsive(context: WorkerContext, node: int) -> bool:
+    """A timeout on this node's own calls shows a failure before the membership does."""
+    member = context.directory.get_member(node)
+    return member is not None and member.is_alive and member.address not in context.rpc.suspects
+
+
 def _write_local(
     context: WorkerContext, intent_id: str, manifest_id: str, data: bytes | memoryview
 ) -> None:
@@ -205,7 +211,7 @@ def _fetch_manifest(context: WorkerContext, shard: Shard, manifest_id: str) -> b
             errors[local_node] = str(error)
     holders = [node for node in shard.manifest_holders if node != local_node]
     for timeout in _ATTEMPT_TIMEOUTS:
-        for holder in sorted(holders, key=lambda node: not directory.is_alive(node)):
+        for holder in sorted(holders, key=lambda node: not is_responsive(context, node)):
             try:
                 response, data = context.rpc.call(
                     directory.get_address(holder),
@@ -243,7 +249,11 @@ def _write_copies(
         # Holders of the extents come first, so the manifest adds no point of failure.
         for member in sorted(
             members[split:] + members[:split],
-            key=lambda m: (not m.is_alive, m.is_draining, m.address.node not in extent_holders),
+            key=lambda m: (
+                not is_responsive(context, m.node),
+                m.is_draining,
+                m.node not in extent_holders,
+            ),
         ):
             if member.failure_domain in holders or len(holders) >= required_count:
                 continue

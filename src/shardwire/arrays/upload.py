@@ -37,14 +37,11 @@ class Uploader:
         ticket: bytes,
         replicas: int,
         timeout: float,
-        silent_nodes: Suspects | None = None,
     ) -> None:
-        """`silent_nodes` shares timeouts with other writes. A refusal is cheap to learn again."""
         self._client = client
         self._ticket = ticket
         self._replicas = replicas
         self._timeout = timeout
-        self._silent_nodes = silent_nodes or Suspects()
         self._failed_nodes = Suspects()
         self.set_members(members)
 
@@ -132,11 +129,9 @@ class Uploader:
             response, _ = self._client.call(
                 member.address, endpoint, request, timeout=timeout, payload=payload
             )
-        except NodeUnreachableError as error:
-            is_silent = isinstance(error.__cause__, TimeoutError)
-            (self._silent_nodes if is_silent else self._failed_nodes).add(member.address)
+        except NodeUnreachableError:
+            self._failed_nodes.add(member.address)
             raise
-        self._silent_nodes.discard(member.address)
         self._failed_nodes.discard(member.address)
         return response
 
@@ -147,7 +142,7 @@ class Uploader:
         member = self._members.get(node)
         if member is None or not member.is_alive:
             return True
-        return member.address in self._silent_nodes or member.address in self._failed_nodes
+        return member.address in self._client.suspects or member.address in self._failed_nodes
 
     def _list_members(self, avoided: set[int]) -> list[Member]:
         """Return the members, with exactly those in `avoided` marked as dead."""

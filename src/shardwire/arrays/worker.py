@@ -3,6 +3,7 @@
 import hashlib
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
+from functools import partial
 from itertools import accumulate, pairwise
 
 import msgspec
@@ -10,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from shardwire.arrays import layout, messages
-from shardwire.arrays.manifests import load_manifest, save_manifest
+from shardwire.arrays.manifests import is_responsive, load_manifest, save_manifest
 from shardwire.arrays.messages import ExtentProof, StagedExtent, StagedShard, WriteTicket
 from shardwire.arrays.placement import get_scatter_offset
 from shardwire.arrays.upload import Uploader
@@ -157,7 +158,7 @@ class ExtentWriter:
             return self._open_blocks(extent.id, resources)
         holders = sorted(extent.holders, key=lambda node: node == context.config.node)
         header, payload = context.rpc.call(
-            context.directory.get_address(max(holders, key=context.directory.is_alive)),
+            context.directory.get_address(max(holders, key=partial(is_responsive, context))),
             READ_OBJECT,
             ReadObjectRequest(extent.id, effort=0),
             timeout=_COMPACTION_TIMEOUT_SECONDS,

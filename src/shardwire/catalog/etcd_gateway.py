@@ -51,6 +51,8 @@ class EtcdGateway:
         self._open_attempts: set[asyncio.Task[bytes | None]] = set()
         # When the first request after the latest response started.
         self._silence_start_time: float | None = None
+        # Whether the members have reported an outage since the latest response.
+        self._has_outage = False
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=ssl_context or True, limit=0, limit_per_host=32),
             headers=_HEADERS,
@@ -62,7 +64,8 @@ class EtcdGateway:
         if self._silence_start_time is None:
             return
         seconds = asyncio.get_running_loop().time() - self._silence_start_time
-        if seconds > _OVERDUE_HEDGE_FACTOR * self._hedge_delay.seconds:
+        delay = _MIN_HEDGE_DELAY_SECONDS if self._has_outage else self._hedge_delay.seconds
+        if seconds > _OVERDUE_HEDGE_FACTOR * delay:
             raise CatalogUnavailableError(
                 f"the etcd catalog is unavailable: no request to {self._endpoints} "
                 f"has succeeded for {seconds:.1f} s"
@@ -100,6 +103,7 @@ class EtcdGateway:
                         self._preferred_index = endpoint_index
                         return body
                     if self._is_outage(failures):
+                        self._has_outage = True
                         request.deadline = min(request.deadline, outage_deadline)
                     next_attempt_time = min(next_attempt_time, now + _RETRY_DELAY_SECONDS)
         finally:
@@ -131,7 +135,7 @@ class EtcdGateway:
         if not response.ok and any(refusal in body for refusal in _REFUSALS):
             request.unresolved_count -= 1
         if response.ok:
-            self._silence_start_time = None
+            self._silence_start_time, self._has_outage = None, False
             self._hedge_delay.record_latency(time.monotonic() - start_time)
             return body
         failures[endpoint] = f"HTTP {response.status} {body[:120].decode(errors='replace')}"

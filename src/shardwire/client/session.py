@@ -14,7 +14,6 @@ from shardwire.rpc.control_client import ControlClient
 from shardwire.rpc.credentials import ClientCredentials
 from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.endpoint import Endpoint
-from shardwire.rpc.suspects import Suspects
 
 Mutation = TypeVar("Mutation", bound=MutationRequest)
 
@@ -27,8 +26,6 @@ class Session:
         self, addresses: Sequence[NodeAddress], credentials: ClientCredentials, timeout: float
     ) -> None:
         self.timeout = timeout
-        # Shared by both ports, so that a silent node costs a command one timeout, not one a step.
-        self.suspects = Suspects()
         self._addresses = addresses
         self._credentials = credentials
         self._clients_by_pid: dict[int, tuple[ControlClient, DataClient]] = {}
@@ -46,14 +43,16 @@ class Session:
         """A forked process must not use the TLS connections that it shares with its parent."""
         pid = os.getpid()
         if pid not in self._clients_by_pid:
+            data = DataClient(self._credentials)
+            # Both ports share suspects, so that a silent node costs a command only one timeout.
             control = ControlClient(
                 self._addresses,
                 self._credentials,
                 self.timeout,
                 discovers_members=True,
-                suspects=self.suspects,
+                suspects=data.suspects,
             )
-            self._clients_by_pid.setdefault(pid, (control, DataClient(self._credentials)))
+            self._clients_by_pid.setdefault(pid, (control, data))
         return self._clients_by_pid[pid]
 
     def close(self) -> None:

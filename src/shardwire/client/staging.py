@@ -54,12 +54,7 @@ class Stager:
         self._schema = schema
         self._required_indices = [i for i, field in enumerate(schema) if not field.nullable]
         self._uploader = Uploader(
-            session.data,
-            plan.members,
-            plan.ticket,
-            plan.replicas,
-            session.timeout,
-            session.suspects,
+            session.data, plan.members, plan.ticket, plan.replicas, session.timeout
         )
         self._is_append = plan.mode == "append"
         self._first_extent_index = (

@@ -17,6 +17,7 @@ from shardwire.rpc.payload import Buffer, PayloadReader
 from shardwire.rpc.pool import ConnectionPool
 from shardwire.rpc.protocol import AUTHENTICATE, TokenMessage, build_unreachable_error
 from shardwire.rpc.sockets import abort_socket, create_socket
+from shardwire.rpc.suspects import Suspects
 
 _MIN_TIMEOUT = 0.001
 
@@ -78,6 +79,7 @@ class DataClient:
     """Thread-safe. A request that fails on a pooled connection is repeated on a new one."""
 
     def __init__(self, credentials: Credentials) -> None:
+        self.suspects = Suspects()
         self._credentials = credentials
         self._pool = ConnectionPool[Connection](lambda connection: connection.stream.close())
 
@@ -124,7 +126,10 @@ class DataClient:
         try:
             connection, frame = self._start_call(address, exchange_frames, timeout, handle)
         except OSError as error:
+            if isinstance(error, TimeoutError):
+                self.suspects.add(address)
             raise build_error(error) from error
+        self.suspects.discard(address)
         reader = connection.open_payload(frame, handle._count_bytes)
         try:
             yield OpenCall(decode_response(frame, endpoint.response_type), reader, build_error)
