@@ -28,6 +28,10 @@ class Extent(Struct, frozen=True, array_like=True, gc=False):
     holders: tuple[int, ...]
 
 
+# (column index, minimum, maximum) of the physical non-null values, for any subset of the columns.
+Bounds = tuple[tuple[int, int, int], ...]
+
+
 class Shard(Struct, frozen=True, array_like=True):
     """A row range of a version. Its manifest lists the extents in row order."""
 
@@ -42,6 +46,7 @@ class Shard(Struct, frozen=True, array_like=True):
     extent_holders: tuple[int, ...] = ()
     # The fewest holders that any extent has.
     copy_count: int = 0
+    bounds: Bounds = ()
 
 
 class Version(Struct, frozen=True, kw_only=True):

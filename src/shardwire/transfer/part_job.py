@@ -82,10 +82,10 @@ class PartJob:
         self._streaming_ended.set()
         self.finished.set()
 
-    def has_lost_extents(self) -> bool:
-        """Return whether the store discarded a corrupt extent after the part was complete."""
+    def is_intact(self) -> bool:
+        """Return whether the part is complete, and the store has discarded no corrupt extent."""
         contains = self._context.store.contains
-        return self._shard is not None and not all(contains(e.extent_id) for e in self._entries)
+        return self._shard is not None and all(contains(e.extent_id) for e in self._entries)
 
     def get_status(self) -> PartStatus:
         with self._pool.lock:
@@ -100,6 +100,9 @@ class PartJob:
                 fault=self._fault,
                 shard=self._shard,
             )
+
+    def get_stream_factor(self) -> int:
+        return self._tuner.stream_factor
 
     def count_streams(self) -> tuple[int, int]:
         return sum(not fetch.is_hedged for fetch in self._streams), len(self._streams)
@@ -136,6 +139,10 @@ class PartJob:
                 self.finished.set()
             except Exception as error:
                 self._record_fault(error)
+                if not isinstance(error, ShardwireError):
+                    # The scheduler's state is suspect. The next poll resumes from the ledger.
+                    time.sleep(_RETRY_SECONDS)
+                    self.stop()
                 failure_count += 1
                 self.finished.wait(_RETRY_SECONDS)
 

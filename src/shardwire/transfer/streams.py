@@ -7,7 +7,7 @@ from typing import Protocol
 
 from shardwire.encoding import MAX_EFFORT
 from shardwire.threads import create_bulk_pool
-from shardwire.transfer.tuning import LinkTuner
+from shardwire.transfer.tuning import MAX_STREAM_FACTOR, LinkTuner
 
 _MIN_STREAM_COUNT = 6
 _MAX_STREAM_COUNT = 16
@@ -16,6 +16,9 @@ _OVERCOMMIT_FACTOR = 3
 
 
 class StreamSource(Protocol):
+    def get_stream_factor(self) -> int:
+        """Return the multiple of the base stream count that the source's distance requires."""
+
     def count_streams(self) -> tuple[int, int]:
         """Return the number of requests that are not hedged, and the number of all requests."""
 
@@ -27,7 +30,7 @@ class StreamPool:
     def __init__(self, core_count: int) -> None:
         self.lock = threading.Lock()
         self._stream_count = min(max(_MIN_STREAM_COUNT, 2 * core_count), _MAX_STREAM_COUNT)
-        self._thread_count = self._stream_count * _OVERCOMMIT_FACTOR
+        self._thread_count = self._stream_count * MAX_STREAM_FACTOR * _OVERCOMMIT_FACTOR
         self.executor = create_bulk_pool(self._thread_count)
         self._jobs: list[StreamSource] = []
         self._tuners: dict[str, LinkTuner] = {}
@@ -39,8 +42,9 @@ class StreamPool:
     def attach_job(self, job: StreamSource) -> Iterator[None]:
         with self.lock:
             self._jobs.append(job)
-            self.start_streams()
         try:
+            with self.lock:
+                self.start_streams()
             yield
         finally:
             with self.lock:
@@ -53,13 +57,15 @@ class StreamPool:
     def start_streams(self) -> None:
         """Give free streams to the jobs that have the fewest. The caller holds `lock`."""
         candidates = list(self._jobs)
+        factor = max((job.get_stream_factor() for job in candidates), default=1)
+        stream_count = factor * self._stream_count
         while candidates:
             counts = {job: job.count_streams() for job in self._jobs}
             active_count, total_count = map(sum, zip(*counts.values(), strict=True))
             job = min(candidates, key=counts.__getitem__)
             # Every job gets one stream at once, so a small pull never waits for a bulk one.
-            is_window_full = active_count >= self._stream_count and counts[job][0] > 0
-            if is_window_full or total_count >= self._thread_count:
+            is_window_full = active_count >= stream_count and counts[job][0] > 0
+            if is_window_full or total_count >= stream_count * _OVERCOMMIT_FACTOR:
                 return
             if not job.start_stream():
                 candidates.remove(job)

@@ -24,6 +24,10 @@ _RAISE_EFFORT_RATIO = 5.5
 _LOWER_EFFORT_RATIO = 1.5
 _EFFORT_COST_FACTOR = 1.7
 _INITIAL_EFFORT = 2
+# A stream idles for a round trip per chunk and moves one socket buffer per round trip, so each
+# multiple of this round trip time adds the base number of streams.
+_ROUND_TRIP_SECONDS_PER_FACTOR = 0.012
+MAX_STREAM_FACTOR = 4
 
 
 @dataclass(frozen=True)
@@ -48,6 +52,7 @@ class LinkTuner:
         # The stored size of the next chunk, and the bytes that its stream may have in flight.
         self.chunk_bytes = _MIN_CHUNK_BYTES
         self.window_bytes = _INITIAL_WINDOW_BYTES
+        self.stream_factor = 1
         self._max_effort = max_effort
         self._samples: deque[ChunkSample] = deque(maxlen=_SAMPLE_COUNT)
         self._effort_samples: list[ChunkSample] = []
@@ -79,6 +84,8 @@ class LinkTuner:
         window_seconds = _TARGET_QUEUE_SECONDS + _WINDOW_ROUND_TRIP_COUNT * round_trip
         chunk_seconds = _TARGET_CHUNK_SECONDS + _CHUNK_ROUND_TRIP_COUNT * round_trip
         self.window_bytes = math.ceil(wire_rate * window_seconds)
+        extra_factor = int(round_trip / _ROUND_TRIP_SECONDS_PER_FACTOR)
+        self.stream_factor = min(1 + extra_factor, MAX_STREAM_FACTOR)
         self.chunk_bytes = min(
             max(int(stored_rate * chunk_seconds), _MIN_CHUNK_BYTES), _MAX_CHUNK_BYTES
         )

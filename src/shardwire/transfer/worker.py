@@ -99,7 +99,7 @@ class Receiver:
 
 def _needs_restart(job: PartJob, request: ReceiveRequest) -> bool:
     if job.finished.is_set():
-        return job.has_lost_extents()
+        return not job.is_intact()
     # Repair on the source has changed the holders.
     old_shards, new_shards = ([s.shard for s in r.sources] for r in (job.request, request))
     return old_shards != new_shards or job.request.addresses != request.addresses
