@@ -2,6 +2,7 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 
 from chaos.history import (
@@ -18,6 +19,8 @@ from chaos.history import (
 from chaos.recorder import Recorder
 from chaos.transfer_checks import group_transfers
 from chaos.workload import WorkloadConfig
+from shardwire import DataUnavailableError
+from shardwire.cluster.messages import ClusterStatus
 
 _POLL_SECONDS = 0.25
 _RECOVERY_TIMEOUT = 10.0
@@ -25,7 +28,7 @@ _THREAD_COUNT = 8
 
 
 def measure_usage(recorder: Recorder, side: Side) -> dict[str, int]:
-    status = recorder.clients[side].get_status()
+    status = _get_status(recorder, side)
     return {
         "pin_count": status.pin_count,
         "used_bytes": sum(node.used_bytes for node in status.nodes),
@@ -33,13 +36,16 @@ def measure_usage(recorder: Recorder, side: Side) -> dict[str, int]:
     }
 
 
-def verify_and_drop_arrays(recorder: Recorder, config: WorkloadConfig) -> None:
+def verify_and_drop_arrays(
+    recorder: Recorder, config: WorkloadConfig, repair_timeout: float
+) -> None:
     pulls = [transfer.request for transfer in group_transfers(load_history(recorder.directory))]
     with ThreadPoolExecutor(_THREAD_COUNT) as pool:
         deadline = time.monotonic() + config.stall_timeout + _RECOVERY_TIMEOUT
         list(pool.map(partial(_resolve_transfer, recorder, deadline), pulls))
-        deadline = time.monotonic() + _RECOVERY_TIMEOUT
         for side in SIDES:
+            _wait_for_repair(recorder, side, repair_timeout)
+            deadline = time.monotonic() + _RECOVERY_TIMEOUT
             listing = _execute_with_retry(recorder, deadline, Request("list", side))
             if not listing.is_successful:
                 violation = Violation("P6", f"cannot list arrays: {listing.format_summary()}")
@@ -59,6 +65,25 @@ def record_final_usage(
                 break
             time.sleep(_POLL_SECONDS)
         append_record(recorder.directory, "runner", Usage(side, baseline, usage))
+
+
+def _get_status(recorder: Recorder, side: Side) -> ClusterStatus:
+    deadline = time.monotonic() + _RECOVERY_TIMEOUT
+    while time.monotonic() < deadline:
+        with suppress(DataUnavailableError):
+            return recorder.clients[side].get_status()
+        time.sleep(_POLL_SECONDS)
+    return recorder.clients[side].get_status()
+
+
+def _wait_for_repair(recorder: Recorder, side: Side, timeout: float) -> None:
+    deadline = time.monotonic() + timeout
+    while byte_count := _get_status(recorder, side).under_replicated_bytes:
+        if time.monotonic() > deadline:
+            message = f"the {side} has under_replicated_bytes={byte_count} after {timeout} s"
+            append_record(recorder.directory, "runner", Violation("P6", message))
+            return
+        time.sleep(_POLL_SECONDS)
 
 
 def _resolve_transfer(recorder: Recorder, deadline: float, pull: Request) -> None:

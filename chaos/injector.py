@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 
 import shardwire
@@ -21,6 +21,7 @@ from shardwire.local.node import LocalNode
 _SWITCH_FIELDS = {"corrupt": "corrupts_payloads", "fill_memory": "is_memory_full"}
 _CLOCK_OFFSETS = (-7 * 86400, -7200, -90, 90, 7200, 7 * 86400)
 _PRECONDITION_TIMEOUT = 2.0
+_MAX_SKIPPED_COUNT = 10
 _POLL_SECONDS = 0.05
 
 
@@ -41,6 +42,7 @@ class Injector:
             side: platform.connect(side, timeout=_PRECONDITION_TIMEOUT) for side in SIDES
         }
         self._triggered: list[Fault] = []
+        self._skipped: list[PlannedFault] = []
         self._stop = threading.Event()
         # ShapedNetwork.heal ends every cut, so only one is active at a time.
         self._network_lock = threading.Lock()
@@ -65,8 +67,15 @@ class Injector:
             for plan in plans:
                 if self._stop.wait(plan.delay):
                     return
-                with suppress(_PreconditionError):
+                try:
                     self._inject_fault(plan)
+                    self._skipped.clear()
+                except _PreconditionError:
+                    self._skipped.append(plan)
+                if len(self._skipped) >= _MAX_SKIPPED_COUNT:
+                    message = f"{len(self._skipped)} consecutive faults had no permitted target"
+                    append_record(self._directory, "runner", Violation("error", message))
+                    self._stop.set()
                 if len(self._triggered) >= fault_count:
                     self._stop.set()
         except BaseException:

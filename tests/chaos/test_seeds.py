@@ -45,8 +45,8 @@ def test_broken_build_is_detected(tmp_path):
     options = PlatformOptions(
         source_node_count=2,
         destination_node_count=2,
-        fault_count=6,
-        kinds=("wipe",),
+        fault_count=8,
+        kinds=("wipe", "skew_clock"),
         defects=defects,
     )
     run_local_seed(
