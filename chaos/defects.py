@@ -55,6 +55,10 @@ def _block_event_loop() -> None:
 def _leak_pins() -> None:
     wrap_attribute(SourceClient, "release_pin")(lambda *_: asyncio.sleep(0))
 
+    @wrap_attribute(SourceClient, "pin_snapshot")
+    def pin_without_expiry(pin_snapshot, *arguments):
+        return pin_snapshot(*arguments[:-1], None)
+
 
 def _ignore_request_conflicts() -> None:
     wrap_attribute(control, "_require_same_request")(lambda *_: None)

@@ -78,7 +78,7 @@ def run_workload(
                 client.request_stop()
             for client in clients:
                 client.wait_for_exit()
-        final_phase.verify_and_drop_arrays(recorder, config)
+        final_phase.verify_and_drop_arrays(recorder, config, options.cleanup_timeout)
         final_phase.record_final_usage(recorder, baselines, options.cleanup_timeout)
 
 

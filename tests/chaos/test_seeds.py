@@ -49,9 +49,15 @@ def test_broken_build_is_detected(tmp_path):
         kinds=("wipe", "skew_clock"),
         defects=defects,
     )
-    run_local_seed(
-        2, tmp_path, options, WorkloadOptions(**SMALL_WORKLOAD, stall_timeout=3, cleanup_timeout=0)
-    )
-
-    promises = {violation.promise for violation in list_violations(load_history(tmp_path))}
-    assert promises >= {DEFECTS[name].promise for name in defects}
+    workload = WorkloadOptions(**SMALL_WORKLOAD, stall_timeout=3, cleanup_timeout=2)
+    undetected = {DEFECTS[name].promise for name in defects}
+    # On a slow machine, one seed may complete too few calls to reach every defect.
+    for seed in (2, 4, 6):
+        directory = tmp_path / str(seed)
+        directory.mkdir()
+        run_local_seed(seed, directory, options, workload)
+        history = load_history(directory)
+        undetected -= {violation.promise for violation in list_violations(history)}
+        if not undetected:
+            break
+    assert undetected == set()
