@@ -71,3 +71,5 @@ class WorkerContext:
     signer: Signer
     server: DataServer
     bulk_pool: ThreadPoolExecutor
+    # The scans of queries and mutations that need more than one time slice.
+    running_scans: set[object] = field(default_factory=set)

@@ -3,11 +3,10 @@
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
-from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
-from shardwire.encoding import Block, compress_blocks, decompress_blocks
+from shardwire.encoding import MAX_EFFORT, compress_blocks
 from shardwire.errors import CorruptDataError, DataUnavailableError, NodeUnreachableError
 from shardwire.maintenance.jobs import Lease
 from shardwire.maintenance.messages import (
@@ -18,12 +17,15 @@ from shardwire.maintenance.messages import (
     ObjectHeader,
     ReadObjectRequest,
 )
+from shardwire.rpc.data_client import CallHandle
 from shardwire.rpc.data_server import DataCall
+from shardwire.scan.fetch import receive_blocks
+from shardwire.scan.tuning import ChunkSample, LinkTuner
 from shardwire.threads import create_bulk_pool
 
-_COMPRESSION_EFFORT = 1
 _MAX_SLOT_COUNT = 16
 _READ_TIMEOUT = 5.0
+_QUERY_YIELD_SECONDS = 0.05
 # Extends the timeout for a large object, which is compressed before its first byte is sent.
 _MIN_BYTES_PER_SECOND = 10e6
 # The share of time in which a background copy may run while transfers are active.
@@ -40,9 +42,11 @@ class Copier:
         self.slot_count = min(_MAX_SLOT_COUNT, max(2, context.config.core_count))
         self._slots = threading.Semaphore(self.slot_count)
         self._throttle_lock = threading.Lock()
+        self._tuner = LinkTuner(MAX_EFFORT)
         self.has_outbound_transfers = False
 
     def send_object(self, request: ReadObjectRequest, call: DataCall) -> ObjectHeader:
+        start_time = time.monotonic()
         stored = call.resources.enter_context(self._context.store.open(request.object_id))
 
         def build_reply() -> ObjectHeader:
@@ -63,6 +67,7 @@ class Copier:
                     for index, value in enumerate(stored.checksums)
                 ],
                 stored.record.exclusions,
+                time.monotonic() - start_time,
             )
 
         return self._context.bulk_pool.submit(build_reply).result()
@@ -77,6 +82,9 @@ class Copier:
             if self._context.store.retag(copy.object_id, request.intent_id):
                 return
             with self.acquire_slot(copy, request.is_background):
+                if self._context.running_scans and not copy.is_manifest:
+                    # A user waits for a query, but not for a copy.
+                    time.sleep(_QUERY_YIELD_SECONDS)
                 lease.require_valid()
                 try:
                     self.fetch_object(copy, request.intent_id, unreachable)
@@ -123,15 +131,39 @@ class Copier:
     def _fetch_from(self, source: int, copy: Copy, intent_id: str) -> None:
         context = self._context
         # The wire codecs apply only to column blocks.
-        effort = 0 if copy.is_manifest else _COMPRESSION_EFFORT
-        header, payload = context.rpc.call(
-            context.directory.get_address(source),
-            READ_OBJECT,
-            ReadObjectRequest(copy.object_id, effort),
-            timeout=_READ_TIMEOUT + copy.stored_bytes / _MIN_BYTES_PER_SECOND,
-        )
-        with context.store.allocate(intent_id, header.block_sizes) as allocation:
-            _restore_blocks(payload, effort, allocation.blocks, header.checksums)
+        effort = 0 if copy.is_manifest else self._tuner.effort
+        start_time = time.monotonic()
+        with ExitStack() as resources:
+            call = resources.enter_context(
+                context.rpc.open_call(
+                    context.directory.get_address(source),
+                    READ_OBJECT,
+                    ReadObjectRequest(copy.object_id, effort),
+                    timeout=_READ_TIMEOUT + copy.stored_bytes / _MIN_BYTES_PER_SECOND,
+                    handle=CallHandle(receive_window_bytes=self._tuner.window_bytes),
+                )
+            )
+            header, header_time = call.response, time.monotonic()
+            allocation = resources.enter_context(
+                context.store.allocate(intent_id, header.block_sizes)
+            )
+            expected = {i: value for i, value in enumerate(header.checksums) if value is not None}
+            checksums, receive_time = receive_blocks(
+                call, effort, [allocation.blocks[i] for i in expected]
+            )
+            if checksums != list(expected.values()):
+                raise CorruptDataError("a block of the copy does not match its checksum")
+            self._tuner.record_chunk(
+                ChunkSample(
+                    effort=effort,
+                    wire_bytes=call.payload_size,
+                    stored_bytes=sum(header.block_sizes),
+                    sender_compute_seconds=header.compute_seconds,
+                    header_seconds=header_time - start_time,
+                    receive_seconds=receive_time - header_time,
+                    decode_seconds=time.monotonic() - receive_time,
+                )
+            )
             context.store.seal(
                 allocation,
                 copy.object_id,
@@ -139,17 +171,3 @@ class Copier:
                 retag=intent_id != RESTORE_INTENT,
                 exclusions=header.exclusions,
             )
-
-
-def _restore_blocks(
-    payload: memoryview, effort: int, blocks: list[Block], checksums: list[int | None]
-) -> None:
-    indices = [index for index, checksum in enumerate(checksums) if checksum is not None]
-    if effort and indices:
-        decompress_blocks(payload, [blocks[index] for index in indices])
-    else:
-        for block in blocks:
-            block.data[:], payload = payload[: len(block)], payload[len(block) :]
-    for index in indices:
-        if compute_checksum(blocks[index]) != checksums[index]:
-            raise CorruptDataError(f"block {index} of the copy does not match its checksum")

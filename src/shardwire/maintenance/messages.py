@@ -73,6 +73,7 @@ class ObjectHeader(Struct, frozen=True):
     # None for a discarded block.
     checksums: list[int | None]
     exclusions: tuple[bytes, ...]
+    compute_seconds: float = 0.0
 
 
 class Copy(Struct, frozen=True, array_like=True, gc=False):

@@ -84,6 +84,14 @@ class TaskRunner:
         deadline = time.monotonic() + task.timeout
         scan = _LocalScan(self._context, task, row_filter, consume_match)
         scan.run_time_slice(is_interactive=True)
+        self._context.running_scans.add(scan)
+        try:
+            self._run_bulk_slices(scan, task, deadline)
+        finally:
+            self._context.running_scans.remove(scan)
+        return scan.build_report()
+
+    def _run_bulk_slices(self, scan: "_LocalScan", task: Task, deadline: float) -> None:
         while scan.pending:
             if task.scan_id in self._cancelled_scans:
                 raise ShardwireError(f"the coordinator cancelled scan {task.scan_id}")
@@ -93,7 +101,6 @@ class TaskRunner:
             slices = [self._pool.submit(scan.run_time_slice) for _ in range(thread_count)]
             for finished in wait(slices).done:
                 finished.result()
-        return scan.build_report()
 
 
 class _LocalScan:

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -11,17 +12,17 @@ from shardwire.checksum import compute_checksum
 from shardwire.encoding import Block, decompress_blocks, validate_blocks
 from shardwire.errors import CorruptDataError, DataUnavailableError, NodeUnreachableError
 from shardwire.model import NodeAddress
-from shardwire.rpc.data_client import CallHandle, DataClient
+from shardwire.rpc.data_client import CallHandle, DataClient, OpenCall
 from shardwire.scan.messages import (
     COUNT_POLL_SECONDS,
     COUNT_SHARD,
     FETCH_CHUNK,
-    ChunkHeader,
     ChunkRequest,
     CountRequest,
     Piece,
     SignedShard,
 )
+from shardwire.scan.tuning import ChunkSample
 
 _MAX_CHUNK_STORED_BYTES = 4 << 30
 
@@ -32,11 +33,7 @@ class Chunk:
 
     blocks: Sequence[Block]
     checksums: list[int]
-    header: ChunkHeader
-    wire_bytes: int
-    header_seconds: float
-    receive_seconds: float
-    decode_seconds: float
+    sample: ChunkSample
 
 
 def compute_chunk_checksum(request: ChunkRequest, block_checksums: Sequence[int]) -> int:
@@ -46,6 +43,19 @@ def compute_chunk_checksum(request: ChunkRequest, block_checksums: Sequence[int]
 
 def allocate_blocks(block_sizes: Sequence[int]) -> Sequence[Block]:
     return [np.empty(size, np.uint8) for size in block_sizes]
+
+
+def receive_blocks(
+    call: OpenCall[Any], effort: int, blocks: Sequence[Block]
+) -> tuple[list[int], float]:
+    """Fill `blocks` from the payload. Return their checksums and when the last byte arrived."""
+    buffers = allocate_blocks([call.payload_size]) if effort else blocks
+    for buffer in buffers:
+        call.read_into(buffer.data)
+    receive_time = time.monotonic()
+    if effort and blocks:
+        decompress_blocks(buffers[0].data, blocks)
+    return [compute_checksum(block) for block in blocks], receive_time
 
 
 def fetch_chunk(
@@ -71,26 +81,22 @@ def fetch_chunk(
         ):
             raise CorruptDataError(f"{sender} sent invalid sizes: {stored_bytes=}, {wire_bytes=}")
         blocks = allocate(header.block_sizes)
-        buffers = allocate_blocks([wire_bytes]) if header.effort else blocks
-        for buffer in buffers:
-            call.read_into(buffer.data)
-    receive_time = time.monotonic()
-    if header.effort:
-        decompress_blocks(buffers[0].data, blocks)
-    checksums = [compute_checksum(block) for block in blocks]
+        checksums, receive_time = receive_blocks(call, header.effort, blocks)
     if compute_chunk_checksum(request, checksums) != header.checksum:
         raise CorruptDataError(f"a chunk from {sender} failed its checksum")
     row_count = sum(rows.stop - rows.start for rows in request.ranges)
     validate_blocks(blocks, row_count)
-    return Chunk(
-        blocks,
-        checksums,
-        header,
-        wire_bytes,
+    sample = ChunkSample(
+        effort=header.effort,
+        wire_bytes=wire_bytes,
+        stored_bytes=stored_bytes,
+        sender_queue_seconds=header.queue_seconds,
+        sender_compute_seconds=header.compute_seconds,
         header_seconds=header_time - start_time,
         receive_seconds=receive_time - header_time,
         decode_seconds=time.monotonic() - receive_time,
     )
+    return Chunk(blocks, checksums, sample)
 
 
 def get_count_timeout(failure_count: int) -> float:

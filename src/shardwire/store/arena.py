@@ -10,7 +10,7 @@ from shardwire.store.segment import HUGE_PAGE_BYTES, Segment
 from shardwire.threads import lower_thread_priority
 
 # A freed range stays resident, for reuse, for one to two intervals.
-TRIM_INTERVAL = 1.0
+TRIM_INTERVAL = 15.0
 # Smaller allocations use small pages, so a node with little data stays small.
 _MIN_HUGE_ALLOCATION_BYTES = 256 << 10
 # These bound how long releasing pages holds the lock.

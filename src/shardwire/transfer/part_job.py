@@ -17,7 +17,7 @@ from shardwire.encoding import Block, get_logical_bytes
 from shardwire.errors import CorruptDataError, DataUnavailableError, ShardwireError
 from shardwire.model import Shard, generate_id
 from shardwire.rpc.data_client import CallHandle
-from shardwire.scan.fetch import Chunk, fetch_chunk, list_pieces
+from shardwire.scan.fetch import fetch_chunk, list_pieces
 from shardwire.scan.messages import ChunkRequest, Piece
 from shardwire.scan.pieces import get_piece_row_count, select_pieces
 from shardwire.store import Allocation
@@ -25,7 +25,6 @@ from shardwire.transfer.ledger import LedgerEntry, encode_entry, list_part_exten
 from shardwire.transfer.messages import PartStatus, ReceiveRequest, SourceRange
 from shardwire.transfer.scheduler import ChunkScheduler, Fetch, build_tasks
 from shardwire.transfer.streams import StreamPool
-from shardwire.transfer.tuning import ChunkSample
 
 logger = logging.getLogger(__name__)
 
@@ -252,11 +251,11 @@ class PartJob:
                 fetch.tasks[-1].stop,
                 generate_id(),
                 sum(map(get_logical_bytes, chunk.blocks)),
-                sum(chunk.header.block_sizes),
-                chunk.wire_bytes,
+                chunk.sample.stored_bytes,
+                chunk.sample.wire_bytes,
             )
             with self._pool.lock:
-                self._tuner.record_chunk(_build_sample(chunk))
+                self._tuner.record_chunk(chunk.sample)
                 if self._is_stopped or fetch.is_obsolete:
                     raise DataUnavailableError("the chunk is no longer needed")
                 self._context.store.seal(
@@ -285,18 +284,3 @@ class PartJob:
 def _describe_fetch(fetch: Fetch) -> str:
     first = fetch.tasks[0]
     return f"slice rows [{first.start}, {first.stop}) on source nodes {list(first.piece.holders)}"
-
-
-def _build_sample(chunk: Chunk) -> ChunkSample:
-    header = chunk.header
-    service_seconds = header.queue_seconds + header.compute_seconds
-    return ChunkSample(
-        effort=header.effort,
-        wire_bytes=chunk.wire_bytes,
-        stored_bytes=sum(header.block_sizes),
-        header_seconds=chunk.header_seconds,
-        round_trip_seconds=max(0.0, chunk.header_seconds - service_seconds),
-        compute_seconds=header.compute_seconds + chunk.decode_seconds,
-        link_seconds=header.queue_seconds + chunk.receive_seconds,
-        total_seconds=chunk.header_seconds + chunk.receive_seconds + chunk.decode_seconds,
-    )

@@ -6,8 +6,8 @@ from contextlib import contextmanager
 from typing import Protocol
 
 from shardwire.encoding import MAX_EFFORT
+from shardwire.scan.tuning import MAX_STREAM_FACTOR, LinkTuner
 from shardwire.threads import create_bulk_pool
-from shardwire.transfer.tuning import MAX_STREAM_FACTOR, LinkTuner
 
 _MIN_STREAM_COUNT = 6
 _MAX_STREAM_COUNT = 16

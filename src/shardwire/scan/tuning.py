@@ -1,6 +1,7 @@
 """Adapts chunk size, receive window, compression effort and hedge delays. It does no I/O."""
 
 import math
+import threading
 from collections import deque
 from dataclasses import dataclass
 
@@ -30,22 +31,40 @@ _ROUND_TRIP_SECONDS_PER_FACTOR = 0.012
 MAX_STREAM_FACTOR = 4
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, kw_only=True)
 class ChunkSample:
+    """The size of one chunk and the wall time of its stages."""
+
     effort: int
     wire_bytes: int
     stored_bytes: int
+    sender_queue_seconds: float = 0.0
+    sender_compute_seconds: float
     header_seconds: float
-    round_trip_seconds: float
-    # Wall time in the sender's and receiver's kernels, including waits for a core.
-    compute_seconds: float
-    # Time for the payload to arrive, including the sender's bandwidth cap.
-    link_seconds: float
-    total_seconds: float
+    receive_seconds: float
+    decode_seconds: float
+
+    @property
+    def round_trip_seconds(self) -> float:
+        return max(0, self.header_seconds - self.sender_queue_seconds - self.sender_compute_seconds)
+
+    @property
+    def compute_seconds(self) -> float:
+        """Time in both sides' kernels, including waits for a core."""
+        return self.sender_compute_seconds + self.decode_seconds
+
+    @property
+    def link_seconds(self) -> float:
+        """Time for the payload to arrive, including the sender's bandwidth cap."""
+        return self.sender_queue_seconds + self.receive_seconds
+
+    @property
+    def total_seconds(self) -> float:
+        return self.header_seconds + self.receive_seconds + self.decode_seconds
 
 
 class LinkTuner:
-    """One receiver's view of the path from one source cluster."""
+    """One receiver's view of the path from one cluster."""
 
     def __init__(self, max_effort: int) -> None:
         self.effort = _INITIAL_EFFORT
@@ -54,11 +73,16 @@ class LinkTuner:
         self.window_bytes = _INITIAL_WINDOW_BYTES
         self.stream_factor = 1
         self._max_effort = max_effort
+        self._lock = threading.Lock()
         self._samples: deque[ChunkSample] = deque(maxlen=_SAMPLE_COUNT)
         self._effort_samples: list[ChunkSample] = []
         self._round_trip_seconds = math.inf
 
     def record_chunk(self, sample: ChunkSample) -> None:
+        with self._lock:
+            self._add_sample(sample)
+
+    def _add_sample(self, sample: ChunkSample) -> None:
         # The minimum excludes queueing, which would otherwise enlarge the window that caused it.
         self._round_trip_seconds = min(self._round_trip_seconds, sample.round_trip_seconds)
         if sample.wire_bytes < _MIN_SAMPLE_BYTES:
