@@ -2,22 +2,16 @@
 
 import asyncio
 import re
-import time
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
-from dataclasses import dataclass
 from http import HTTPStatus
-from typing import TypeVar
 
 from shardwire.model import NodeAddress
 from shardwire.rpc import frames, protocol
 from shardwire.rpc.credentials import get_server_name
 from shardwire.rpc.endpoint import Endpoint, Request, Response
 from shardwire.rpc.node_credentials import NodeCredentials
-from shardwire.rpc.pool import EXPIRY_INTERVAL, IdleConnections
 from shardwire.rpc.sockets import set_socket_options
-
-Reply = TypeVar("Reply")
+from shardwire.rpc.stream_pool import Reply, Stream, StreamPool
 
 # A ControlServer always sends Content-Length.
 _RESPONSE_HEAD = re.compile(
@@ -25,25 +19,15 @@ _RESPONSE_HEAD = re.compile(
 )
 
 
-@dataclass(frozen=True)
-class _Stream:
-    reader: asyncio.StreamReader
-    writer: asyncio.StreamWriter
-
-    def close(self) -> None:
-        self.writer.transport.abort()
-
-
 class AsyncClient:
-    """Pools connections. `timeout` limits the whole call, and cancellation closes its socket."""
+    """Pools connections. `timeout` limits the whole call, and a call can be cancelled."""
 
     def __init__(self, credentials: NodeCredentials) -> None:
         self._credentials = credentials
-        self._idle = IdleConnections(_Stream.close)
-        self._expiry_timer: asyncio.TimerHandle | None = None
+        self._pool = StreamPool(self._open_stream)
 
     async def close(self) -> None:
-        self._idle.close_all()
+        self._pool.close()
 
     async def call_control(
         self,
@@ -86,29 +70,14 @@ class AsyncClient:
         read_reply: Callable[[asyncio.StreamReader], Awaitable[Reply]],
         timeout: float,
     ) -> Reply:
-        async def exchange_messages(stream: _Stream) -> Reply:
-            try:
-                stream.writer.write(content)
-                reply = await read_reply(stream.reader)
-            except BaseException:
-                stream.close()
-                raise
-            self._idle.add((address, port), stream, time.monotonic())
-            self._schedule_expiry()
-            return reply
-
         try:
             async with asyncio.timeout(timeout):
-                pooled = self._idle.pop((address, port))
-                if pooled is not None and not pooled.writer.is_closing():
-                    # The node may have restarted since the connection was last used.
-                    with suppress(OSError, EOFError):
-                        return await exchange_messages(pooled)
-                return await exchange_messages(await self._open_stream(address, port))
+                return await self._pool.send_request((address, port), content, read_reply)
         except (OSError, EOFError, asyncio.LimitOverrunError) as error:
             raise protocol.build_unreachable_error(address, port, endpoint_name, error) from error
 
-    async def _open_stream(self, address: NodeAddress, port: int) -> _Stream:
+    async def _open_stream(self, target: tuple[NodeAddress, int]) -> Stream:
+        address, port = target
         reader, writer = await asyncio.open_connection(
             address.host,
             port,
@@ -118,17 +87,7 @@ class AsyncClient:
         # The socket is None if the node has already closed the connection.
         if (tcp_socket := writer.get_extra_info("socket")) is not None:
             set_socket_options(tcp_socket)
-        return _Stream(reader, writer)
-
-    def _schedule_expiry(self) -> None:
-        if self._idle and self._expiry_timer is None:
-            loop = asyncio.get_running_loop()
-            self._expiry_timer = loop.call_later(EXPIRY_INTERVAL, self._close_expired)
-
-    def _close_expired(self) -> None:
-        self._expiry_timer = None
-        self._idle.close_expired(time.monotonic())
-        self._schedule_expiry()
+        return Stream(reader, writer)
 
 
 async def _read_http_response(reader: asyncio.StreamReader) -> tuple[int, bytes]:

@@ -1,0 +1,145 @@
+"""An event loop's connections, pooled so that overload does not multiply TLS handshakes.
+
+A slow node has more calls outstanding, and more that time out. If each of those cost a handshake,
+the node would stay slow. journal/interactive-latency.md has the measurements.
+"""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Coroutine, Hashable
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+from shardwire.rpc.pool import EXPIRY_INTERVAL, IdleConnections
+
+Target = TypeVar("Target", bound=Hashable)
+Reply = TypeVar("Reply")
+
+# A new attempt replaces one that TCP's backoff would delay after a partition heals.
+_CONNECT_TIMEOUT = 4.0
+# How long a connection waits for the reply to a cancelled call, in order to be reused.
+_DRAIN_TIMEOUT = 4.0
+
+
+@dataclass(eq=False)
+class Stream:
+    reader: asyncio.StreamReader
+    writer: asyncio.StreamWriter
+    is_reused: bool = False
+
+    def close(self) -> None:
+        self.writer.transport.abort()
+
+
+class StreamPool(Generic[Target]):
+    """Opens one stream at a time to a target. A call takes the first that opens or becomes idle."""
+
+    def __init__(self, open_stream: Callable[[Target], Awaitable[Stream]]) -> None:
+        self._open_stream = open_stream
+        self._idle = IdleConnections(Stream.close)
+        # A target has an entry while a task opens streams to it. The keys are in arrival order.
+        self._waiters = defaultdict[Target, dict[asyncio.Future[Stream], None]](dict)
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self._expiry_timer: asyncio.TimerHandle | None = None
+
+    def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        self._idle.close_all()
+
+    async def send_request(
+        self,
+        target: Target,
+        content: bytes,
+        read_reply: Callable[[asyncio.StreamReader], Awaitable[Reply]],
+    ) -> Reply:
+        async def exchange_messages(stream: Stream) -> Reply:
+            try:
+                if stream.writer.is_closing():
+                    raise ConnectionResetError("connection closed")
+                stream.writer.write(content)
+                reply = await read_reply(stream.reader)
+            except BaseException:
+                stream.close()
+                raise
+            stream.is_reused = True
+            self._release_stream(target, stream)
+            return reply
+
+        while True:
+            stream = self._idle.pop(target) or await self._wait_for_stream(target)
+            exchange = self._start_task(exchange_messages(stream))
+            try:
+                return await asyncio.shield(exchange)
+            except asyncio.CancelledError:
+                asyncio.get_running_loop().call_later(_DRAIN_TIMEOUT, exchange.cancel)
+                raise
+            except (OSError, EOFError):
+                # The node may have restarted since the stream was last used.
+                if not stream.is_reused:
+                    raise
+
+    async def _wait_for_stream(self, target: Target) -> Stream:
+        if target not in self._waiters:
+            self._start_task(self._open_streams(target))
+        waiters = self._waiters[target]
+        waiter = asyncio.Future[Stream]()
+        waiters[waiter] = None
+        try:
+            return await waiter
+        except asyncio.CancelledError:
+            if not waiter.cancelled() and waiter.exception() is None:
+                self._release_stream(target, waiter.result())
+            raise
+        finally:
+            del waiters[waiter]
+
+    async def _open_streams(self, target: Target) -> None:
+        try:
+            while waiters := self._list_waiters(target):
+                try:
+                    async with asyncio.timeout(_CONNECT_TIMEOUT):
+                        self._release_stream(target, await self._open_stream(target))
+                except TimeoutError:
+                    continue
+                except Exception as error:
+                    # Calls that arrived during this attempt get their own.
+                    for waiter in waiters:
+                        if not waiter.done():
+                            waiter.set_exception(error)
+        finally:
+            del self._waiters[target]
+
+    def _list_waiters(self, target: Target) -> list[asyncio.Future[Stream]]:
+        return [waiter for waiter in self._waiters.get(target, ()) if not waiter.done()]
+
+    def _release_stream(self, target: Target, stream: Stream) -> None:
+        if waiters := self._list_waiters(target):
+            waiters[0].set_result(stream)
+        else:
+            stream.is_reused = True
+            self._idle.add(target, stream, time.monotonic())
+            self._schedule_expiry()
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, Reply]) -> asyncio.Task[Reply]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._discard_task)
+        return task
+
+    def _discard_task(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled():
+            # Nothing else retrieves the error of a cancelled call.
+            task.exception()
+
+    def _schedule_expiry(self) -> None:
+        if self._idle and self._expiry_timer is None:
+            loop = asyncio.get_running_loop()
+            self._expiry_timer = loop.call_later(EXPIRY_INTERVAL, self._close_expired)
+
+    def _close_expired(self) -> None:
+        self._expiry_timer = None
+        self._idle.close_expired(time.monotonic())
+        self._schedule_expiry()

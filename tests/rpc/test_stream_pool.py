@@ -1,0 +1,77 @@
+import asyncio
+import socket
+
+import pytest
+
+from shardwire.rpc.stream_pool import Stream, StreamPool
+
+
+class EchoTarget:
+    """Opens a stream for each permit in `handshakes`, and replies while `may_reply` is set."""
+
+    def __init__(self, permit_count):
+        self.handshakes = asyncio.Semaphore(permit_count)
+        self.may_reply = asyncio.Event()
+        self.has_request = asyncio.Event()
+        self.attempt_count = 0
+        self.pool = StreamPool(self.open_stream)
+        self._tasks = []
+
+    async def open_stream(self, target):
+        self.attempt_count += 1
+        await self.handshakes.acquire()
+        client, server = [await asyncio.open_connection(sock=end) for end in socket.socketpair()]
+        self._tasks.append(asyncio.create_task(self.echo_lines(*server)))
+        return Stream(*client)
+
+    async def echo_lines(self, reader, writer):
+        while line := await reader.readline():
+            self.has_request.set()
+            await self.may_reply.wait()
+            writer.write(line)
+        writer.close()
+
+    def start_call(self, line):
+        return asyncio.create_task(self.pool.send_request(0, line, asyncio.StreamReader.readline))
+
+    async def close(self):
+        self.pool.close()
+        await asyncio.gather(*self._tasks)
+
+
+def test_burst_shares_a_stream_while_a_handshake_is_slow():
+    async def run_burst():
+        target, lines = EchoTarget(1), [b"%d\n" % index for index in range(50)]
+        target.may_reply.set()
+        assert await asyncio.gather(*map(target.start_call, lines)) == lines
+        assert target.attempt_count == 2
+        await target.close()
+
+    asyncio.run(run_burst())
+
+
+def test_stream_of_a_cancelled_call_is_reused_without_its_reply():
+    async def cancel_call():
+        target = EchoTarget(1)
+        cancelled = target.start_call(b"first\n")
+        await target.has_request.wait()
+        cancelled.cancel()
+        target.may_reply.set()
+        assert await target.start_call(b"second\n") == b"second\n"
+        await target.close()
+
+    asyncio.run(cancel_call())
+
+
+def test_connection_error_fails_every_waiting_call():
+    async def refuse_connection(target):
+        raise ConnectionRefusedError
+
+    async def run_calls():
+        pool = StreamPool(refuse_connection)
+        calls = [asyncio.create_task(pool.send_request(0, b"", None)) for _ in range(3)]
+        for call in calls:
+            with pytest.raises(ConnectionRefusedError):
+                await call
+
+    asyncio.run(run_calls())
