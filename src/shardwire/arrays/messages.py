@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from shardwire.cluster.members import Member
-from shardwire.model import Extent, Shard, Version
+from shardwire.model import Bounds, Extent, Shard, Version
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.scan.messages import SignedShard
 
@@ -103,6 +103,7 @@ class ExtentProof(Struct, frozen=True, array_like=True):
     extent: Extent
     incarnation: str
     is_temporary: bool
+    bounds: Bounds = ()
 
 
 class StagedExtent(Struct, frozen=True):
@@ -177,6 +178,8 @@ class ReadPlan(Struct, frozen=True, kw_only=True):
     # The array's row index at which `shards` begins.
     start_row: int
     shards: tuple[SignedShard, ...]
+    # The shards whose bounds prove that the filter selects none of their rows.
+    excluded_indices: frozenset[int]
     members: list[Member]
 
 

@@ -7,6 +7,7 @@ from msgspec import msgpack
 
 from shardwire.arrays import messages, records
 from shardwire.arrays.access import authorize_array, list_readable_arrays, load_current_version
+from shardwire.arrays.bounds import list_excluded_shards
 from shardwire.arrays.messages import ArrayRequest, OpenReadRequest, ReadPinRequest
 from shardwire.arrays.pins import acquire_pin, release_pin
 from shardwire.context import ControlContext
@@ -36,8 +37,9 @@ class ReadService:
         version = await self._load_version(request, caller)
         schema = deserialize_schema(version.schema)
         column_indices = resolve_columns(schema, request.columns)
+        row_filter = None
         if request.where is not None:
-            await asyncio.to_thread(compile_filter, request.where, schema)
+            row_filter = await asyncio.to_thread(compile_filter, request.where, schema)
         # Equal reads get equal tickets, so they share the senders' cached selections.
         identity = msgpack.encode((caller.name, version.id, column_indices, request.where))
         ticket = ScanTicket(
@@ -63,6 +65,7 @@ class ReadService:
             column_indices=column_indices,
             start_row=sum(shard.row_count for shard in version.shards[: selected.start]),
             shards=shards,
+            excluded_indices=list_excluded_shards(version.shards[selected], row_filter),
             members=[m for m in context.membership.list_members() if m.node in holders],
         )
 

@@ -6,6 +6,7 @@ retired/NAME/ID      marks a version that is deleted once it has no pin
 intents/ID           an open writer; its blocks are kept for as long as this key exists
 """
 
+from cachetools import LRUCache
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -22,6 +23,9 @@ INTENT_PREFIX = "intents/"
 
 # How long a retired version stays readable without a pin.
 RETIREMENT_GRACE_SECONDS = 2.0
+
+# The version ID that each array had when it was last loaded. A correct hint saves a catalog read.
+_version_hints: LRUCache[str, str] = LRUCache(4096)
 
 
 class ArrayPointer(Struct, frozen=True):
@@ -65,17 +69,19 @@ def get_intent_key(intent_id: str) -> str:
 
 
 async def load_array(catalog: Catalog, name: str) -> ArrayState:
-    pointer = await catalog.get(get_array_key(name))
-    while pointer is not None:
-        version_key = get_version_key(name, decode_record(pointer.value, ArrayPointer).version_id)
-        latest_pointer, entry = await catalog.get_many([pointer.key, version_key])
-        if latest_pointer == pointer:
+    version_id = _version_hints.get(name, "")
+    while True:
+        version_key = get_version_key(name, version_id)
+        pointer, entry = await catalog.get_many([get_array_key(name), version_key])
+        if pointer is None:
+            return ArrayState(name)
+        current_id = decode_record(pointer.value, ArrayPointer).version_id
+        if current_id == version_id:
             if entry is None:
                 raise CorruptDataError(f"array {name!r} refers to the missing record {version_key}")
             version = decode_record(entry.value, Version)
             return ArrayState(name, version, pointer.revision, entry.revision)
-        pointer = latest_pointer
-    return ArrayState(name)
+        version_id = _version_hints[name] = current_id
 
 
 async def require_array(catalog: Catalog, name: str) -> Version:

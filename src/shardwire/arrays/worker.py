@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from shardwire.arrays import layout, messages
+from shardwire.arrays.bounds import measure_bounds, merge_bounds
 from shardwire.arrays.manifests import is_responsive, load_manifest, save_manifest
 from shardwire.arrays.messages import ExtentProof, StagedExtent, StagedShard, WriteTicket
 from shardwire.arrays.placement import get_scatter_offset
@@ -61,12 +62,13 @@ class ExtentWriter:
             for block, data_type in zip(allocation.blocks, schema.types, strict=True):
                 validate_block(block, request.row_count, data_type)
             logical_bytes = sum(map(get_logical_bytes, allocation.blocks))
+            bounds = measure_bounds(allocation.blocks)
             metadata = _TEMPORARY_METADATA if request.is_temporary else b""
             context.store.seal(allocation, extent_id, request.checksums, metadata)
         holders = (context.config.node,)
         extent = Extent(extent_id, request.row_count, logical_bytes, sum(sizes), holders)
         proof = ExtentProof(
-            ticket.intent_id, extent, context.store.incarnation, request.is_temporary
+            ticket.intent_id, extent, context.store.incarnation, request.is_temporary, bounds
         )
         return StagedExtent(extent, [context.signer.sign(proof)])
 
@@ -104,6 +106,7 @@ class ExtentWriter:
         if len({extent.id for extent in extents}) < len(extents):
             raise InvalidRequestError("a shard lists the same extent more than once")
         shard = save_manifest(context, ticket.intent_id, request.owner, extents, ticket.replicas)
+        shard = replace(shard, bounds=merge_bounds(copies[0].bounds for copies in proofs))
         incarnations = {(p.extent.holders[0], p.incarnation) for copies in proofs for p in copies}
         proof = messages.ShardProof(ticket.intent_id, shard, sorted(incarnations))
         return StagedShard(request.owner, context.signer.sign(proof))
@@ -128,7 +131,8 @@ class ExtentWriter:
                     get_scatter_offset(ticket.intent_id) + run.start,
                 )
                 extents[run] = [staged.extent]
-        return save_manifest(context, ticket.intent_id, request.owner, extents, ticket.replicas)
+        merged = save_manifest(context, ticket.intent_id, request.owner, extents, ticket.replicas)
+        return replace(merged, bounds=merge_bounds(shard.bounds for shard in request.shards))
 
     def _verify_ticket(self, signed_ticket: bytes, caller: Caller) -> WriteTicket:
         ticket = self._context.signer.verify(signed_ticket, WriteTicket)

@@ -207,7 +207,7 @@ class _Scan:
         starts = [
             (index, self._row_index if index == self._shard_index else 0)
             for index in range(self._shard_index, len(shards))
-            if shards[index].shard.row_count
+            if shards[index].shard.row_count and index not in self._plan.excluded_indices
         ]
         piece_lists = map_parallel(lambda s: self._list_pieces(*s), starts, _COUNT_THREAD_COUNT)
         chunks = (

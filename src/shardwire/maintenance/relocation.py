@@ -63,7 +63,7 @@ class _Relocation:
         ):
             return shard
         owner = self._context.directory.get_member(shard.node)
-        return save_manifest(
+        relocated = save_manifest(
             self._context,
             request.intent_id,
             self._context.config.node if owner is None or owner.is_draining else shard.node,
@@ -71,6 +71,7 @@ class _Relocation:
             request.replicas,
             replaced_id=shard.manifest_id,
         )
+        return replace(relocated, bounds=shard.bounds)
 
     def _assign_targets(self) -> dict[int, list[int]]:
         """Map each new holder to the indices of the extents that it must fetch."""

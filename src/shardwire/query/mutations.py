@@ -6,6 +6,7 @@ from collections.abc import Mapping, MutableMapping, Sequence
 from dataclasses import dataclass
 
 from cachetools import TTLCache
+from msgspec.structs import replace
 
 from shardwire.arrays.manifests import load_manifest, save_manifest
 from shardwire.arrays.messages import ShardProof, StagedShard, WriteTicket
@@ -60,7 +61,7 @@ class MutationService:
 
         self._scatter.run_scan(Scan(version, plan.filter, message.timeout, send_task))
         changed_shards = {
-            index: self._stage_shard(job.ticket, shard, responses[shard])
+            index: self._stage_shard(job, shard, responses[shard])
             for index, shard in enumerate(version.shards)
             if any(response.row_count for response in responses[shard])
         }
@@ -98,10 +99,12 @@ class MutationService:
         return MutationTaskResponse(report, row_count, shard, {}, incarnations)
 
     def _stage_shard(
-        self, ticket: WriteTicket, shard: Shard, responses: Sequence[MutationTaskResponse]
+        self, job: messages.MutationJob, shard: Shard, responses: Sequence[MutationTaskResponse]
     ) -> StagedShard:
+        ticket, plan = job.ticket, compile_mutation(job.mutation, job.ticket.schema)
         replacements = ChainMap(*(response.replacements for response in responses))
         changed = responses[0].shard or self._replace_extents(ticket, shard, replacements)
+        changed = replace(changed, bounds=plan.retain_bounds(shard.bounds))
         incarnations = {pair for response in responses for pair in response.incarnations}
         proof = ShardProof(ticket.intent_id, changed, sorted(incarnations))
         return StagedShard(shard.node, self._context.signer.sign(proof))

@@ -15,6 +15,7 @@ from itertools import accumulate
 import uvloop
 from msgspec.structs import replace
 
+from shardwire.arrays.bounds import list_excluded_shards
 from shardwire.context import WorkerContext
 from shardwire.errors import (
     DataUnavailableError,
@@ -108,11 +109,14 @@ class Scatter:
         shards = scan.version.shards
         start_rows = accumulate((shard.row_count for shard in shards), initial=0)
         suspects = self.liveness.list_suspects()
+        excluded_indices = list_excluded_shards(shards, scan.filter)
         try:
             async with asyncio.timeout(scan.timeout), asyncio.TaskGroup() as group:
-                for shard, start_row in zip(shards, start_rows, strict=False):
+                for index, (shard, start_row) in enumerate(zip(shards, start_rows, strict=False)):
                     if scan.stop_row is not None and start_row >= scan.stop_row:
                         break
+                    if index in excluded_indices:
+                        continue
                     if shard.row_count and self._statistics.may_match(shard, scan.filter):
                         columns = self._statistics.list_unknown_columns(shard, scan.filter)
                         task = Task(scan.id, scan.timeout, shard, start_row, None, columns)
