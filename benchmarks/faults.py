@@ -155,8 +155,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
     parser.add_argument("--nodes", nargs=2, type=int, default=[64, 24])
-    parser.add_argument("--gigabytes", type=float, default=12)
-    parser.add_argument("--link-mbit", type=float, default=20)
+    parser.add_argument("--gigabytes", type=float, default=6.1)
+    parser.add_argument("--link-mbit", type=float, default=10)
     arguments = parser.parse_args()
     source_count, destination_count = arguments.nodes
     sizes = {SOURCE_CLUSTER: source_count, DESTINATION_CLUSTER: destination_count}

@@ -67,10 +67,10 @@ class OpenCall(Generic[Response]):
         self._reader = reader
         self._build_error = build_error
 
-    def read_into(self, buffer: Buffer) -> None:
-        """Fill `buffer` with the next bytes of the payload."""
+    def read_into(self, *buffers: Buffer) -> None:
+        """Fill `buffers` with the next bytes of the payload."""
         try:
-            self._reader.read_into(buffer)
+            self._reader.read_into(*buffers)
         except OSError as error:
             raise self._build_error(error) from error
 

@@ -6,8 +6,13 @@ only, and travels with the payload size inside TLS. A segment's nonce is its ind
 reordered, replayed or truncated segment fails. journal/payload-encryption.md has the measurements.
 """
 
+import math
 import socket
+import struct
+import time
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from functools import partial
 from typing import Any, TypeAlias
 
 from cryptography.exceptions import InvalidTag
@@ -21,6 +26,8 @@ SEGMENT_BYTES = 256 << 10
 _TAG_BYTES = 16
 _NONCE_BYTES = 12
 _EMPTY = memoryview(b"")
+# A struct timeval. A blocking call returns after this time, so that the caller sees its progress.
+_PROGRESS_INTERVAL = struct.pack("ll", 0, 100_000)
 
 
 def view_bytes(buffer: Buffer) -> memoryview:
@@ -30,16 +37,18 @@ def view_bytes(buffer: Buffer) -> memoryview:
 
 def send_payload(stream: socket.socket, views: Sequence[memoryview], key: bytes) -> None:
     """Send the concatenation of `views`, unencrypted if `key` is empty."""
-    if not key:
-        for segment in _split_segments(views):
-            _send_all(stream, segment)
-        return
+    with _use_blocking_calls(stream) as timeout:
+        for segment in _encrypt_segments(views, key) if key else _split_segments(views):
+            _transfer_all(partial(socket.socket.send, stream), segment, timeout)
+
+
+def _encrypt_segments(views: Sequence[memoryview], key: bytes) -> Iterator[memoryview]:
     cipher = AESGCM(key)
     scratch = _allocate_scratch(sum(map(len, views)))
     for index, segment in enumerate(_split_segments(views)):
         ciphertext = scratch[: len(segment) + _TAG_BYTES]
         cipher.encrypt_into(index.to_bytes(_NONCE_BYTES), segment, None, ciphertext)
-        _send_all(stream, ciphertext)
+        yield ciphertext
 
 
 class PayloadReader:
@@ -53,11 +62,17 @@ class PayloadReader:
         self._on_progress = on_progress
         self._cipher = AESGCM(key) if key else None
         self._segment_index = 0
+        self._timeout = math.inf
         self._ciphertext = self._plaintext = self._unread = _EMPTY
 
-    def read_into(self, buffer: Buffer) -> None:
-        """Fill `buffer` with the next bytes of the payload."""
-        output = view_bytes(buffer)
+    def read_into(self, *buffers: Buffer) -> None:
+        """Fill `buffers` with the next bytes of the payload."""
+        if outputs := list(filter(None, map(view_bytes, buffers))):
+            with _use_blocking_calls(self._stream) as self._timeout:
+                for output in outputs:
+                    self._fill_output(output)
+
+    def _fill_output(self, output: memoryview) -> None:
         if len(output) > self.remaining_bytes:
             raise ConnectionError(
                 f"payload has {self.remaining_bytes} bytes left, expected {len(output)}"
@@ -103,24 +118,47 @@ class PayloadReader:
         self._segment_index += 1
 
     def _receive_all(self, output: memoryview) -> None:
+        _transfer_all(self._receive_bytes, output, self._timeout)
+
+    def _receive_bytes(self, output: memoryview) -> int:
         # The base class reads the TCP stream. OpenSSL has not consumed these bytes, because the
         # ssl module leaves read-ahead disabled.
-        while output:
-            count = socket.socket.recv_into(self._stream, output)
-            if not count:
-                raise ConnectionResetError("connection closed inside a payload")
-            self._on_progress(count)
-            output = output[count:]
+        count = socket.socket.recv_into(self._stream, output, 0, socket.MSG_WAITALL)
+        if not count:
+            raise ConnectionResetError("connection closed inside a payload")
+        self._on_progress(count)
+        return count
 
 
 def _allocate_scratch(payload_size: int) -> memoryview:
     return memoryview(bytearray(min(payload_size, SEGMENT_BYTES) + _TAG_BYTES))
 
 
-def _send_all(stream: socket.socket, content: memoryview) -> None:
-    # sendall would apply the timeout to the whole buffer instead of to inactivity.
-    while content:
-        content = content[socket.socket.send(stream, content) :]
+@contextmanager
+def _use_blocking_calls(stream: socket.socket) -> Iterator[float]:
+    """Let the kernel wait for a whole segment, and yield the socket's inactivity timeout.
+
+    With Python's own timeouts, a thread polls and reacquires the GIL for every few packets.
+    """
+    timeout = stream.gettimeout()
+    stream.settimeout(None)
+    for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
+        stream.setsockopt(socket.SOL_SOCKET, option, _PROGRESS_INTERVAL)
+    try:
+        yield math.inf if timeout is None else timeout
+    finally:
+        stream.settimeout(timeout)
+
+
+def _transfer_all(call: Callable[[memoryview], int], view: memoryview, timeout: float) -> None:
+    activity_time = time.monotonic()
+    while view:
+        try:
+            view = view[call(view) :]
+            activity_time = time.monotonic()
+        except BlockingIOError:
+            if time.monotonic() - activity_time >= timeout:
+                raise TimeoutError("timed out") from None
 
 
 def _split_segments(views: Sequence[memoryview]) -> Iterator[memoryview]:

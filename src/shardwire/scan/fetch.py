@@ -50,8 +50,7 @@ def receive_blocks(
 ) -> tuple[list[int], float]:
     """Fill `blocks` from the payload. Return their checksums and when the last byte arrived."""
     buffers = allocate_blocks([call.payload_size]) if effort else blocks
-    for buffer in buffers:
-        call.read_into(buffer.data)
+    call.read_into(*buffers)
     receive_time = time.monotonic()
     if effort and blocks:
         decompress_blocks(buffers[0].data, blocks)

@@ -25,6 +25,7 @@ _RAISE_EFFORT_RATIO = 5.5
 _LOWER_EFFORT_RATIO = 1.5
 _EFFORT_COST_FACTOR = 1.7
 _INITIAL_EFFORT = 2
+_FIRST_EFFORT_BYTES_PER_SECOND = 300e6
 # A stream idles for a round trip per chunk and moves one socket buffer per round trip, so each
 # multiple of this round trip time adds the base number of streams.
 _ROUND_TRIP_SECONDS_PER_FACTOR = 0.012
@@ -118,6 +119,10 @@ class LinkTuner:
         """Requests accumulate at the bottleneck, so the stage with more wall time is the limit."""
         link_seconds = sum(sample.link_seconds for sample in self._effort_samples)
         compute_seconds = sum(sample.compute_seconds for sample in self._effort_samples)
+        if self.effort == 0:
+            # Stored blocks cost nothing to prepare, so any link would look like the limit.
+            stored_bytes = sum(sample.stored_bytes for sample in self._effort_samples)
+            compute_seconds += stored_bytes / _FIRST_EFFORT_BYTES_PER_SECOND
         self._effort_samples.clear()
         while (
             self.effort < self._max_effort and link_seconds > _RAISE_EFFORT_RATIO * compute_seconds
