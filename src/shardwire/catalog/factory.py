@@ -9,6 +9,7 @@ from shardwire.catalog.etcd import EtcdBackend
 from shardwire.catalog.sqlite import SqliteBackend
 from shardwire.config import CatalogConfig, NodeConfig
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
+from shardwire.rpc.credentials import select_key_exchange
 
 # For an etcd cluster that starts together with the nodes. Each attempt waits at least 0.5 s.
 _OPEN_RETRY_COUNT = 100
@@ -18,6 +19,7 @@ def create_backend(config: CatalogConfig, writer_name: str) -> Backend:
     if config.sqlite_path:
         return SqliteBackend(Path(config.sqlite_path))
     ssl_context = ssl.create_default_context(cafile=config.ca_file)
+    select_key_exchange(ssl_context)
     if config.certificate_file:
         ssl_context.load_cert_chain(config.certificate_file, config.key_file)
     return EtcdBackend(config.etcd_endpoints, ssl_context, writer_name)

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Self
 
@@ -22,8 +23,8 @@ MEMBER_COUNT = 3
 
 Spawn = Callable[..., "subprocess.Popen[bytes]"]
 
-# Idle Go scheduler threads spin, and would take CPU time from the nodes on this machine.
-_ENVIRONMENT = {"GOMAXPROCS": str(max(1, len(os.sched_getaffinity(0)) // 8)), "GOGC": "400"}
+_NODES_PER_THREAD = 64
+_CORES_PER_THREAD = 8
 _OPTIONS = {
     # An election then ends within one catalog request timeout.
     "heartbeat-interval": "50",
@@ -65,9 +66,7 @@ class EtcdMember:
     def start(self) -> None:
         if self.pid is None:
             with self.log_path.open("ab") as log:
-                self._process = self._spawn(
-                    self._command, stdout=log, stderr=log, env=os.environ | _ENVIRONMENT
-                )
+                self._process = self._spawn(self._command, stdout=log, stderr=log)
 
     def kill(self, wipe: bool = False) -> None:
         """Send SIGKILL. A wiped member can start again only if a majority was wiped."""
@@ -96,6 +95,7 @@ class EtcdCluster:
         host: str = "127.0.0.1",
         namespace: str | None = None,
         spawn: Spawn = subprocess.Popen,
+        node_count: int = 1,
     ) -> None:
         """The members listen on `host`, inside the network namespace `namespace` if given."""
         executable = find_etcd()
@@ -117,6 +117,10 @@ class EtcdCluster:
         peer_urls = {f"member-{index}": url for index, url in enumerate(urls[MEMBER_COUNT:])}
         shared_options = self._build_shared_options(peer_urls)
         prefix = ["ip", "netns", "exec", namespace] if namespace else []
+        # Idle Go scheduler threads spin, and would take CPU time from the nodes on this machine.
+        max_thread_count = max(1, len(os.sched_getaffinity(0)) // _CORES_PER_THREAD)
+        thread_count = min(1 + node_count // _NODES_PER_THREAD, max_thread_count)
+        spawn = partial(spawn, env=os.environ | {"GOMAXPROCS": str(thread_count), "GOGC": "400"})
         self.members: list[EtcdMember] = []
         for (name, peer_url), endpoint in zip(peer_urls.items(), self.endpoints, strict=True):
             options = shared_options | {

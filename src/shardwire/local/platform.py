@@ -178,7 +178,9 @@ class LocalPlatform:
         etcd = None
         if uses_etcd:
             [host] = [self.network.caller_address] if self.network else self._allocate_hosts(1)
-            etcd = EtcdCluster(directory / "etcd", host=host, spawn=self._spawn_process)
+            etcd = EtcdCluster(
+                directory / "etcd", host=host, spawn=self._spawn_process, node_count=node_count
+            )
             self._resources.callback(etcd.stop)
             etcd.start()
         hosts = self._allocate_hosts(node_count)

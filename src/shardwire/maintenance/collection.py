@@ -6,6 +6,7 @@ intent that the snapshot shows as open, committed or aborted, so none is freed t
 
 import asyncio
 import logging
+import math
 import random
 import time
 from collections.abc import Iterable
@@ -105,7 +106,11 @@ class CollectionLoop:
             if is_growing or state == completed.state:
                 is_urgent = is_hinted or bool(completed.expiring_versions)
                 max_age = 0 if is_urgent else MAX_REVISION_AGE * self._interval_scale
-                if await catalog.get_revision(max_age=max_age) <= self._completed_revision:
+                # A change that this node has already seen makes a fresh revision unnecessary.
+                if (
+                    await catalog.get_revision(max_age=math.inf) <= self._completed_revision
+                    and await catalog.get_revision(max_age=max_age) <= self._completed_revision
+                ):
                     return
         snapshot = await get_snapshot_reader(catalog).read_snapshot()
         self._completed_revision = snapshot.revision

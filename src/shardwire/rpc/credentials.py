@@ -49,11 +49,20 @@ def create_tls_context(protocol: int, ca_certificates: str) -> ssl.SSLContext:
     """Create a TLS 1.3 context that trusts only `ca_certificates` (PEM text)."""
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    if protocol == ssl.PROTOCOL_TLS_CLIENT:
+        select_key_exchange(context)
     try:
         context.load_verify_locations(cadata=ca_certificates)
     except (ssl.SSLError, TypeError, ValueError) as error:
         raise InvalidRequestError(f"the CA certificate is not valid PEM text: {error}") from None
     return context
+
+
+def select_key_exchange(client_context: ssl.SSLContext) -> None:
+    """Use the certificates' curve. A system default of P-384 triples a handshake's CPU time."""
+    # Later versions default to a post-quantum exchange, which this call would disable.
+    if ssl.OPENSSL_VERSION_INFO < (3, 5):
+        client_context.set_ecdh_curve("prime256v1")
 
 
 def get_server_name(node: int) -> str:
