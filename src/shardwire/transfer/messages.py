@@ -151,6 +151,8 @@ class Snapshot(Struct, frozen=True, kw_only=True):
     schema: bytes
     ticket: bytes
     shards: tuple[SignedShard, ...]
+    # The shards whose bounds prove that the slice has none of their rows.
+    excluded_indices: frozenset[int] = frozenset()
     # A checksum of the shards' row counts. Recovery can divide a version's rows differently.
     layout: int
     addresses: tuple[NodeAddress, ...]

@@ -6,13 +6,14 @@ from functools import lru_cache
 
 import pyarrow as pa
 
+from shardwire.arrays.bounds import list_excluded_shards
 from shardwire.arrays.pins import acquire_pin, list_pins, load_pin, release_pin
 from shardwire.arrays.records import require_array
 from shardwire.catalog import decode_record, encode_record
 from shardwire.checksum import compute_checksum
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError, TransferLimitError
-from shardwire.expressions import compile_filter, resolve_columns
+from shardwire.expressions import Filter, compile_filter, resolve_columns
 from shardwire.limits import MAX_COLUMN_COUNT, MAX_FILTER_LENGTH, check_limit, validate_name
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.scan.messages import REVOKE_TICKET, RevokeRequest, ScanTicket
@@ -28,15 +29,15 @@ _MAX_PIN_KEY_LENGTH = 512
 @lru_cache(maxsize=64)
 def _resolve_slice(
     serialized_schema: bytes, columns: tuple[str, ...] | None, where: str | None
-) -> tuple[tuple[int, ...], bytes]:
-    """Validate the slice, and return its column indices and schema."""
+) -> tuple[tuple[int, ...], bytes, Filter | None]:
+    """Validate the slice, and return its column indices, schema and filter."""
     schema = deserialize_schema(serialized_schema)
-    if where is not None:
-        compile_filter(where, schema)
+    row_filter = None if where is None else compile_filter(where, schema)
     indices = tuple(resolve_columns(schema, columns))
     if columns is None:
-        return indices, serialized_schema
-    return indices, serialize_schema(pa.schema(map(schema.field, indices), schema.metadata))
+        return indices, serialized_schema, row_filter
+    projected = pa.schema(map(schema.field, indices), schema.metadata)
+    return indices, serialize_schema(projected), row_filter
 
 
 def _get_pin_id(caller: Caller, pin_key: str) -> str:
@@ -83,7 +84,7 @@ class OutboundService:
                 await require_array(context.catalog, request.array)
             raise
         try:
-            column_indices, schema = await asyncio.to_thread(
+            column_indices, schema, row_filter = await asyncio.to_thread(
                 _resolve_slice, version.schema, request.columns, request.where
             )
             if existing is None:
@@ -117,6 +118,7 @@ class OutboundService:
             schema=schema,
             ticket=context.signer.sign(ticket),
             shards=sign_shards(context.signer, pin_id, version),
+            excluded_indices=list_excluded_shards(version.shards, row_filter),
             layout=compute_checksum(repr([shard.row_count for shard in version.shards]).encode()),
             addresses=tuple(member.address for member in members),
             suspects=tuple(member.node for member in members if not member.is_alive),

@@ -135,6 +135,7 @@ class SliceCounter:
             count_shard(index, shard)
             for index, shard in enumerate(snapshot.shards)
             if shard.shard.row_count and shard not in self._runs
+            if index not in snapshot.excluded_indices
         )
         if fault := next(filter(None, faults), None):
             raise DataUnavailableError(fault)
