@@ -24,7 +24,7 @@ from shardwire.cluster.messages import ClusterStatus
 
 _POLL_SECONDS = 0.25
 _RECOVERY_TIMEOUT = 10.0
-_THREAD_COUNT = 8
+_THREAD_COUNT = 24
 
 
 def measure_usage(recorder: Recorder, side: Side) -> dict[str, int]:

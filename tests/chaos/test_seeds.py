@@ -41,23 +41,31 @@ def test_seed_has_no_violation(tmp_path):
 
 @requires_etcd
 def test_broken_build_is_detected(tmp_path):
-    defects = ("partial_publish", "pin_leak", "ignored_conflict", "single_copy")
+    undetected = {
+        "partial_publish": "partial or corrupt result",
+        "pin_leak": "the source keeps pin_count",
+        "ignored_conflict": "a different request was not rejected",
+        "single_copy": "unreadable after the last fault",
+    }
     options = PlatformOptions(
         source_node_count=2,
         destination_node_count=2,
         fault_count=8,
         kinds=("wipe", "skew_clock"),
-        defects=defects,
+        defects=tuple(undetected),
     )
     workload = WorkloadOptions(**SMALL_WORKLOAD, stall_timeout=3, cleanup_timeout=2)
-    undetected = {DEFECTS[name].promise for name in defects}
     # On a slow machine, one seed may complete too few calls to reach every defect.
     for seed in (2, 4, 6):
         directory = tmp_path / str(seed)
         directory.mkdir()
         run_local_seed(seed, directory, options, workload)
-        history = load_history(directory)
-        undetected -= {violation.promise for violation in list_violations(history)}
+        violations = list_violations(load_history(directory))
+        undetected = {
+            name: text
+            for name, text in undetected.items()
+            if not any(v.promise == DEFECTS[name].promise and text in v.message for v in violations)
+        }
         if not undetected:
             break
-    assert undetected == set()
+    assert undetected == {}
