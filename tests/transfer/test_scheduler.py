@@ -74,3 +74,10 @@ def test_a_selective_filter_coalesces_into_one_chunk():
     pieces = [build_piece(index, 1, (0, 1 + index % 16)) for index in range(200)]
     scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)
     assert len(scheduler.start_fetch(0, 1 << 20).tasks) == 200
+
+
+def test_other_rows_are_requested_before_a_duplicate():
+    pieces = [build_piece(index, 100, (0, 1)) for index in range(4)]
+    scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)
+    scheduler.hedge_fetch(scheduler.start_fetch(0, 1000), 1)
+    assert [scheduler.start_fetch(1, 1000).tasks[0].start for _ in range(4)] == [100, 200, 300, 0]

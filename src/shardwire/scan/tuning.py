@@ -1,4 +1,4 @@
-"""Adapts chunk size, receive window, compression effort and hedge delays. It does no I/O."""
+"""Adapts chunk size, receive window and compression effort. It does no I/O."""
 
 import math
 import threading
@@ -13,13 +13,10 @@ _CHUNK_ROUND_TRIP_COUNT = 6
 # The queueing delay that a receiver's bytes in flight may add to its control traffic.
 _TARGET_QUEUE_SECONDS = 0.01
 _WINDOW_ROUND_TRIP_COUNT = 4
-_INITIAL_WINDOW_BYTES = 128 << 10
+_INITIAL_WINDOW_BYTES = 64 << 10
 # Fixed costs dominate a smaller chunk, so it says nothing about the link.
 _MIN_SAMPLE_BYTES = 64 << 10
 _SAMPLE_COUNT = 4
-_MIN_SILENCE_SECONDS = 0.5
-_MIN_DURATION_SECONDS = 2.0
-_HEDGE_FACTOR = 4
 # Bounds on link time over compute time. One more effort level costs about _EFFORT_COST_FACTOR.
 _RAISE_EFFORT_RATIO = 5.5
 _LOWER_EFFORT_RATIO = 1.5
@@ -94,12 +91,6 @@ class LinkTuner:
             self._effort_samples.append(sample)
         if len(self._effort_samples) == _SAMPLE_COUNT - 1:
             self._adjust_effort()
-
-    def should_hedge(self, silent_seconds: float, elapsed_seconds: float) -> bool:
-        latency = max((sample.header_seconds for sample in self._samples), default=0.0)
-        duration = max((sample.total_seconds for sample in self._samples), default=math.inf)
-        is_silent = silent_seconds > max(_MIN_SILENCE_SECONDS, _HEDGE_FACTOR * latency)
-        return is_silent or elapsed_seconds > max(_MIN_DURATION_SECONDS, _HEDGE_FACTOR * duration)
 
     def _adjust_sizes(self) -> None:
         link_seconds = sum(sample.link_seconds for sample in self._samples)

@@ -21,6 +21,7 @@ from shardwire.scan.fetch import fetch_chunk, list_pieces
 from shardwire.scan.messages import ChunkRequest, Piece
 from shardwire.scan.pieces import get_piece_row_count, select_pieces
 from shardwire.store import Allocation
+from shardwire.transfer.hedging import Activity, HedgePolicy
 from shardwire.transfer.ledger import LedgerEntry, encode_entry, list_part_extents, load_ledger
 from shardwire.transfer.messages import PartStatus, ReceiveRequest, SourceRange
 from shardwire.transfer.scheduler import ChunkScheduler, Fetch, build_tasks
@@ -37,8 +38,7 @@ _MAX_LISTING_THREAD_COUNT = 16
 @dataclass
 class _Stream:
     handle: CallHandle
-    activity_time: float
-    observed_bytes: int = 0
+    activity: Activity
 
 
 class PartJob:
@@ -57,6 +57,7 @@ class PartJob:
         self._pool = pool
         self._addresses = {address.node: address for address in request.addresses}
         self._tuner = pool.get_tuner(request.source_cluster)
+        self._hedge_policy = HedgePolicy()
         self._scheduler: ChunkScheduler | None = None
         self._streams: dict[Fetch, _Stream] = {}
         self._entries: list[LedgerEntry] = []
@@ -116,7 +117,7 @@ class PartJob:
         if fetch is None:
             return False
         stream = self._streams[fetch] = _Stream(
-            CallHandle(receive_window_bytes=self._tuner.window_bytes), now
+            CallHandle(receive_window_bytes=self._tuner.window_bytes), Activity(now, now)
         )
         self._peak_stream_count = max(self._peak_stream_count, len(self._streams))
         self._pool.executor.submit(self._run_fetch, self._scheduler, fetch, stream.handle)
@@ -198,10 +199,9 @@ class PartJob:
     def _hedge_slow_fetches(self, scheduler: ChunkScheduler) -> None:
         now = time.monotonic()
         for fetch, stream in self._streams.items():
-            if stream.handle.received_bytes != stream.observed_bytes:
-                stream.observed_bytes, stream.activity_time = stream.handle.received_bytes, now
-            is_slow = self._tuner.should_hedge(now - stream.activity_time, now - fetch.start_time)
-            if is_slow and not fetch.is_hedged:
+            self._hedge_policy.record_bytes(stream.activity, stream.handle.received_bytes, now)
+        for fetch, stream in self._streams.items():
+            if not fetch.is_hedged and self._hedge_policy.should_hedge(stream.activity, now):
                 scheduler.hedge_fetch(fetch, now)
                 self._fault = f"{_describe_fetch(fetch)}: node {fetch.holder} does not respond"
 
@@ -256,6 +256,7 @@ class PartJob:
             )
             with self._pool.lock:
                 self._tuner.record_chunk(chunk.sample)
+                self._hedge_policy.record_completion(entry.wire_bytes, chunk.sample.total_seconds)
                 if self._is_stopped or fetch.is_obsolete:
                     raise DataUnavailableError("the chunk is no longer needed")
                 self._context.store.seal(

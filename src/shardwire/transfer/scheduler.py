@@ -185,14 +185,16 @@ class ChunkScheduler:
                 load = (holder.fetch_count, -holder.backlog_bytes)
                 # Several receivers share a busy owner's link, so its chunk would finish last.
                 is_standby = holder.is_standby or (is_tail and node in self._busy_owners)
-                ranks.append((is_suspect, is_standby, load, node))
+                is_duplicate = bool(holder.queue[0].fetches)
+                ranks.append((is_suspect, is_duplicate, is_standby, load, node))
         return min(ranks)[-1] if ranks else None
 
     def _enqueue_task(self, task: Task) -> None:
         self._add_backlog(task, 1)
         for node in task.piece.holders:
-            if _can_take(task, node):
-                self._holders[node].queue.appendleft(task)
+            # A duplicate request waits for the other rows. Often the original finishes first.
+            queue = self._holders[node].queue
+            (queue.append if task.fetches else queue.appendleft)(task)
 
     def _add_backlog(self, task: Task, sign: int) -> None:
         self._pending_bytes += sign * task.piece.stored_bytes
@@ -229,7 +231,7 @@ def _coalesce_tasks(first: Task, node: int, chunk_bytes: int) -> list[Task]:
         logical_bytes += task.piece.logical_bytes
         # The margin below the sender's limit covers the error of the estimates.
         is_full = stored_bytes > chunk_bytes or logical_bytes > MAX_CHUNK_LOGICAL_BYTES // 16
-        if is_full or not _can_take(task, node):
+        if is_full or not _can_take(task, node) or (task.fetches and not first.fetches):
             break
         tasks.append(task)
     return tasks

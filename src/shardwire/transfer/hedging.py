@@ -1,0 +1,48 @@
+"""Decides when a chunk request is slow enough to be repeated on another holder. It does no I/O."""
+
+from collections import deque
+from dataclasses import dataclass
+
+_MIN_SILENCE_SECONDS = 0.5
+_SILENCE_FACTOR = 2
+_GAP_HALF_LIFE_SECONDS = 5.0
+_MIN_SLOW_SECONDS = 2.0
+_SLOWDOWN_FACTOR = 4
+_RATE_SAMPLE_COUNT = 8
+
+
+@dataclass
+class Activity:
+    """What one request had received when it was last observed."""
+
+    start_time: float
+    arrival_time: float
+    received_bytes: int = 0
+
+
+class HedgePolicy:
+    """Compares a request with the others of its part, because a busy link slows them all."""
+
+    def __init__(self) -> None:
+        self._gap_seconds = self._gap_time = 0.0
+        self._rates: deque[float] = deque(maxlen=_RATE_SAMPLE_COUNT)
+
+    def record_completion(self, wire_bytes: int, seconds: float) -> None:
+        self._rates.append(wire_bytes / seconds)
+
+    def record_bytes(self, activity: Activity, received_bytes: int, now: float) -> None:
+        if received_bytes > activity.received_bytes:
+            self._gap_seconds = max(self._get_gap_seconds(now), now - activity.arrival_time)
+            self._gap_time = activity.arrival_time = now
+            activity.received_bytes = received_bytes
+
+    def should_hedge(self, activity: Activity, now: float) -> bool:
+        silence_limit = max(_MIN_SILENCE_SECONDS, _SILENCE_FACTOR * self._get_gap_seconds(now))
+        elapsed_seconds = now - activity.start_time
+        expected_bytes = elapsed_seconds * min(self._rates, default=0) / _SLOWDOWN_FACTOR
+        is_slow = elapsed_seconds > _MIN_SLOW_SECONDS and activity.received_bytes < expected_bytes
+        return is_slow or now - activity.arrival_time > silence_limit
+
+    def _get_gap_seconds(self, now: float) -> float:
+        """Return the longest recent silence after which bytes did arrive."""
+        return float(self._gap_seconds * 0.5 ** ((now - self._gap_time) / _GAP_HALF_LIFE_SECONDS))
