@@ -3,6 +3,7 @@
 import os
 import random
 import signal
+import socket
 import threading
 import time
 from collections.abc import Collection, Iterator, Sequence
@@ -21,6 +22,7 @@ from shardwire.local.node import LocalNode
 _SWITCH_FIELDS = {"corrupt": "corrupts_payloads", "fill_memory": "is_memory_full"}
 _CLOCK_OFFSETS = (-7 * 86400, -7200, -90, 90, 7200, 7 * 86400)
 _PRECONDITION_TIMEOUT = 2.0
+_WORKER_RESTART_TIMEOUT = 90.0
 _MAX_SKIPPED_COUNT = 10
 _POLL_SECONDS = 0.05
 
@@ -142,11 +144,15 @@ class Injector:
                 _interrupt_processes(kind, [node], undo)
             case "kill_all":
                 _interrupt_processes(kind, self._platform.list_nodes(side), undo)
+                # Callbacks run in reverse order, so all nodes start before the first is awaited.
+                for member in self._platform.list_nodes(side):
+                    undo.callback(member.start, wait=False)
             case "wipe":
                 node.kill(wipe=True)
                 undo.callback(node.start)
             case "kill_worker":
                 os.kill(_wait_for_result(lambda: node.pids[1:])[0], signal.SIGKILL)
+                undo.callback(self._wait_for_worker, node)
             case "skew_clock":
                 # The offset persists, so that later faults occur while clocks disagree.
                 switches = map_switches(node.config.state_directory)
@@ -186,6 +192,18 @@ class Injector:
             return False
         return not status.under_replicated_bytes and all(node.is_alive for node in status.nodes)
 
+    def _wait_for_worker(self, node: LocalNode) -> None:
+        def is_listening() -> bool:
+            with socket.socket() as stream:
+                stream.settimeout(_PRECONDITION_TIMEOUT)
+                return stream.connect_ex((node.config.host, node.config.data_port)) == 0
+
+        try:
+            _wait_for_result(is_listening, _WORKER_RESTART_TIMEOUT)
+        except _PreconditionError:
+            message = f"{node} did not restart its worker within {_WORKER_RESTART_TIMEOUT} s"
+            append_record(self._directory, "runner", Violation("error", message))
+
     def _restart_crashed_nodes(self, side: Side) -> None:
         for node in self._platform.list_nodes(side):
             if not node.is_running:
@@ -204,8 +222,8 @@ def _interrupt_processes(kind: str, targets: Sequence, undo: ExitStack) -> None:
             undo.callback(target.resume)
 
 
-def _wait_for_result(get_result):
-    deadline = time.monotonic() + _PRECONDITION_TIMEOUT
+def _wait_for_result(get_result, timeout: float = _PRECONDITION_TIMEOUT):
+    deadline = time.monotonic() + timeout
     while not (result := get_result()):
         if time.monotonic() > deadline:
             raise _PreconditionError
