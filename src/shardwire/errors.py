@@ -41,6 +41,10 @@ class OutcomeUnknownError(ShardwireError):
     """The request may or may not have taken effect."""
 
 
+class PinReleasedError(ArrayNotFoundError):
+    """The pin was released or has expired, and its ID cannot be used again."""
+
+
 class CatalogUnavailableError(DataUnavailableError):
     """The catalog has no quorum, or lost its contents. The request had no effect."""
 

@@ -107,3 +107,23 @@ def test_onward_pull_is_exact_when_recovery_divides_its_source_shards(clusters):
     clusters.lab.limit_destination("mother")
     onward.wait(60)
     assert_array_equal(clusters.mother, "onward", TABLE)
+
+
+def test_pin_released_before_acceptance_is_a_retryable_failure(clusters):
+    with stop_coordinator(clusters, "SIGSTOP", "after", "pin", "_early") as (
+        transfer_id,
+        pull,
+        node,
+    ):
+        nodes = clusters.platform.list_nodes("lab")
+        for other in nodes:
+            other.pause()
+        (pin,) = clusters.mother.list_outbound()
+        clusters.mother.cancel_outbound(pin.pin_id)
+        node.kill()
+        for other in nodes:
+            other.resume()
+        with pytest.raises(shardwire.TransferFailedError, match="released"):
+            pull.result()
+    node.start()
+    assert clusters.lab.pull("mother", "events", transfer_id=transfer_id).wait(60).attempt == 2

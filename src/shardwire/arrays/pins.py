@@ -18,7 +18,7 @@ from shardwire.arrays.records import (
 )
 from shardwire.catalog import Catalog, Entry, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT
-from shardwire.errors import ArrayNotFoundError
+from shardwire.errors import ArrayNotFoundError, PinReleasedError
 from shardwire.model import Version
 
 PIN_PREFIX = "pins/"
@@ -63,7 +63,7 @@ async def acquire_pin(
             [pin_key, tombstone_key, get_array_key(array)]
         )
         if tombstone is not None:
-            raise ArrayNotFoundError(f"pin {pin_id!r} on array {array!r} was released or expired")
+            raise PinReleasedError(f"pin {pin_id!r} on array {array!r} was released or expired")
         if existing is None:
             column_names = None if columns is None else tuple(columns)
             pinned_id = version_id or _get_current_version_id(array, pointer)

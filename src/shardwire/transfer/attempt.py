@@ -11,6 +11,7 @@ from shardwire.errors import (
     ArrayNotFoundError,
     DataUnavailableError,
     OutcomeUnknownError,
+    PinReleasedError,
     TransferFailedError,
     TransferLimitError,
 )
@@ -93,7 +94,7 @@ class Attempt:
                 record.pin_keys[-1], status.id, self.spec, status.source_version, ttl
             )
         except ArrayNotFoundError as error:
-            if status.source_version is None:
+            if status.source_version is None and not isinstance(error, PinReleasedError):
                 raise
             raise TransferFailedError(f"the source's snapshot is gone: {error}") from error
         self._pin_time = time.monotonic()

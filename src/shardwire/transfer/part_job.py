@@ -198,7 +198,7 @@ class PartJob:
 
     def _hedge_slow_fetches(self, scheduler: ChunkScheduler) -> None:
         now = time.monotonic()
-        for fetch, stream in self._streams.items():
+        for stream in self._streams.values():
             self._hedge_policy.record_bytes(stream.activity, stream.handle.received_bytes, now)
         for fetch, stream in self._streams.items():
             if not fetch.is_hedged and self._hedge_policy.should_hedge(stream.activity, now):

@@ -14,6 +14,8 @@ from shardwire.scan.pieces import get_piece_row_count, slice_piece
 _SUSPICION_SECONDS = 10.0
 _RETRY_SECONDS = 0.2
 _TAIL_CHUNK_COUNT = 6
+# Only the owner holds consecutive extents, so only it can coalesce pieces smaller than this.
+_SMALL_PIECE_BYTES = 32 << 10
 # A split repeats the filter and the extent's dictionaries, so a small excess is kept whole.
 _SPLIT_FACTOR = 1.5
 # Sending this much costs about ten times the CPU of the TLS handshake that a new holder needs.
@@ -58,12 +60,22 @@ class Fetch:
 class _Holder:
     # May contain tasks that other holders have taken since.
     queue: deque[Task] = field(default_factory=deque)
+    # Tasks of hedged fetches wait for the other rows, because the original often finishes first.
+    duplicates: deque[Task] = field(default_factory=deque)
     backlog_bytes: int = 0
     fetch_count: int = 0
     # A standby holder is asked only for rows that no other healthy holder can send.
     is_standby: bool = False
     suspect_until: float = float("-inf")
     retry_time: float = float("-inf")
+
+    def peek_task(self, node: int) -> Task | None:
+        while self.queue and (self.queue[0].fetches or self.queue[0].is_sealed):
+            if _can_take(task := self.queue.popleft(), node):
+                self.duplicates.append(task)
+        while self.duplicates and not _can_take(self.duplicates[0], node):
+            self.duplicates.popleft()
+        return next(iter(self.queue or self.duplicates), None)
 
 
 def build_tasks(
@@ -121,7 +133,7 @@ class ChunkScheduler:
         if node is None:
             return None
         holder = self._holders[node]
-        first = holder.queue.popleft()
+        first = (holder.queue or holder.duplicates).popleft()
         if first.piece.stored_bytes > chunk_bytes * _SPLIT_FACTOR and not first.fetches:
             self._split_task(first, round(first.piece.stored_bytes / chunk_bytes))
         fetch = Fetch(node, _coalesce_tasks(first, node, chunk_bytes), now)
@@ -174,27 +186,21 @@ class ChunkScheduler:
     def _choose_holder(self, now: float, is_tail: bool) -> int | None:
         ranks = []
         for node, holder in self._holders.items():
-            while holder.queue and not _can_take(holder.queue[0], node):
-                holder.queue.popleft()
+            task = holder.peek_task(node)
             is_suspect = now < holder.suspect_until
-            if (
-                holder.queue
-                and now >= holder.retry_time
-                and not (is_suspect and holder.fetch_count)
-            ):
-                load = (holder.fetch_count, -holder.backlog_bytes)
-                # Several receivers share a busy owner's link, so its chunk would finish last.
-                is_standby = holder.is_standby or (is_tail and node in self._busy_owners)
-                is_duplicate = bool(holder.queue[0].fetches)
-                ranks.append((is_suspect, is_duplicate, is_standby, load, node))
+            if task is None or now < holder.retry_time or (is_suspect and holder.fetch_count):
+                continue
+            # Several receivers share a busy owner's link, so its chunk would finish last.
+            is_busy = node in self._busy_owners and task.piece.stored_bytes > _SMALL_PIECE_BYTES
+            is_standby = holder.is_standby or (is_tail and is_busy)
+            load = (holder.fetch_count, -holder.backlog_bytes)
+            ranks.append((is_suspect, bool(task.fetches), is_standby, load, node))
         return min(ranks)[-1] if ranks else None
 
     def _enqueue_task(self, task: Task) -> None:
         self._add_backlog(task, 1)
         for node in task.piece.holders:
-            # A duplicate request waits for the other rows. Often the original finishes first.
-            queue = self._holders[node].queue
-            (queue.append if task.fetches else queue.appendleft)(task)
+            self._holders[node].queue.appendleft(task)
 
     def _add_backlog(self, task: Task, sign: int) -> None:
         self._pending_bytes += sign * task.piece.stored_bytes
