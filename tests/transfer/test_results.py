@@ -9,6 +9,7 @@ import shardwire
 from tests.transfer.support import assert_array_equal, build_events
 
 
+@pytest.mark.exclusive
 @pytest.mark.parametrize(("source_count", "target_count"), [(64, 24), (64, 23), (5, 17), (1, 1)])
 def test_cluster_shapes(source_count, target_count):
     table = build_events(400_000)
@@ -83,6 +84,7 @@ def test_partitions(mother, lab, array_name):
     assert [shard.stop for shard in pull_shards([1, 0, 2])] == [10_000, 10_000, 30_000]
 
 
+@pytest.mark.exclusive
 def test_more_than_2_gib_of_strings_on_one_node():
     def build_batch(index):
         offsets = pa.py_buffer(np.arange(1025, dtype=np.int32) << 16)

@@ -13,6 +13,7 @@ def run_tuner(stream_rate, compute_seconds, round_trip=0.0002):
                 wire_bytes=10**6,
                 stored_bytes=2 * 10**6,
                 sender_compute_seconds=seconds,
+                round_trip_seconds=round_trip,
                 header_seconds=seconds + round_trip,
                 receive_seconds=10**6 / stream_rate,
                 decode_seconds=0.0001,

@@ -159,6 +159,7 @@ class Copier:
                     wire_bytes=call.payload_size,
                     stored_bytes=sum(header.block_sizes),
                     sender_compute_seconds=header.compute_seconds,
+                    round_trip_seconds=call.get_round_trip_seconds(),
                     header_seconds=header_time - start_time,
                     receive_seconds=receive_time - header_time,
                     decode_seconds=time.monotonic() - receive_time,

@@ -1,6 +1,7 @@
 """A blocking data-port connection, as both its ends use it."""
 
 import os
+import select
 import socket
 import ssl
 from collections.abc import Callable, Sequence
@@ -8,9 +9,7 @@ from collections.abc import Callable, Sequence
 from shardwire.limits import MAX_MESSAGE_BYTES
 from shardwire.rpc import frames
 from shardwire.rpc.payload import Buffer, PayloadReader, send_payload, view_bytes
-
-# The largest window that TCP window scaling can express.
-_MAX_WINDOW_BYTES = 65535 << 14
+from shardwire.rpc.sockets import set_receive_window
 
 
 class Connection:
@@ -24,12 +23,8 @@ class Connection:
 
     def limit_receive_window(self, byte_count: int | None) -> None:
         """Bound the bytes that the other end has in flight. None removes the bound."""
-        # Buffer autotuning can raise the clamp, so an unchanged limit is also set again.
         if byte_count is not None or self._has_window_limit:
-            # Loss recovery without a timeout needs several segments in flight.
-            minimum = 4 * self.stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
-            clamp = min(max(byte_count or _MAX_WINDOW_BYTES, minimum), _MAX_WINDOW_BYTES)
-            self.stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, clamp)
+            set_receive_window(self.stream, byte_count)
         self._has_window_limit = byte_count is not None
 
     def send_frame(self, name: str, message: object, payload: Sequence[Buffer] = ()) -> None:
@@ -47,6 +42,15 @@ class Connection:
         )
         if size:
             send_payload(self.stream, views, key)
+
+    def wait_until_sent(self) -> None:
+        """Wait until the socket buffer has no unsent bytes, for at most the socket's timeout."""
+        poller = select.poll()
+        poller.register(self.stream, select.POLLOUT)
+        timeout = self.stream.gettimeout()
+        self.stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 1)
+        poller.poll(timeout and timeout * 1000)
+        self.stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 0)
 
     def receive_frame(self, max_message_bytes: int = MAX_MESSAGE_BYTES) -> frames.Frame:
         """Receive a frame up to its payload, which the caller reads through open_payload."""

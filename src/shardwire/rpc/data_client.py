@@ -16,7 +16,7 @@ from shardwire.rpc.frames import Frame, decode_response
 from shardwire.rpc.payload import Buffer, PayloadReader
 from shardwire.rpc.pool import ConnectionPool
 from shardwire.rpc.protocol import AUTHENTICATE, TokenMessage, build_unreachable_error
-from shardwire.rpc.sockets import abort_socket, create_socket
+from shardwire.rpc.sockets import abort_socket, create_socket, get_round_trip_seconds
 from shardwire.rpc.suspects import Suspects
 
 _MIN_TIMEOUT = 0.001
@@ -60,12 +60,17 @@ class OpenCall(Generic[Response]):
         self,
         response: Response,
         reader: PayloadReader,
+        stream: socket.socket,
         build_error: Callable[[OSError], NodeUnreachableError],
     ) -> None:
         self.response = response
         self.payload_size = reader.remaining_bytes
         self._reader = reader
+        self._stream = stream
         self._build_error = build_error
+
+    def get_round_trip_seconds(self) -> float:
+        return get_round_trip_seconds(self._stream)
 
     def read_into(self, *buffers: Buffer) -> None:
         """Fill `buffers` with the next bytes of the payload."""
@@ -132,7 +137,12 @@ class DataClient:
         self.suspects.discard(address)
         reader = connection.open_payload(frame, handle._count_bytes)
         try:
-            yield OpenCall(decode_response(frame, endpoint.response_type), reader, build_error)
+            yield OpenCall(
+                decode_response(frame, endpoint.response_type),
+                reader,
+                connection.stream,
+                build_error,
+            )
         finally:
             handle._detach()
             if reader.remaining_bytes or handle.is_aborted:

@@ -1,11 +1,15 @@
 """TCP socket options and life cycle."""
 
 import socket
+import struct
 from contextlib import suppress
 
 from shardwire.errors import InvalidRequestError
 
 _LISTEN_BACKLOG = 4096
+_MAX_WINDOW_BYTES = 1 << 29
+_SO_BUF_LOCK = 72  # Linux 5.14 and later.
+_TCP_INFO_MIN_RTT = struct.Struct("148xI")
 _OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
     # Keepalive ends an idle connection to a lost host within 45 s.
@@ -33,6 +37,26 @@ def create_socket(host: str) -> socket.socket:
     stream = socket.socket(_get_family(host))
     set_socket_options(stream)
     return stream
+
+
+def set_receive_window(stream: socket.socket, byte_count: int | None) -> None:
+    """Limit the TCP window. None leaves it to the kernel."""
+    # Loss recovery without a timeout needs several segments in flight.
+    minimum = 4 * stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+    window = min(max(byte_count or _MAX_WINDOW_BYTES, minimum), _MAX_WINDOW_BYTES)
+    # A fixed buffer size disables autotuning, which would raise the clamp again.
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, window)
+    if stream.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) < window:
+        # net.core.rmem_max caps a fixed size. Autotuning has its own, higher limit.
+        with suppress(OSError):
+            stream.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, 0)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, window)
+
+
+def get_round_trip_seconds(stream: socket.socket) -> float:
+    """Return the lowest round-trip time that the kernel has measured on the connection."""
+    info = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_MIN_RTT.size)
+    return float(_TCP_INFO_MIN_RTT.unpack(info)[0] / 1e6)
 
 
 def abort_socket(stream: socket.socket) -> None:

@@ -81,6 +81,7 @@ def fetch_chunk(
             raise CorruptDataError(f"{sender} sent invalid sizes: {stored_bytes=}, {wire_bytes=}")
         blocks = allocate(header.block_sizes)
         checksums, receive_time = receive_blocks(call, header.effort, blocks)
+        round_trip_seconds = call.get_round_trip_seconds()
     if compute_chunk_checksum(request, checksums) != header.checksum:
         raise CorruptDataError(f"a chunk from {sender} failed its checksum")
     row_count = sum(rows.stop - rows.start for rows in request.ranges)
@@ -91,6 +92,7 @@ def fetch_chunk(
         stored_bytes=stored_bytes,
         sender_queue_seconds=header.queue_seconds,
         sender_compute_seconds=header.compute_seconds,
+        round_trip_seconds=round_trip_seconds,
         header_seconds=header_time - start_time,
         receive_seconds=receive_time - header_time,
         decode_seconds=time.monotonic() - receive_time,

@@ -13,6 +13,8 @@ _CHUNK_ROUND_TRIP_COUNT = 6
 # The queueing delay that a receiver's bytes in flight may add to its control traffic.
 _TARGET_QUEUE_SECONDS = 0.01
 _WINDOW_ROUND_TRIP_COUNT = 4
+# Bytes per second that the window always permits, so that a distant link ramps up at once.
+_MIN_WINDOW_RATE = 25e6
 _INITIAL_WINDOW_BYTES = 64 << 10
 # Fixed costs dominate a smaller chunk, so it says nothing about the link.
 _MIN_SAMPLE_BYTES = 64 << 10
@@ -38,13 +40,10 @@ class ChunkSample:
     stored_bytes: int
     sender_queue_seconds: float = 0.0
     sender_compute_seconds: float
+    round_trip_seconds: float
     header_seconds: float
     receive_seconds: float
     decode_seconds: float
-
-    @property
-    def round_trip_seconds(self) -> float:
-        return max(0, self.header_seconds - self.sender_queue_seconds - self.sender_compute_seconds)
 
     @property
     def compute_seconds(self) -> float:
@@ -99,7 +98,9 @@ class LinkTuner:
         round_trip = self._round_trip_seconds
         window_seconds = _TARGET_QUEUE_SECONDS + _WINDOW_ROUND_TRIP_COUNT * round_trip
         chunk_seconds = _TARGET_CHUNK_SECONDS + _CHUNK_ROUND_TRIP_COUNT * round_trip
-        self.window_bytes = math.ceil(wire_rate * window_seconds)
+        self.window_bytes = math.ceil(
+            max(wire_rate * window_seconds, _MIN_WINDOW_RATE * round_trip)
+        )
         extra_factor = int(round_trip / _ROUND_TRIP_SECONDS_PER_FACTOR)
         self.stream_factor = min(1 + extra_factor, MAX_STREAM_FACTOR)
         self.chunk_bytes = min(

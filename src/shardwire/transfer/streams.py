@@ -63,9 +63,12 @@ class StreamPool:
             counts = {job: job.count_streams() for job in self._jobs}
             active_count, total_count = map(sum, zip(*counts.values(), strict=True))
             job = min(candidates, key=counts.__getitem__)
+            # Congestion also causes hedges, so they free a stream only once few others run.
+            is_window_full = total_count >= stream_count and active_count >= stream_count // 3
             # Every job gets one stream at once, so a small pull never waits for a bulk one.
-            is_window_full = active_count >= stream_count and counts[job][0] > 0
-            if is_window_full or total_count >= stream_count * _OVERCOMMIT_FACTOR:
+            if (
+                is_window_full and counts[job][0]
+            ) or total_count >= stream_count * _OVERCOMMIT_FACTOR:
                 return
             if not job.start_stream():
                 candidates.remove(job)
