@@ -26,6 +26,7 @@ def test_wiped_and_corrupt_copies_are_restored_and_lost_rows_do_not_block_collec
     with Path(cluster.get_node(2).config.store_directory, "segment").open("r+b") as segment:
         segment.write(bytes(os.fstat(segment.fileno()).st_size))
     cluster.get_node(2).start()
+    cluster.wait_until(lambda: client.get_status().nodes[2].is_alive)
     cluster.assert_array_equals("events", events)
     cluster.wait_until(lambda: "restored" in cluster.get_node(2).read_log())
     cluster.wait_until_replicated()

@@ -50,7 +50,7 @@ class CollectionLoop:
         self._last_state: StoreState | None = None
         self._hint = asyncio.Event()
         self._first_pass = asyncio.Event()
-        self._missing_bytes = 0
+        self._missing_bytes: int | None = None
         # The last request that left the worker nothing to do, and the catalog state behind it.
         self._completed_request: CollectRequest | None = None
         self._completed_revision = 0
@@ -65,7 +65,7 @@ class CollectionLoop:
         with suppress(TimeoutError):
             async with asyncio.timeout(_FIRST_PASS_TIMEOUT):
                 await self._first_pass.wait()
-        return self._missing_bytes if self._first_pass.is_set() else None
+        return self._missing_bytes
 
     async def run_forever(self) -> None:
         is_failing = False
@@ -179,7 +179,8 @@ def get_collection_loop(context: ControlContext) -> CollectionLoop:
 async def get_missing_bytes(context: ControlContext) -> int | None:
     """Return the size of the copies that this node has lost and not yet restored.
 
-    None means that the node has not compared its store with the catalog since it started.
+    None means that the node has not compared its store with the catalog since it started, or has
+    not verified its other copies since it found a corrupt one.
     """
     return await get_collection_loop(context).get_missing_bytes()
 

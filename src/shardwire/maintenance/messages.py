@@ -58,7 +58,8 @@ class CollectResponse(Struct, frozen=True):
     # False if repeating the same request could make further progress.
     is_complete: bool
     # The size of the copies that this node should hold but does not.
-    missing_bytes: int
+    # None while the worker searches for further corrupt copies.
+    missing_bytes: int | None
 
 
 class ReadObjectRequest(Struct, frozen=True):

@@ -18,6 +18,8 @@ logger = logging.getLogger(__name__)
 _RETRY_SECONDS = 3.0
 # Covers 625 GB in 11 hours.
 _SCRUB_BYTES_PER_SECOND = 16e6
+# Applies after a corrupt copy is found. Covers 625 GB in 10 minutes.
+_URGENT_SCRUB_BYTES_PER_SECOND = 1e9
 _SCRUB_PAUSE_SECONDS = 30.0
 # Limits the rate of small objects too.
 _MIN_SCRUB_COST_BYTES = 64_000
@@ -78,13 +80,35 @@ class Restorer:
         return None
 
 
-def scrub_forever(store: BlockStore, corruption_found: threading.Event) -> None:
-    """Verify every block at a low rate, so that corruption is found while another copy exists."""
-    lower_thread_priority()
-    while True:
-        corruption_found.wait(_SCRUB_PAUSE_SECONDS)
-        corruption_found.clear()
-        unpaced_bytes = 0
+class Scrubber:
+    """Verifies every block at a low rate, so that corruption is found while another copy exists."""
+
+    def __init__(self, store: BlockStore) -> None:
+        self._store = store
+        self._corruption_found = threading.Event()
+        self._is_urgent = False
+
+    @property
+    def suspects_corruption(self) -> bool:
+        """Whether a corrupt copy was found, and the other copies have not been verified since."""
+        return self._corruption_found.is_set() or self._is_urgent
+
+    def report_corruption(self) -> None:
+        if not self._is_urgent:
+            self._corruption_found.set()
+
+    def run_forever(self) -> None:
+        lower_thread_priority()
+        while True:
+            if self._corruption_found.wait(_SCRUB_PAUSE_SECONDS):
+                self._is_urgent = True
+                self._corruption_found.clear()
+            self._run_pass()
+            self._is_urgent = False
+
+    def _run_pass(self) -> None:
+        store, unpaced_bytes = self._store, 0
+        rate = _URGENT_SCRUB_BYTES_PER_SECOND if self._is_urgent else _SCRUB_BYTES_PER_SECOND
         for object_id in store.list_object_ids() - store.list_corrupt_ids():
             try:
                 with store.open(object_id) as stored:
@@ -93,6 +117,7 @@ def scrub_forever(store: BlockStore, corruption_found: threading.Event) -> None:
                 logger.error("%s", error)
             except DataUnavailableError:
                 continue  # Freed since the listing.
-            if unpaced_bytes >= _SCRUB_BYTES_PER_SECOND:
-                time.sleep(unpaced_bytes / _SCRUB_BYTES_PER_SECOND)
+            if unpaced_bytes >= rate:
+                if self._corruption_found.wait(unpaced_bytes / rate):
+                    return
                 unpaced_bytes = 0

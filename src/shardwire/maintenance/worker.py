@@ -10,7 +10,7 @@ from shardwire.maintenance.collector import Collector
 from shardwire.maintenance.copying import Copier
 from shardwire.maintenance.jobs import JobTable
 from shardwire.maintenance.relocation import relocate_shard
-from shardwire.maintenance.restoration import Restorer, scrub_forever
+from shardwire.maintenance.restoration import Restorer, Scrubber
 from shardwire.model import Shard
 from shardwire.rpc.data_server import DataCall
 
@@ -22,7 +22,7 @@ def register_worker(context: WorkerContext) -> None:
     collector = Collector(context.store, context.config.node, partial(read_manifest, context))
     copier = Copier(context)
     restorer = Restorer(copier)
-    corruption_found = threading.Event()
+    scrubber = Scrubber(context.store)
     corrupt_count = 0
     copy_jobs = JobTable(copier.copy_objects)
     relocation_jobs = JobTable[messages.RelocateRequest, Shard](partial(relocate_shard, context))
@@ -36,12 +36,17 @@ def register_worker(context: WorkerContext) -> None:
         request: messages.CollectRequest, call: DataCall
     ) -> messages.CollectResponse:
         nonlocal corrupt_count
-        if request.state.corrupt_count and not corrupt_count:
-            corruption_found.set()
-        corrupt_count = request.state.corrupt_count
+        # Read first, so that the result includes everything that a finished scrub has found.
+        is_unverified = scrubber.suspects_corruption
         copier.has_outbound_transfers = request.has_outbound_transfers
         result = collector.collect_garbage(request)
+        previous_count, corrupt_count = corrupt_count, collector.get_state().corrupt_count
+        if corrupt_count and not previous_count:
+            scrubber.report_corruption()
+            is_unverified = True
         restorer.set_missing_copies(result.missing_copies)
+        if is_unverified:
+            return messages.CollectResponse(is_complete=False, missing_bytes=None)
         return messages.CollectResponse(result.is_complete, result.missing_bytes)
 
     def poll_copy(request: messages.CopyRequest, call: DataCall) -> messages.CopyResponse:
@@ -58,6 +63,4 @@ def register_worker(context: WorkerContext) -> None:
     context.server.register(messages.READ_OBJECT, copier.send_object)
     context.server.register(messages.COPY_OBJECTS, poll_copy)
     context.server.register(messages.RELOCATE_SHARD, poll_relocation)
-    threading.Thread(
-        target=scrub_forever, args=[context.store, corruption_found], name="scrub", daemon=True
-    ).start()
+    threading.Thread(target=scrubber.run_forever, name="scrub", daemon=True).start()
