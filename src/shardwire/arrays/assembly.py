@@ -14,6 +14,8 @@ from shardwire.model import Shard, Version
 
 # The first check bypasses a paused holder quickly. Later ones wait for a holder that is busy.
 _CHECK_TIMEOUTS = (0.5, 1.0, 2.0, 4.0, 8.0)
+# Each holder can need a TLS handshake, and the handshakes queue on one event loop.
+_CHECK_SECONDS_PER_HOLDER = 0.05
 # Replacing the copies of a large write costs more than waiting.
 _BULK_CHECK_TIMEOUTS = (4.0, 4.0, 8.0, 16.0)
 _BULK_WRITE_BYTES = 32 << 20
@@ -87,6 +89,7 @@ async def _find_failed_holders(
             requests[node].incarnations.append(incarnation)
         for node in proof.shard.manifest_holders:
             requests[node].manifest_ids.append(proof.shard.manifest_id or "")
+    timeout += _CHECK_SECONDS_PER_HOLDER * len(requests)
 
     async def check_holder(node: int, request: CheckStoreRequest) -> bool:
         try:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from shardwire.arrays.messages import PUT_EXTENT, PutExtentRequest, StagedExtent
 from shardwire.arrays.placement import choose_holders
+from shardwire.catalog.adaptive_timeout import AdaptiveTimeout
 from shardwire.checksum import compute_checksum
 from shardwire.cluster.members import Member
 from shardwire.encoding import Block, get_row_count
@@ -19,6 +20,8 @@ from shardwire.rpc.suspects import Suspects
 
 # The first attempt is short, to bypass a silent node. Each round doubles it for a busy one.
 _BASE_TIMEOUT_SECONDS = 0.6
+# The base grows to this if the nodes that do answer are slow too.
+_MAX_BASE_TIMEOUT_SECONDS = 3.0
 # Bulk writes fill links and CPUs, and a needless bypass leaves the placement uneven.
 _BULK_EXTENT_BYTES = 2 << 20
 _BULK_ALLOWANCE_SECONDS = 4.0
@@ -43,6 +46,7 @@ class Uploader:
         self._replicas = replicas
         self._timeout = timeout
         self._failed_nodes = Suspects()
+        self._base_timeout = AdaptiveTimeout(_BASE_TIMEOUT_SECONDS, _MAX_BASE_TIMEOUT_SECONDS)
         self.set_members(members)
 
     def set_members(self, members: Sequence[Member]) -> None:
@@ -125,6 +129,7 @@ class Uploader:
     ) -> Response:
         if (member := self._members.get(node)) is None:
             raise NodeUnreachableError(f"node {node} is not a member of the cluster")
+        start_time = time.monotonic()
         try:
             response, _ = self._client.call(
                 member.address, endpoint, request, timeout=timeout, payload=payload
@@ -133,6 +138,7 @@ class Uploader:
             self._failed_nodes.add(member.address)
             raise
         self._failed_nodes.discard(member.address)
+        self._base_timeout.record_latency(time.monotonic() - start_time)
         return response
 
     def list_responsive(self, nodes: Sequence[int]) -> list[int]:
@@ -157,7 +163,7 @@ class Uploader:
         """Yield the inactivity timeout of each round of attempts, sleeping between rounds."""
         deadline = time.monotonic() + self._timeout
         allowance = _BULK_ALLOWANCE_SECONDS * min(1, byte_count / _BULK_EXTENT_BYTES)
-        first_timeout = _BASE_TIMEOUT_SECONDS + allowance + byte_count / _MIN_BYTES_PER_SECOND
+        first_timeout = self._base_timeout.seconds + allowance + byte_count / _MIN_BYTES_PER_SECOND
         for index in range(_MAX_ROUND_COUNT):
             delay = _ROUND_DELAY_SECONDS * (2**index // 2)
             if (remaining := deadline - time.monotonic() - delay) <= 0:
