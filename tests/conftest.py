@@ -10,6 +10,9 @@ import shardwire
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "requires_root: creates network namespaces")
+    config.addinivalue_line(
+        "markers", "exclusive: saturates two cores, so scripts/test runs it alone"
+    )
 
 
 def pytest_collection_modifyitems(items):

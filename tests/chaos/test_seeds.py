@@ -28,6 +28,7 @@ def test_schedule_depends_only_on_seed_and_covers_every_kind():
     assert {fault.kind for fault in list_faults(1)} == set(FAULT_KINDS)
 
 
+@pytest.mark.exclusive
 @requires_etcd
 def test_seed_has_no_violation(tmp_path):
     run_local_seed(1, tmp_path, PlatformOptions(fault_count=16), WorkloadOptions(**SMALL_WORKLOAD))
@@ -39,6 +40,7 @@ def test_seed_has_no_violation(tmp_path):
     assert kinds >= {"pull", "create", "read", "query", "drop"}
 
 
+@pytest.mark.exclusive
 @requires_etcd
 def test_broken_build_is_detected(tmp_path):
     undetected = {
