@@ -1,6 +1,8 @@
 """Starts the clusters, loads their arrays and starts the client processes."""
 
 import logging
+import math
+import os
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -21,6 +23,19 @@ UNREPLICATED_SHARD_COUNT = 4
 LOCAL_ARRAYS = ("local_0", "local_1", "local_2")
 LOCAL_ROW_COUNT = 200_000
 CLIENT_PROCESS_COUNT = 8
+# At the default intervals, the background polls of 176 nodes occupy several cores.
+POLL_INTERVAL_SCALE = 4
+
+
+def raise_session_weight(pid: int) -> None:
+    """Give the session of `pid` the scheduling weight of one process on each core.
+
+    With autogroup scheduling, all nodes together otherwise weigh as much as one etcd member.
+    """
+    path = Path(f"/proc/{pid}/autogroup")
+    if path.exists():
+        # Each nice level is a factor of 1.25.
+        path.write_text(str(-min(20, round(math.log(len(os.sched_getaffinity(0)), 1.25)))))
 
 
 def write_local_arrays(directory: Path, profile_path: Path) -> None:
@@ -43,10 +58,16 @@ class Deployment:
         with ThreadPoolExecutor(1) as thread:
             generation = thread.submit(write_dataset, self.pool, self.directory, dataset)
             self.platform = stack.enter_context(
-                shardwire.LocalPlatform(clusters, catalog="etcd", link_mbit=link_mbit)
+                shardwire.LocalPlatform(
+                    clusters,
+                    catalog="etcd",
+                    link_mbit=link_mbit,
+                    poll_interval_scale=POLL_INTERVAL_SCALE,
+                )
             )
             generation.result()
         logger.info("started %d nodes", sum(clusters.values()))
+        raise_session_weight(self.platform.get_node(SOURCE_CLUSTER, 0).pids[0])
         self.platform.network.set_link_rate(None)
         self.clients = {name: self.platform.connect(name) for name in clusters}
         self.profile_paths = {name: self.platform.get_profile_path(name) for name in clusters}

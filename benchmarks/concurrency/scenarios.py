@@ -119,7 +119,7 @@ class ScenarioRunner:
         network.set_link_rate(link_mbit, queue_bytes=scenario.queue_bytes)
         sender = deployment.platform.get_node(SOURCE_CLUSTER, deployment.dataset.shard_count - 2)
         commands = self._build_pulls(scenario)
-        with self._run_clients(scenario) as outcomes, ThreadPoolExecutor(len(BULK_PULLS)) as pool:
+        with ThreadPoolExecutor(len(BULK_PULLS)) as pool, self._run_clients(scenario) as outcomes:
             idle_start, total_start = read_cpu_ticks()
             results = pool.map(self._run_command, commands)
             time.sleep(scenario.idle_seconds)

@@ -8,6 +8,7 @@ import base64
 import dataclasses
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import lru_cache, partial
 from typing import Any, TypeVar
 
 import msgspec
@@ -21,6 +22,7 @@ from shardwire.client.profiles import Profile
 from shardwire.expressions import compile_filter, resolve_columns
 
 _MIDDLEWARE_KEY = "token"
+_MAX_CACHED_CLIENT_COUNT = 32
 _FLIGHT_ERRORS = {
     errors.ArrayNotFoundError: pa.ArrowKeyError,
     errors.InvalidRequestError: pa.ArrowInvalid,
@@ -54,7 +56,8 @@ class FlightGateway(flight.FlightServerBase):  # type: ignore[misc]
         self, profile: Profile, host: str, port: int, key_pair: tuple[bytes, bytes] | None = None
     ) -> None:
         """`key_pair` is a PEM certificate and its private key, and enables TLS."""
-        self._profile = profile
+        # A cached client saves only handshakes: nodes check its token on every request.
+        self._get_client = lru_cache(_MAX_CACHED_CLIENT_COUNT)(partial(_create_client, profile))
         origin = f"{'grpc+tls' if key_pair else 'grpc'}://{host}"
         try:
             super().__init__(
@@ -87,7 +90,7 @@ class FlightGateway(flight.FlightServerBase):  # type: ignore[misc]
         return flight.RecordBatchStream(pa.RecordBatchReader.from_batches(next(stream), stream))
 
     def _read_shard(self, context: Any, ticket: flight.Ticket) -> Iterator[Any]:
-        """Yield the schema, then the batches. The client closes when the generator does."""
+        """Yield the schema, then the batches. The read ends when the generator does."""
         with self._open_client(context) as client:
             request = _decode_message(ticket.ticket, ShardTicket)
             options = msgspec.structs.asdict(request.command)
@@ -100,12 +103,14 @@ class FlightGateway(flight.FlightServerBase):  # type: ignore[misc]
         """Connect as the caller, and convert errors to Flight status codes."""
         try:
             token = context.get_middleware(_MIDDLEWARE_KEY).token
-            credentials = dataclasses.replace(self._profile.credentials, token=token)
-            with Client(Profile(self._profile.addresses, credentials)) as client:
-                yield client
+            yield self._get_client(token)
         except errors.ShardwireError as error:
             base = next(base for base in _FLIGHT_ERRORS if isinstance(error, base))
             raise _FLIGHT_ERRORS[base](str(error)) from None
+
+
+def _create_client(profile: Profile, token: str) -> Client:
+    return Client(Profile(profile.addresses, dataclasses.replace(profile.credentials, token=token)))
 
 
 def _build_flight_info(client: Client, descriptor: flight.FlightDescriptor) -> flight.FlightInfo:

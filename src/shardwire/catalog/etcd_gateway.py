@@ -54,7 +54,7 @@ class EtcdGateway:
         # Whether the members have reported an outage since the latest response.
         self._has_outage = False
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=ssl_context or True, limit=0, limit_per_host=32),
+            connector=aiohttp.TCPConnector(ssl=ssl_context or True, limit=0, limit_per_host=8),
             headers=_HEADERS,
             timeout=aiohttp.ClientTimeout(_ATTEMPT_TIMEOUT_SECONDS),
             cookie_jar=aiohttp.DummyCookieJar(),

@@ -57,6 +57,7 @@ class LocalPlatform:
         core_count: The size of each node's thread pools.
         queue_bytes: The size of the switch queue in front of each node, with `link_mbit`.
         preload: Modules to import before nodes are forked, for example to inject faults.
+        poll_interval_scale: Multiplies the intervals of background polls, which saves CPU time.
     """
 
     def __init__(
@@ -70,6 +71,7 @@ class LocalPlatform:
         core_count: int | None = None,
         queue_bytes: int = DEFAULT_QUEUE_BYTES,
         preload: Sequence[str] = (),
+        poll_interval_scale: float | None = None,
     ) -> None:
         _validate_clusters(clusters)
         if catalog not in ("sqlite", "etcd"):
@@ -82,7 +84,9 @@ class LocalPlatform:
         self.core_count = _require_positive("core_count", core_count)
         self.network: ShapedNetwork | None = None
         self._tls = tls
-        self._poll_interval_scale = resources.choose_poll_interval_scale(sum(clusters.values()))
+        self._poll_interval_scale = poll_interval_scale or resources.choose_poll_interval_scale(
+            sum(clusters.values())
+        )
         self._clusters: dict[str, _Cluster] = {}
         self._loopback_hosts = iter(resources.choose_loopback_subnet().hosts())
         self._resources = ExitStack()

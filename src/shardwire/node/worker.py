@@ -1,6 +1,7 @@
 """The worker process, which owns the block store and the data port."""
 
 import ctypes
+import gc
 import os
 import signal
 import socket
@@ -78,6 +79,7 @@ def _start_services(config: NodeConfig) -> DataListener:
     authorizer = WorkerAuthorizer(config, credentials)
     _configure_allocator()
     warm_up()
+    gc.freeze()
     context = WorkerContext(
         config=config,
         store=BlockStore(config.store_directory, config.memory_bytes, config.preallocate),

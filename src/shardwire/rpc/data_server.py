@@ -135,6 +135,9 @@ class DataServer:
             return
         try:
             connection.send_frame(SUCCESS, response, call.reply_payload)
+            if call.reply_payload:
+                # A socket buffer holds a whole chunk, whose slot must cover its time on the link.
+                connection.wait_until_sent()
         except InvalidRequestError as error:
             # The response is above a size limit, and no byte of it was sent.
             connection.send_frame(FAILURE, describe_error(name, error))
