@@ -1,6 +1,7 @@
 """Measure what a fault at 90% of a transfer costs. Requires root."""
 
 import argparse
+import statistics
 import threading
 import time
 from collections.abc import Callable
@@ -82,10 +83,13 @@ def wait_for_targets(
         for flow in status.flows:
             sent_bytes[flow.sender] += flow.wire_bytes
         time.sleep(0.02)
+    # A node that an earlier fault emptied sends little, so its loss would prove nothing.
+    median_bytes = statistics.median(sent_bytes.values())
+    owners = [node for node, count in sent_bytes.items() if count > 0.8 * median_bytes]
     receivers = platform.list_nodes(DESTINATION_CLUSTER)
     return Targets(
         platform,
-        platform.get_node(SOURCE_CLUSTER, min(sent_bytes, key=sent_bytes.get)),
+        platform.get_node(SOURCE_CLUSTER, min(owners, key=sent_bytes.get)),
         receivers[status.coordinator - 1],
         receivers[status.coordinator],
     )
@@ -115,6 +119,7 @@ def run_scenario(
     platform: shardwire.LocalPlatform, system: ShardwireSystem, oracle: Oracle, scenario: Scenario
 ) -> str:
     destination = platform.connect(DESTINATION_CLUSTER)
+    is_first = not destination.list_transfers()
     receiver_pids = {node: node.pids for node in platform.list_nodes(DESTINATION_CLUSTER)}
     for pids in receiver_pids.values():
         reset_peak_memory(pids)
@@ -146,8 +151,9 @@ def run_scenario(
     system.verify_array(RESULT_ARRAY, oracle)
     return (
         f"visible after {end_time - start_time:.2f} s, verified; "
-        f"{status.resent_bytes / status.wire_bytes:.2%} resent; "
-        f"receiver memory beyond its share {extra_bytes / 1e6:.0f} MB"
+        f"{status.resent_bytes / status.wire_bytes:.2%} resent"
+        # Later transfers reuse resident memory, which hides their own use.
+        + (f"; receiver memory beyond its share {extra_bytes / 1e6:.0f} MB" if is_first else "")
     )
 
 

@@ -24,6 +24,11 @@ _RAISE_EFFORT_RATIO = 5.5
 _LOWER_EFFORT_RATIO = 1.5
 _EFFORT_COST_FACTOR = 1.7
 _INITIAL_EFFORT = 2
+# Those bounds assume that the streams share a core or two. They shrink by this factor while the
+# other cores could compress the whole flow at the highest effort.
+_SPARE_CORE_RATIO_FACTOR = 0.3
+_SPARE_CORE_BYTES_PER_SECOND = 80e6
+_RESERVED_CORE_COUNT = 2
 _FIRST_EFFORT_BYTES_PER_SECOND = 300e6
 # A stream idles for a round trip per chunk and moves one socket buffer per round trip, so each
 # multiple of this round trip time adds the base number of streams.
@@ -63,10 +68,14 @@ class ChunkSample:
 class LinkTuner:
     """One receiver's view of the path from one cluster."""
 
-    def __init__(self, max_effort: int) -> None:
+    def __init__(self, max_effort: int, core_count: int = 1, stream_count: int = 1) -> None:
+        spare_core_count = max(0, core_count - _RESERVED_CORE_COUNT)
+        self._spare_stream_rate = spare_core_count * _SPARE_CORE_BYTES_PER_SECOND / stream_count
+        # With many cores, the GIL handoffs of each chunk limit a receiver before its kernels do.
+        self._min_chunk_bytes = min(_MIN_CHUNK_BYTES * max(1, core_count // 2), _MAX_CHUNK_BYTES)
         self.effort = _INITIAL_EFFORT
         # The stored size of the next chunk, and the bytes that its stream may have in flight.
-        self.chunk_bytes = _MIN_CHUNK_BYTES
+        self.chunk_bytes = self._min_chunk_bytes
         self.window_bytes = _INITIAL_WINDOW_BYTES
         self.stream_factor = 1
         self._max_effort = max_effort
@@ -104,16 +113,19 @@ class LinkTuner:
         extra_factor = int(round_trip / _ROUND_TRIP_SECONDS_PER_FACTOR)
         self.stream_factor = min(1 + extra_factor, MAX_STREAM_FACTOR)
         self.chunk_bytes = min(
-            max(int(stored_rate * chunk_seconds), _MIN_CHUNK_BYTES), _MAX_CHUNK_BYTES
+            max(int(stored_rate * chunk_seconds), self._min_chunk_bytes), _MAX_CHUNK_BYTES
         )
 
     def _adjust_effort(self) -> None:
         """Requests accumulate at the bottleneck, so the stage with more wall time is the limit."""
         link_seconds = sum(sample.link_seconds for sample in self._effort_samples)
         compute_seconds = sum(sample.compute_seconds for sample in self._effort_samples)
+        stored_bytes = sum(sample.stored_bytes for sample in self._effort_samples)
+        total_seconds = sum(sample.total_seconds for sample in self._effort_samples)
+        if self.stream_factor * stored_bytes < self._spare_stream_rate * total_seconds:
+            link_seconds /= _SPARE_CORE_RATIO_FACTOR
         if self.effort == 0:
             # Stored blocks cost nothing to prepare, so any link would look like the limit.
-            stored_bytes = sum(sample.stored_bytes for sample in self._effort_samples)
             compute_seconds += stored_bytes / _FIRST_EFFORT_BYTES_PER_SECOND
         self._effort_samples.clear()
         while (

@@ -10,7 +10,8 @@ from shardwire.scan.tuning import MAX_STREAM_FACTOR, LinkTuner
 from shardwire.threads import create_bulk_pool
 
 _MIN_STREAM_COUNT = 6
-_MAX_STREAM_COUNT = 16
+# More streams contend for the GIL and lower the throughput (journal/receiver-throughput.md).
+_MAX_STREAM_COUNT = 8
 # Hedged requests keep their allocations, so this factor bounds a receiver's extra memory.
 _OVERCOMMIT_FACTOR = 3
 
@@ -29,6 +30,7 @@ class StreamSource(Protocol):
 class StreamPool:
     def __init__(self, core_count: int) -> None:
         self.lock = threading.Lock()
+        self._core_count = core_count
         self._stream_count = min(max(_MIN_STREAM_COUNT, 2 * core_count), _MAX_STREAM_COUNT)
         self._thread_count = self._stream_count * MAX_STREAM_FACTOR * _OVERCOMMIT_FACTOR
         self.executor = create_bulk_pool(self._thread_count)
@@ -36,7 +38,8 @@ class StreamPool:
         self._tuners: dict[str, LinkTuner] = {}
 
     def get_tuner(self, source_cluster: str) -> LinkTuner:
-        return self._tuners.setdefault(source_cluster, LinkTuner(MAX_EFFORT))
+        tuner = LinkTuner(MAX_EFFORT, self._core_count, self._stream_count)
+        return self._tuners.setdefault(source_cluster, tuner)
 
     @contextmanager
     def attach_job(self, job: StreamSource) -> Iterator[None]:
