@@ -1,7 +1,6 @@
 """Tables and cluster observations that the array tests share."""
 
 import asyncio
-import time
 
 import numpy as np
 import pyarrow as pa
@@ -42,10 +41,3 @@ def run_on_catalog(config, state_directory, operation):
             await catalog.close()
 
     return asyncio.run(run_operation())
-
-
-def wait_until(condition, timeout=60):
-    deadline = time.monotonic() + timeout
-    while not condition():
-        assert time.monotonic() < deadline, f"condition is still false after {timeout=} s"
-        time.sleep(0.05)

@@ -7,7 +7,8 @@ import pytest
 
 import shardwire
 from shardwire.client import reading, writing
-from tests.arrays.helpers import build_table, get_used_bytes, read_table, wait_until
+from tests.arrays.helpers import build_table, get_used_bytes, read_table
+from tests.polling import wait_until
 
 TABLE = build_table(400_000)
 FAULTS = ["kill", "wipe", "pause"]

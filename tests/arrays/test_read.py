@@ -5,7 +5,8 @@ import pytest
 
 from shardwire import ArrayNotFoundError, InvalidRequestError
 from shardwire.arrays.messages import OPEN_READ, PIN_READ, OpenReadRequest
-from tests.arrays.helpers import build_table, count_pins, read_table, wait_until
+from tests.arrays.helpers import build_table, count_pins, read_table
+from tests.polling import wait_until
 
 # Large enough to be streamed under a pin.
 TABLE = build_table(400_000)
@@ -18,7 +19,7 @@ def stored_name(mother, array_name):
     mother.drop(array_name)
 
 
-def is_version_gone(client, name, version):
+def is_version_deleted(client, name, version):
     try:
         # A read would pin the version, which postpones its deletion.
         client._session.control.call(OPEN_READ, OpenReadRequest(name, version_id=version))
@@ -58,7 +59,7 @@ def test_reader_keeps_its_version_beyond_the_grace_period(mother, stored_name):
     mother.write(stored_name, build_table(1), mode="replace")
     unpinned_version = mother.describe(stored_name).version
     mother.write(stored_name, build_table(2), mode="replace")
-    wait_until(lambda: is_version_gone(mother, stored_name, unpinned_version))
+    wait_until(lambda: is_version_deleted(mother, stored_name, unpinned_version))
 
     assert reader.read_all() == TABLE
     assert count_pins(mother, stored_name) == 0
@@ -73,7 +74,7 @@ def test_read_restarts_if_its_version_is_deleted_before_the_pin(
     def call(endpoint, request, **options):
         if endpoint is PIN_READ and request.version_id == old_version:
             mother.write(stored_name, TABLE[:5], mode="replace")
-            wait_until(lambda: is_version_gone(mother, stored_name, old_version))
+            wait_until(lambda: is_version_deleted(mother, stored_name, old_version))
         return send_call(endpoint, request, **options)
 
     monkeypatch.setattr(client._session.control, "call", call)

@@ -21,7 +21,8 @@ from shardwire.rpc.control_client import ControlClient
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.rpc.protocol import TokenMessage
 from shardwire.security.messages import VERIFY_TOKEN
-from tests.arrays.helpers import run_on_catalog, wait_until
+from tests.arrays.helpers import run_on_catalog
+from tests.polling import wait_until
 
 pytestmark = pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed")
 

@@ -6,7 +6,7 @@ import pytest
 import shardwire
 from shardwire.cli.main import main
 from shardwire.cluster.directory import Directory
-from tests.arrays.helpers import wait_until
+from tests.polling import wait_until
 
 NODE_COUNT = 6
 

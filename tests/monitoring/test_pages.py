@@ -11,8 +11,8 @@ from prometheus_client.parser import text_string_to_metric_families
 import shardwire
 from shardwire.config import ANY_NODE
 from shardwire.rpc.credentials import get_server_name
-from tests.arrays.helpers import wait_until
 from tests.monitoring.browser import CHROMIUM, load_page
+from tests.polling import wait_until
 
 
 @pytest.fixture(scope="module")

@@ -7,7 +7,8 @@ import pyarrow as pa
 import pytest
 
 import shardwire
-from tests.arrays.helpers import wait_until
+from tests.arrays.helpers import get_used_bytes
+from tests.polling import wait_until
 
 NODE_COUNT = 4
 # Three extents per shard, whose second copies are on different nodes.
@@ -33,10 +34,6 @@ def write_rows(client, replicas=None):
 def query_totals(client):
     result = client.query("SELECT count(id), sum(id * value) FROM numbers")
     return [column[0].as_py() for column in result]
-
-
-def get_used_bytes(client):
-    return sum(node.used_bytes for node in client.get_status().nodes)
 
 
 @pytest.mark.parametrize("fault", ["pause", "kill", "restart_empty"])

@@ -3,8 +3,8 @@
 import asyncio
 import socket
 import threading
-import time
 from contextlib import suppress
+from functools import partial
 
 import uvloop
 from msgspec import Struct
@@ -16,6 +16,7 @@ from shardwire.rpc.credentials import get_server_name
 from shardwire.rpc.data_server import DataServer
 from shardwire.rpc.endpoint import Access, Caller, Endpoint
 from shardwire.rpc.node_credentials import NodeCredentials
+from tests import polling
 
 TIMEOUT = 30
 
@@ -32,11 +33,7 @@ ECHO = declare_endpoint("echo")
 IDENTIFY = declare_endpoint("identify")
 
 
-def wait_until(condition):
-    deadline = time.monotonic() + TIMEOUT
-    while not condition():
-        assert time.monotonic() < deadline, f"condition still false after {TIMEOUT} s"
-        time.sleep(0.01)
+wait_until = partial(polling.wait_until, timeout=TIMEOUT, interval=0.01)
 
 
 def build_config(authority, peers=(), node=0, control_port=1, data_port=1):

@@ -1,24 +1,17 @@
 """Data, oracles and assertions that the transfer tests share."""
 
-import time
 from contextlib import contextmanager
 from functools import cache
 
 import pyarrow as pa
 
 from shardwire.sample_data import generate_events
+from tests.polling import wait_until
 
 
 @cache
 def build_events(row_count, seed=1):
     return pa.Table.from_batches([generate_events(seed, 0, row_count)])
-
-
-def wait_until(predicate, timeout=60):
-    end_time = time.monotonic() + timeout
-    while not predicate():
-        assert time.monotonic() < end_time, f"the condition was still false after {timeout} s"
-        time.sleep(0.05)
 
 
 def wait_for_progress(transfer, fraction=0.2):

@@ -7,7 +7,8 @@ from contextlib import contextmanager
 import pytest
 
 import shardwire
-from tests.transfer.support import assert_array_equal, build_events, wait_until
+from tests.polling import wait_until
+from tests.transfer.support import assert_array_equal, build_events
 
 STEPS = ["record", "pin", "accept", "plan", "keep_pin", "commit", "replicate", "unpin", "finish"]
 TABLE = build_events(20_000)

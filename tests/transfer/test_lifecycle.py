@@ -9,6 +9,7 @@ import pytest
 
 import shardwire
 from shardwire.errors import TransferLimitError
+from tests.polling import wait_until
 from tests.transfer.support import (
     assert_array_equal,
     build_events,
@@ -16,7 +17,6 @@ from tests.transfer.support import (
     is_empty,
     throttle_transfers,
     wait_for_progress,
-    wait_until,
 )
 
 ROW_COUNT = 400_000

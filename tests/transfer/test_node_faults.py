@@ -6,13 +6,13 @@ import signal
 import pytest
 
 import shardwire
+from tests.polling import wait_until
 from tests.transfer.support import (
     assert_array_equal,
     build_events,
     is_empty,
     throttle_transfers,
     wait_for_progress,
-    wait_until,
 )
 
 ROW_COUNT = 600_000
