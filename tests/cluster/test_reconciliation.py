@@ -3,7 +3,7 @@
 from shardwire.arrays.records import ArrayPointer
 from shardwire.catalog import encode_record
 from shardwire.catalog.restore import Replay
-from shardwire.cluster.recovery import reconcile_arrays
+from shardwire.management.recovery import reconcile_arrays
 
 POINTER = {"arrays/events": encode_record(ArrayPointer("v3"))}
 

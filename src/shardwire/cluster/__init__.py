@@ -1,1 +1,1 @@
-"""Cluster membership, failure detection, status and catalog recovery."""
+"""Cluster membership, and the messages of cluster management."""

@@ -5,9 +5,9 @@ import asyncio
 import msgspec
 
 from shardwire.cluster.messages import NodeUsage
-from shardwire.cluster.status import fetch_worker_usage
 from shardwire.context import ControlContext
 from shardwire.errors import CatalogUnavailableError, DataUnavailableError
+from shardwire.management.status import fetch_worker_usage
 from shardwire.rpc.endpoint import Caller
 
 _WORKER_TIMEOUT_SECONDS = 1.5

@@ -14,10 +14,10 @@ from prometheus_client.registry import Collector
 
 from shardwire.arrays.pins import PIN_PREFIX
 from shardwire.arrays.records import ARRAY_PREFIX
-from shardwire.cluster.status import collect_status
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.collection import get_missing_bytes
+from shardwire.management.status import collect_status
 from shardwire.monitoring.health import check_health
 from shardwire.rpc.endpoint import Caller
 from shardwire.transfer.records import ACTIVE_PREFIX

@@ -7,9 +7,9 @@ from msgspec import Struct
 
 from shardwire.arrays.records import list_current_versions
 from shardwire.cluster.messages import ClusterStatus
-from shardwire.cluster.status import collect_status
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
+from shardwire.management.status import collect_status
 from shardwire.rpc.endpoint import Caller
 from shardwire.transfer.messages import GET_TRANSFER, StatusRequest, TransferStatus
 from shardwire.transfer.records import ACTIVE_PREFIX, load_record

@@ -2,10 +2,10 @@
 
 from shardwire.arrays import control as arrays_control
 from shardwire.arrays import worker as arrays_worker
-from shardwire.cluster import control as cluster_control
-from shardwire.cluster import worker as cluster_worker
 from shardwire.maintenance import control as maintenance_control
 from shardwire.maintenance import worker as maintenance_worker
+from shardwire.management import control as management_control
+from shardwire.management import worker as management_worker
 from shardwire.monitoring import control as monitoring_control
 from shardwire.query import control as query_control
 from shardwire.query import worker as query_worker
@@ -15,7 +15,7 @@ from shardwire.transfer import control as transfer_control
 from shardwire.transfer import worker as transfer_worker
 
 CONTROL_SERVICES = (
-    cluster_control.register_control,
+    management_control.register_control,
     security_control.register_control,
     arrays_control.register_control,
     maintenance_control.register_control,
@@ -25,7 +25,7 @@ CONTROL_SERVICES = (
 )
 
 WORKER_SERVICES = (
-    cluster_worker.register_worker,
+    management_worker.register_worker,
     arrays_worker.register_worker,
     maintenance_worker.register_worker,
     scan_worker.register_worker,

@@ -6,17 +6,17 @@ from functools import partial
 from shardwire.arrays.expiry import RecordExpiry
 from shardwire.catalog.checkpoint import save_checkpoint
 from shardwire.cluster import messages
-from shardwire.cluster.checkpoints import (
+from shardwire.cluster.periodic import run_periodically
+from shardwire.context import ControlContext
+from shardwire.management.checkpoints import (
     CHECKPOINT_INTERVAL_SECONDS,
     TRUNCATION_INTERVAL_SECONDS,
     CheckpointScheduler,
 )
-from shardwire.cluster.decommission import drain_node, remove_node
-from shardwire.cluster.failure_detector import PROBE_INTERVAL_SECONDS, FailureDetector
-from shardwire.cluster.periodic import run_periodically
-from shardwire.cluster.recovery import GET_BACKUP, RESTORE_CATALOG, CatalogRecovery
-from shardwire.cluster.status import collect_status, report_usage
-from shardwire.context import ControlContext
+from shardwire.management.decommission import drain_node, remove_node
+from shardwire.management.failure_detector import PROBE_INTERVAL_SECONDS, FailureDetector
+from shardwire.management.recovery import GET_BACKUP, RESTORE_CATALOG, CatalogRecovery
+from shardwire.management.status import collect_status, report_usage
 from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.rpc.protocol import LIST_ADDRESSES, AddressList
 

@@ -1,0 +1,1 @@
+"""Cluster management: failure detection, status, draining and catalog recovery."""
