@@ -81,6 +81,20 @@ def test_receiver_that_restarts_empty_after_reporting_pulls_again(clusters):
     assert_array_equal(clusters.lab, "events", TABLE)
 
 
+def test_commit_does_not_trust_the_report_of_a_wiped_receiver(clusters):
+    clusters.mother.write("events", TABLE)
+    # With replicas=1, nothing pulls lost rows again after the commit.
+    transfer = clusters.lab.pull("mother", "events", replicas=1, transfer_id="barrier.wipe")
+    marker = clusters.platform.directory / transfer.id
+    wait_until(marker.exists)
+    receiver = clusters.get_node("lab", (transfer.last_status.coordinator + 1) % 3)
+    receiver.kill(wipe=True)
+    receiver.start()
+    marker.unlink()
+    transfer.wait(60)
+    assert_array_equal(clusters.lab, "events", TABLE)
+
+
 def test_pin_does_not_expire_between_commit_and_replication(clusters):
     fault = stop_coordinator(clusters, "SIGSTOP", "after", "commit", "_expiry", stall_timeout=3)
     with fault as (_, pull, node):

@@ -41,6 +41,13 @@ def restart_node(node, wipe=False):
     node.start()
 
 
+def kill_all_nodes(clusters):
+    nodes = clusters.platform.list_nodes("lab") + clusters.platform.list_nodes("mother")
+    for node in nodes:
+        node.kill()
+    return nodes
+
+
 FAULTS = {
     "wipe": lambda node: node.kill(wipe=True),
     "pause": lambda node: node.pause(),
@@ -71,15 +78,27 @@ def test_coordinator_and_receiver_fault(clusters, start_transfer, fault):
 
 
 def test_crash_of_every_process_resumes_from_sealed_chunks(clusters, start_transfer):
-    transfer = start_transfer(source_replicas=1)
-    nodes = clusters.platform.list_nodes("lab") + clusters.platform.list_nodes("mother")
-    for node in nodes:
-        node.kill()
-    for node in nodes[:4]:
+    start_row = ROW_COUNT * 3 // 10
+    transfer = start_transfer(source_replicas=1, where=f"event_id >= {start_row}")
+    unselected_shard = clusters.mother.describe("events").shards[0]
+    assert unselected_shard.stop <= start_row
+    sealed_fraction = transfer.get_status().progress
+    nodes = kill_all_nodes(clusters)
+    # A coordinator needs a source node for its ticket. This one holds none of the slice's rows,
+    # so all progress comes from the ledger.
+    clusters.get_node("mother", unselected_shard.node).start()
+    for node in clusters.platform.list_nodes("lab"):
         node.start()
-    # The one running sender has a quarter of the rows, so this progress needs the ledger.
-    wait_for_progress(transfer, 0.3)
+    wait_for_progress(transfer, sealed_fraction)
     for node in nodes:
+        node.start()
+    transfer.wait(120)
+    assert_array_equal(clusters.lab, "events", build_events(ROW_COUNT)[start_row:])
+
+
+def test_crash_of_every_process_with_source_replicas(clusters, start_transfer):
+    transfer = start_transfer()
+    for node in kill_all_nodes(clusters):
         node.start()
     assert_completes(clusters, transfer)
 
