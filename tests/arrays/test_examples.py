@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+import shardwire
 from shardwire.sample_data import generate_events
 
 ROOT = Path(__file__).parents[2]
@@ -23,6 +24,12 @@ def test_documented_examples_run(page):
     result = run_python("-c", "\n".join(blocks))
     assert blocks
     assert result.returncode == 0, result.stderr
+
+
+def test_api_reference_covers_every_client_method():
+    reference = (ROOT / "docs" / "api.md").read_text()
+    names = [name for name in dir(shardwire.Client) if not name.startswith("_")]
+    assert [name for name in names if f"`{name}(" not in reference] == []
 
 
 def test_dask_example():
