@@ -78,6 +78,7 @@ class Scenario(Struct, frozen=True):
 SCENARIOS = {
     "cold": Scenario("no bulk pulls, no open connections and empty caches", idle_seconds=3),
     "idle": Scenario("no bulk pulls", idle_seconds=6),
+    "first-pulls": Scenario("all pulls, on new connections and untouched memory"),
     "pulls": Scenario("all pulls, 1 MiB switch queues"),
     "deep-queues": Scenario("all pulls, 16 MiB switch queues", queue_bytes=16 << 20),
     "fairness": Scenario("two equal pulls from four senders", has_equal_pulls=True),

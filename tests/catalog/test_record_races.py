@@ -223,3 +223,15 @@ async def test_catalog_outage_does_not_count_toward_a_ttl(catalog, expiry, monke
     await expiry.advance_time(TTL - 1)
 
     assert len(await list_pins(catalog)) == 1
+
+
+async def test_array_loads_although_a_writer_commits_before_every_read(catalog, expiry):
+    version_ids, read = ["last", "intermediate"], catalog.read
+
+    async def read_after_commit(ranges):
+        await publish_version(expiry.catalog, version_ids.pop())
+        return await read(ranges)
+
+    catalog.read = read_after_commit
+
+    assert (await records.load_array(catalog, "events")).version.id == "last"

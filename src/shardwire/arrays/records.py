@@ -11,7 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
-from shardwire.catalog.backend import ABSENT
+from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
 from shardwire.errors import ArrayNotFoundError, CorruptDataError
 from shardwire.limits import suggest_name
 from shardwire.model import Version
@@ -69,19 +69,23 @@ def get_intent_key(intent_id: str) -> str:
 
 
 async def load_array(catalog: Catalog, name: str) -> ArrayState:
-    version_id = _version_hints.get(name, "")
+    """Take one read if the array is unchanged since the last call, and two however busy it is."""
+    prefix = get_version_key(name, "")
+    candidates = [KeyRange(prefix + _version_hints.get(name, ""))]
     while True:
-        version_key = get_version_key(name, version_id)
-        pointer, entry = await catalog.get_many([get_array_key(name), version_key])
-        if pointer is None:
+        snapshot = await catalog.read([KeyRange(get_array_key(name)), *candidates])
+        entries = {entry.key: entry for found in snapshot.ranges for entry in found}
+        if (pointer := entries.get(get_array_key(name))) is None:
             return ArrayState(name)
-        current_id = decode_record(pointer.value, ArrayPointer).version_id
-        if current_id == version_id:
-            if entry is None:
-                raise CorruptDataError(f"array {name!r} refers to the missing record {version_key}")
+        version_id = _version_hints[name] = decode_record(pointer.value, ArrayPointer).version_id
+        version_key = prefix + version_id
+        if entry := entries.get(version_key):
             version = decode_record(entry.value, Version)
             return ArrayState(name, version, pointer.revision, entry.revision)
-        version_id = _version_hints[name] = current_id
+        if version_key == candidates[0].start:
+            raise CorruptDataError(f"array {name!r} refers to the missing record {version_key}")
+        successors = KeyRange(prefix, get_prefix_stop(prefix), min_revision=pointer.revision + 1)
+        candidates = [KeyRange(version_key), successors]
 
 
 async def require_array(catalog: Catalog, name: str) -> Version:

@@ -21,6 +21,8 @@ from shardwire.errors import (
 )
 from shardwire.model import Version, generate_id
 from shardwire.query import messages
+from shardwire.query.rebase import rebase_shards
+from shardwire.query.rewrite import compile_mutation
 from shardwire.query.statement import get_array_name, parse_select
 from shardwire.rpc.endpoint import Caller, Endpoint, Request, Response
 
@@ -53,7 +55,7 @@ async def _run_mutation(
     if is_delete != (request.mutation.assignments is None):
         raise InvalidRequestError("an update needs assignments, and a delete takes none")
 
-    async def build_change(version: Version) -> Change:
+    async def scan_for_change(version: Version) -> Change:
         ticket = WriteTicket(
             intent_id=request.intent_id,
             holder=context.config.cluster,
@@ -73,6 +75,19 @@ async def _run_mutation(
         changed = dict(zip(staged, verified, strict=True))
         shards = tuple(changed.get(index, shard) for index, shard in enumerate(version.shards))
         return Change(shards, response.row_count)
+
+    previous: tuple[Version, Change] | None = None
+
+    async def build_change(version: Version) -> Change:
+        nonlocal previous
+        if previous is not None and previous[0].schema == version.schema:
+            scanned, change = previous
+            plan = await asyncio.to_thread(compile_mutation, request.mutation, version.schema)
+            shards = rebase_shards(scanned.shards, change.shards, version.shards, plan.filter)
+            if shards is not None:
+                return Change(shards, change.row_count)
+        previous = version, await scan_for_change(version)
+        return previous[1]
 
     return await commit_change(context, request, build_change)
 
