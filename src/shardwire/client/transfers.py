@@ -10,6 +10,7 @@ from shardwire import errors
 from shardwire.client.session import Session
 from shardwire.model import generate_id
 from shardwire.rpc.endpoint import Empty, Request
+from shardwire.rpc.protocol import convert_to_builtin
 from shardwire.transfer import messages
 from shardwire.transfer.messages import OutboundPin, PullPlan, SliceSpec, TransferStatus
 
@@ -229,6 +230,7 @@ def _build_spec(
 
 def _build_message(message_type: type[Request], **fields: object) -> Request:
     try:
-        return msgspec.convert(fields, message_type)
-    except msgspec.ValidationError as error:
+        values = msgspec.to_builtins(fields, enc_hook=convert_to_builtin, builtin_types=[bytes])
+        return msgspec.convert(values, message_type)
+    except (msgspec.ValidationError, TypeError) as error:
         raise errors.InvalidRequestError(f"invalid argument: {error}") from error

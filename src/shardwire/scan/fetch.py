@@ -115,6 +115,7 @@ def list_pieces(
     stop: int | None = None,
     suspects: set[int] | None = None,
     failure_count: int = 0,
+    record_progress: Callable[[int], None] = lambda scanned_extent_count: None,
 ) -> tuple[Piece, ...]:
     """List the shard's selected rows [start, stop), trying each manifest holder once.
 
@@ -135,6 +136,7 @@ def list_pieces(
                 )
                 if response.is_complete:
                     return response.pieces
+                record_progress(response.scanned_extent_count)
         except DataUnavailableError as error:
             causes.append(str(error))
             if isinstance(error, NodeUnreachableError):

@@ -42,7 +42,6 @@ _MAX_WAIT_SECONDS = 1.0
 _POLL_SECONDS = 0.05
 _MAX_CALL_ID_COUNT = 16
 _MAX_LISTED_COUNT = 1000
-_LIST_PAGE_SIZE = 100
 _EXPIRY_SECONDS = 600
 
 
@@ -112,8 +111,7 @@ class TransferService:
         transfer_ids = await list_transfer_ids(catalog, _MAX_LISTED_COUNT)
         records = [
             record
-            for index in range(0, len(transfer_ids), _LIST_PAGE_SIZE)
-            for record in await load_records(catalog, transfer_ids[index : index + _LIST_PAGE_SIZE])
+            for record in await load_records(catalog, transfer_ids)
             if await self._is_owner(record.status, caller)
         ]
         statuses = await asyncio.gather(
@@ -142,7 +140,7 @@ class TransferService:
                 return record.status
 
     async def list_coordinated(self, request: Empty, caller: Caller) -> messages.TransferIds:
-        return messages.TransferIds(tuple(self._supervisor.coordinators))
+        return messages.TransferIds(tuple(await self._supervisor.list_current_transfers()))
 
     async def _authorize_slice(self, spec: SliceSpec, caller: Caller) -> None:
         context = self._context

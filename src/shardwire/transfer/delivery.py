@@ -123,8 +123,9 @@ class Delivery:
             self._unreachable_since.setdefault(part.node, start_time)
             self._attempt.progress.fault = f"destination node {part.node} is unreachable: {error}"
             return
+        is_unobserved = self._is_resumed and part not in self._statuses
         self._record_report(part, status)
-        if self._unreachable_since.pop(part.node, None) is not None:
+        if self._unreachable_since.pop(part.node, None) is not None or is_unobserved:
             # Reservations do not survive a restart. Without one, chunks use the free budget.
             byte_count = self._compute_reservations(self._attempt.record.parts)[part.node]
             with suppress(InsufficientMemoryError):
@@ -145,6 +146,8 @@ class Delivery:
             remaining_ratio = self._attempt.record.status.row_count / row_count - 1
             if progress.get_phase_seconds() * remaining_ratio < _NEARLY_DELIVERED_SECONDS:
                 self.nearly_delivered.set()
+        if status.idle_seconds is not None and status.idle_seconds < progress.get_idle_seconds():
+            progress.record_progress(status.idle_seconds)
         if self._is_resumed and len(self._statuses) == len(self._list_parts()):
             # A takeover must not restart the stall timer.
             self._is_resumed = False

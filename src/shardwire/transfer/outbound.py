@@ -63,6 +63,8 @@ class OutboundService:
         limits, existing = await asyncio.gather(
             self._load_limits(caller.name), load_pin(context.catalog, pin_id)
         )
+        # An earlier call may have taken the pin and failed before the checks below.
+        is_new = existing is None or request.version_id is None
         if existing and (existing.columns, existing.where) != (request.columns, request.where):
             raise InvalidRequestError(f"pin {pin_id!r} was taken for a different slice")
         try:
@@ -87,12 +89,12 @@ class OutboundService:
             column_indices, schema, row_filter = await asyncio.to_thread(
                 _resolve_slice, version.schema, request.columns, request.where
             )
-            if existing is None:
+            if is_new:
                 await self._check_transfer_count(limits)
         except (InvalidRequestError, TransferLimitError):
             await release_pin(context.catalog, pin_id)
             raise
-        if existing is None:
+        if is_new:
             context.audit.record(
                 caller,
                 "send",

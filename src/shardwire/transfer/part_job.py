@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
+from functools import partial
 
 from shardwire.arrays.manifests import save_manifest
 from shardwire.context import WorkerContext
@@ -70,6 +71,7 @@ class PartJob:
         self._progress_time: float | None = None
         self._row_count = self._sealed_wire_bytes = self._peak_stream_count = 0
         self._resent_bytes: int = predecessor._resent_bytes if predecessor else 0
+        self._scanned_counts: Counter[SourceRange] = Counter()
         self._sender_bytes: Counter[int] = Counter()
         threading.Thread(target=self._run, daemon=True).start()
 
@@ -182,6 +184,7 @@ class PartJob:
                 stop=source.stop,
                 suspects=set(self.request.suspects),
                 failure_count=failure_count,
+                record_progress=partial(self._record_scan, source),
             )
             row_count, expected = sum(map(get_piece_row_count, pieces)), source.stop - source.start
             if row_count != expected:
@@ -195,6 +198,12 @@ class PartJob:
                 executor.map(list_source, sources) if needs_calls else map(list_source, sources)
             )
             return [piece for pieces in listings for piece in pieces]
+
+    def _record_scan(self, source: SourceRange, extent_count: int) -> None:
+        """A holder is counting the shard again, which is progress too."""
+        if extent_count > self._scanned_counts[source]:
+            self._scanned_counts[source] = extent_count
+            self._progress_time = time.monotonic()
 
     def _hedge_slow_fetches(self, scheduler: ChunkScheduler) -> None:
         now = time.monotonic()

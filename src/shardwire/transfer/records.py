@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from shardwire.catalog import Catalog, Entry, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
+from shardwire.catalog.catalog import MAX_OPERATION_COUNT
 from shardwire.errors import StaleEpochError
 from shardwire.transfer.messages import Fence, Part, TransferStatus
 
@@ -68,7 +69,10 @@ def decode_entry(entry: Entry) -> TransferRecord:
 
 
 async def load_records(catalog: Catalog, transfer_ids: list[str]) -> list[TransferRecord]:
-    entries = await catalog.get_many(RECORD_PREFIX + transfer_id for transfer_id in transfer_ids)
+    keys = [RECORD_PREFIX + transfer_id for transfer_id in transfer_ids]
+    entries = []
+    for index in range(0, len(keys), MAX_OPERATION_COUNT):
+        entries += await catalog.get_many(keys[index : index + MAX_OPERATION_COUNT])
     return [decode_entry(entry) for entry in entries if entry is not None]
 
 

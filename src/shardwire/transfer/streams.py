@@ -65,13 +65,14 @@ class StreamPool:
         while candidates:
             counts = {job: job.count_streams() for job in self._jobs}
             active_count, total_count = map(sum, zip(*counts.values(), strict=True))
-            job = min(candidates, key=counts.__getitem__)
+            job = min(candidates, key=lambda candidate: counts[candidate][1])
             # Congestion also causes hedges, so they free a stream only once few others run.
             is_window_full = total_count >= stream_count and active_count >= stream_count // 3
             # Every job gets one stream at once, so a small pull never waits for a bulk one.
-            if (
-                is_window_full and counts[job][0]
-            ) or total_count >= stream_count * _OVERCOMMIT_FACTOR:
-                return
-            if not job.start_stream():
+            job_active_count, job_total_count = counts[job]
+            is_at_memory_limit = total_count >= stream_count * _OVERCOMMIT_FACTOR
+            is_blocked = (is_window_full and job_active_count) or (
+                is_at_memory_limit and job_total_count
+            )
+            if is_blocked or not job.start_stream():
                 candidates.remove(job)

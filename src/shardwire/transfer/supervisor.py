@@ -56,6 +56,15 @@ class Supervisor:
         if self._tasks.get(transfer_id) is task:
             del self._tasks[transfer_id], self.coordinators[transfer_id]
 
+    async def list_current_transfers(self) -> set[str]:
+        """Return the transfers that this node coordinates under their recorded epoch.
+
+        A node without a catalog can neither commit nor abort. It raises, and so is replaced.
+        """
+        fences = {key: value.attempt.record.fence for key, value in self.coordinators.items()}
+        stored = await records.load_records(self._context.catalog, list(fences))
+        return {record.status.id for record in stored if record.fence == fences[record.status.id]}
+
     async def adopt_orphans(self) -> None:
         """Take over the transfers that had no coordinator in two consecutive rounds."""
         context = self._context
@@ -79,7 +88,7 @@ class Supervisor:
     async def _list_coordinated(self, node: int) -> set[str]:
         context = self._context
         if node == context.config.node:
-            return set(self.coordinators)
+            return await self.list_current_transfers()
         try:
             response = await context.rpc.call_control(
                 context.membership.get_address(node),
