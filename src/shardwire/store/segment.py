@@ -7,10 +7,12 @@ import ctypes
 import errno
 import mmap
 import os
+import time
 from pathlib import Path
 
 import numpy as np
 
+from shardwire.store.collapse import CollapseLimiter
 from shardwire.store.ranges import round_up
 
 PAGE_BYTES = mmap.PAGESIZE
@@ -38,6 +40,7 @@ class Segment:
 
     def __init__(self, path: Path, capacity: int) -> None:
         self._descriptor = open_private_file(path)
+        self._collapse_limiter = CollapseLimiter()
         self.file_size = os.fstat(self._descriptor).st_size
         self.capacity = round_up(max(capacity, self.file_size), HUGE_PAGE_BYTES)
         # Huge pages need an aligned address, so the file is mapped over a larger placeholder.
@@ -87,11 +90,16 @@ class Segment:
 
     def request_huge_pages(self, start: int, stop: int) -> None:
         """Try to back an aligned range with huge pages. Its contents are preserved."""
+        if not self._collapse_limiter.is_allowed(time.monotonic()):
+            return
         # The kernel refuses to collapse a huge page that has no small page.
         for offset in range(start, stop, HUGE_PAGE_BYTES):
             if not self.commit_pages(offset, offset + PAGE_BYTES):
                 return
+        page_count = (stop - start) // HUGE_PAGE_BYTES
+        deadline = self._collapse_limiter.record_start(page_count, time.monotonic())
         _libc.madvise(self._address + start, stop - start, _MADV_COLLAPSE)
+        self._collapse_limiter.record_end(deadline, time.monotonic())
 
     def release_pages(self, start: int, stop: int) -> None:
         self._call_fallocate(_FALLOC_FL_KEEP_SIZE | _FALLOC_FL_PUNCH_HOLE, start, stop)
