@@ -34,7 +34,7 @@ from shardwire.schema import deserialize_schema
 
 _TEMPORARY_METADATA = b"temporary"
 _MOVE_TIMEOUT_SECONDS = 30.0
-# Compaction is optional and delays a commit, so it gives up quickly.
+# Compaction is optional and delays a commit, so its timeout is short.
 _COMPACTION_TIMEOUT_SECONDS = 0.4
 
 
