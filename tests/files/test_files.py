@@ -1,6 +1,7 @@
 import datetime
 from decimal import Decimal
 
+import polars as pl
 import pyarrow as pa
 import pytest
 
@@ -132,3 +133,24 @@ def test_files_with_different_schemas_are_rejected(tmp_path):
     write_table(pa.table({"value": [1.5]}), paths[1])
     with pytest.raises(InvalidRequestError, match=r"value: double.*value: int64"):
         open_files(paths, None, CsvOptions()).read_all()
+
+
+def test_parquet_export_with_more_dictionary_values_than_the_index_type_holds(tmp_path):
+    values = [f"value-{index}" for index in range(300)]
+    data_type = pa.dictionary(pa.int8(), pa.string())
+    chunks = [pa.array(values[start : start + 100], data_type) for start in (0, 100, 200)]
+    path = tmp_path / "categories.parquet"
+
+    write_table(pa.table({"kind": pa.chunked_array(chunks)}), path)
+
+    column = read_file(path)["kind"]
+    assert (column.type, column.to_pylist()) == (data_type, values)
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "arrow", "arrows", "csv"])
+def test_export_of_a_polars_categorical(tmp_path, suffix):
+    values = ["north", None, "a long name that is not inline"]
+    frame = pl.DataFrame({"kind": pl.Series(values, dtype=pl.Categorical)})
+    path = tmp_path / f"categories.{suffix}"
+    write_table(pa.table(frame), path)
+    assert read_file(path)["kind"].to_pylist() == values

@@ -15,19 +15,32 @@ from shardwire.errors import InvalidRequestError
 from shardwire.files.formats import COMPRESSION_CODECS, DELIMITERS, FileFormat
 
 _ROW_GROUP_BYTES = 64 << 20
+_VIEW_REPLACEMENTS = {pa.string_view(): pa.string(), pa.binary_view(): pa.binary()}
 
 
 def write_file(reader: pa.RecordBatchReader, path: Path | None, file_format: FileFormat) -> None:
     """Write to `path`, or to standard output if it is None. A failure leaves `path` unchanged."""
-    fields = [field.with_type(_get_output_type(field.type, file_format)) for field in reader.schema]
+    fields = [field.with_type(_replace_view_dictionary(field.type)) for field in reader.schema]
+    decodable_schema = pa.schema(fields)
+    fields = [field.with_type(_get_output_type(field.type, file_format)) for field in fields]
     schema = pa.schema(fields, reader.schema.metadata)
     group_bytes = _ROW_GROUP_BYTES if file_format == FileFormat.PARQUET else 0
     try:
         with _open_output(path) as sink, _create_writer(sink, schema, file_format) as writer:
             for table in _group_batches(reader, group_bytes):
-                writer.write_table(table if table.schema == schema else table.cast(schema))
+                if table.schema != schema:
+                    table = table.cast(decodable_schema).cast(schema)
+                writer.write_table(table)
     except pa.ArrowException as error:
         raise InvalidRequestError(f"cannot write the format {file_format}: {error}") from None
+
+
+def _replace_view_dictionary(data_type: pa.DataType) -> pa.DataType:
+    """Arrow cannot decode a dictionary of views, which is the type of a Polars categorical."""
+    if pa.types.is_dictionary(data_type) and data_type.value_type in _VIEW_REPLACEMENTS:
+        value_type = _VIEW_REPLACEMENTS[data_type.value_type]
+        return pa.dictionary(data_type.index_type, value_type, data_type.ordered)
+    return data_type
 
 
 def _get_output_type(data_type: pa.DataType, file_format: FileFormat) -> pa.DataType:
@@ -36,7 +49,7 @@ def _get_output_type(data_type: pa.DataType, file_format: FileFormat) -> pa.Data
     # The Arrow file format cannot hold a different dictionary for each batch.
     if pa.types.is_dictionary(data_type):
         data_type = data_type.value_type
-    if file_format in DELIMITERS and data_type in (pa.string_view(), pa.binary_view()):
+    if file_format in DELIMITERS and data_type in _VIEW_REPLACEMENTS:
         return pa.large_string()
     return data_type
 
@@ -55,8 +68,19 @@ def _create_writer(sink: pa.NativeFile, schema: pa.Schema, file_format: FileForm
 
 
 def _group_batches(reader: pa.RecordBatchReader, group_bytes: int) -> Iterator[pa.Table]:
-    batches, byte_count = [], 0
+    # Parquet merges the dictionaries of a row group, and cannot be read if the merged dictionary
+    # overflows the index type.
+    narrow_indices = [
+        index
+        for index, data_type in enumerate(reader.schema.types)
+        if pa.types.is_dictionary(data_type) and data_type.index_type.bit_width < 32
+    ]
+    batches: list[pa.RecordBatch] = []
+    byte_count = 0
     for batch in reader:
+        if batches and any(batch[i].dictionary != batches[0][i].dictionary for i in narrow_indices):
+            yield pa.Table.from_batches(batches)
+            batches, byte_count = [], 0
         batches.append(batch)
         byte_count += batch.nbytes
         if byte_count >= group_bytes:
