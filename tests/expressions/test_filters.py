@@ -171,3 +171,24 @@ def test_find_true_rows_ignores_nulls_and_padding(row_count, offset):
 
     expected = np.flatnonzero((values & ~is_null)[offset : offset + row_count])
     assert find_true_rows(mask).tolist() == expected.tolist()
+
+
+@pytest.mark.parametrize("symbol", OPERATORS)
+def test_dates_outside_the_nanosecond_range_compare_with_a_timestamp_column(symbol):
+    days = [None, -719_162, -1, 0, 2_932_896]
+    day_nanoseconds = 86_400 * 10**9
+    times = [None, -day_nanoseconds, -1, 0, 1, 2**63 - 1]
+    rows = [{"d": day, "t": time} for day in days for time in times]
+    schema = pa.schema({"d": pa.date32(), "t": pa.timestamp("ns")})
+    blocks = encode_batch(pa.RecordBatch.from_pylist(rows, schema))
+    units = {"d": day_nanoseconds, "t": 1}
+
+    for left, right in ("dt", "td"):
+        expected = [
+            index
+            for index, row in enumerate(rows)
+            if None not in row.values()
+            and OPERATORS[symbol](row[left] * units[left], row[right] * units[right])
+        ]
+        row_filter = compile_filter(f"{left} {symbol} {right}", schema)
+        assert row_filter.select_rows(blocks.__getitem__, len(rows)).tolist() == expected

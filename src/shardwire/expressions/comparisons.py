@@ -71,7 +71,25 @@ def build_comparison(name: str, left: Expression, right: Expression) -> Expressi
         return build_predicate(
             lambda values: pc.call_function(name, [values, right.constant]), left
         )
+    if get_kind(left.type) is Kind.TIME and get_unit(left.type) != get_unit(right.type):
+        return _compare_time_units(name, left, right)
     return build_call(getattr(pc, name), pa.bool_(), *unify_operands([left, right]))
+
+
+def _compare_time_units(name: str, left: Expression, right: Expression) -> Expression:
+    """Compare in the coarser unit, because a date such as 9999-12-31 overflows nanoseconds."""
+    ratio = get_unit(left.type) // get_unit(right.type)
+    if ratio == 0:
+        return _compare_time_units(_MIRRORED_NAMES.get(name, name), right, left)
+    compare = _OPERATORS[name]
+
+    def compare_values(coarse: pa.Array, fine: pa.Array) -> pa.Array:
+        values = view_physical_values(coarse)
+        quotients, remainders = np.divmod(view_physical_values(fine), ratio)
+        mask = np.where(values == quotients, compare(0, remainders), compare(values, quotients))
+        return pc.if_else(fine.is_valid(), pack_mask(mask, coarse), None)
+
+    return build_call(compare_values, pa.bool_(), left, right)
 
 
 @reuse_operand
