@@ -1,8 +1,29 @@
-"""Entry point of `python -m shardwire`."""
+"""Entry point of the `shardwire` command and of `python -m shardwire`."""
 
+import gc
+import os
 import sys
+from typing import NoReturn
 
 from shardwire.cli.main import main
 
+# pyarrow and Numba import these if they are installed. The file commands use none of them.
+_UNUSED_MODULES = ("cffi", "pandas", "scipy")
+_COLLECTION_THRESHOLD = 50_000
+
+
+def run_process() -> NoReturn:
+    """Run one command, with process-wide settings that shorten start-up and exit."""
+    # OpenBLAS starts one thread per core on import.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    if sys.argv[1:2] in (["load"], ["export"]):
+        sys.modules.update(dict.fromkeys(_UNUSED_MODULES))  # type: ignore[arg-type]
+        gc.set_threshold(_COLLECTION_THRESHOLD)
+    exit_code = main()
+    # The interpreter would traverse every imported object on exit.
+    gc.freeze()
+    sys.exit(exit_code)
+
+
 if __name__ == "__main__":
-    sys.exit(main())
+    run_process()
