@@ -86,9 +86,11 @@ def test_partitions(mother, lab, array_name):
 
 @pytest.mark.exclusive
 def test_more_than_2_gib_of_strings_on_one_node():
+    text = np.random.default_rng(0).integers(32, 127, (1 << 26) + 33, np.uint8)
+
     def build_batch(index):
         offsets = pa.py_buffer(np.arange(1025, dtype=np.int32) << 16)
-        data = np.random.default_rng(index).integers(32, 127, 1 << 26, np.uint8)
+        data = text[index : index + (1 << 26)]
         return pa.record_batch(
             {"s": pa.StringArray.from_buffers(1024, offsets, pa.py_buffer(data))}
         )
