@@ -5,7 +5,10 @@ import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
+import pytest
 from polars.testing import assert_frame_equal
+
+from shardwire import InvalidRequestError
 
 
 def test_pandas(lab, array_name):
@@ -80,6 +83,7 @@ def test_duckdb_shards_from_one_connection(lab, array_name):
 def test_numpy(lab, array_name):
     columns = {
         "strided": np.arange(20, dtype=np.float32)[::2],
+        "big_endian": np.arange(10, dtype=">i4"),
         "flag": np.arange(10) % 3 == 0,
         "time": np.arange(10).astype("datetime64[ms]"),
         "text": np.array(list("abcdefghij")),
@@ -88,3 +92,19 @@ def test_numpy(lab, array_name):
     table = lab.read(array_name).read_all()
     for name, expected in columns.items():
         np.testing.assert_array_equal(table[name].to_numpy(), expected)
+
+
+@pytest.mark.parametrize("values", ["north", b"north", {0: 1.5, 1: 2.5}])
+def test_column_that_is_a_string_or_a_mapping_is_refused(lab, array_name, values):
+    with pytest.raises(InvalidRequestError, match="column 'site' must be an array"):
+        lab.write(array_name, {"site": values})
+
+
+def test_numpy_and_pandas_values_as_arguments(mother, lab, array_name):
+    frame = pd.DataFrame({"id": [1, 2], "value": [1.5, 2.5]})
+    mother.write(array_name, frame, replicas=np.int64(1))
+    options = {"columns": frame.columns, "replicas": np.int64(1), "stall_timeout": np.float64(60)}
+    lab.pull("mother", array_name, **options).wait()
+
+    assert lab.describe(array_name).replicas == 1
+    assert lab.read(array_name, columns=np.array(["id"])).read_all().to_pydict() == {"id": [1, 2]}

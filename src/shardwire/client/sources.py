@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from itertools import chain
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 
 from shardwire.arrays.compatibility import check_schemas_match
@@ -75,6 +76,13 @@ def _convert_data(data: Any) -> Source:
 
 
 def _convert_column(name: str, values: Any) -> pa.Array | pa.ChunkedArray:
+    if isinstance(values, str | bytes | Mapping):
+        # Arrow would make one row of each character, byte or key.
+        raise InvalidRequestError(
+            f"column {name!r} must be an array or a list, not {type(values).__name__}"
+        )
+    if isinstance(values, np.ndarray) and not values.dtype.isnative:
+        values = values.astype(values.dtype.newbyteorder("="))
     try:
         return values if isinstance(values, pa.Array | pa.ChunkedArray) else pa.array(values)
     except _CONVERSION_ERRORS as error:

@@ -137,8 +137,15 @@ def _decode_message(get_decoder: Any, content: object, message_type: type[Messag
     return message
 
 
+def convert_to_builtin(value: Any) -> object:
+    """A msgspec `enc_hook` for NumPy scalars and arrays and pandas indexes in user arguments."""
+    if not hasattr(value, "tolist"):
+        raise TypeError(f"a value of type {type(value).__name__} is not supported")
+    return value.tolist()
+
+
 def encode_json(message: object) -> bytes:
     try:
-        return msgspec.json.encode(message)
+        return msgspec.json.encode(message, enc_hook=convert_to_builtin)
     except (TypeError, ValueError, OverflowError) as error:
         raise InvalidRequestError(f"invalid {type(message).__name__}: {error}") from None
