@@ -79,6 +79,8 @@ def wait_for_targets(
     """Wait for `progress` or the commit. The sender is the one with the most still to send."""
     sent_bytes = {}
     while (status := transfer.get_status()).progress < progress and status.state != "committed":
+        if status.error:
+            raise RuntimeError(f"the transfer ended before the fault: {status.error}")
         sent_bytes = dict.fromkeys(range(len(platform.list_nodes(SOURCE_CLUSTER))), 0)
         for flow in status.flows:
             sent_bytes[flow.sender] += flow.wire_bytes
