@@ -35,5 +35,9 @@ Steps that overlap: the count with the record of the version, and the non-expiri
   one extent missed 5%. Shards with at most eight selected extents now bisect them.
 
 One test was itself wrong. It expected progress from the ledger while the whole source was down, but
-a new coordinator needs a ticket from the source first. Its replacement starts one of four
-single-copy senders, which cannot account for the 30% that it requires.
+a new coordinator needs a ticket from the source first. Its first replacement was too weak: the one
+running sender could supply 25 of the 30% that it required. Now that sender holds none of the slice,
+and the test fails if the ledger omits one chunk per part.
+
+The test of race 5 also passed with the confirmation round disabled. A second test waits for every
+report and uses `replicas=1`, so that recovery after commit cannot hide the defect.

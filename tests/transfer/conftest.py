@@ -8,7 +8,7 @@ from tests.transfer.support import drop_all_and_assert_empty
 
 @pytest.fixture(scope="module")
 def private_platform():
-    preload = ["tests.transfer.fault_points"]
+    preload = ["tests.transfer.fault_points", "tests.transfer.catalog_faults"]
     with shardwire.LocalPlatform({"mother": 4, "lab": 3}, preload=preload) as platform:
         yield platform
 
