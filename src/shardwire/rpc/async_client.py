@@ -24,6 +24,7 @@ class AsyncClient:
 
     def __init__(self, credentials: NodeCredentials) -> None:
         self._credentials = credentials
+        self._connect_lock = asyncio.Lock()
         self._pool = StreamPool(self._open_stream)
 
     async def close(self) -> None:
@@ -70,6 +71,11 @@ class AsyncClient:
         read_reply: Callable[[asyncio.StreamReader], Awaitable[Reply]],
         timeout: float,
     ) -> Reply:
+        if not self._pool.has_idle_stream((address, port)):
+            # Hundreds of TLS handshakes at once would block the event loop for seconds, so each
+            # iteration starts at most one. The wait is local, so `timeout` does not cover it.
+            async with self._connect_lock:
+                await asyncio.sleep(0)
         try:
             async with asyncio.timeout(timeout):
                 return await self._pool.send_request((address, port), content, read_reply)

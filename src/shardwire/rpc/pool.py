@@ -31,6 +31,9 @@ class IdleConnections(Generic[Pooled]):
     def __bool__(self) -> bool:
         return bool(self._idle)
 
+    def __contains__(self, address: Hashable) -> bool:
+        return bool(self._idle.get(address))
+
     def add(self, address: Hashable, connection: Pooled, now: float) -> None:
         self._idle.setdefault(address, deque()).append((now, connection))
 

@@ -48,6 +48,9 @@ class StreamPool(Generic[Target]):
             task.cancel()
         self._idle.close_all()
 
+    def has_idle_stream(self, target: Target) -> bool:
+        return target in self._idle
+
     async def send_request(
         self,
         target: Target,
