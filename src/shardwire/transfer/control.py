@@ -40,6 +40,7 @@ from shardwire.transfer.supervisor import WATCH_SECONDS, Supervisor
 
 _MAX_WAIT_SECONDS = 1.0
 _POLL_SECONDS = 0.05
+_FORWARD_SECONDS = 1.5
 _MAX_CALL_ID_COUNT = 16
 _MAX_LISTED_COUNT = 1000
 _EXPIRY_SECONDS = 600
@@ -213,7 +214,7 @@ class TransferService:
                     context.membership.get_address(status.coordinator),
                     messages.GET_TRANSFER,
                     request,
-                    timeout=min(request.wait_seconds, _MAX_WAIT_SECONDS) + 0.4,
+                    timeout=min(request.wait_seconds, _MAX_WAIT_SECONDS) + _FORWARD_SECONDS,
                 )
         if request.wait_seconds and not status.has_reached(request.milestone):
             # Without a coordinator the reply is immediate, and the client would spin.

@@ -27,7 +27,8 @@ _RETENTION_SECONDS = 30 * 24 * 3600
 # Only the lowest live nodes watch, so the catalog's idle load does not grow with the cluster.
 _WATCHER_COUNT = 3
 _EXPIRY_BATCH_SIZE = 5000
-_PROBE_TIMEOUT_SECONDS = 0.8
+# Covers a handshake and a catalog read through a link that a transfer saturates.
+_PROBE_TIMEOUT_SECONDS = 3.0
 
 
 class Supervisor:
@@ -89,6 +90,8 @@ class Supervisor:
         context = self._context
         if node == context.config.node:
             return await self.list_current_transfers()
+        if not context.membership.is_alive(node):
+            return set()
         try:
             response = await context.rpc.call_control(
                 context.membership.get_address(node),
