@@ -1,6 +1,7 @@
-"""Measure what a fault at 90% of a transfer costs. Requires root."""
+"""Measure what a fault during a transfer costs. Requires root."""
 
 import argparse
+import math
 import statistics
 import threading
 import time
@@ -22,7 +23,6 @@ from benchmarks.shardwire_system import (
 from shardwire.client.transfers import Transfer
 from shardwire.local.node import LocalNode
 
-FAULT_PROGRESS = 0.9
 DOWNTIME_SECONDS = 2.0
 FAILURE_STALL_TIMEOUT = 5.0
 RESULT_ARRAY = "result"
@@ -40,7 +40,7 @@ class Targets:
 class Scenario:
     inject_fault: Callable[[Targets], object]
     source_replicas: int = 2
-    progress: float = FAULT_PROGRESS
+    is_after_commit: bool = False
     expects_failure: bool = False
 
 
@@ -65,7 +65,9 @@ SCENARIOS = {
     "receiver-restarted": Scenario(lambda targets: restart_node(targets.receiver)),
     "coordinator-restarted": Scenario(lambda targets: restart_node(targets.coordinator)),
     "receiver-lost": Scenario(lambda targets: targets.receiver.kill(wipe=True)),
-    "receiver-lost-after-commit": Scenario(lambda t: t.receiver.kill(wipe=True), progress=2),
+    "receiver-lost-after-commit": Scenario(
+        lambda t: t.receiver.kill(wipe=True), is_after_commit=True
+    ),
     "clusters-cut": Scenario(cut_clusters, expects_failure=True),
     "none-one-replica": Scenario(lambda targets: None, 1),
     "sender-restarted": Scenario(lambda targets: restart_node(targets.sender), 1),
@@ -118,7 +120,11 @@ def restore_platform(platform: shardwire.LocalPlatform) -> None:
 
 
 def run_scenario(
-    platform: shardwire.LocalPlatform, system: ShardwireSystem, oracle: Oracle, scenario: Scenario
+    platform: shardwire.LocalPlatform,
+    system: ShardwireSystem,
+    oracle: Oracle,
+    scenario: Scenario,
+    fault_progress: float,
 ) -> str:
     destination = platform.connect(DESTINATION_CLUSTER)
     is_first = not destination.list_transfers()
@@ -129,7 +135,11 @@ def run_scenario(
     options = {"stall_timeout": FAILURE_STALL_TIMEOUT} if scenario.expects_failure else {}
     start_time = time.monotonic()
     transfer = destination.pull(SOURCE_CLUSTER, SOURCE_ARRAY, name=RESULT_ARRAY, **options)
-    scenario.inject_fault(wait_for_targets(platform, transfer, scenario.progress))
+    scenario.inject_fault(
+        wait_for_targets(
+            platform, transfer, math.inf if scenario.is_after_commit else fault_progress
+        )
+    )
     progress, progress_time = 0.0, time.monotonic()
     while not (status := transfer.get_status()).has_reached("finished"):
         if status.progress > progress:
@@ -165,6 +175,7 @@ def main() -> None:
     parser.add_argument("--nodes", nargs=2, type=int, default=[64, 24])
     parser.add_argument("--gigabytes", type=float, default=6.1)
     parser.add_argument("--link-mbit", type=float, default=10)
+    parser.add_argument("--progress", type=float, default=0.9, help="when the fault occurs")
     arguments = parser.parse_args()
     source_count, destination_count = arguments.nodes
     sizes = {SOURCE_CLUSTER: source_count, DESTINATION_CLUSTER: destination_count}
@@ -185,7 +196,8 @@ def main() -> None:
                 system.load_dataset(directory, dataset, loaded_replicas := scenario.source_replicas)
             system.prepare_run()
             platform.network.set_link_rate(arguments.link_mbit)
-            print(f"{name}: {run_scenario(platform, system, oracle, scenario)}", flush=True)
+            outcome = run_scenario(platform, system, oracle, scenario, arguments.progress)
+            print(f"{name}: {outcome}", flush=True)
 
 
 if __name__ == "__main__":

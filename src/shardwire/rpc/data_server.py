@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -21,7 +22,7 @@ from shardwire.rpc.protocol import (
     decode_msgpack,
     describe_error,
 )
-from shardwire.rpc.sockets import create_listener
+from shardwire.rpc.sockets import create_listener, get_round_trip_seconds
 
 _MAX_UNAUTHENTICATED_MESSAGE_BYTES = 16 << 10
 
@@ -32,6 +33,7 @@ class DataCall:
     payload: memoryview
     # Closed after the reply is sent, so it can keep the memory of `reply_payload` valid.
     resources: ExitStack
+    get_round_trip_seconds: Callable[[], float]
     reply_payload: list[Buffer] = field(default_factory=list)
 
 
@@ -77,7 +79,9 @@ class DataServer:
             try:
                 caller = self._authenticate(connection, frame)
                 request = self._decode_request(frame, caller)
-                call = DataCall(caller, self._receive_payload(reader, resources), resources)
+                payload = self._receive_payload(reader, resources)
+                get_round_trip = partial(get_round_trip_seconds, connection.stream)
+                call = DataCall(caller, payload, resources, get_round_trip)
             except ShardwireError as error:
                 # The caller reads the error only after it has sent its whole payload.
                 reader.discard()

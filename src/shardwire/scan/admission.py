@@ -17,6 +17,7 @@ _OVERCOMMIT_FACTOR = 4
 class _Waiter:
     destination: str
     ticket_id: str
+    slot_share: float
     admitted: threading.Event = field(default_factory=threading.Event)
 
 
@@ -34,8 +35,8 @@ class FairGate:
         self._active: list[_Waiter] = []
 
     @contextmanager
-    def acquire_slot(self, destination: str, ticket_id: str) -> Iterator[None]:
-        waiter = _Waiter(destination, ticket_id)
+    def acquire_slot(self, destination: str, ticket_id: str, share: float = 1.0) -> Iterator[None]:
+        waiter = _Waiter(destination, ticket_id, share)
         with self._lock:
             self._waiting.append(waiter)
             self._admit_waiters()
@@ -55,11 +56,12 @@ class FairGate:
             waiter.admitted.set()
 
     def _choose_waiter(self) -> _Waiter | None:
-        if len(self._active) >= self._slot_count * _OVERCOMMIT_FACTOR:
+        used_slots = sum(waiter.slot_share for waiter in self._active)
+        if used_slots >= self._slot_count * _OVERCOMMIT_FACTOR:
             return None
         destinations = Counter(waiter.destination for waiter in self._active)
         tickets = Counter(waiter.ticket_id for waiter in self._active)
-        has_free_slot = len(self._active) < self._slot_count
+        has_free_slot = used_slots < self._slot_count
         return min(
             (waiter for waiter in self._waiting if has_free_slot or not tickets[waiter.ticket_id]),
             key=lambda waiter: (destinations[waiter.destination], tickets[waiter.ticket_id]),

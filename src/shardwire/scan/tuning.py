@@ -36,6 +36,10 @@ _ROUND_TRIP_SECONDS_PER_FACTOR = 0.012
 MAX_STREAM_FACTOR = 4
 
 
+def compute_stream_factor(round_trip_seconds: float) -> int:
+    return min(1 + int(round_trip_seconds / _ROUND_TRIP_SECONDS_PER_FACTOR), MAX_STREAM_FACTOR)
+
+
 @dataclass(frozen=True, kw_only=True)
 class ChunkSample:
     """The size of one chunk and the wall time of its stages."""
@@ -110,8 +114,7 @@ class LinkTuner:
         self.window_bytes = math.ceil(
             max(wire_rate * window_seconds, _MIN_WINDOW_RATE * round_trip)
         )
-        extra_factor = int(round_trip / _ROUND_TRIP_SECONDS_PER_FACTOR)
-        self.stream_factor = min(1 + extra_factor, MAX_STREAM_FACTOR)
+        self.stream_factor = compute_stream_factor(round_trip)
         self.chunk_bytes = min(
             max(int(stored_rate * chunk_seconds), self._min_chunk_bytes), _MAX_CHUNK_BYTES
         )

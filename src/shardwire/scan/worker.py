@@ -17,6 +17,7 @@ from shardwire.scan.count import ShardCounter
 from shardwire.scan.fetch import compute_chunk_checksum
 from shardwire.scan.selection import Selection
 from shardwire.scan.tickets import verify_object_tag
+from shardwire.scan.tuning import compute_stream_factor
 
 # A small chunk does not queue behind bulk work, and compression would only delay it.
 _SMALL_CHUNK_VALUE_COUNT = 2048
@@ -74,7 +75,9 @@ class Sender:
             call.reply_payload = list(compress_blocks(blocks, effort) if effort else blocks)
             return block_sizes, compute_chunk_checksum(request, checksums), effort
 
-        call.resources.enter_context(self._gate.acquire_slot(ticket.holder, ticket.id))
+        # A distant receiver needs several times the chunks in flight for the same rate.
+        share = 1 / compute_stream_factor(call.get_round_trip_seconds())
+        call.resources.enter_context(self._gate.acquire_slot(ticket.holder, ticket.id, share))
         admission_time = time.monotonic()
         if is_small or call.caller.kind is Access.USER:
             block_sizes, checksum, effort = build_chunk()

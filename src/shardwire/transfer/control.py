@@ -208,7 +208,8 @@ class TransferService:
         context, status = self._context, record.status
         if status.state in FINAL_STATES and not request.wait_seconds:
             return status
-        with suppress(DataUnavailableError):
+        # A pull that the source rejects meanwhile no longer exists on its coordinator.
+        with suppress(DataUnavailableError, InvalidRequestError):
             if context.membership.is_alive(status.coordinator):
                 status = await context.rpc.call_control(
                     context.membership.get_address(status.coordinator),

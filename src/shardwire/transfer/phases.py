@@ -59,6 +59,7 @@ async def plan_transfer(attempt: Attempt) -> None:
     attempt.progress.finish_phase("count")
     runs = list(chain.from_iterable(shard_runs))
     excluded: set[int] = set()
+    has_retried = False
     while True:
         members = exclude_members(context.membership.list_members(), excluded)
         parts = assign_parts(runs, members, attempt.spec.partition)
@@ -68,7 +69,10 @@ async def plan_transfer(attempt: Attempt) -> None:
         attempt.progress.finish_phase("reserve")
         if not unreachable:
             break
-        excluded |= unreachable
+        # If most nodes time out at once, the likelier cause is this node. Ask them once more.
+        if has_retried or len(unreachable) <= len(reservations) // 2:
+            excluded |= unreachable
+        has_retried = True
     total = sum_sizes(runs)
     record = record.update_status(
         state="streaming", row_count=total.row_count, logical_bytes=total.logical_bytes
