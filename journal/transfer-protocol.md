@@ -41,3 +41,11 @@ and the test fails if the ledger omits one chunk per part.
 
 The test of race 5 also passed with the confirmation round disabled. A second test waits for every
 report and uses `replicas=1`, so that recovery after commit cannot hide the defect.
+
+## Probes on a saturated link
+
+A reviewer showed that a stale coordinator, or one without a catalog, still claimed its transfers.
+The probe therefore reads the catalog. With its 0.8 s timeout and a 0.4 s timeout for forwarded
+status calls, a 64 → 24 transfer at 10 Mbit/s then reported no progress until it committed. The
+timeouts are now 3 s and 1.5 s, and a node that is marked dead is not probed. We did not isolate
+which of the two mattered. A restarted coordinator still adds 6.5 s there, against 5 s allowed.
