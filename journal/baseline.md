@@ -10,7 +10,8 @@ At 200 Mbit/s, a scattered 30% of 3 GB took 1.19, 1.11 and 1.24 s, at 52–59% o
 measured commit with encoded blocks, took 0.71, 0.43 and 0.57 s at 8.1–8.4 CPU s/GB. Memory per
 logical GB, with both copies, fell from 2.00 to 0.56.
 
-The runs below are the source of the figures in `docs/performance.md`.
+`c434a3f` alternated with the baseline at 50 Mbit/s and was 1.8 to 2.2 times as fast. Those runs are
+in `docs/performance.md`, and the runs below are the source of its other single-machine figures.
 
 Hardware: one otherwise idle VM, 32 vCPUs (AMD EPYC), 126 GiB, Linux 6.18; all nodes in network namespaces; etcd.
 Each figure lists three runs. Each run is a fresh start with a random seed, one warm-up and one timed, verified transfer per system, alternating with the peers.
