@@ -16,7 +16,7 @@ _RETRY_SECONDS = 0.2
 _TAIL_CHUNK_COUNT = 6
 # Only the owner holds consecutive extents, so only it can coalesce pieces smaller than this.
 _SMALL_PIECE_BYTES = 32 << 10
-# A split repeats the filter and the extent's dictionaries, so a small excess is kept whole.
+# A split repeats the extent's dictionaries, so a small excess is kept whole.
 _SPLIT_FACTOR = 1.5
 # Sending this much costs about ten times the CPU of the TLS handshake that a new holder needs.
 _MIN_OPTIONAL_HOLDER_BYTES = 64 << 20
@@ -47,7 +47,6 @@ class Fetch:
 
     holder: int
     tasks: list[Task]
-    start_time: float
     is_hedged: bool = False
 
     @property
@@ -136,7 +135,7 @@ class ChunkScheduler:
         first = (holder.queue or holder.duplicates).popleft()
         if first.piece.stored_bytes > chunk_bytes * _SPLIT_FACTOR and not first.fetches:
             self._split_task(first, round(first.piece.stored_bytes / chunk_bytes))
-        fetch = Fetch(node, _coalesce_tasks(first, node, chunk_bytes), now)
+        fetch = Fetch(node, _coalesce_tasks(first, node, chunk_bytes))
         holder.fetch_count += 1
         for task in fetch.tasks:
             task.fetches.append(fetch)

@@ -68,9 +68,9 @@ class StreamPool:
             job = min(candidates, key=lambda candidate: counts[candidate][1])
             # Congestion also causes hedges, so they free a stream only once few others run.
             is_window_full = total_count >= stream_count and active_count >= stream_count // 3
-            # Every job gets one stream at once, so a small pull never waits for a bulk one.
             job_active_count, job_total_count = counts[job]
             is_at_memory_limit = total_count >= stream_count * _OVERCOMMIT_FACTOR
+            # Every job gets one stream at once, so a small pull never waits for a bulk one.
             is_blocked = (is_window_full and job_active_count) or (
                 is_at_memory_limit and job_total_count
             )
