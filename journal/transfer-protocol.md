@@ -7,7 +7,7 @@ pull should not pay for that with a long chain of catalog calls.
 
 | Question | Options | Choice and reason |
 |---|---|---|
-| Workers per node | Several processes; one threaded process | One. The allocator, the ledger and the limits on bytes in flight then need no cross-process protocol, and "memory is reused only after every worker has released it" is a reference count. The several-process design was not built. Its absence costs single-link throughput: see `receiver-throughput.md`. |
+| Workers per node | Several processes; one threaded process | One. The allocator, the ledger and the limits on bytes in flight then need no cross-process protocol, and "memory is reused only after every worker has released it" is a reference count. The several-process design was not built. The single process costs single-link throughput: see `receiver-throughput.md`. |
 | Coordinator state | An event-sourced state machine; phases that start from the record | Phases. A takeover is the same code as a first run. The decisions that have many interleavings (chunk scheduling, hedging, tuning, assignment) are pure and have seeded tests. |
 | Receiver protocol | Start and report messages; one idempotent long poll | One poll that carries the whole assignment, so a restarted receiver and a new coordinator need no recovery path. |
 | Reads | Their own path; the transfer's count and chunk requests | Shared. |
