@@ -5,14 +5,14 @@ import math
 import os
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 
 import shardwire
 from benchmarks.concurrency.commands import initialize_client_process
 from benchmarks.dataset import Dataset, create_data_directory, map_shard, write_dataset
-from benchmarks.processes import create_process_pool
+from benchmarks.processes import create_process_pool, read_cpu_seconds
 from benchmarks.shardwire_system import SOURCE_ARRAY, SOURCE_CLUSTER, get_worker_client, stage_shard
 
 logger = logging.getLogger(__name__)
@@ -91,7 +91,24 @@ class Deployment:
         self.row_counts = self._load_arrays()
         for initialization in initializations:
             initialization.result()
+        self.find_processes()
         logger.info("loaded %s", dataset)
+
+    def find_processes(self) -> None:
+        """Record the role and ID of each running process."""
+        self._processes = [("clients", p.submit(os.getpid).result()) for p in self.client_processes]
+        for name in self.clients:
+            for node in self.platform.list_nodes(name):
+                self._processes += zip(("control", "workers"), node.pids, strict=False)
+            self._processes += [("etcd", m.pid) for m in self.platform.get_catalog(name).members]
+
+    def measure_cpu_seconds(self) -> dict[tuple[str, int], float]:
+        """Return the CPU time by role and process ID. Killed processes are omitted."""
+        seconds = {}
+        for role, pid in self._processes:
+            with suppress(OSError):
+                seconds[role, pid] = read_cpu_seconds([pid])
+        return seconds
 
     def _load_arrays(self) -> dict[str, dict[str, int]]:
         """Return the row count of each array that takes commands, by cluster."""

@@ -61,7 +61,8 @@ def format_verdict(is_met: bool) -> str:
 
 
 def format_round(scenario: Scenario, result: Round) -> str:
-    parts = [f"CPU {result.cpu_share:.0%}"]
+    cores = ", ".join(f"{role} {count:.2f}" for role, count in result.busy_cores.items())
+    parts = [f"CPU {result.cpu_share:.0%} (cores: {cores})"]
     if pulls := result.pulls:
         start_time = min(pull.start_time for pull in pulls)
         durations = sorted(pull.end_time - start_time for pull in pulls)

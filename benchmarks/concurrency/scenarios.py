@@ -1,6 +1,7 @@
 """The scenarios, and the runner that combines bulk pulls with open-loop commands."""
 
 import logging
+import os
 import threading
 import time
 from collections.abc import Iterator
@@ -94,6 +95,8 @@ class Round(Struct):
     # The busy share of all cores until the last pull is visible.
     cpu_share: float
     link_bound_seconds: float | None
+    # The mean number of busy cores in the same period, by process role.
+    busy_cores: dict[str, float]
 
     @property
     def pulls(self) -> list[Outcome]:
@@ -101,9 +104,11 @@ class Round(Struct):
 
 
 def read_cpu_ticks() -> tuple[int, int]:
-    """Return the machine's idle and total ticks."""
-    ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
-    return ticks[3] + ticks[4], sum(ticks)
+    """Return the idle and total ticks of the cores that this process may use."""
+    names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    lines = map(str.split, Path("/proc/stat").read_text().splitlines())
+    cores = [list(map(int, fields[1:9])) for fields in lines if fields[0] in names]
+    return sum(ticks[3] + ticks[4] for ticks in cores), sum(map(sum, cores))
 
 
 class ScenarioRunner:
@@ -122,6 +127,7 @@ class ScenarioRunner:
         commands = self._build_pulls(scenario)
         with ThreadPoolExecutor(len(BULK_PULLS)) as pool, self._run_clients(scenario) as outcomes:
             idle_start, total_start = read_cpu_ticks()
+            start_time, cpu_start = time.monotonic(), deployment.measure_cpu_seconds()
             results = pool.map(self._run_command, commands)
             time.sleep(scenario.idle_seconds)
             if scenario.kills_sender:
@@ -129,16 +135,20 @@ class ScenarioRunner:
                 sender.kill()
             pulls = list(results)
             idle_stop, total_stop = read_cpu_ticks()
+            busy_cores = dict.fromkeys((role for role, _ in cpu_start), 0.0)
+            for key, seconds in deployment.measure_cpu_seconds().items():
+                busy_cores[key[0]] += (seconds - cpu_start[key]) / (time.monotonic() - start_time)
             list(pool.map(self._wait_for_replication, pulls))
         logger.info("checking %d answers", len(pulls + outcomes))
         network.set_link_rate(None)
         sender.start()
+        deployment.find_processes()
         bound_seconds = None
         if pulls and not scenario.is_stressed and not any(pull.error for pull in pulls):
             bound_seconds = compute_link_bound(deployment, pulls, self._link_mbit)
         self.checker.check_outcomes(pulls + outcomes)
         cpu_share = 1 - (idle_stop - idle_start) / (total_stop - total_start)
-        return Round(pulls + outcomes, cpu_share, bound_seconds)
+        return Round(pulls + outcomes, cpu_share, bound_seconds, busy_cores)
 
     def _build_pulls(self, scenario: Scenario) -> list[Command]:
         dataset, destinations = self._deployment.dataset, self._deployment.destinations
