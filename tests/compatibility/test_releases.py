@@ -1,0 +1,153 @@
+"""Current nodes start on the stores, state files and catalogs that each release left."""
+
+import dataclasses
+import json
+import shutil
+import sqlite3
+import tarfile
+from contextlib import closing
+
+import msgspec
+import pyarrow as pa
+import pytest
+
+import shardwire
+from shardwire.catalog import decode_record, encode_record
+from shardwire.cluster.members import get_view_path
+from shardwire.cluster.membership import MEMBER_PREFIX
+from tests.compatibility.generate_fixture import (
+    CLUSTERS,
+    FIXTURE_DIRECTORY,
+    list_all_nodes,
+    map_stored_paths,
+)
+from tests.encoding.columns import list_exact_values
+from tests.polling import wait_until
+
+
+@pytest.fixture(scope="module", params=sorted(path.name for path in FIXTURE_DIRECTORY.iterdir()))
+def release_directory(request, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("release")
+    with tarfile.open(FIXTURE_DIRECTORY / request.param) as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)
+        archive.extractall(directory)
+    return directory
+
+
+@pytest.fixture(scope="module")
+def upgraded_platform(release_directory):
+    preload = ["tests.compatibility.unlimited_retention"]
+    with shardwire.LocalPlatform(CLUSTERS, preload=preload) as platform:
+        nodes = list_all_nodes(platform)
+        for node in nodes:
+            node.kill(wipe=True)
+            shutil.rmtree(node.config.state_directory)
+        for name, path in map_stored_paths(platform).items():
+            path.unlink(missing_ok=True)
+            if (release_directory / name).exists():
+                shutil.move(release_directory / name, path)
+        for cluster in CLUSTERS:
+            replace_member_addresses([node.config for node in platform.list_nodes(cluster)])
+        for node in nodes:
+            node.start(wait=False)
+        for node in nodes:
+            node.wait_until_ready()
+        for cluster in CLUSTERS:
+            wait_until_healthy(platform.connect(cluster))
+        yield platform
+
+
+@pytest.fixture(scope="module")
+def records(release_directory):
+    return json.loads((release_directory / "expected" / "records.json").read_text())
+
+
+def replace_member_addresses(configs):
+    """Keep the nodes from contacting the fixture's addresses, which may now be in other use."""
+    with closing(sqlite3.connect(configs[0].catalog.sqlite_path)) as catalog, catalog:
+        for config in configs:
+            key = f"{MEMBER_PREFIX}{config.node}"
+            [[value]] = catalog.execute("SELECT value FROM entries WHERE key = ?", [key])
+            value = encode_record(decode_record(value, dict) | {"address": config.address})
+            catalog.execute("UPDATE entries SET value = ? WHERE key = ?", [value, key])
+    for config in configs:
+        path = get_view_path(config.state_directory)
+        members = decode_record(path.read_bytes(), dict[int, dict])
+        for node, member in members.items():
+            member["address"] = configs[node].address
+        path.write_bytes(encode_record(members))
+
+
+def wait_until_healthy(client):
+    def is_healthy():
+        status = client.get_status()
+        return all(node.is_alive for node in status.nodes) and not status.under_replicated_bytes
+
+    wait_until(is_healthy)
+
+
+def assert_array_equals(client, name, expected):
+    actual = client.read(name).read_all()
+    assert actual.schema.equals(expected.schema, check_metadata=True)
+    for column in expected.column_names:
+        actual_values, expected_values = (
+            [value for chunk in table[column].chunks for value in list_exact_values(chunk)]
+            for table in (actual, expected)
+        )
+        assert actual_values == expected_values, f"{name=}, {column=}"
+
+
+def assert_has_fields(actual, expected):
+    """A later release may add fields, at any depth."""
+    if not isinstance(expected, dict):
+        assert json.loads(msgspec.json.encode(actual)) == expected
+        return
+    fields = msgspec.to_builtins(actual)
+    for name, value in expected.items():
+        assert_has_fields(fields[name], value)
+
+
+@pytest.mark.parametrize(("cluster", "peer"), [("mother", "lab"), ("lab", "mother")])
+def test_arrays_can_be_read_modified_and_pulled(
+    upgraded_platform, release_directory, cluster, peer
+):
+    client, peer_client = map(upgraded_platform.connect, (cluster, peer))
+    paths = sorted((release_directory / "expected" / cluster).iterdir())
+    assert client.list_arrays() == [path.name for path in paths]
+    for path in paths:
+        name, expected = path.name, pa.ipc.open_stream(path).read_all()
+        assert_array_equals(client, name, expected)
+        ids = expected["id"].to_pylist()
+        result = client.query(f"SELECT count(*) AS row_count FROM {name} WHERE id >= 100")
+        assert result["row_count"].to_pylist() == [sum(value >= 100 for value in ids)]
+
+        client.write(name, expected[-5:], mode="append")
+        deleted_count = client.delete(name, where="id < 45")
+        assert deleted_count == sum(value < 45 for value in ids)
+        expected = pa.concat_tables([expected[deleted_count:], expected[-5:]])
+        assert_array_equals(client, name, expected)
+
+        peer_client.pull(cluster, name, name="copy").wait()
+        assert_array_equals(peer_client, "copy", expected)
+        peer_client.drop("copy")
+
+
+def test_transfer_id_returns_its_recorded_result(upgraded_platform, records):
+    lab = upgraded_platform.connect("lab")
+    assert_has_fields(lab.pull(**records["request"]).wait(replicated=True), records["status"])
+    assert records["request"]["transfer_id"] in [transfer.id for transfer in lab.list_transfers()]
+    with pytest.raises(shardwire.TransferConflictError):
+        lab.pull(**records["request"] | {"where": "id = 1"})
+
+
+def test_user_keeps_its_token_ids_and_grants(upgraded_platform, records):
+    mother = upgraded_platform.connect("mother")
+    [user] = (item for item in mother.list_principals() if item.name == "analyst")
+    assert_has_fields(user, records["user"])
+    credentials = dataclasses.replace(
+        upgraded_platform.get_credentials("mother"), token=mother.create_token("analyst")
+    )
+    analyst = upgraded_platform.connect("mother", credentials=credentials)
+    assert analyst.list_arrays() == ["written"]
+    with pytest.raises(shardwire.PermissionDeniedError):
+        analyst.drop("written")
