@@ -13,9 +13,9 @@ from shardwire.cluster.members import Member
 from shardwire.encoding import Block, get_row_count
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, NodeUnreachableError
 from shardwire.model import generate_id
+from shardwire.rpc.buffers import Buffer
 from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.endpoint import Endpoint, Request, Response
-from shardwire.rpc.payload import Buffer
 from shardwire.rpc.suspects import Suspects
 
 # The first attempt is short, to bypass a silent node. Each round doubles it for a busy one.

@@ -8,7 +8,10 @@ from collections.abc import Callable, Sequence
 
 from shardwire.limits import MAX_MESSAGE_BYTES
 from shardwire.rpc import frames
-from shardwire.rpc.payload import Buffer, PayloadReader, send_payload, view_bytes
+from shardwire.rpc.blocking import enable_blocking_calls, transfer_all
+from shardwire.rpc.buffers import Buffer, merge_buffers
+from shardwire.rpc.payload import PayloadReader, send_payload
+from shardwire.rpc.protocol import SERVER_INACTIVITY_TIMEOUT
 from shardwire.rpc.sockets import set_receive_window
 
 
@@ -17,9 +20,16 @@ class Connection:
 
     def __init__(self, stream: ssl.SSLSocket, *, tls: bool) -> None:
         self.stream = stream
+        # The limit on inactivity, in seconds.
+        self.timeout = SERVER_INACTIVITY_TIMEOUT
         self._accepts_plaintext = not tls
         self._sends_plaintext = False
         self._has_window_limit = False
+
+    def perform_handshake(self) -> None:
+        self.stream.settimeout(self.timeout)
+        self.stream.do_handshake()
+        enable_blocking_calls(self.stream)
 
     def limit_receive_window(self, byte_count: int | None) -> None:
         """Bound the bytes that the other end has in flight. None removes the bound."""
@@ -28,28 +38,26 @@ class Connection:
         self._has_window_limit = byte_count is not None
 
     def send_frame(self, name: str, message: object, payload: Sequence[Buffer] = ()) -> None:
-        views = [view_bytes(buffer) for buffer in payload]
+        views = merge_buffers(payload)
         size = sum(map(len, views))
         key = os.urandom(frames.KEY_BYTES) if size and not self._sends_plaintext else b""
-        self.stream.sendall(
-            frames.encode_frame(
-                name,
-                message,
-                payload_size=size,
-                payload_key=key,
-                accepts_plaintext=self._accepts_plaintext,
-            )
+        frame = frames.encode_frame(
+            name,
+            message,
+            payload_size=size,
+            payload_key=key,
+            accepts_plaintext=self._accepts_plaintext,
         )
+        transfer_all(self.stream.write, memoryview(frame), self.timeout)
         if size:
-            send_payload(self.stream, views, key)
+            send_payload(self.stream, views, key, self.timeout)
 
     def wait_until_sent(self) -> None:
-        """Wait until the socket buffer has no unsent bytes, for at most the socket's timeout."""
+        """Wait until the socket buffer has no unsent bytes, for at most `timeout`."""
         poller = select.poll()
         poller.register(self.stream, select.POLLOUT)
-        timeout = self.stream.gettimeout()
         self.stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 1)
-        poller.poll(timeout and timeout * 1000)
+        poller.poll(self.timeout * 1000)
         self.stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 0)
 
     def receive_frame(self, max_message_bytes: int = MAX_MESSAGE_BYTES) -> frames.Frame:
@@ -63,14 +71,16 @@ class Connection:
     def open_payload(
         self, frame: frames.Frame, on_progress: Callable[[int], None] = lambda byte_count: None
     ) -> PayloadReader:
-        return PayloadReader(self.stream, frame.payload_size, frame.payload_key, on_progress)
+        return PayloadReader(
+            self.stream, frame.payload_size, frame.payload_key, on_progress, self.timeout
+        )
 
     def _receive_bytes(self, size: int) -> bytearray:
         content = bytearray(size)
-        unfilled = memoryview(content)
-        while unfilled:
-            count = self.stream.recv_into(unfilled)
-            if not count:
-                raise ConnectionResetError("connection closed")
-            unfilled = unfilled[count:]
+        transfer_all(self._read_record, memoryview(content), self.timeout)
         return content
+
+    def _read_record(self, output: memoryview) -> int:
+        if count := self.stream.recv_into(output):
+            return count
+        raise ConnectionResetError("connection closed")

@@ -9,11 +9,12 @@ from typing import Generic
 
 from shardwire.errors import NodeUnreachableError
 from shardwire.model import NodeAddress
+from shardwire.rpc.buffers import Buffer
 from shardwire.rpc.connection import Connection
 from shardwire.rpc.credentials import Credentials, get_server_name
 from shardwire.rpc.endpoint import Empty, Endpoint, Request, Response
 from shardwire.rpc.frames import Frame, decode_response
-from shardwire.rpc.payload import Buffer, PayloadReader
+from shardwire.rpc.payload import PayloadReader
 from shardwire.rpc.pool import ConnectionPool
 from shardwire.rpc.protocol import AUTHENTICATE, TokenMessage, build_unreachable_error
 from shardwire.rpc.sockets import abort_socket, create_socket, get_round_trip_seconds
@@ -161,7 +162,7 @@ class DataClient:
         while True:
             connection = pooled or self._create_connection(address)
             try:
-                connection.stream.settimeout(max(timeout, _MIN_TIMEOUT))
+                connection.timeout = max(timeout, _MIN_TIMEOUT)
                 handle._attach(connection.stream)
                 if pooled is None:
                     self._connect(connection, address)
@@ -175,12 +176,16 @@ class DataClient:
 
     def _create_connection(self, address: NodeAddress) -> Connection:
         stream = self._credentials.get_client_context(address.cluster).wrap_socket(
-            create_socket(address.host), server_hostname=get_server_name(address.node)
+            create_socket(address.host),
+            server_hostname=get_server_name(address.node),
+            do_handshake_on_connect=False,
         )
         return Connection(stream, tls=self._credentials.tls)
 
     def _connect(self, connection: Connection, address: NodeAddress) -> None:
+        connection.stream.settimeout(connection.timeout)
         connection.stream.connect((address.host, address.data_port))
+        connection.perform_handshake()
         if token := self._credentials.token:
             connection.send_frame(AUTHENTICATE.name, TokenMessage(token))
             decode_response(connection.receive_frame(), Empty)

@@ -11,7 +11,7 @@ from shardwire.rpc.admission import EXPIRY_INTERVAL, ConnectionTable
 from shardwire.rpc.connection import Connection
 from shardwire.rpc.endpoint import Caller
 from shardwire.rpc.node_credentials import NodeCredentials
-from shardwire.rpc.protocol import SERVER_IDLE_TIMEOUT, SERVER_INACTIVITY_TIMEOUT
+from shardwire.rpc.protocol import SERVER_IDLE_TIMEOUT
 from shardwire.rpc.sockets import abort_socket
 
 logger = logging.getLogger(__name__)
@@ -88,7 +88,6 @@ class DataListener:
         except OSError:
             accepted.close()
             return
-        stream.settimeout(SERVER_INACTIVITY_TIMEOUT)
         self._table.add(stream, time.monotonic())
         self._add_idle(AcceptedConnection(stream, tls=self._tls))
 
@@ -107,7 +106,7 @@ class DataListener:
         poller.register(stream, select.POLLIN)
         try:
             if not connection.has_handshake:
-                stream.do_handshake()
+                connection.perform_handshake()
                 connection.has_handshake = True
             while not self._is_closed and self._serve_request(connection):
                 if not stream.pending() and not poller.poll(_LINGER_MILLISECONDS):

@@ -6,15 +6,14 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
-import numpy as np
-
 from shardwire.errors import InvalidRequestError, PermissionDeniedError, ShardwireError
 from shardwire.rpc.admission import ConnectionTable, PayloadBudget
+from shardwire.rpc.buffers import EMPTY_VIEW, Buffer, allocate_view
 from shardwire.rpc.data_listener import AcceptedConnection, DataListener
 from shardwire.rpc.endpoint import Caller, Empty, Endpoint, Request, Response
 from shardwire.rpc.frames import FAILURE, SUCCESS, Frame
 from shardwire.rpc.node_credentials import NodeCredentials
-from shardwire.rpc.payload import Buffer, PayloadReader, view_bytes
+from shardwire.rpc.payload import PayloadReader
 from shardwire.rpc.protocol import (
     AUTHENTICATE,
     TokenMessage,
@@ -121,11 +120,10 @@ class DataServer:
     def _receive_payload(self, reader: PayloadReader, resources: ExitStack) -> memoryview:
         size = reader.remaining_bytes
         if not size:
-            return memoryview(b"")
+            return EMPTY_VIEW
         self._payload_budget.acquire(size)
         resources.callback(self._payload_budget.release, size)
-        # np.empty commits no pages, so a declared size costs memory only as its bytes arrive.
-        payload = view_bytes(np.empty(size, np.uint8))
+        payload = allocate_view(size)
         reader.read_into(payload)
         return payload
 

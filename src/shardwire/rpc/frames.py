@@ -10,7 +10,7 @@ from msgspec import msgpack
 
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, check_limit
-from shardwire.rpc.protocol import PROTOCOL_VERSION, ErrorMessage, check_version, decode_msgpack
+from shardwire.rpc.protocol import ErrorMessage, check_version, decode_msgpack
 
 Response = TypeVar("Response")
 
@@ -19,6 +19,7 @@ SUCCESS = "ok"
 FAILURE = "error"
 
 KEY_BYTES = 32
+FRAME_VERSION = 2
 
 _MAGIC = b"SHWR"
 _PREFIX = struct.Struct("<4sHBBIQ")
@@ -57,7 +58,7 @@ def encode_frame(
     _check_sizes(len(content), MAX_MESSAGE_BYTES, payload_size)
     flags = _HAS_KEY * bool(payload_key) | _ACCEPTS_PLAINTEXT * accepts_plaintext
     prefix = _PREFIX.pack(
-        _MAGIC, PROTOCOL_VERSION, flags, len(encoded_name), len(content), payload_size
+        _MAGIC, FRAME_VERSION, flags, len(encoded_name), len(content), payload_size
     )
     return b"".join((prefix, encoded_name, payload_key, content))
 
@@ -67,7 +68,7 @@ def parse_prefix(content: bytes | bytearray, max_message_bytes: int = MAX_MESSAG
     magic, version, flags, name_size, message_size, payload_size = _PREFIX.unpack(content)
     if magic != _MAGIC:
         raise InvalidRequestError(f"frame starts with {magic!r}, expected {_MAGIC!r}")
-    check_version(str(version))
+    check_version(str(version), FRAME_VERSION)
     if flags & ~(_HAS_KEY | _ACCEPTS_PLAINTEXT):
         raise InvalidRequestError(f"frame has unknown flags {flags:#x}")
     _check_sizes(message_size, max_message_bytes, payload_size)

@@ -8,44 +8,33 @@ reordered, replayed or truncated segment fails. journal/payload-encryption.md ha
 
 import math
 import socket
-import struct
-import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
 from functools import partial
-from typing import Any, TypeAlias
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-# Any C-contiguous object with the buffer protocol. Python 3.11 has no type for it.
-Buffer: TypeAlias = Any
+from shardwire.rpc.blocking import transfer_all
+from shardwire.rpc.buffers import EMPTY_VIEW, Buffer, allocate_view, merge_buffers, split_segments
 
-# Small enough that a segment stays in the L2 cache between the cipher and the socket.
-SEGMENT_BYTES = 256 << 10
+# Most chunks are one segment. NumPy makes a system call for each buffer of 4 MiB or more.
+SEGMENT_BYTES = 4_000_000
 _TAG_BYTES = 16
 _NONCE_BYTES = 12
-_EMPTY = memoryview(b"")
-# A struct timeval. A blocking call returns after this time, so that the caller sees its progress.
-_PROGRESS_INTERVAL = struct.pack("ll", 0, 100_000)
 
 
-def view_bytes(buffer: Buffer) -> memoryview:
-    view = memoryview(buffer)
-    return view.cast("B") if view.nbytes else _EMPTY
-
-
-def send_payload(stream: socket.socket, views: Sequence[memoryview], key: bytes) -> None:
+def send_payload(
+    stream: socket.socket, views: Sequence[memoryview], key: bytes, timeout: float = math.inf
+) -> None:
     """Send the concatenation of `views`, unencrypted if `key` is empty."""
-    with _use_blocking_calls(stream) as timeout:
-        for segment in _encrypt_segments(views, key) if key else _split_segments(views):
-            _transfer_all(partial(socket.socket.send, stream), segment, timeout)
+    for segment in _encrypt_segments(views, key) if key else split_segments(views, SEGMENT_BYTES):
+        transfer_all(partial(socket.socket.send, stream), segment, timeout)
 
 
 def _encrypt_segments(views: Sequence[memoryview], key: bytes) -> Iterator[memoryview]:
     cipher = AESGCM(key)
     scratch = _allocate_scratch(sum(map(len, views)))
-    for index, segment in enumerate(_split_segments(views)):
+    for index, segment in enumerate(split_segments(views, SEGMENT_BYTES)):
         ciphertext = scratch[: len(segment) + _TAG_BYTES]
         cipher.encrypt_into(index.to_bytes(_NONCE_BYTES), segment, None, ciphertext)
         yield ciphertext
@@ -55,22 +44,25 @@ class PayloadReader:
     """Reads one payload. `on_progress` receives the byte count of each socket read."""
 
     def __init__(
-        self, stream: socket.socket, size: int, key: bytes, on_progress: Callable[[int], None]
+        self,
+        stream: socket.socket,
+        size: int,
+        key: bytes,
+        on_progress: Callable[[int], None],
+        timeout: float = math.inf,
     ) -> None:
         self.remaining_bytes = size
         self._stream = stream
         self._on_progress = on_progress
         self._cipher = AESGCM(key) if key else None
         self._segment_index = 0
-        self._timeout = math.inf
-        self._ciphertext = self._plaintext = self._unread = _EMPTY
+        self._timeout = timeout
+        self._ciphertext = self._plaintext = self._unread = EMPTY_VIEW
 
     def read_into(self, *buffers: Buffer) -> None:
         """Fill `buffers` with the next bytes of the payload."""
-        if outputs := list(filter(None, map(view_bytes, buffers))):
-            with _use_blocking_calls(self._stream) as self._timeout:
-                for output in outputs:
-                    self._fill_output(output)
+        for output in merge_buffers(buffers):
+            self._fill_output(output)
 
     def _fill_output(self, output: memoryview) -> None:
         if len(output) > self.remaining_bytes:
@@ -118,7 +110,7 @@ class PayloadReader:
         self._segment_index += 1
 
     def _receive_all(self, output: memoryview) -> None:
-        _transfer_all(self._receive_bytes, output, self._timeout)
+        transfer_all(self._receive_bytes, output, self._timeout)
 
     def _receive_bytes(self, output: memoryview) -> int:
         # The base class reads the TCP stream. OpenSSL has not consumed these bytes, because the
@@ -131,51 +123,4 @@ class PayloadReader:
 
 
 def _allocate_scratch(payload_size: int) -> memoryview:
-    return memoryview(bytearray(min(payload_size, SEGMENT_BYTES) + _TAG_BYTES))
-
-
-@contextmanager
-def _use_blocking_calls(stream: socket.socket) -> Iterator[float]:
-    """Let the kernel wait for a whole segment, and yield the socket's inactivity timeout.
-
-    With Python's own timeouts, a thread polls and reacquires the GIL for every few packets.
-    """
-    timeout = stream.gettimeout()
-    stream.settimeout(None)
-    for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
-        stream.setsockopt(socket.SOL_SOCKET, option, _PROGRESS_INTERVAL)
-    try:
-        yield math.inf if timeout is None else timeout
-    finally:
-        stream.settimeout(timeout)
-
-
-def _transfer_all(call: Callable[[memoryview], int], view: memoryview, timeout: float) -> None:
-    activity_time = time.monotonic()
-    while view:
-        try:
-            view = view[call(view) :]
-            activity_time = time.monotonic()
-        except BlockingIOError:
-            if time.monotonic() - activity_time >= timeout:
-                raise TimeoutError("timed out") from None
-
-
-def _split_segments(views: Sequence[memoryview]) -> Iterator[memoryview]:
-    """Yield SEGMENT_BYTES at a time, copying only the segments that span several views."""
-    pieces: list[memoryview] = []
-    free_bytes = SEGMENT_BYTES
-    for view in views:
-        while view:
-            pieces.append(view[:free_bytes])
-            view = view[free_bytes:]
-            free_bytes -= len(pieces[-1])
-            if not free_bytes:
-                yield _join_views(pieces)
-                pieces, free_bytes = [], SEGMENT_BYTES
-    if pieces:
-        yield _join_views(pieces)
-
-
-def _join_views(views: Sequence[memoryview]) -> memoryview:
-    return views[0] if len(views) == 1 else memoryview(b"".join(views))
+    return allocate_view(min(payload_size, SEGMENT_BYTES) + _TAG_BYTES)

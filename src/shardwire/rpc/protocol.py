@@ -81,10 +81,10 @@ def describe_error(endpoint_name: str, error: Exception) -> ErrorMessage:
     return ErrorMessage(name, message)
 
 
-def check_version(version: str) -> None:
-    if version != str(PROTOCOL_VERSION):
+def check_version(version: str, supported_version: int = PROTOCOL_VERSION) -> None:
+    if version != str(supported_version):
         raise VersionMismatchError(
-            f"received protocol version {version}, but only {PROTOCOL_VERSION} is supported"
+            f"received protocol version {version}, but only {supported_version} is supported"
         )
 
 

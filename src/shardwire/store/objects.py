@@ -22,7 +22,8 @@ BLOCK_ENTRY = struct.Struct("<qqQ")
 DISCARDED_BLOCK: BlockEntry = (-1, 0, 0)
 
 _PACKED_DISCARDED_BLOCK = BLOCK_ENTRY.pack(*DISCARDED_BLOCK)
-_BLOCK_ALIGNMENT = 64
+# Column blocks are whole words, so those of one object are adjacent and travel without a copy.
+_BLOCK_ALIGNMENT = 8
 
 
 def compute_layout(block_sizes: Sequence[int]) -> tuple[list[int], int]:

@@ -1,0 +1,73 @@
+"""Byte views of the buffers that make up a payload.
+
+NumPy is imported on first use, so that commands without a payload start sooner.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, TypeAlias
+
+# Any C-contiguous object with the buffer protocol. Python 3.11 has no type for it.
+Buffer: TypeAlias = Any
+
+EMPTY_VIEW = memoryview(b"")
+# Below this mean size, copying the buffers costs less than comparing their addresses.
+_MIN_MERGED_BYTES = 16 << 10
+
+
+def view_bytes(buffer: Buffer) -> memoryview:
+    view = memoryview(buffer)
+    return view.cast("B") if view.nbytes else EMPTY_VIEW
+
+
+def allocate_view(size: int) -> memoryview:
+    """Return uninitialized bytes, which cost memory only as they are written."""
+    import numpy as np
+
+    return np.empty(size, np.uint8).data
+
+
+def merge_buffers(buffers: Iterable[Buffer]) -> list[memoryview]:
+    """Return one view for each run of adjacent buffers, such as the blocks of a stored object.
+
+    A view is valid only while the caller keeps `buffers` alive.
+    """
+    views = list(filter(None, map(view_bytes, buffers)))
+    if len(views) < 2 or sum(map(len, views)) < len(views) * _MIN_MERGED_BYTES:
+        return views
+    import numpy as np
+
+    first_arrays, sizes, stop_address = [], [], None
+    for view in views:
+        array = np.frombuffer(view, np.uint8)
+        address = array.__array_interface__["data"][0]
+        if address != stop_address:
+            first_arrays.append(array)
+            sizes.append(0)
+        sizes[-1] += len(view)
+        stop_address = address + len(view)
+    return [
+        (
+            first if len(first) == size else np.lib.stride_tricks.as_strided(first, (size,), (1,))
+        ).data
+        for first, size in zip(first_arrays, sizes, strict=True)
+    ]
+
+
+def split_segments(views: Sequence[memoryview], segment_bytes: int) -> Iterator[memoryview]:
+    """Yield `segment_bytes` at a time, copying only the segments that span several views."""
+    pieces: list[memoryview] = []
+    free_bytes = segment_bytes
+    for view in views:
+        while view:
+            pieces.append(view[:free_bytes])
+            view = view[free_bytes:]
+            free_bytes -= len(pieces[-1])
+            if not free_bytes:
+                yield _join_views(pieces)
+                pieces, free_bytes = [], segment_bytes
+    if pieces:
+        yield _join_views(pieces)
+
+
+def _join_views(views: Sequence[memoryview]) -> memoryview:
+    return views[0] if len(views) == 1 else memoryview(b"".join(views))
