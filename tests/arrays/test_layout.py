@@ -72,3 +72,9 @@ def test_split_keeps_rows_and_balances_bytes(values, data_type, batch_size, part
     assert [v for part in parts for batch in part for v in batch["text"].to_pylist()] == values
     assert len(parts) == part_count
     assert all(abs(measure_batches(part) - total_bytes / part_count) <= 24 for part in parts)
+
+
+def test_extents_exceed_12_mib_only_in_shards_with_64_of_them():
+    shard_mebibytes = [96, 192, 768, 1536, 3072, 600_000]
+    sizes = [layout.choose_extent_bytes(size << 20, 11, 0) / (1 << 20) for size in shard_mebibytes]
+    assert sizes == [6, 12, 12, 24, 48, 48]

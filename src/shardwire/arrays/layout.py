@@ -8,18 +8,22 @@ from itertools import accumulate, pairwise
 
 from shardwire.model import Extent, Shard
 
-MAX_EXTENT_ROWS = 131_072
-MAX_EXTENT_BYTES = 12 << 20
+MAX_EXTENT_ROWS = 524_288
+MAX_EXTENT_BYTES = 48 << 20
 # A shard of 16 times this size has an extent for each node of its scatter set.
 MIN_EXTENT_BYTES = 1_900_000
 MAX_SHARDS_PER_NODE = 4
 
 _EXTENTS_PER_SHARD = 16
+# Each extent costs a transfer about 1 ms under the GIL, so a large shard has larger ones.
+_EXTENTS_PER_LARGE_SHARD = 64
+_LARGE_EXTENT_BYTES = 12 << 20
 # Keeps block headers a small share of a wide table.
 _MIN_BLOCK_BYTES = 4096
 # An append rewrites the last shard's manifest, so a shard that is growing stays small.
 _MIN_GROWING_SHARD_BYTES = 16 << 10
 _MAX_GROWING_SHARD_BYTES = 256 << 20
+_SMALL_EXTENT_ROWS = 65_536
 _SMALL_EXTENT_BYTES = 512 << 10
 _MAX_SMALL_EXTENT_RUN = 8
 _MAX_COMPACTIONS_PER_COMMIT = 4
@@ -27,7 +31,8 @@ _MAX_COMPACTIONS_PER_COMMIT = 4
 
 def choose_extent_bytes(shard_bytes: float, column_count: int, min_bytes: int) -> float:
     min_bytes = max(min_bytes, column_count * _MIN_BLOCK_BYTES)
-    return min(max(shard_bytes / _EXTENTS_PER_SHARD, min_bytes), MAX_EXTENT_BYTES)
+    extent_bytes = min(max(shard_bytes / _EXTENTS_PER_SHARD, min_bytes), _LARGE_EXTENT_BYTES)
+    return min(max(shard_bytes / _EXTENTS_PER_LARGE_SHARD, extent_bytes), MAX_EXTENT_BYTES)
 
 
 def partition_sizes(sizes: Sequence[int], part_count: int) -> list[slice]:
@@ -125,4 +130,4 @@ def plan_compaction(extents: Sequence[Extent]) -> list[slice]:
 
 
 def _is_small(row_count: int, logical_bytes: int) -> bool:
-    return row_count < MAX_EXTENT_ROWS // 2 and logical_bytes < _SMALL_EXTENT_BYTES
+    return row_count < _SMALL_EXTENT_ROWS and logical_bytes < _SMALL_EXTENT_BYTES
