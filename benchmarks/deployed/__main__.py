@@ -3,15 +3,17 @@
 import argparse
 import json
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 import shardwire
 from benchmarks.dataset import Dataset, define_dataset
 from benchmarks.deployed.probes import LatencyProbe, summarize_latency
-from benchmarks.deployed.system import DeployedSystem, create_oracle, load_dataset
-from benchmarks.deployed.worker import WorkerPool, add_shared_arguments, get_authentication_key
+from benchmarks.deployed.system import DeployedSystem, create_oracle, load_dataset, measure_sockets
+from benchmarks.deployed.worker import add_shared_arguments, get_authentication_key
+from benchmarks.deployed.worker_pool import WorkerPool, accept_workers
 from benchmarks.oracle import SliceOracle
 from benchmarks.peers.fleet import PEERS, PeerSystem
 from benchmarks.peers.flight_fleet import FlightFleet
@@ -36,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--concurrent-pulls", type=int, default=1)
     add("--probe-latency", action="store_true", help="time commands during Shardwire's pulls")
     add("--output", type=Path, help="append the results to this file too")
+    add("--socket-streams", type=int, nargs="+", default=[], help="plain streams per receiver")
     add("--flight", nargs="+", choices=VARIANTS, default=[], help="variants to compare with")
     add("--flight-sources", nargs="+", default=[], metavar="HOST:PORT")
     add("--flight-destinations", nargs="+", default=[], metavar="HOST:PORT")
@@ -73,6 +76,7 @@ def measure_slice(
     systems: dict[str, DeployedSystem | PeerSystem],
     predicate: Predicate,
     oracle: SliceOracle,
+    measure_streams: Callable[[int], dict],
 ) -> Iterator[dict]:
     sides = ("source", "destination") if arguments.probe_latency else ()
     probes = {side: LatencyProbe(getattr(arguments, side)) for side in sides}
@@ -87,6 +91,8 @@ def measure_slice(
                 intervals.append((start_time, time.monotonic()))
             system.verify_result(oracle)
             yield {"system": name, "run": run_index, "seconds": round(seconds, 3), **details}
+        for count in arguments.socket_streams:
+            yield {"system": f"sockets/{count}", "run": run_index, **measure_streams(count)}
     for side, probe in probes.items():
         yield {"cluster": side, "latency": summarize_latency(probe.collect_samples(), intervals)}
 
@@ -94,7 +100,8 @@ def measure_slice(
 def run_benchmark(arguments: argparse.Namespace) -> Iterator[dict]:
     source, destination = map(shardwire.connect, (arguments.source, arguments.destination))
     key = get_authentication_key(source)
-    with closing(WorkerPool(arguments.listen, arguments.port, key, arguments.workers)) as workers:
+    workers = WorkerPool(accept_workers(arguments.listen, arguments.port, key, arguments.workers))
+    with closing(workers):
         node_counts = [len(client.get_status().nodes) for client in (source, destination)]
         shard_count = arguments.shards or node_counts[0]
         dataset = define_dataset(arguments.table, arguments.gigabytes, shard_count, arguments.seed)
@@ -111,11 +118,12 @@ def run_benchmark(arguments: argparse.Namespace) -> Iterator[dict]:
             arguments.destination, source.cluster, array, workers, arguments.concurrent_pulls
         )
         systems = {"shardwire": system, **load_peers(arguments, dataset)}
+        measure_streams = partial(measure_sockets, workers, source, destination)
         for name in arguments.slice:
             predicate = build_predicate(dataset, name)
             oracle = create_oracle(workers, dataset, predicate)
             yield {"slice": name, "row_count": oracle.row_count, "bytes": oracle.logical_bytes}
-            yield from measure_slice(arguments, systems, predicate, oracle)
+            yield from measure_slice(arguments, systems, predicate, oracle, measure_streams)
 
 
 def main() -> None:

@@ -10,6 +10,8 @@ from contextlib import suppress
 
 BUFFER_BYTES = 1 << 20
 WARM_UP_SECONDS = 2
+DEFAULT_SECONDS = 4
+DEFAULT_PORT = 8817
 
 
 def send_bytes(connection: socket.socket) -> None:
@@ -36,7 +38,9 @@ def receive_bytes(host: str, port: int, start_time: float, stop_time: float) -> 
     return byte_count
 
 
-def measure_rate(hosts: list[str], port: int, seconds: float) -> float:
+def measure_rate(
+    hosts: list[str], port: int = DEFAULT_PORT, seconds: float = DEFAULT_SECONDS
+) -> float:
     start_time = time.monotonic() + WARM_UP_SECONDS
     interval = (start_time, start_time + seconds)
     with ThreadPoolExecutor(len(hosts)) as pool:
@@ -48,9 +52,9 @@ def main() -> None:
     role = parser.add_mutually_exclusive_group(required=True)
     role.add_argument("--listen", metavar="HOST", help="send to every caller, until killed")
     role.add_argument("--sources", nargs="+", metavar="HOST", help="receive from these senders")
-    parser.add_argument("--port", type=int, default=8817)
+    parser.add_argument("--port", type=int, default=DEFAULT_PORT)
     parser.add_argument("--streams", type=int, default=8, help="streams from each source")
-    parser.add_argument("--seconds", type=float, default=4)
+    parser.add_argument("--seconds", type=float, default=DEFAULT_SECONDS)
     arguments = parser.parse_args()
     if arguments.listen:
         serve_streams(arguments.listen, arguments.port)

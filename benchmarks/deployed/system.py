@@ -2,12 +2,19 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
-from itertools import chain
+from itertools import chain, cycle, islice
 
 import shardwire
 from benchmarks.dataset import Dataset
-from benchmarks.deployed.tasks import DigestResult, Digests, DigestSlice, MeasureSlice, StageShard
-from benchmarks.deployed.worker import WorkerPool
+from benchmarks.deployed.tasks import (
+    DigestResult,
+    Digests,
+    DigestSlice,
+    MeasureSlice,
+    ReceiveStreams,
+    StageShard,
+)
+from benchmarks.deployed.worker_pool import WorkerPool
 from benchmarks.oracle import RowRange, SliceOracle
 from benchmarks.shardwire_system import COLLECTION_TIMEOUT, TRANSFER_TIMEOUT, get_used_bytes
 from benchmarks.slices import Predicate, format_where
@@ -37,6 +44,23 @@ def create_oracle(workers: WorkerPool, dataset: Dataset, predicate: Predicate) -
         return list(map(dict, workers.run_tasks(tasks, Digests)))
 
     return SliceOracle(sizes, compute_digests)
+
+
+def list_hosts(client: shardwire.Client) -> list[str]:
+    return sorted({node.address.host for node in client.get_status().nodes if node.is_alive})
+
+
+def measure_sockets(
+    workers: WorkerPool, source: shardwire.Client, destination: shardwire.Client, stream_count: int
+) -> dict[str, object]:
+    """Run stream_count plain streams into each destination host, spread over the source hosts."""
+    senders = cycle(list_hosts(source))
+    tasks = {
+        host: ReceiveStreams(list(islice(senders, stream_count)))
+        for host in list_hosts(destination)
+    }
+    rates = [round(rate / 1e6) for rate in workers.run_on_hosts(tasks, float)]
+    return {"megabytes_per_second": sum(rates), "receiver_megabytes_per_second": sorted(rates)}
 
 
 class DeployedSystem:

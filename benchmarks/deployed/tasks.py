@@ -8,6 +8,7 @@ from msgspec import Struct
 
 import shardwire
 from benchmarks.dataset import Dataset, generate_shard
+from benchmarks.deployed.sockets import measure_rate
 from benchmarks.oracle import RowRange, compute_stream_digests, filter_rows
 from benchmarks.slices import Predicate
 from shardwire.client.staged_write import WriteHandle
@@ -46,7 +47,13 @@ class DigestResult(Struct, tag=True):
     ranges: list[RowRange]
 
 
-Task = StageShard | MeasureSlice | DigestSlice | DigestResult
+class ReceiveStreams(Struct, tag=True):
+    """Return the bytes per second of one plain TCP stream from each entry of `hosts`, together."""
+
+    hosts: list[str]
+
+
+Task = StageShard | MeasureSlice | DigestSlice | DigestResult | ReceiveStreams
 
 
 def generate_slice(dataset: Dataset, index: int, predicate: Predicate) -> Iterator[pa.RecordBatch]:
@@ -68,3 +75,5 @@ def run_task(task: Task, source: shardwire.Client, destination: shardwire.Client
             return compute_stream_digests(generate_slice(dataset, index, predicate), partition)
         case DigestResult(array, index, ranges):
             return compute_stream_digests(destination.read(array, shard=index), ranges)
+        case ReceiveStreams(hosts):
+            return measure_rate(hosts)

@@ -4,20 +4,17 @@ import argparse
 import multiprocessing
 import os
 import time
-from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+import traceback
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
-from multiprocessing.connection import Client, Connection, Listener
-from operator import itemgetter
-from typing import Any
+from multiprocessing.connection import Client, Connection
 
 import pyarrow as pa
 from msgspec import msgpack
 
 import shardwire
 from benchmarks.deployed.tasks import Task, run_task
-
-CONNECT_TIMEOUT = 60
+from benchmarks.deployed.worker_pool import CONNECT_TIMEOUT, HEARTBEAT, HEARTBEAT_INTERVAL_SECONDS
 
 
 def add_shared_arguments(parser: argparse.ArgumentParser) -> None:
@@ -28,39 +25,6 @@ def add_shared_arguments(parser: argparse.ArgumentParser) -> None:
 
 def get_authentication_key(source: shardwire.Client) -> bytes:
     return source.profile.credentials.token.encode()
-
-
-class WorkerPool:
-    """The driver's connections to the worker processes, which exit when these close."""
-
-    def __init__(self, host: str, port: int, key: bytes, worker_count: int):
-        with Listener((host, port), backlog=worker_count, authkey=key) as listener:
-            connections = [listener.accept() for _ in range(worker_count)]
-        # Sorting by process index spreads a short task list over all machines.
-        indexed = [(int(connection.recv_bytes()), connection) for connection in connections]
-        self._connections = [connection for _, connection in sorted(indexed, key=itemgetter(0))]
-
-    def run_tasks(self, tasks: Sequence[Task], result_type: Any) -> list[Any]:
-        results = [None] * len(tasks)
-        worker_count = len(self._connections)
-
-        def run_share(worker_index: int) -> None:
-            connection = self._connections[worker_index]
-            for index in range(worker_index, len(tasks), worker_count):
-                connection.send_bytes(msgpack.encode(tasks[index]))
-                try:
-                    results[index] = msgpack.decode(connection.recv_bytes(), type=result_type)
-                except EOFError:
-                    name = type(tasks[index]).__name__
-                    raise RuntimeError(f"{name} {index} failed; see its worker's output") from None
-
-        with ThreadPoolExecutor(worker_count) as pool:
-            list(pool.map(run_share, range(min(worker_count, len(tasks)))))
-        return results
-
-    def close(self) -> None:
-        for connection in self._connections:
-            connection.close()
 
 
 def connect_driver(host: str, port: int, key: bytes) -> Connection:
@@ -74,15 +38,26 @@ def connect_driver(host: str, port: int, key: bytes) -> Connection:
         time.sleep(0.2)
 
 
+def send_outcome(connection: Connection, future: Future) -> None:
+    while not wait([future], HEARTBEAT_INTERVAL_SECONDS).done:
+        connection.send_bytes(HEARTBEAT)
+    if error := future.exception():
+        outcome = ("".join(traceback.format_exception(error)), None)
+    else:
+        outcome = (None, future.result())
+    connection.send_bytes(msgpack.encode(outcome))
+
+
 def serve_tasks(arguments: argparse.Namespace, process_index: int) -> None:
     pa.set_cpu_count(1)
     source, destination = map(shardwire.connect, (arguments.source, arguments.destination))
     key = get_authentication_key(source)
-    with connect_driver(arguments.driver, arguments.port, key) as connection, suppress(EOFError):
+    connection = connect_driver(arguments.driver, arguments.port, key)
+    with connection, ThreadPoolExecutor(1) as pool, suppress(EOFError):
         connection.send_bytes(str(process_index).encode())
         while True:
             task = msgpack.decode(connection.recv_bytes(), type=Task)
-            connection.send_bytes(msgpack.encode(run_task(task, source, destination)))
+            send_outcome(connection, pool.submit(run_task, task, source, destination))
 
 
 def main() -> int:

@@ -1,14 +1,17 @@
 import json
 import subprocess
 import sys
+from multiprocessing import Pipe
 from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from benchmarks.dataset import define_dataset
+from benchmarks.deployed import worker_pool
 from benchmarks.deployed.system import DeployedSystem, create_oracle, load_dataset
-from benchmarks.deployed.tasks import run_task
+from benchmarks.deployed.tasks import ReceiveStreams, run_task
+from benchmarks.deployed.worker_pool import HEARTBEAT, Worker, WorkerLostError, WorkerPool
 from benchmarks.oracle import WrongResultError
 from benchmarks.processes import REPOSITORY_ROOT, run_processes
 from benchmarks.slices import build_predicate
@@ -56,3 +59,27 @@ def test_verification_detects_one_changed_value(platform, mother, lab):
         system.verify_result(oracle)
     mother.drop(array)
     lab.drop("benchmark_result_0")
+
+
+def test_pool_repeats_the_tasks_of_lost_workers(monkeypatch):
+    monkeypatch.setattr(worker_pool, "HEARTBEAT_TIMEOUT", 0.01)
+    connections, (_silent, disconnected, live) = zip(*(Pipe() for _ in range(3)), strict=True)
+    pool = WorkerPool([Worker("127.0.0.1", *entry) for entry in enumerate(connections)])
+    tasks = [ReceiveStreams([host]) for host in "abc"]
+    disconnected.close()
+    for outcome in [(None, "c"), (None, "a"), (None, "b"), ("ValueError", None)]:
+        live.send_bytes(HEARTBEAT)
+        live.send_bytes(msgspec.msgpack.encode(outcome))
+
+    assert pool.run_tasks(tasks, str) == ["a", "b", "c"]
+    assert [msgspec.msgpack.decode(live.recv_bytes())["hosts"][0] for _ in tasks] == ["c", "a", "b"]
+    with pytest.raises(RuntimeError, match="failed: ValueError"):
+        pool.run_on_hosts({"127.0.0.1": tasks[0]}, str)
+    with pytest.raises(WorkerLostError, match="no worker is left for 3 tasks"):
+        pool.run_tasks(tasks, str)
+
+
+def test_accepting_workers_times_out(monkeypatch):
+    monkeypatch.setattr(worker_pool, "CONNECT_TIMEOUT", 0.01)
+    with pytest.raises(TimeoutError, match="0 of 2 workers connected"):
+        worker_pool.accept_workers("127.0.0.1", 0, b"key", 2)

@@ -1,0 +1,110 @@
+"""The driver's connections to its worker processes."""
+
+import socket
+import sys
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
+from multiprocessing.connection import Connection, answer_challenge, deliver_challenge
+from operator import attrgetter
+from typing import Any
+
+from msgspec import msgpack
+
+from benchmarks.deployed.tasks import Task
+
+CONNECT_TIMEOUT = 60
+HEARTBEAT = b""
+HEARTBEAT_INTERVAL_SECONDS = 1
+HEARTBEAT_TIMEOUT = 20
+
+
+class WorkerLostError(Exception):
+    """A worker disconnected, or sent no heartbeat within the timeout."""
+
+
+@dataclass(frozen=True)
+class Worker:
+    """A worker answers a task with any number of heartbeats, then with (error, result)."""
+
+    ip_address: str
+    process_index: int
+    connection: Connection
+
+    def run_task(self, task: Task, result_type: Any) -> Any:
+        description = f"{type(task).__name__} on {self.ip_address}"
+        message = HEARTBEAT
+        try:
+            self.connection.send_bytes(msgpack.encode(task))
+            while message == HEARTBEAT:
+                if not self.connection.poll(HEARTBEAT_TIMEOUT):
+                    raise TimeoutError(f"no heartbeat for {HEARTBEAT_TIMEOUT} s")
+                message = self.connection.recv_bytes()
+        except (EOFError, OSError) as cause:
+            self.connection.close()
+            print(f"lost the worker of {description}: {cause!r}", file=sys.stderr)
+            raise WorkerLostError(description) from cause
+        error, result = msgpack.decode(message, type=tuple[str | None, result_type | None])
+        if error is not None:
+            raise RuntimeError(f"{description} failed: {error}")
+        return result
+
+
+def accept_workers(host: str, port: int, key: bytes, worker_count: int) -> list[Worker]:
+    workers: list[Worker] = []
+    with socket.create_server((host, port), backlog=worker_count) as listener:
+        listener.settimeout(CONNECT_TIMEOUT)
+        while len(workers) < worker_count:
+            try:
+                stream, (ip_address, _) = listener.accept()
+            except TimeoutError:
+                raise TimeoutError(f"{len(workers)} of {worker_count} workers connected") from None
+            connection = Connection(stream.detach())
+            deliver_challenge(connection, key)
+            answer_challenge(connection, key)
+            workers.append(Worker(ip_address, int(connection.recv_bytes()), connection))
+    return workers
+
+
+class WorkerPool:
+    """The worker processes exit when the pool closes."""
+
+    def __init__(self, workers: Sequence[Worker]):
+        # Sorting by process index spreads a short task list over all machines.
+        self._workers = sorted(workers, key=attrgetter("process_index"))
+
+    def run_tasks(self, tasks: Sequence[Task], result_type: Any) -> list[Any]:
+        """Return the results in order. The remaining workers repeat a lost worker's tasks."""
+        results = {}
+
+        def run_share(worker: Worker, indices: list[int]) -> None:
+            with suppress(WorkerLostError):
+                for index in indices:
+                    results[index] = worker.run_task(tasks[index], result_type)
+
+        while pending := [index for index in range(len(tasks)) if index not in results]:
+            workers = [worker for worker in self._workers if not worker.connection.closed]
+            if not workers:
+                raise WorkerLostError(f"no worker is left for {len(pending)} tasks")
+            shares = [pending[offset :: len(workers)] for offset in range(len(workers))]
+            with ThreadPoolExecutor(len(workers)) as pool:
+                list(pool.map(run_share, workers, shares))
+        return [results[index] for index in range(len(tasks))]
+
+    def run_on_hosts(self, tasks: Mapping[str, Task], result_type: Any) -> list[Any]:
+        """Run all tasks at the same time, each on a worker of the host that is its key."""
+        workers_by_address = {worker.ip_address: worker for worker in self._workers}
+
+        def run_on_host(host: str) -> Any:
+            worker = workers_by_address.get(socket.gethostbyname(host))
+            if worker is None:
+                raise ValueError(f"no worker runs on {host=}")
+            return worker.run_task(tasks[host], result_type)
+
+        with ThreadPoolExecutor(len(tasks)) as pool:
+            return list(pool.map(run_on_host, tasks))
+
+    def close(self) -> None:
+        for worker in self._workers:
+            worker.connection.close()
