@@ -22,7 +22,7 @@ Port = Annotated[int, Meta(ge=1, le=65535)]
 PositiveInt = Annotated[int, Meta(ge=1)]
 
 
-def _count_cores() -> int:
+def count_cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
@@ -82,7 +82,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     # because an idle node then holds its whole budget. Turn it on for a dedicated host, above all
     # a virtual machine. See journal/memory-preallocation.md.
     preallocate: bool = False
-    core_count: Annotated[int, Meta(ge=0)] = field(default_factory=_count_cores)
+    core_count: Annotated[int, Meta(ge=0)] = field(default_factory=count_cores)
     store_directory: str
     state_directory: str
     # False leaves bulk data unencrypted. Every connection still authenticates with TLS.
@@ -131,7 +131,7 @@ def parse_address(cluster: str, address: str) -> NodeAddress:
 def load_config(path: str | Path) -> NodeConfig:
     """Load a node's TOML file. Relative paths in it are relative to its directory."""
     config = _resolve_paths(load_toml(path, NodeConfig), Path(path).absolute().parent)
-    return replace(config, core_count=_count_cores()) if config.core_count == ALL_CORES else config
+    return replace(config, core_count=count_cores()) if config.core_count == ALL_CORES else config
 
 
 def save_config(config: NodeConfig, path: str | Path) -> None:

@@ -1,11 +1,14 @@
 import datetime
+import random
 from decimal import Decimal
 
 import polars as pl
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from shardwire import DataUnavailableError, InvalidRequestError
+from shardwire.files import csv_reader, parquet_reader, writer
 from shardwire.files.csv_reader import BLOCK_BYTES
 from shardwire.files.formats import CsvOptions, infer_format
 from shardwire.files.reader import open_files
@@ -154,3 +157,101 @@ def test_export_of_a_polars_categorical(tmp_path, suffix):
     path = tmp_path / f"categories.{suffix}"
     write_table(pa.table(frame), path)
     assert read_file(path)["kind"].to_pylist() == values
+
+
+@pytest.mark.parametrize(
+    ("data_type", "expected_type"),
+    [
+        (pa.decimal128(5, -2), pa.decimal128(7, 0)),
+        (pa.decimal32(9, -15), pa.decimal128(24, 0)),
+        (pa.decimal64(18, -40), pa.decimal256(58, 0)),
+        (pa.decimal128(38, -38), pa.decimal256(76, 0)),
+        (pa.decimal128(2, 6), pa.decimal128(6, 6)),
+    ],
+)
+def test_parquet_export_widens_a_decimal_with_an_unsupported_scale(
+    tmp_path, data_type, expected_type
+):
+    unscaled = [10**data_type.precision - 1, 1 - 10**data_type.precision, 0]
+    data = b"".join(n.to_bytes(data_type.byte_width, "little", signed=True) for n in unscaled)
+    array = pa.Array.from_buffers(data_type, len(unscaled), [None, pa.py_buffer(data)])
+    write_table(pa.table({"amount": array}), tmp_path / "amounts.parquet")
+    column = read_file(tmp_path / "amounts.parquet")["amount"]
+    expected = [Decimal(f"{value}e{-data_type.scale}") for value in unscaled]
+    assert (column.type, column.to_pylist()) == (expected_type, expected)
+
+
+def test_parquet_export_names_a_decimal_that_has_too_many_digits(tmp_path):
+    table = pa.table({"amount": pa.nulls(1, pa.decimal256(76, -1))})
+    with pytest.raises(InvalidRequestError, match=r"'amount'.*77 digits"):
+        write_table(table, tmp_path / "amounts.parquet")
+
+
+def test_concatenated_row_groups_equal_those_of_a_sequential_writer(tmp_path, monkeypatch):
+    monkeypatch.setattr(writer, "ROW_GROUP_BYTES", 1)
+    events = generate_events(1, 0, 4000)
+    # Thrift encodes lists of 15 or more columns or row groups differently.
+    table = pa.table(events.columns * 2, [f"column_{i}" for i in range(2 * events.num_columns)])
+    path, expected_path = tmp_path / "actual.parquet", tmp_path / "expected.parquet"
+    write_file(table.to_reader(200), path, infer_format(path))
+    pq.write_table(table, expected_path, row_group_size=200)
+    assert path.read_bytes() == expected_path.read_bytes()
+
+
+def test_parquet_parts_are_read_in_row_order(tmp_path, monkeypatch):
+    monkeypatch.setattr(parquet_reader, "_MAX_BATCH_ROWS", 50)
+    table = pa.table(generate_events(1, 0, 3000))
+    paths = [tmp_path / f"{index}.parquet" for index in range(4)]
+    for index, row_group_size in enumerate([7, 1000, 120, 1]):
+        pq.write_table(table.slice(1000 * index, 1000), paths[index], row_group_size)
+    assert open_files(paths, None, CsvOptions()).read_all() == table
+
+
+def test_parquet_batches_are_bounded_by_their_decoded_size(tmp_path, monkeypatch):
+    monkeypatch.setattr(parquet_reader, "_BATCH_BYTES", 100_000)
+    pq.write_table(pa.table({"text": ["x" * 1000] * 5000}), tmp_path / "repeated.parquet")
+    batches = list(open_files([tmp_path / "repeated.parquet"], None, CsvOptions()))
+    assert max(batch.nbytes for batch in batches) < 110_000
+
+
+@pytest.mark.parametrize("line_end", ["\n", "\r\n", "\r"])
+@pytest.mark.parametrize("column_count", [1, 3])
+@pytest.mark.parametrize("rare_value", ["plain", '5" disk', "\ufeffmark"])
+def test_csv_chunks_end_only_between_rows(
+    read_csv, monkeypatch, line_end, column_count, rare_value
+):
+    monkeypatch.setattr(csv_reader, "BLOCK_BYTES", 128)
+    values = {"a": "a", "": None, '"b\n,,\nc"': "b\n,,\nc", '"""\n"': '"\n', rare_value: rare_value}
+    rng = random.Random(0)
+    names = [f"column_{index}" for index in range(column_count)]
+    rows = [rng.choices(list(values), [5, 5, 5, 5, 1], k=column_count) for _ in range(500)]
+    actual = read_csv("".join(",".join(row) + line_end for row in [names, *rows]))
+    assert actual == {name: [values[row[i]] for row in rows] for i, name in enumerate(names)}
+
+
+def test_unclosed_quote_does_not_absorb_the_remaining_rows(read_csv):
+    with pytest.raises(InvalidRequestError, match=r"quote before 'late.*never closed"):
+        read_csv('id,note\n1,ok\n2,"late\n3,ok\n')
+
+
+def test_pandas_index_and_trailing_delimiter_get_a_column_name(read_csv):
+    assert read_csv("a,b,\n1,2,\n") == {"a": [1], "b": [2], "column_3": [None]}
+    actual = read_csv(",a,b\n0,1,2\n", column_types={"column_1": "string"})
+    assert actual == {"column_1": ["0"], "a": [1], "b": [2]}
+
+
+@pytest.mark.parametrize(
+    ("content", "options", "expected_text"),
+    [
+        ("price\n1.5\nn/a\n2\n", {}, "because of 'n/a'; see --null"),
+        ("day\n01/02/2024\n", {}, "because of '01/02/2024'; see --timestamp-format"),
+        ("id, city\n1, Oslo\n", {}, "spaces around its name"),
+        ("price\n1.5\nn/a\n2\n", {"column_types": {"price": "string"}}, None),
+        ("zip,city\n01234,Oslo\n12345,Bonn\n", {}, None),
+    ],
+)
+def test_probably_unintended_text_column_is_reported(
+    read_csv, caplog, content, options, expected_text
+):
+    read_csv(content, **options)
+    assert expected_text in caplog.text if expected_text else not caplog.text

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import argparse
+import logging
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -54,6 +55,8 @@ def register_commands(commands: Commands) -> None:
 def load_files(arguments: argparse.Namespace) -> None:
     from shardwire.files.reader import count_rows, open_files
 
+    # With --json, standard error has only the JSON error.
+    logging.basicConfig(format="shardwire: %(message)s", level="ERROR" if arguments.json else None)
     options = CsvOptions(
         delimiter=arguments.delimiter,
         encoding=arguments.encoding,

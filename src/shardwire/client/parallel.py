@@ -1,7 +1,7 @@
 """Ordered parallel iteration in bounded memory."""
 
 from collections import deque
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import chain, islice
 from typing import TypeVar
@@ -33,3 +33,24 @@ def map_parallel(
             yield pending.popleft().result()
     finally:
         pool.shutdown(wait=False, cancel_futures=True)
+
+
+def prefetch_items(items: Iterable[Item], item_count: int) -> Iterator[Item]:
+    """Start a thread that stays `item_count` items ahead of the returned iterator."""
+    iterator = iter(items)
+    # No task waits for the consumer, so an abandoned iterator cannot block the interpreter's exit.
+    pool = ThreadPoolExecutor(1, "shardwire-prefetch")
+
+    def request_item() -> Future[list[Item]]:
+        return pool.submit(list, islice(iterator, 1))
+
+    def iterate_results() -> Iterator[Item]:
+        try:
+            while result := pending.popleft().result():
+                pending.append(request_item())
+                yield result.pop()
+        finally:
+            pool.shutdown(wait=False, cancel_futures=True)
+
+    pending = deque(request_item() for _ in range(item_count))
+    return iterate_results()

@@ -1,18 +1,24 @@
 """Files as one Arrow stream, read in bounded memory."""
 
-from collections.abc import Iterator, Sequence
+from collections import deque
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from itertools import islice
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from shardwire.config import count_cores
 from shardwire.errors import InvalidRequestError
 from shardwire.files.csv_reader import open_csv
 from shardwire.files.formats import DELIMITERS, CsvOptions, FileFormat, infer_format
+from shardwire.files.parquet_reader import open_parquet
 
-_BATCH_BYTES = 16 << 20
-_MAX_BATCH_ROWS = 131_072
+# Consecutive rows of one file. An open part decodes a bounded number of batches in advance.
+_Part = Iterable[pa.RecordBatch]
+
+_MAX_OPEN_PART_COUNT = 4
 _ARROW_FILE_MAGIC = b"ARROW1"
 
 
@@ -24,20 +30,30 @@ def open_files(
         if not path.is_file():
             raise InvalidRequestError(f"{path} does not exist or is not a regular file")
     with _convert_errors(paths[0]):
-        first_reader = _open_file(paths[0], file_format, csv_options)
-    schema = first_reader.schema
+        first_file = _open_file(paths[0], file_format, csv_options)
+    schema = first_file[0]
 
-    def read_batches() -> Iterator[pa.RecordBatch]:
+    def open_parts() -> Iterator[tuple[Path, _Part]]:
         for index, path in enumerate(paths):
             with _convert_errors(path):
-                reader = _open_file(path, file_format, csv_options) if index else first_reader
-                if reader.schema != schema:
+                actual, parts = _open_file(path, file_format, csv_options) if index else first_file
+                if actual != schema:
                     raise InvalidRequestError(
-                        f"{path} has columns ({_format_schema(reader.schema)}), "
+                        f"{path} has columns ({_format_schema(actual)}), "
                         f"but {paths[0]} has ({_format_schema(schema)})"
                     )
-                yield from reader
+                yield from ((path, part) for part in parts)
 
+    def read_batches() -> Iterator[pa.RecordBatch]:
+        while window:
+            path, part = window.popleft()
+            with _convert_errors(path):
+                yield from part
+            window.extend(islice(unopened_parts, 1))
+
+    unopened_parts = open_parts()
+    # Decoding starts now, and so overlaps the caller's imports and connection set-up.
+    window = deque(islice(unopened_parts, min(count_cores(), _MAX_OPEN_PART_COUNT)))
     return pa.RecordBatchReader.from_batches(schema, read_batches())
 
 
@@ -54,23 +70,15 @@ def count_rows(paths: Sequence[Path], file_format: FileFormat | None) -> int | N
 
 def _open_file(
     path: Path, file_format: FileFormat | None, csv_options: CsvOptions
-) -> pa.RecordBatchReader:
+) -> tuple[pa.Schema, Iterable[_Part]]:
     file_format = file_format or infer_format(path)
+    if file_format == FileFormat.PARQUET:
+        return open_parquet(path)
     if file_format in DELIMITERS:
-        return open_csv(path, DELIMITERS[file_format], csv_options)
-    return _open_parquet(path) if file_format == FileFormat.PARQUET else _open_arrow(path)
-
-
-def _open_parquet(path: Path) -> pa.RecordBatchReader:
-    # pre_buffer would keep every row group that has been read in memory.
-    file = pq.ParquetFile(path, buffer_size=1 << 20, pre_buffer=False)
-    row_groups = map(file.metadata.row_group, range(file.num_row_groups))
-    row_bytes = max(
-        (group.total_byte_size // group.num_rows for group in row_groups if group.num_rows),
-        default=0,
-    )
-    batch_rows = min(_MAX_BATCH_ROWS, _BATCH_BYTES // (row_bytes + 1) + 1)
-    return pa.RecordBatchReader.from_batches(file.schema_arrow, file.iter_batches(batch_rows))
+        schema, batches = open_csv(path, DELIMITERS[file_format], csv_options)
+        return schema, [batches]
+    reader = _open_arrow(path)
+    return reader.schema, [reader]
 
 
 def _open_arrow(path: Path) -> pa.RecordBatchReader:

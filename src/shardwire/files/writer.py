@@ -5,16 +5,21 @@ import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 from pyarrow import csv
 
+from shardwire.client.parallel import map_parallel
+from shardwire.config import count_cores
 from shardwire.errors import InvalidRequestError
 from shardwire.files.formats import COMPRESSION_CODECS, DELIMITERS, FileFormat
+from shardwire.files.parquet_concatenation import concatenate_parquet, serialize_parquet
 
-_ROW_GROUP_BYTES = 64 << 20
+# Each thread holds one row group or batch.
+_MAX_THREAD_COUNT = 12
+ROW_GROUP_BYTES = 32 << 20
+_MAX_DECIMAL128_PRECISION = 38
+_MAX_DECIMAL256_PRECISION = 76
 _VIEW_REPLACEMENTS = {pa.string_view(): pa.string(), pa.binary_view(): pa.binary()}
 
 
@@ -22,15 +27,18 @@ def write_file(reader: pa.RecordBatchReader, path: Path | None, file_format: Fil
     """Write to `path`, or to standard output if it is None. A failure leaves `path` unchanged."""
     fields = [field.with_type(_replace_view_dictionary(field.type)) for field in reader.schema]
     decodable_schema = pa.schema(fields)
-    fields = [field.with_type(_get_output_type(field.type, file_format)) for field in fields]
+    fields = [field.with_type(_get_output_type(field, file_format)) for field in fields]
     schema = pa.schema(fields, reader.schema.metadata)
-    group_bytes = _ROW_GROUP_BYTES if file_format == FileFormat.PARQUET else 0
+    group_bytes = ROW_GROUP_BYTES if file_format == FileFormat.PARQUET else 0
+    tables = (
+        table if table.schema == schema else table.cast(decodable_schema).cast(schema)
+        for table in _group_batches(reader, group_bytes)
+        # Only the stream format can store the dictionaries of an empty batch.
+        if table.num_rows or file_format == FileFormat.ARROW_STREAM
+    )
     try:
-        with _open_output(path) as sink, _create_writer(sink, schema, file_format) as writer:
-            for table in _group_batches(reader, group_bytes):
-                if table.schema != schema:
-                    table = table.cast(decodable_schema).cast(schema)
-                writer.write_table(table)
+        with _open_output(path) as sink:
+            _write_tables(tables, schema, sink, file_format)
     except pa.ArrowException as error:
         raise InvalidRequestError(f"cannot write the format {file_format}: {error}") from None
 
@@ -43,7 +51,10 @@ def _replace_view_dictionary(data_type: pa.DataType) -> pa.DataType:
     return data_type
 
 
-def _get_output_type(data_type: pa.DataType, file_format: FileFormat) -> pa.DataType:
+def _get_output_type(field: pa.Field, file_format: FileFormat) -> pa.DataType:
+    data_type = field.type
+    if file_format == FileFormat.PARQUET and pa.types.is_decimal(data_type):
+        return _get_parquet_decimal_type(field)
     if file_format in (FileFormat.PARQUET, FileFormat.ARROW_STREAM):
         return data_type
     # The Arrow file format cannot hold a different dictionary for each batch.
@@ -54,17 +65,41 @@ def _get_output_type(data_type: pa.DataType, file_format: FileFormat) -> pa.Data
     return data_type
 
 
-def _create_writer(sink: pa.NativeFile, schema: pa.Schema, file_format: FileFormat) -> Any:
-    match file_format:
-        case FileFormat.PARQUET:
-            return pq.ParquetWriter(sink, schema)
-        case FileFormat.ARROW:
-            return pa.ipc.new_file(sink, schema)
-        case FileFormat.ARROW_STREAM:
-            return pa.ipc.new_stream(sink, schema)
-        case _:
-            options = csv.WriteOptions(delimiter=DELIMITERS[file_format])
-            return csv.CSVWriter(sink, schema, write_options=options)
+def _get_parquet_decimal_type(field: pa.Field) -> pa.DataType:
+    """Return a type that holds the same values with a scale from 0 to its precision."""
+    precision, scale = field.type.precision, field.type.scale
+    if 0 <= scale <= precision:
+        return field.type
+    precision, scale = (precision - scale, 0) if scale < 0 else (scale, scale)
+    if precision > _MAX_DECIMAL256_PRECISION:
+        raise InvalidRequestError(
+            f"column {field.name!r} of type {field.type} needs {precision} digits in Parquet, "
+            f"above the limit of {_MAX_DECIMAL256_PRECISION}: export it to an Arrow file"
+        )
+    create_type = pa.decimal128 if precision <= _MAX_DECIMAL128_PRECISION else pa.decimal256
+    return create_type(precision, scale)
+
+
+def _write_tables(
+    tables: Iterator[pa.Table], schema: pa.Schema, sink: pa.NativeFile, file_format: FileFormat
+) -> None:
+    def serialize_csv(table: pa.Table, include_header: bool = False) -> pa.Buffer:
+        stream = pa.BufferOutputStream()
+        options = csv.WriteOptions(include_header=include_header, delimiter=DELIMITERS[file_format])
+        csv.write_csv(table, stream, options)
+        return stream.getvalue()
+
+    thread_count = min(count_cores(), _MAX_THREAD_COUNT)
+    if file_format == FileFormat.PARQUET:
+        concatenate_parquet(map_parallel(serialize_parquet, tables, thread_count), schema, sink)
+    elif file_format in DELIMITERS:
+        sink.write(serialize_csv(pa.Table.from_batches([], schema), include_header=True))
+        sink.writelines(map_parallel(serialize_csv, tables, thread_count))
+    else:
+        create_writer = pa.ipc.new_file if file_format == FileFormat.ARROW else pa.ipc.new_stream
+        with create_writer(sink, schema) as writer:
+            for table in tables:
+                writer.write_table(table)
 
 
 def _group_batches(reader: pa.RecordBatchReader, group_bytes: int) -> Iterator[pa.Table]:

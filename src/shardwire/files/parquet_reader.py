@@ -1,0 +1,59 @@
+"""Parquet input, divided into parts that separate threads decode."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from shardwire.client.parallel import prefetch_items
+
+_BATCH_BYTES = 16 << 20
+_MAX_BATCH_ROWS = 131_072
+_SAMPLE_ROW_COUNT = 256
+_PREFETCHED_BATCH_COUNT = 5
+
+
+def open_parquet(path: Path) -> tuple[pa.Schema, Iterator[Iterator[pa.RecordBatch]]]:
+    """Return the schema and the parts in row order. A part starts decoding when it is yielded."""
+    metadata = pq.read_metadata(path)
+
+    def open_file() -> pq.ParquetFile:
+        # pre_buffer would keep every row group that has been read in memory.
+        return pq.ParquetFile(path, metadata=metadata, buffer_size=1 << 20, pre_buffer=False)
+
+    def iterate_parts() -> Iterator[Iterator[pa.RecordBatch]]:
+        batch_rows = _choose_batch_rows(open_file())
+        for indices in _coalesce_row_groups(metadata, batch_rows):
+            batches = open_file().iter_batches(batch_rows, indices)
+            yield prefetch_items(batches, _PREFETCHED_BATCH_COUNT)
+
+    return open_file().schema_arrow, iterate_parts()
+
+
+def _choose_batch_rows(file: pq.ParquetFile) -> int:
+    row_groups = map(file.metadata.row_group, range(file.num_row_groups))
+    row_bytes = max(
+        (group.total_byte_size // group.num_rows for group in row_groups if group.num_rows),
+        default=0,
+    )
+    # The metadata has encoded sizes, which runs and dictionaries make far smaller than decoded.
+    sample_row_count = min(_SAMPLE_ROW_COUNT, _count_batch_rows(row_bytes))
+    if sample := next(file.iter_batches(sample_row_count), None):
+        # A dictionary does not grow with the row count.
+        sample_bytes = sum(getattr(column, "indices", column).nbytes for column in sample.columns)
+        row_bytes = max(row_bytes, sample_bytes // sample.num_rows)
+    return _count_batch_rows(row_bytes)
+
+
+def _count_batch_rows(row_bytes: int) -> int:
+    return min(_MAX_BATCH_ROWS, _BATCH_BYTES // (row_bytes + 1) + 1)
+
+
+def _coalesce_row_groups(metadata: pq.FileMetaData, min_row_count: int) -> Iterator[range]:
+    start = row_count = 0
+    for stop in range(1, metadata.num_row_groups + 1):
+        row_count += metadata.row_group(stop - 1).num_rows
+        if row_count >= min_row_count or stop == metadata.num_row_groups:
+            yield range(start, stop)
+            start, row_count = stop, 0
