@@ -1,6 +1,7 @@
 """Entry point of the `shardwire` command and of `python -m shardwire`."""
 
 import gc
+import io
 import os
 import sys
 from typing import NoReturn
@@ -19,6 +20,9 @@ def run_process() -> NoReturn:
     if sys.argv[1:2] in (["load"], ["export"]):
         sys.modules.update(dict.fromkeys(_UNUSED_MODULES))  # type: ignore[arg-type]
         gc.set_threshold(_COLLECTION_THRESHOLD)
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        # The locale's encoding may lack characters of names and values.
+        sys.stdout.reconfigure(errors="backslashreplace")
     exit_code = main()
     # The interpreter would traverse every imported object on exit.
     gc.freeze()

@@ -17,7 +17,7 @@ Document = TypeVar("Document", bound=Struct)
 
 def load_toml(path: str | Path, document_type: type[Document]) -> Document:
     try:
-        table = tomllib.loads(Path(path).read_text(encoding="utf-8"))
+        table = tomllib.loads(Path(path).read_text(encoding="utf-8-sig"))
         _reject_unknown_keys(table, inspect.type_info(document_type))
         return msgspec.convert(table, document_type)
     except OSError as error:
@@ -38,7 +38,7 @@ def _remove_nulls(value: Any) -> Any:
 
 
 def _reject_unknown_keys(value: object, expected: inspect.Type) -> None:
-    if isinstance(expected, inspect.StructType) and isinstance(value, dict):
+    if isinstance(expected, inspect.StructType | inspect.DataclassType) and isinstance(value, dict):
         field_types = {field.encode_name: field.type for field in expected.fields}
         for key, item in value.items():
             if key not in field_types:

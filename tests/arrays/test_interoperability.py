@@ -108,3 +108,11 @@ def test_numpy_and_pandas_values_as_arguments(mother, lab, array_name):
 
     assert lab.describe(array_name).replicas == 1
     assert lab.read(array_name, columns=np.array(["id"])).read_all().to_pydict() == {"id": [1, 2]}
+
+
+@pytest.mark.parametrize("row_count", [0, 2])
+def test_pandas_result_without_rows_keeps_its_categories(mother, array_name, row_count):
+    sizes = pd.Categorical(["large", "small"], ["small", "medium", "large"], ordered=True)
+    frame = pd.DataFrame({"id": [1, 2], "size": sizes})
+    mother.write(array_name, frame[:row_count])
+    pd.testing.assert_frame_equal(mother.read(array_name, where="id > 2").read_pandas(), frame[:0])

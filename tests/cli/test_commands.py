@@ -175,3 +175,10 @@ def test_demo_verifies_its_slice(capsys):
     result = json.loads(capsys.readouterr().out)
     assert result["transfer"]["state"] == "committed"
     assert len(result["query"]) == 5
+
+
+def test_output_escapes_characters_that_the_locale_lacks(platform, lab, array_name, monkeypatch):
+    lab.write(f"{array_name}_köln", {"id": [1]})
+    monkeypatch.setenv("PYTHONIOENCODING", "ascii")
+    output = run_process("ls", "-p", platform.get_profile_path("lab")).stdout
+    assert rf"{array_name}_k\xf6ln" in output.split()

@@ -95,10 +95,12 @@ def test_calls_use_the_callers_credentials(gateway, info, lab, array_name):
 
 
 def test_invalid_requests_name_their_cause(gateway, options):
-    with pytest.raises(KeyError, match="absent"):
+    with pytest.raises(KeyError, match="absent") as not_found:
         gateway.get_flight_info(flight.FlightDescriptor.for_path("absent"), options)
-    with pytest.raises(pa.ArrowInvalid, match="invalid ShardTicket"):
+    with pytest.raises(pa.ArrowInvalid, match="invalid ShardTicket") as invalid:
         gateway.do_get(flight.Ticket(b"{}"), options).read_all()
+    for error in (not_found.value, invalid.value):
+        assert "Traceback" not in str(error) and "flight_gateway.py" not in str(error)
 
 
 def test_gateway_serves_over_tls(platform, options, info, tmp_path):

@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import sys
 from functools import partial
 from pathlib import Path
 
@@ -96,6 +97,8 @@ def serve_flight(arguments: argparse.Namespace) -> None:
         )
     from shardwire.flight_gateway import FlightGateway
 
+    # pyarrow sends the caller the formatted exception of a not-found or invalid request.
+    sys.tracebacklimit = 0
     key_pair = tuple(path.read_bytes() for path in arguments.tls) if arguments.tls else None
     profile = load_profile(arguments.profile)
     with FlightGateway(profile, arguments.host, arguments.port, key_pair) as gateway:

@@ -3,8 +3,10 @@
 A change is in effect on every node when its call returns.
 """
 
+from shardwire.client.arguments import build_message, convert_argument
 from shardwire.client.session import Session
 from shardwire.errors import InvalidRequestError
+from shardwire.limits import validate_name
 from shardwire.model import generate_id
 from shardwire.rpc.endpoint import Empty, Endpoint
 from shardwire.security import messages
@@ -43,7 +45,7 @@ class AdminCommands:
         cluster: str | None = None,
     ) -> None:
         """Grant a user or a trusted cluster access. `pattern` is a name, or a prefix and "*"."""
-        request = _build_grant_request(Grant(permission, pattern), user, cluster)
+        request = _build_grant_request(permission, pattern, user, cluster)
         self._session.control.call(messages.GRANT_ACCESS, request, is_mutation=True)
 
     def revoke_access(
@@ -55,7 +57,7 @@ class AdminCommands:
         cluster: str | None = None,
     ) -> None:
         """Remove the grant that has exactly this permission and pattern."""
-        request = _build_grant_request(Grant(permission, pattern), user, cluster)
+        request = _build_grant_request(permission, pattern, user, cluster)
         self._session.control.call(messages.REVOKE_ACCESS, request, is_mutation=True)
 
     def list_principals(self) -> list[PrincipalInfo]:
@@ -66,17 +68,21 @@ class AdminCommands:
         self, *, array: str | None = None, name: str | None = None, limit: int = 100
     ) -> AuditReport:
         """Return the latest events of all nodes. `name` selects one user or cluster."""
-        request = messages.AuditRequest(array, name, limit)
+        request = build_message(messages.AuditRequest, array=array, name=name, limit=limit)
         return self._session.control.call(messages.READ_AUDIT_LOG, request)
 
     def _add_token(self, endpoint: Endpoint[TokenRequest, Empty], user: str) -> str:
+        validate_name("user", user)
         token = generate_token(user)
         request = TokenRequest(generate_id(), user, hash_token(token))
         self._session.control.call(endpoint, request, is_mutation=True)
         return token
 
 
-def _build_grant_request(grant: Grant, user: str | None, cluster: str | None) -> GrantRequest:
+def _build_grant_request(
+    permission: Permission, pattern: str, user: str | None, cluster: str | None
+) -> GrantRequest:
+    grant = Grant(permission, convert_argument("pattern", pattern, str))
     if user is not None and cluster is None:
         return GrantRequest(generate_id(), "user", user, grant)
     if cluster is not None and user is None:

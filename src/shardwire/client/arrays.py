@@ -5,12 +5,12 @@ The modules that need pyarrow are imported on first use, so metadata commands st
 
 from __future__ import annotations
 
-import operator
 from collections.abc import Iterable, Sequence
 from typing import TYPE_CHECKING, Any
 
 from shardwire.arrays import messages
 from shardwire.arrays.messages import ArrayRequest, MutationRequest, OpenReadRequest, WriteMode
+from shardwire.client.arguments import convert_argument, require_instance
 from shardwire.client.session import Session
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import validate_name
@@ -39,7 +39,7 @@ class ArrayCommands:
         """
         from shardwire.client.writing import write_array
 
-        write_array(self._session, name, data, mode, replicas)
+        write_array(self._session, name, data, mode, _convert_replicas(replicas))
 
     def write_shards(
         self,
@@ -52,7 +52,7 @@ class ArrayCommands:
         """Like `write`, with one table or stream for each node, in row order."""
         from shardwire.client.writing import write_shards
 
-        write_shards(self._session, name, shards, mode, replicas)
+        write_shards(self._session, name, shards, mode, _convert_replicas(replicas))
 
     def begin_write(
         self,
@@ -64,14 +64,22 @@ class ArrayCommands:
         replicas: int | None = None,
     ) -> StagedWrite:
         """Open an atomic write whose `shard_count` shards any number of processes can stage."""
+        import pyarrow as pa
+
         from shardwire.client.staged_write import StagedWrite
 
-        return StagedWrite(self._session, name, schema, shard_count, mode, replicas)
+        require_instance("schema", schema, pa.Schema)
+        shard_count = convert_argument("shard_count", shard_count, int)
+        return StagedWrite(
+            self._session, name, schema, shard_count, mode, _convert_replicas(replicas)
+        )
 
     def stage_shard(self, handle: WriteHandle, index: int, data: Any) -> ShardResult:
         """Store shard `index` of an open write. Pass the result to `StagedWrite.commit`."""
-        from shardwire.client.staged_write import stage_shard
+        from shardwire.client.staged_write import WriteHandle, stage_shard
 
+        require_instance("handle", handle, WriteHandle)
+        index = convert_argument("index", index, int)
         return stage_shard(self._session, handle, index, data)
 
     def read(
@@ -94,9 +102,15 @@ class ArrayCommands:
         validate_name("array", name)
         if isinstance(columns, str):
             raise InvalidRequestError(f"columns must be a list of names, not the str {columns!r}")
-        names = None if columns is None else list(columns)
-        index = None if shard is None else operator.index(shard)
-        return open_reader(self._session, OpenReadRequest(name, names, where, version, index))
+        names = list(columns) if isinstance(columns, Iterable) else columns
+        request = OpenReadRequest(
+            name,
+            convert_argument("columns", names, list[str] | None),
+            convert_argument("where", where, str | None),
+            convert_argument("version", version, str | None),
+            convert_argument("shard", shard, int | None),
+        )
+        return open_reader(self._session, request)
 
     def describe(self, name: str) -> ArrayDescription:
         from shardwire.client.description import describe_version
@@ -113,3 +127,7 @@ class ArrayCommands:
         """Remove the name. Running reads and transfers keep the version that they started on."""
         request = MutationRequest(name, self._session.open_intent(name))
         self._session.commit_intent(messages.DROP_ARRAY, request)
+
+
+def _convert_replicas(replicas: object) -> int | None:
+    return None if replicas is None else int(convert_argument("replicas", replicas, int))

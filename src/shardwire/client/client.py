@@ -1,10 +1,11 @@
 """The public client, assembled from one class per group of commands."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Self
 
 from shardwire.client.admin import AdminCommands
+from shardwire.client.arguments import Timeout, convert_argument, require_instance
 from shardwire.client.arrays import ArrayCommands
 from shardwire.client.cluster import ClusterCommands
 from shardwire.client.profiles import Profile, load_profile
@@ -12,7 +13,6 @@ from shardwire.client.query import QueryCommands
 from shardwire.client.session import Session
 from shardwire.client.transfers import TransferCommands
 from shardwire.config import parse_address
-from shardwire.errors import InvalidRequestError
 from shardwire.rpc.credentials import ClientCredentials
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
@@ -22,8 +22,7 @@ class Client(ArrayCommands, QueryCommands, TransferCommands, ClusterCommands, Ad
     """A thread-safe client of one cluster. A pickled client contains its credentials."""
 
     def __init__(self, profile: Profile, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> None:
-        if not timeout > 0:
-            raise InvalidRequestError(f"timeout={timeout} must be positive")
+        timeout = convert_argument("timeout", timeout, Timeout)
         self.profile = profile
         self.cluster = profile.credentials.cluster
         addresses = [parse_address(self.cluster, address) for address in profile.addresses]
@@ -61,8 +60,12 @@ def connect(
         credentials: The cluster's name and CA certificate, and the user's token.
         timeout: Seconds for which a call may make no progress.
     """
-    if addresses is None or credentials is None:
+    require_instance("profile", profile, str, Path, type(None))
+    require_instance("credentials", credentials, ClientCredentials, type(None))
+    if isinstance(addresses, Iterable):
+        addresses = [addresses] if isinstance(addresses, str) else list(addresses)
+    seeds = convert_argument("addresses", addresses, tuple[str, ...] | None)
+    if seeds is None or credentials is None:
         saved = load_profile(profile)
-        addresses, credentials = addresses or saved.addresses, credentials or saved.credentials
-    seeds = (addresses,) if isinstance(addresses, str) else tuple(addresses)
+        seeds, credentials = seeds or saved.addresses, credentials or saved.credentials
     return Client(Profile(seeds, credentials), timeout)

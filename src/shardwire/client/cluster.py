@@ -2,6 +2,7 @@
 
 import time
 
+from shardwire.client.arguments import Timeout, convert_argument
 from shardwire.client.session import Session
 from shardwire.cluster import messages
 from shardwire.cluster.messages import (
@@ -30,7 +31,7 @@ class ClusterCommands:
         Raises:
             TimeoutError: Data remains after `timeout` seconds. The drain continues.
         """
-        deadline = time.monotonic() + timeout
+        deadline = time.monotonic() + convert_argument("timeout", timeout, float)
         control = self._session.control
         while arrays := control.call(messages.DRAIN_NODE, DrainRequest(node)).remaining_arrays:
             if time.monotonic() >= deadline:
@@ -57,6 +58,7 @@ class ClusterCommands:
             DataUnavailableError: The result could be stale, and `force` is False.
             InvalidRequestError: The catalog is intact.
         """
+        timeout = convert_argument("timeout", timeout, Timeout)
         request = RecoveryRequest(generate_id(), force, dry_run)
         return self._session.control.call(
             messages.RECOVER_CATALOG, request, timeout=timeout, is_mutation=not dry_run

@@ -61,6 +61,13 @@ class DictionaryRestorer:
             for index, encoded in _iterate_recorded(schema)
         }
 
+    def list_empty_batches(self, schema: pa.Schema) -> list[pa.RecordBatch]:
+        """Return the batches of a result without rows: one if it has dictionaries to carry."""
+        if not any(map(len, self._dictionaries.values())):
+            return []
+        columns = [pa.nulls(0, data_type) for data_type in schema.types]
+        return [self.restore_batch(pa.record_batch(columns, schema=schema))]
+
     def restore_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
         """Recode to the recorded dictionaries, followed by any values that they lack."""
         for index, recorded in self._dictionaries.items():

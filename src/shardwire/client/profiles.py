@@ -19,6 +19,9 @@ class Profile(Struct, frozen=True):
     addresses: tuple[str, ...]
     credentials: ClientCredentials
 
+    def __post_init__(self) -> None:
+        validate_name("cluster", self.credentials.cluster)
+
 
 def get_profile_directory() -> Path:
     config_home = os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config"

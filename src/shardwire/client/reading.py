@@ -155,12 +155,14 @@ class _Scan:
         self._may_have_split = False
 
     def iterate_batches(self) -> Generator[pa.RecordBatch, None, None]:
-        progress_time = time.monotonic()
+        progress_time, is_empty = time.monotonic(), True
         while True:
             try:
                 for batch in self._resume_batches():
                     yield batch
-                    self._failure_count, progress_time = 0, time.monotonic()
+                    self._failure_count, progress_time, is_empty = 0, time.monotonic(), False
+                if is_empty:
+                    yield from self._restorer.list_empty_batches(self.schema)
                 return
             except DataUnavailableError:
                 self._failure_count += 1

@@ -29,12 +29,27 @@ def open_source(data: Any) -> Source:
     validate_schema(schema)
     if not list_dictionary_indices(schema):
         return source
-    # Skipping the empty batches of a stream loses no rows.
-    first = next((batch for batch in batches if batch.num_rows), None)
+    first = _find_first_batch(batches)
     if first is None:
         return source
     batches = batches if isinstance(batches, list) else chain(iter([first]), batches)
     return Source(record_dictionaries(schema, first) if first.schema == schema else schema, batches)
+
+
+def _find_first_batch(batches: Iterable[pa.RecordBatch]) -> pa.RecordBatch | None:
+    """Return the first batch with rows, or else the last batch. A stream loses only empty ones."""
+    batch = None
+    for batch in batches:
+        if batch.num_rows:
+            break
+    return batch
+
+
+def _list_batches(table: pa.Table) -> list[pa.RecordBatch]:
+    if table.num_rows or not all(column.num_chunks for column in table.columns):
+        return list(table.to_batches())
+    # `to_batches` would drop the empty chunks, and with them their dictionaries.
+    return [pa.record_batch([column.chunk(0) for column in table.columns], schema=table.schema)]
 
 
 def is_duckdb_result(data: Any) -> bool:
@@ -64,7 +79,7 @@ def _convert_data(data: Any) -> Source:
         elif _is_data_frame(data, "polars"):
             data = pa.table(data)
         if isinstance(data, pa.Table):
-            return Source(data.schema, data.to_batches())
+            return Source(data.schema, _list_batches(data))
         if hasattr(data, "__arrow_c_stream__"):
             # The C interface would turn the exceptions of a Python reader into ArrowInvalid.
             is_reader = isinstance(data, pa.RecordBatchReader)

@@ -7,10 +7,10 @@ from collections.abc import Sequence
 import msgspec
 
 from shardwire import errors
+from shardwire.client.arguments import build_message, convert_argument
 from shardwire.client.session import Session
 from shardwire.model import generate_id
-from shardwire.rpc.endpoint import Empty, Request
-from shardwire.rpc.protocol import convert_to_builtin
+from shardwire.rpc.endpoint import Empty
 from shardwire.transfer import messages
 from shardwire.transfer.messages import OutboundPin, PullPlan, SliceSpec, TransferStatus
 
@@ -54,6 +54,7 @@ class Transfer:
             WaitTimeoutError: `timeout` seconds passed. The transfer continues.
             OutcomeUnknownError: The cluster did not answer within the client's timeout.
         """
+        timeout = convert_argument("timeout", timeout, float | None)
         milestone: messages.Milestone = "replicated" if replicated else "finished"
         contact_time = time.monotonic()
         end_time = contact_time + (math.inf if timeout is None else timeout)
@@ -109,7 +110,7 @@ class TransferCommands:
         spec = _build_spec(
             source_cluster, source_array, name, columns, where, partition, replicas, replace
         )
-        request = _build_message(
+        request = build_message(
             messages.PullRequest,
             transfer_id=generate_id() if transfer_id is None else transfer_id,
             spec=spec,
@@ -159,7 +160,7 @@ class TransferCommands:
         return self._session.control.call(messages.PLAN_PULL, spec)
 
     def get_transfer(self, transfer_id: str) -> Transfer:
-        request = _build_message(messages.StatusRequest, transfer_id=transfer_id)
+        request = build_message(messages.StatusRequest, transfer_id=transfer_id)
         return Transfer(self._session, self._session.control.call(messages.GET_TRANSFER, request))
 
     def list_transfers(self) -> list[Transfer]:
@@ -173,14 +174,14 @@ class TransferCommands:
 
     def cancel_outbound(self, pin_id: str) -> None:
         """Release a pin, which fails its transfer if that has not committed. Needs admin."""
-        request = _build_message(messages.PinReference, pin_id=pin_id)
+        request = build_message(messages.PinReference, pin_id=pin_id)
         self._session.control.call(messages.CANCEL_OUTBOUND, request, is_mutation=True)
 
     def limit_destination(
         self, cluster: str, *, node_mbit: float | None = None, max_transfers: int | None = None
     ) -> None:
         """Cap the rate at which each node sends to `cluster`, and its concurrent transfers."""
-        request = _build_message(
+        request = build_message(
             messages.DestinationLimits,
             cluster=cluster,
             node_mbit=node_mbit,
@@ -215,7 +216,7 @@ def _build_spec(
             partition = [float(weight) for weight in partition]
         except (TypeError, ValueError) as error:
             raise errors.InvalidRequestError(f"partition has an invalid weight: {error}") from error
-    return _build_message(
+    return build_message(
         SliceSpec,
         source_cluster=source_cluster,
         source_array=source_array,
@@ -226,11 +227,3 @@ def _build_spec(
         replicas=replicas,
         replace=replace,
     )
-
-
-def _build_message(message_type: type[Request], **fields: object) -> Request:
-    try:
-        values = msgspec.to_builtins(fields, enc_hook=convert_to_builtin, builtin_types=[bytes])
-        return msgspec.convert(values, message_type)
-    except (msgspec.ValidationError, TypeError) as error:
-        raise errors.InvalidRequestError(f"invalid argument: {error}") from error
