@@ -9,7 +9,7 @@ from typing import NoReturn
 from shardwire.cli.main import main
 
 # pyarrow and Numba import these if they are installed. The file commands use none of them.
-_UNUSED_MODULES = ("cffi", "pandas", "scipy")
+_UNUSED_MODULES = ("cffi", "pandas", "scipy", "yaml")
 _COLLECTION_THRESHOLD = 50_000
 
 

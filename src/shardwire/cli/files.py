@@ -53,7 +53,8 @@ def register_commands(commands: Commands) -> None:
 
 
 def load_files(arguments: argparse.Namespace) -> None:
-    from shardwire.files.reader import count_rows, open_files
+    from shardwire.client.sources import Source
+    from shardwire.files.reader import measure_files, open_files
 
     # With --json, standard error has only the JSON error.
     logging.basicConfig(format="shardwire: %(message)s", level="ERROR" if arguments.json else None)
@@ -68,9 +69,10 @@ def load_files(arguments: argparse.Namespace) -> None:
         timestamp_formats=arguments.timestamp_format,
     )
     source = open_files(arguments.paths, arguments.format, options)
-    row_count = count_rows(arguments.paths, arguments.format)
+    row_count, estimated_bytes = measure_files(arguments.paths, arguments.format)
     with open_client(arguments) as client, _track_progress(source, row_count) as (reader, totals):
-        client.write(arguments.name, reader, mode=arguments.mode, replicas=arguments.replicas)
+        data = Source(reader.schema, iter(reader), estimated_bytes)
+        client.write(arguments.name, data, mode=arguments.mode, replicas=arguments.replicas)
     columns = format_schema(source.schema)
     print_result(arguments, totals, f"Loaded {totals} into {arguments.name}\n{columns}")
 

@@ -9,11 +9,19 @@ from typing import TypeVar
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
+_MAX_PENDING_BYTES = 256 << 20
+
 
 def map_parallel(
-    function: Callable[[Item], Result], items: Iterable[Item], thread_count: int
+    function: Callable[[Item], Result],
+    items: Iterable[Item],
+    thread_count: int,
+    measure_item: Callable[[Item], float] = lambda item: 0,
 ) -> Generator[Result, None, None]:
-    """Like `map`, with at most `thread_count + 1` items started but not yet yielded."""
+    """Like `map`, with at most `thread_count + 1` items started but not yet yielded.
+
+    No item starts while the byte counts that `measure_item` returns for those exceed a limit.
+    """
     iterator = iter(items)
     head = list(islice(iterator, 2))
     if len(head) < 2:
@@ -22,15 +30,22 @@ def map_parallel(
     # The list iterator drops its items once it is exhausted.
     iterator = chain(iter(head), iterator)
     del head
-    pending: deque[Future[Result]] = deque()
+    pending: deque[tuple[Future[Result], float]] = deque()
+    pending_bytes = 0.0
     pool = ThreadPoolExecutor(thread_count, "shardwire-client")
     try:
         for item in iterator:
-            pending.append(pool.submit(function, item))
-            while pending and (len(pending) > thread_count or pending[0].done()):
-                yield pending.popleft().result()
+            pending.append((pool.submit(function, item), measure_item(item)))
+            pending_bytes += pending[-1][1]
+            while pending and (
+                len(pending) > thread_count
+                or pending_bytes > _MAX_PENDING_BYTES
+                or pending[0][0].done()
+            ):
+                pending_bytes -= pending[0][1]
+                yield pending.popleft()[0].result()
         while pending:
-            yield pending.popleft().result()
+            yield pending.popleft()[0].result()
     finally:
         pool.shutdown(wait=False, cancel_futures=True)
 

@@ -217,7 +217,8 @@ class _Scan:
             for (index, _), shard_pieces in zip(starts, piece_lists, strict=True)
             for pieces in _coalesce_pieces(shard_pieces)
         )
-        for index, batches in map_parallel(self._fetch_chunk, chunks, _FETCH_THREAD_COUNT):
+        results = map_parallel(self._fetch_chunk, chunks, _FETCH_THREAD_COUNT, _measure_chunk)
+        for index, batches in results:
             if index != self._shard_index:
                 self._shard_index, self._row_index = index, 0
             for batch in batches:
@@ -281,6 +282,10 @@ class _Scan:
             f"cannot read the shard with rows [{start}, {stop}) "
             f"of array {self._request.array!r}: {cause}"
         )
+
+
+def _measure_chunk(chunk: tuple[int, list[Piece]]) -> int:
+    return sum(piece.logical_bytes for piece in chunk[1])
 
 
 def _list_start_rows(plan: ReadPlan) -> list[int]:

@@ -21,10 +21,12 @@ class Source:
     schema: pa.Schema
     # A list if all rows are in memory, so that their size is known in advance.
     batches: list[pa.RecordBatch] | Iterator[pa.RecordBatch]
+    # A low estimate of a stream's logical size. It allows larger, and so fewer, first extents.
+    estimated_bytes: int = 0
 
 
 def open_source(data: Any) -> Source:
-    source = _convert_data(data)
+    source = data if isinstance(data, Source) else _convert_data(data)
     schema, batches = source.schema, source.batches
     validate_schema(schema)
     if not list_dictionary_indices(schema):
@@ -33,7 +35,8 @@ def open_source(data: Any) -> Source:
     if first is None:
         return source
     batches = batches if isinstance(batches, list) else chain(iter([first]), batches)
-    return Source(record_dictionaries(schema, first) if first.schema == schema else schema, batches)
+    schema = record_dictionaries(schema, first) if first.schema == schema else schema
+    return Source(schema, batches, source.estimated_bytes)
 
 
 def _find_first_batch(batches: Iterable[pa.RecordBatch]) -> pa.RecordBatch | None:

@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import chain, count, zip_longest
 from typing import TypeVar
 
@@ -45,6 +46,7 @@ class _ExtentTask:
     extent_index: int
     extent_count: int | None
     batches: list[pa.RecordBatch]
+    max_bytes: float
 
 
 class Stager:
@@ -86,7 +88,7 @@ class Stager:
             return task.shard_index, self._upload_extent(task)
 
         extents: list[list[StagedExtent]] = [[] for _ in owners]
-        for shard_index, extent in map_parallel(upload_task, filter(None, tasks), _THREAD_COUNT):
+        for shard_index, extent in _run_tasks(upload_task, filter(None, tasks)):
             extents[shard_index].append(extent)
         return self._save_shards(owners, extents)
 
@@ -96,13 +98,8 @@ class Stager:
         Shard boundaries are known only at the end. Until then extents go to the nodes in turn;
         the nodes then move them to their owners, which does not use the client's link.
         """
-        temporary = list(
-            map_parallel(
-                lambda task: self._upload_extent(task, is_temporary=True),
-                self._cut_temporary_extents(batches, min_bytes),
-                _THREAD_COUNT,
-            )
-        )
+        tasks = self._cut_temporary_extents(batches, min_bytes)
+        temporary = list(_run_tasks(partial(self._upload_extent, is_temporary=True), tasks))
         sizes = [staged.extent.logical_bytes for staged in temporary]
         owners = self.choose_owners(sum(sizes))
         parts = layout.partition_sizes(sizes, len(owners))
@@ -129,7 +126,7 @@ class Stager:
             if not (rows := cursor.take_rows(extent_bytes, layout.MAX_EXTENT_ROWS)):
                 return
             extent_count = int(known_bytes // extent_bytes) or None
-            yield _ExtentTask(shard_index, owner, extent_index, extent_count, rows)
+            yield _ExtentTask(shard_index, owner, extent_index, extent_count, rows, extent_bytes)
 
     def _cut_temporary_extents(
         self, batches: Iterable[pa.RecordBatch], min_bytes: int
@@ -144,7 +141,7 @@ class Stager:
             if not (rows := cursor.take_rows(extent_bytes, layout.MAX_EXTENT_ROWS)):
                 return
             extent_index, node_index = divmod(index, len(nodes))
-            yield _ExtentTask(0, nodes[node_index], extent_index, None, rows)
+            yield _ExtentTask(0, nodes[node_index], extent_index, None, rows, extent_bytes)
 
     def _upload_extent(self, task: _ExtentTask, is_temporary: bool = False) -> StagedExtent:
         blocks = self._encode_rows(task.batches)
@@ -219,6 +216,12 @@ class Stager:
         with suppress(ShardwireError):
             return self._session.control.call(messages.SUMMARIZE_PINS, request).text
         return ""
+
+
+def _run_tasks(
+    function: Callable[[_ExtentTask], Result], tasks: Iterable[_ExtentTask]
+) -> Iterator[Result]:
+    return map_parallel(function, tasks, _THREAD_COUNT, lambda task: task.max_bytes)
 
 
 def _check_value_sizes(last_row: pa.RecordBatch) -> None:

@@ -76,7 +76,7 @@ def write_array(
         elif len(write.plan.owners) == 1:
             shards = stager.stage_shards(write.plan.owners, [batches])
         else:
-            shards = stager.stage_stream(batches, STREAM_BUFFER_BYTES)
+            shards = stager.stage_stream(batches, max(STREAM_BUFFER_BYTES, source.estimated_bytes))
         write.commit(shards)
 
 

@@ -31,6 +31,15 @@ def open_parquet(path: Path) -> tuple[pa.Schema, Iterator[Iterator[pa.RecordBatc
     return open_file().schema_arrow, iterate_parts()
 
 
+def estimate_logical_bytes(metadata: pq.FileMetaData) -> int:
+    """Return the larger of the encoded size and the decoded size of the fixed-width columns."""
+    types = filter(pa.types.is_primitive, metadata.schema.to_arrow_schema().types)
+    row_bits = sum(data_type.bit_width for data_type in types if not pa.types.is_null(data_type))
+    row_groups = map(metadata.row_group, range(metadata.num_row_groups))
+    encoded_bytes = sum(group.total_byte_size for group in row_groups)
+    return int(max(encoded_bytes, metadata.num_rows * row_bits // 8))
+
+
 def _choose_batch_rows(file: pq.ParquetFile) -> int:
     row_groups = map(file.metadata.row_group, range(file.num_row_groups))
     row_bytes = max(

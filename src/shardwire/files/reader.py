@@ -13,7 +13,7 @@ from shardwire.config import count_cores
 from shardwire.errors import InvalidRequestError
 from shardwire.files.csv_reader import open_csv
 from shardwire.files.formats import DELIMITERS, CsvOptions, FileFormat, infer_format
-from shardwire.files.parquet_reader import open_parquet
+from shardwire.files.parquet_reader import estimate_logical_bytes, open_parquet
 
 # Consecutive rows of one file. An open part decodes a bounded number of batches in advance.
 _Part = Iterable[pa.RecordBatch]
@@ -57,15 +57,20 @@ def open_files(
     return pa.RecordBatchReader.from_batches(schema, read_batches())
 
 
-def count_rows(paths: Sequence[Path], file_format: FileFormat | None) -> int | None:
-    """Return the total row count if every file's metadata contains it, otherwise None."""
-    row_count = 0
+def measure_files(paths: Sequence[Path], file_format: FileFormat | None) -> tuple[int | None, int]:
+    """Return the row count if the metadata has it, and a low estimate of the logical bytes."""
+    row_counts, byte_count = [], 0
     for path in paths:
-        if (file_format or infer_format(path)) != FileFormat.PARQUET:
-            return None
+        path_format = file_format or infer_format(path)
         with _convert_errors(path):
-            row_count += pq.read_metadata(path).num_rows
-    return row_count
+            if path_format == FileFormat.PARQUET:
+                metadata = pq.read_metadata(path)
+                row_counts.append(metadata.num_rows)
+                byte_count += estimate_logical_bytes(metadata)
+            else:
+                # Floats and timestamps take twice their logical bytes as text.
+                byte_count += path.stat().st_size // (2 if path_format in DELIMITERS else 1)
+    return sum(row_counts) if len(row_counts) == len(paths) else None, byte_count
 
 
 def _open_file(
