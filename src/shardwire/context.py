@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from shardwire.rpc.control_server import ControlServer
     from shardwire.rpc.data_client import DataClient
     from shardwire.rpc.data_server import DataServer
+    from shardwire.scan.admission import FairGate
     from shardwire.security.audit import AuditLog
     from shardwire.security.authorizer import Authorizer
     from shardwire.security.signer import Signer
@@ -71,5 +72,6 @@ class WorkerContext:
     signer: Signer
     server: DataServer
     bulk_pool: ThreadPoolExecutor
+    gate: FairGate
     # The scans of queries and mutations that need more than one time slice.
     running_scans: set[object] = field(default_factory=set)

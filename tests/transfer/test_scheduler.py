@@ -81,3 +81,33 @@ def test_other_rows_are_requested_before_a_duplicate():
     scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)
     scheduler.hedge_fetch(scheduler.start_fetch(0, 1000), 1)
     assert [scheduler.start_fetch(1, 1000).tasks[0].start for _ in range(4)] == [100, 200, 300, 0]
+
+
+def test_a_deferred_fetch_moves_to_a_standby_holder_and_returns_when_that_is_busier():
+    tasks = build_tasks(0, [build_piece(0, 10_000, (0, 1))], [])
+    scheduler = ChunkScheduler(tasks, [], 0, is_sender_bound=False)
+    fetches = []
+    for load in (5, 20, 5):
+        fetches.append(scheduler.start_fetch(0, 1 << 20))
+        scheduler.record_load(fetches[-1], load, 0)
+        scheduler.defer_fetch(fetches[-1])
+    assert [fetch.holder for fetch in fetches] == [0, 1, 0]
+    assert 5 < fetches[1].max_load < 20 < fetches[2].max_load
+
+
+def test_an_owner_first_sends_the_rows_of_the_busiest_other_holder():
+    pieces = [build_piece(index, 100, (0, node)) for index, node in enumerate([1, 1, 2, 2, 2])]
+    scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)
+    fetches = {(fetch := scheduler.start_fetch(0, 1000)).holder: fetch for _ in range(2)}
+    scheduler.record_load(fetches[2], 10, 0)
+    scheduler.complete_fetch(fetches[0])
+    fetch = scheduler.start_fetch(0, 1000)
+    assert (fetch.holder, fetch.tasks[0].piece.holders) == (0, (0, 2))
+
+
+@pytest.mark.parametrize("chunk_bytes", [1 << 20, 16 << 20])
+def test_large_extents_can_be_kept_whole(chunk_bytes):
+    pieces = [build_piece(index, 300_000, (0,)) for index in range(3)]
+    scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)
+    fetch = scheduler.start_fetch(0, chunk_bytes, keeps_extents=True)
+    assert [task.piece for task in fetch.tasks] == pieces[:1]

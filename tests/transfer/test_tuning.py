@@ -1,32 +1,75 @@
 import pytest
 
 from shardwire.scan.tuning import ChunkSample, LinkTuner
+from shardwire.transfer.streams import LinkClock
+
+SECONDS_PER_BYTE = (0.2e-9, 3e-9, 5e-9, 8e-9, 10e-9)
+WIRE_SHARES = (1, 0.9, 0.7, 0.65, 0.6)
 
 
-def run_tuner(stream_rate, compute_seconds, round_trip=0.0002):
-    tuner = LinkTuner(max_effort=4)
-    for _ in range(30):
-        seconds = compute_seconds * tuner.effort
-        tuner.record_chunk(
-            ChunkSample(
-                effort=tuner.effort,
-                wire_bytes=10**6,
-                stored_bytes=2 * 10**6,
-                sender_compute_seconds=seconds,
-                round_trip_seconds=round_trip,
-                header_seconds=seconds + round_trip,
-                receive_seconds=10**6 / stream_rate,
-                decode_seconds=0.0001,
-            )
-        )
+def receive_chunk(tuner, link_rate, *, slowdown=1, round_trip=0.0001, shares=WIRE_SHARES):
+    stored_bytes, effort = tuner.chunk_bytes, tuner.effort
+    tuner.record_request()
+    wire_bytes = int(stored_bytes * shares[effort])
+    compute_seconds = slowdown * stored_bytes * SECONDS_PER_BYTE[effort]
+    sample = ChunkSample(
+        effort=effort,
+        wire_bytes=wire_bytes,
+        stored_bytes=stored_bytes,
+        sender_compute_seconds=compute_seconds,
+        round_trip_seconds=round_trip,
+        header_seconds=compute_seconds + round_trip,
+        receive_seconds=2 * wire_bytes / link_rate,
+        decode_seconds=0,
+    )
+    tuner.record_chunk(sample, link_share=0.5)
+    return effort
+
+
+def create_tuner(link_rate, core_count=2, **conditions):
+    tuner = LinkTuner(core_count)
+    for _ in range(10):
+        receive_chunk(tuner, link_rate, **conditions)
     return tuner
 
 
-@pytest.mark.parametrize(("stream_rate", "expected_effort"), [(1e6, 4), (5e8, 0)])
-def test_effort_follows_the_bottleneck(stream_rate, expected_effort):
-    assert run_tuner(stream_rate, 0.005).effort == expected_effort
+@pytest.mark.parametrize(
+    ("link_rate", "core_count", "slowdown", "expected_effort"),
+    [(6e6, 2, 1, 4), (25e6, 2, 1, 4), (25e6, 2, 6, 2), (5e8, 2, 1, 0), (2e9, 64, 1, 0)],
+)
+def test_effort_follows_the_bottleneck(link_rate, core_count, slowdown, expected_effort):
+    assert create_tuner(link_rate, core_count, slowdown=slowdown).effort == expected_effort
+
+
+@pytest.mark.parametrize(("old_rate", "new_rate", "expected"), [(2e9, 6e6, 4), (6e6, 2e9, 0)])
+def test_one_small_probe_detects_a_changed_link(old_rate, new_rate, expected):
+    tuner = create_tuner(old_rate)
+    tuner.start_probe()
+    assert tuner.chunk_bytes < 1 << 20
+    assert tuner.stream_limit <= 2
+    receive_chunk(tuner, new_rate)
+    assert tuner.effort == expected
+    assert tuner.keeps_extents == (expected == 0)
+
+
+def test_incompressible_data_is_only_sampled():
+    tuner = LinkTuner(2)
+    efforts = [receive_chunk(tuner, 6e6, shares=[1] * 5) for _ in range(100)]
+    assert 90 <= efforts.count(0) < 99
+    assert [receive_chunk(tuner, 6e6) for _ in range(20)][-1] == 4
 
 
 def test_window_covers_the_round_trip_without_filling_queues():
-    assert run_tuner(1e6, 0.005).window_bytes < 1e6 * 0.02
-    assert run_tuner(1e8, 0.005, round_trip=0.04).window_bytes > 1e8 * 0.04
+    assert create_tuner(25e6).window_bytes < 25e6 * 0.005
+    assert create_tuner(1e8, round_trip=0.04).window_bytes > 1e8 * 0.04
+
+
+def test_a_slow_link_has_few_unsealed_bytes():
+    tuner = create_tuner(1.25e6)
+    assert tuner.stream_limit * tuner.chunk_bytes <= 2 * 1.26e6
+
+
+def test_link_clock_divides_time_among_concurrent_payloads():
+    clock = LinkClock()
+    times = [clock.add_payloads(count, now) for count, now in [(1, 5), (1, 6), (-2, 10), (1, 20)]]
+    assert times == [0, 1, 3, 3]

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
 from shardwire.context import WorkerContext
-from shardwire.encoding import MAX_EFFORT, compress_blocks
+from shardwire.encoding import compress_blocks
 from shardwire.errors import CorruptDataError, DataUnavailableError, NodeUnreachableError
 from shardwire.maintenance.jobs import Lease
 from shardwire.maintenance.messages import (
@@ -19,11 +19,14 @@ from shardwire.maintenance.messages import (
 )
 from shardwire.rpc.data_client import CallHandle
 from shardwire.rpc.data_server import DataCall
+from shardwire.scan.admission import Slot
 from shardwire.scan.fetch import receive_blocks
 from shardwire.scan.tuning import ChunkSample, LinkTuner
 from shardwire.threads import create_bulk_pool
 
 _MAX_SLOT_COUNT = 16
+# Copies share a sender's link as one destination. No cluster or user can have this name.
+_DESTINATION = ""
 _READ_TIMEOUT = 5.0
 _QUERY_YIELD_SECONDS = 0.05
 # Extends the timeout for a large object, which is compressed before its first byte is sent.
@@ -42,12 +45,14 @@ class Copier:
         self.slot_count = min(_MAX_SLOT_COUNT, max(2, context.config.core_count))
         self._slots = threading.Semaphore(self.slot_count)
         self._throttle_lock = threading.Lock()
-        self._tuner = LinkTuner(MAX_EFFORT)
+        self._tuner = LinkTuner(self.slot_count // 2)
         self.has_outbound_transfers = False
 
     def send_object(self, request: ReadObjectRequest, call: DataCall) -> ObjectHeader:
-        start_time = time.monotonic()
         stored = call.resources.enter_context(self._context.store.open(request.object_id))
+        slot = Slot(_DESTINATION, request.object_id, call.stream)
+        call.resources.enter_context(self._context.gate.acquire_slot(slot))
+        start_time = time.monotonic()
 
         def build_reply() -> ObjectHeader:
             # A corrupt copy is found here, so that this node restores it too.
@@ -60,6 +65,7 @@ class Copier:
             call.reply_payload = list(
                 compress_blocks(present, request.effort) if request.effort and present else present
             )
+            self._context.gate.record_payload(slot, sum(map(len, call.reply_payload)))
             return ObjectHeader(
                 [len(blocks.get(index, ())) for index in indices],
                 [
@@ -163,7 +169,8 @@ class Copier:
                     header_seconds=header_time - start_time,
                     receive_seconds=receive_time - header_time,
                     decode_seconds=time.monotonic() - receive_time,
-                )
+                ),
+                link_share=1 / self.slot_count,
             )
             context.store.seal(
                 allocation,

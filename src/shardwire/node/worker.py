@@ -22,6 +22,7 @@ from shardwire.rpc.data_listener import DataListener
 from shardwire.rpc.data_server import DataServer
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.rpc.protocol import describe_error
+from shardwire.scan.admission import FairGate
 from shardwire.security.signer import load_signer
 from shardwire.security.worker_authorizer import WorkerAuthorizer
 from shardwire.store import BlockStore
@@ -89,6 +90,7 @@ def _start_services(config: NodeConfig) -> DataListener:
         signer=load_signer(config.credentials.secret_file),
         server=DataServer(credentials, authorizer.authenticate_token),
         bulk_pool=create_bulk_pool(config.core_count),
+        gate=FairGate(config.core_count),
     )
     for register_worker in WORKER_SERVICES:
         register_worker(context)

@@ -1,5 +1,6 @@
 """A blocking data-port connection, as both its ends use it."""
 
+import math
 import os
 import select
 import socket
@@ -14,6 +15,8 @@ from shardwire.rpc.payload import PayloadReader, send_payload
 from shardwire.rpc.protocol import SERVER_INACTIVITY_TIMEOUT
 from shardwire.rpc.sockets import set_receive_window
 
+_MAX_WINDOW_REDUCTION = 16
+
 
 class Connection:
     """Payloads are unencrypted only if both ends set `tls` to False."""
@@ -24,7 +27,7 @@ class Connection:
         self.timeout = SERVER_INACTIVITY_TIMEOUT
         self._accepts_plaintext = not tls
         self._sends_plaintext = False
-        self._has_window_limit = False
+        self._window_bytes: int | None = None
 
     def perform_handshake(self) -> None:
         self.stream.settimeout(self.timeout)
@@ -33,9 +36,12 @@ class Connection:
 
     def limit_receive_window(self, byte_count: int | None) -> None:
         """Bound the bytes that the other end has in flight. None removes the bound."""
-        if byte_count is not None or self._has_window_limit:
+        if (self._window_bytes or 0) > _MAX_WINDOW_REDUCTION * (byte_count or math.inf):
+            # TCP cannot retract an advertised window, so the caller opens a new connection.
+            raise ConnectionAbortedError(f"the receive window is far above {byte_count=}")
+        if byte_count is not None or self._window_bytes is not None:
             set_receive_window(self.stream, byte_count)
-        self._has_window_limit = byte_count is not None
+        self._window_bytes = byte_count
 
     def send_frame(self, name: str, message: object, payload: Sequence[Buffer] = ()) -> None:
         views = merge_buffers(payload)

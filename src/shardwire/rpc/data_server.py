@@ -1,9 +1,9 @@
 """Authenticates data-port requests and dispatches them to blocking handlers."""
 
+import socket
 from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass, field
-from functools import partial
 from typing import Any
 
 from shardwire.errors import InvalidRequestError, PermissionDeniedError, ShardwireError
@@ -21,7 +21,7 @@ from shardwire.rpc.protocol import (
     decode_msgpack,
     describe_error,
 )
-from shardwire.rpc.sockets import create_listener, get_round_trip_seconds
+from shardwire.rpc.sockets import create_listener
 
 _MAX_UNAUTHENTICATED_MESSAGE_BYTES = 16 << 10
 
@@ -32,7 +32,8 @@ class DataCall:
     payload: memoryview
     # Closed after the reply is sent, so it can keep the memory of `reply_payload` valid.
     resources: ExitStack
-    get_round_trip_seconds: Callable[[], float]
+    # For the kernel's statistics only. Handlers do no I/O on it.
+    stream: socket.socket
     reply_payload: list[Buffer] = field(default_factory=list)
 
 
@@ -79,8 +80,7 @@ class DataServer:
                 caller = self._authenticate(connection, frame)
                 request = self._decode_request(frame, caller)
                 payload = self._receive_payload(reader, resources)
-                get_round_trip = partial(get_round_trip_seconds, connection.stream)
-                call = DataCall(caller, payload, resources, get_round_trip)
+                call = DataCall(caller, payload, resources, connection.stream)
             except ShardwireError as error:
                 # The caller reads the error only after it has sent its whole payload.
                 reader.discard()

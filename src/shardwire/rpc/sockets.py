@@ -9,7 +9,12 @@ from shardwire.errors import InvalidRequestError
 _LISTEN_BACKLOG = 4096
 _MAX_WINDOW_BYTES = 1 << 29
 _SO_BUF_LOCK = 72  # Linux 5.14 and later.
+_SO_MEMINFO = 55
+_MEMINFO_WMEM_ALLOC = struct.Struct("8xI")
 _TCP_INFO_MIN_RTT = struct.Struct("148xI")
+_TCP_INFO_DELIVERY_RATE = struct.Struct("160xQ")
+# An acknowledgement is charged only a few bytes.
+_MIN_PACKET_MEMORY_BYTES = 1024
 _OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
     # Keepalive ends an idle connection to a lost host within 45 s.
@@ -41,11 +46,13 @@ def create_socket(host: str) -> socket.socket:
 
 def set_receive_window(stream: socket.socket, byte_count: int | None) -> None:
     """Limit the TCP window. None leaves it to the kernel."""
-    # Loss recovery without a timeout needs several segments in flight.
-    minimum = 4 * stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+    # A single segment in flight would wait for a delayed acknowledgement.
+    minimum = 2 * stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
     window = min(max(byte_count or _MAX_WINDOW_BYTES, minimum), _MAX_WINDOW_BYTES)
-    # A fixed buffer size disables autotuning, which would raise the clamp again.
-    stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, window)
+    # A fixed buffer size disables autotuning, which would raise the clamp again. A smaller buffer
+    # would drop bytes of the window that is already advertised. The kernel doubles the value.
+    buffer_bytes = max(window, stream.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // 2)
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, buffer_bytes)
     if stream.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) < window:
         # net.core.rmem_max caps a fixed size. Autotuning has its own, higher limit.
         with suppress(OSError):
@@ -57,6 +64,18 @@ def get_round_trip_seconds(stream: socket.socket) -> float:
     """Return the lowest round-trip time that the kernel has measured on the connection."""
     info = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_MIN_RTT.size)
     return float(_TCP_INFO_MIN_RTT.unpack(info)[0] / 1e6)
+
+
+def get_delivery_rate(stream: socket.socket) -> int:
+    """Return the bytes per second that were acknowledged in the last round trip."""
+    info = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_DELIVERY_RATE.size)
+    return int(_TCP_INFO_DELIVERY_RATE.unpack(info)[0])
+
+
+def has_queued_packets(stream: socket.socket) -> bool:
+    """Return whether packets that TCP has sent still wait in this host's egress queue."""
+    info = stream.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMINFO_WMEM_ALLOC.size)
+    return bool(_MEMINFO_WMEM_ALLOC.unpack(info)[0] >= _MIN_PACKET_MEMORY_BYTES)
 
 
 def abort_socket(stream: socket.socket) -> None:

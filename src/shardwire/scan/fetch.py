@@ -13,10 +13,12 @@ from shardwire.encoding import Block, decompress_blocks, validate_blocks
 from shardwire.errors import CorruptDataError, DataUnavailableError, NodeUnreachableError
 from shardwire.model import NodeAddress
 from shardwire.rpc.data_client import CallHandle, DataClient, OpenCall
+from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.messages import (
     COUNT_POLL_SECONDS,
     COUNT_SHARD,
     FETCH_CHUNK,
+    ChunkHeader,
     ChunkRequest,
     CountRequest,
     Piece,
@@ -65,6 +67,7 @@ def fetch_chunk(
     timeout: float,
     allocate: Callable[[Sequence[int]], Sequence[Block]] = allocate_blocks,
     handle: CallHandle | None = None,
+    record_header: Callable[[ChunkHeader], None] = lambda header: None,
 ) -> Chunk:
     """Receive a chunk into the blocks that `allocate` returns, and verify what landed there."""
     sender = f"node {address.node} of cluster {address.cluster!r}"
@@ -72,6 +75,9 @@ def fetch_chunk(
     with client.open_call(address, FETCH_CHUNK, request, timeout=timeout, handle=handle) as call:
         header_time = time.monotonic()
         header, wire_bytes = call.response, call.payload_size
+        record_header(header)
+        if header.is_deferred:
+            raise SenderBusyError(f"{sender} is busy with other requests")
         stored_bytes = sum(header.block_sizes)
         if (
             min(header.block_sizes, default=0) < 0
@@ -90,7 +96,7 @@ def fetch_chunk(
         effort=header.effort,
         wire_bytes=wire_bytes,
         stored_bytes=stored_bytes,
-        sender_queue_seconds=header.queue_seconds,
+        throttle_seconds=header.throttle_seconds,
         sender_compute_seconds=header.compute_seconds,
         round_trip_seconds=round_trip_seconds,
         header_seconds=header_time - start_time,

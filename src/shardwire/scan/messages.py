@@ -91,6 +91,8 @@ class ChunkRequest(Struct, frozen=True):
     ticket: bytes
     ranges: tuple[RowRange, ...]
     effort: int = 0
+    # The sender defers the request above this load, or after a short wait. None forbids that.
+    max_load: float | None = None
 
 
 class ChunkHeader(Struct, frozen=True):
@@ -100,8 +102,13 @@ class ChunkHeader(Struct, frozen=True):
     # Covers the ticket, the ranges and each block in stored form.
     checksum: int
     effort: int
-    queue_seconds: float
+    # The wait for the destination's bandwidth cap.
+    throttle_seconds: float
     compute_seconds: float
+    # The requests that compete for the sender's link, or 0 if it is not congested.
+    load: int
+    # A deferred request has no blocks, and the caller repeats it here or on another holder.
+    is_deferred: bool = False
 
 
 class RevokeRequest(Struct, frozen=True):

@@ -1,35 +1,48 @@
-"""Adapts chunk size, receive window and compression effort. It does no I/O."""
+"""Adapts request count, chunk size, receive window and compression effort. It does no I/O."""
 
 import math
 import threading
-from collections import deque
 from dataclasses import dataclass
+
+from shardwire.encoding import MAX_EFFORT
 
 # Each chunk carries its own dictionaries and entropy tables, so smaller ones compress worse.
 _MIN_CHUNK_BYTES = 2 << 20
-_MAX_CHUNK_BYTES = 8 << 20
+_MAX_CHUNK_BYTES = 16 << 20
 _TARGET_CHUNK_SECONDS = 0.05
 _CHUNK_ROUND_TRIP_COUNT = 6
+# A restart loses the unsealed chunks, so a very slow link gets chunks of this duration.
+_MAX_CHUNK_SECONDS = 1.0
+# The first chunk after an idle period measures the link, which may have changed.
+_PROBE_CHUNK_BYTES = 512 << 10
 # The queueing delay that a receiver's bytes in flight may add to its control traffic.
-_TARGET_QUEUE_SECONDS = 0.01
+_TARGET_QUEUE_SECONDS = 0.004
+# Below this rate, the smallest TCP window (two jumbo segments) exceeds that delay, and only fewer
+# streams can shorten the queue.
+MIN_STREAM_BYTES_PER_SECOND = 4e6
 _WINDOW_ROUND_TRIP_COUNT = 4
+_SHARING_STREAM_COUNT = 4
 # Bytes per second that the window always permits, so that a distant link ramps up at once.
 _MIN_WINDOW_RATE = 25e6
 _INITIAL_WINDOW_BYTES = 64 << 10
 # Fixed costs dominate a smaller chunk, so it says nothing about the link.
-_MIN_SAMPLE_BYTES = 64 << 10
-_SAMPLE_COUNT = 4
-# Bounds on link time over compute time. One more effort level costs about _EFFORT_COST_FACTOR.
-_RAISE_EFFORT_RATIO = 5.5
-_LOWER_EFFORT_RATIO = 1.5
-_EFFORT_COST_FACTOR = 1.7
-_INITIAL_EFFORT = 2
-# Those bounds assume that the streams share a core or two. They shrink by this factor while the
-# other cores could compress the whole flow at the highest effort.
-_SPARE_CORE_RATIO_FACTOR = 0.3
-_SPARE_CORE_BYTES_PER_SECOND = 80e6
-_RESERVED_CORE_COUNT = 2
-_FIRST_EFFORT_BYTES_PER_SECOND = 300e6
+_MIN_SAMPLE_BYTES = 128 << 10
+_SAMPLE_WEIGHT = 0.3
+# Waits for a core also lower a rate sample, so the estimate falls only over this much link time.
+_RATE_DECAY_SECONDS = 0.05
+_PROBE_DECAY_SECONDS = 0.02
+_INITIAL_LINK_RATE = 5e6
+# By effort, for typical columns: both sides' kernel time per stored byte, and the share of the
+# stored bytes that is sent. Measurements scale both.
+_SECONDS_PER_BYTE = (1.5e-9, 3.2e-9, 4.8e-9, 8.0e-9, 9.7e-9)
+_WIRE_SHARES = (1.0, 0.9, 0.69, 0.63, 0.58)
+# The mean number of a receiver's requests that may be in kernels while its link is full.
+_COMPUTE_BUDGET_PER_CORE = 0.75
+_MAX_COMPUTE_BUDGET = 4.0
+_MAX_COMPRESSED_LINK_RATE = 600e6
+# After a chunk with a larger share, this many are requested without compression.
+_INCOMPRESSIBLE_WIRE_SHARE = 0.99
+_UNCOMPRESSED_CHUNK_COUNT = 16
 # A stream idles for a round trip per chunk and moves one socket buffer per round trip, so each
 # multiple of this round trip time adds the base number of streams.
 _ROUND_TRIP_SECONDS_PER_FACTOR = 0.012
@@ -47,7 +60,7 @@ class ChunkSample:
     effort: int
     wire_bytes: int
     stored_bytes: int
-    sender_queue_seconds: float = 0.0
+    throttle_seconds: float = 0.0
     sender_compute_seconds: float
     round_trip_seconds: float
     header_seconds: float
@@ -62,80 +75,140 @@ class ChunkSample:
     @property
     def link_seconds(self) -> float:
         """Time for the payload to arrive, including the sender's bandwidth cap."""
-        return self.sender_queue_seconds + self.receive_seconds
+        return self.throttle_seconds + self.receive_seconds
 
     @property
     def total_seconds(self) -> float:
         return self.header_seconds + self.receive_seconds + self.decode_seconds
 
 
+class _MovingRatio:
+    """The quotient of two exponentially weighted sums."""
+
+    def __init__(self) -> None:
+        self._numerator = self._denominator = 0.0
+
+    def add_sample(self, numerator: float, denominator: float) -> float:
+        self._numerator += _SAMPLE_WEIGHT * (numerator - self._numerator)
+        self._denominator += _SAMPLE_WEIGHT * (denominator - self._denominator)
+        return self._numerator / self._denominator
+
+
 class LinkTuner:
     """One receiver's view of the path from one cluster."""
 
-    def __init__(self, max_effort: int, core_count: int = 1, stream_count: int = 1) -> None:
-        spare_core_count = max(0, core_count - _RESERVED_CORE_COUNT)
-        self._spare_stream_rate = spare_core_count * _SPARE_CORE_BYTES_PER_SECOND / stream_count
+    def __init__(self, core_count: int = 1) -> None:
+        self._compute_budget = min(_COMPUTE_BUDGET_PER_CORE * core_count, _MAX_COMPUTE_BUDGET)
         # With many cores, the GIL handoffs of each chunk limit a receiver before its kernels do.
-        self._min_chunk_bytes = min(_MIN_CHUNK_BYTES * max(1, core_count // 2), _MAX_CHUNK_BYTES)
-        self.effort = _INITIAL_EFFORT
-        # The stored size of the next chunk, and the bytes that its stream may have in flight.
-        self.chunk_bytes = self._min_chunk_bytes
+        self._min_chunk_bytes = min(max(1, core_count // 2), 4) * _MIN_CHUNK_BYTES
+        self.effort = MAX_EFFORT
+        # The bytes that each stream may have in flight.
         self.window_bytes = _INITIAL_WINDOW_BYTES
         self.stream_factor = 1
-        self._max_effort = max_effort
+        # The most requests to uncongested senders that keep the link's queue short.
+        self.stream_limit = 1
+        # The stored size of the next chunk.
+        self.chunk_bytes = self._regular_chunk_bytes = _PROBE_CHUNK_BYTES
         self._lock = threading.Lock()
-        self._samples: deque[ChunkSample] = deque(maxlen=_SAMPLE_COUNT)
-        self._effort_samples: list[ChunkSample] = []
+        self._link_rate = _INITIAL_LINK_RATE
         self._round_trip_seconds = math.inf
+        self._is_probing = True
+        self._reset_samples()
 
-    def record_chunk(self, sample: ChunkSample) -> None:
+    @property
+    def keeps_extents(self) -> bool:
+        """Whether large pieces should stay whole, so that senders can send them as stored."""
+        return self._is_cpu_bound and self.stream_factor == 1
+
+    def start_probe(self) -> None:
+        """Treat the estimates as guesses, because the link, the load or the data may differ now."""
         with self._lock:
-            self._add_sample(sample)
+            self._is_probing = True
+            self._reset_samples()
+            if self.stream_factor == 1:
+                self.chunk_bytes = _PROBE_CHUNK_BYTES
+                # A second request hides compression time, but wastes bytes if the effort is low.
+                self.stream_limit = min(self.stream_limit, 2 if self.effort > 1 else 1)
 
-    def _add_sample(self, sample: ChunkSample) -> None:
-        # The minimum excludes queueing, which would otherwise enlarge the window that caused it.
-        self._round_trip_seconds = min(self._round_trip_seconds, sample.round_trip_seconds)
-        if sample.wire_bytes < _MIN_SAMPLE_BYTES:
-            return
-        self._samples.append(sample)
-        self._adjust_sizes()
-        if sample.effort == self.effort:
-            self._effort_samples.append(sample)
-        if len(self._effort_samples) == _SAMPLE_COUNT - 1:
-            self._adjust_effort()
+    def record_request(self) -> None:
+        """Only one chunk is a probe, so that streams do not finish and idle at the same time."""
+        self.chunk_bytes = self._regular_chunk_bytes
 
-    def _adjust_sizes(self) -> None:
-        link_seconds = sum(sample.link_seconds for sample in self._samples)
-        wire_rate = sum(sample.wire_bytes for sample in self._samples) / link_seconds
-        stored_rate = sum(sample.stored_bytes for sample in self._samples) / link_seconds
+    def record_chunk(self, sample: ChunkSample, link_share: float) -> None:
+        """link_share is 1/n if n payloads arrived at the same time."""
+        with self._lock:
+            # The minimum excludes queueing, which would enlarge the window that caused it.
+            self._round_trip_seconds = min(self._round_trip_seconds, sample.round_trip_seconds)
+            self.stream_factor = compute_stream_factor(self._round_trip_seconds)
+            if sample.stored_bytes < _MIN_SAMPLE_BYTES:
+                # A part that has only small chunks is bound by latency.
+                self.stream_limit += self._is_probing
+                return
+            self._update_link_rate(sample, link_share)
+            self._adjust_sizes(sample)
+            self._adjust_effort(sample)
+            self._is_probing = False
+
+    def _reset_samples(self) -> None:
+        self._is_cpu_bound = False
+        self._uncompressed_count = 0
+        self._wire_rate, self._stored_rate = _MovingRatio(), _MovingRatio()
+        self._total_rate = _MovingRatio()
+        self._slowdown, self._inflation = _MovingRatio(), _MovingRatio()
+
+    def _update_link_rate(self, sample: ChunkSample, link_share: float) -> None:
+        own_seconds = link_share * sample.link_seconds
+        total_rate = self._total_rate.add_sample(sample.wire_bytes, own_seconds)
+        rate = max(total_rate, sample.wire_bytes / sample.link_seconds)
+        decay_seconds = _PROBE_DECAY_SECONDS if self._is_probing else _RATE_DECAY_SECONDS
+        old_weight = math.exp(-sample.link_seconds / decay_seconds)
+        self._link_rate = rate * max(1.0, self._link_rate / rate) ** old_weight
+
+    def _adjust_sizes(self, sample: ChunkSample) -> None:
+        wire_rate = self._wire_rate.add_sample(sample.wire_bytes, sample.link_seconds)
+        stored_rate = self._stored_rate.add_sample(sample.stored_bytes, sample.link_seconds)
         round_trip = self._round_trip_seconds
-        window_seconds = _TARGET_QUEUE_SECONDS + _WINDOW_ROUND_TRIP_COUNT * round_trip
-        chunk_seconds = _TARGET_CHUNK_SECONDS + _CHUNK_ROUND_TRIP_COUNT * round_trip
+        path_seconds = _WINDOW_ROUND_TRIP_COUNT * round_trip
+        # A long path holds the bytes in flight, and a throttled request has none.
+        delay_seconds = _TARGET_QUEUE_SECONDS + path_seconds + sample.throttle_seconds
+        min_window_bytes = MIN_STREAM_BYTES_PER_SECOND * _TARGET_QUEUE_SECONDS
+        # More capacity gives both more streams and larger windows.
+        window_count = self._link_rate * delay_seconds / min_window_bytes
+        self.stream_limit = 1 + math.ceil(math.sqrt(window_count))
+        # A stream that was measured alone will share the link.
+        shared_rate = self._link_rate / min(self.stream_limit, _SHARING_STREAM_COUNT)
+        queue_bytes = min(wire_rate, shared_rate) * _TARGET_QUEUE_SECONDS
         self.window_bytes = math.ceil(
-            max(wire_rate * window_seconds, _MIN_WINDOW_RATE * round_trip)
+            max(
+                queue_bytes + wire_rate * path_seconds,
+                _MIN_WINDOW_RATE * round_trip,
+                min_window_bytes,
+            )
         )
-        self.stream_factor = compute_stream_factor(round_trip)
-        self.chunk_bytes = min(
-            max(int(stored_rate * chunk_seconds), self._min_chunk_bytes), _MAX_CHUNK_BYTES
+        chunk_seconds = _TARGET_CHUNK_SECONDS + _CHUNK_ROUND_TRIP_COUNT * round_trip
+        chunk_bytes = max(stored_rate * chunk_seconds, self._min_chunk_bytes)
+        max_bytes = max(self._link_rate * _MAX_CHUNK_SECONDS, _PROBE_CHUNK_BYTES)
+        self._regular_chunk_bytes = self.chunk_bytes = int(
+            min(chunk_bytes, max_bytes, _MAX_CHUNK_BYTES)
         )
 
-    def _adjust_effort(self) -> None:
-        """Requests accumulate at the bottleneck, so the stage with more wall time is the limit."""
-        link_seconds = sum(sample.link_seconds for sample in self._effort_samples)
-        compute_seconds = sum(sample.compute_seconds for sample in self._effort_samples)
-        stored_bytes = sum(sample.stored_bytes for sample in self._effort_samples)
-        total_seconds = sum(sample.total_seconds for sample in self._effort_samples)
-        if self.stream_factor * stored_bytes < self._spare_stream_rate * total_seconds:
-            link_seconds /= _SPARE_CORE_RATIO_FACTOR
-        if self.effort == 0:
-            # Stored blocks cost nothing to prepare, so any link would look like the limit.
-            compute_seconds += stored_bytes / _FIRST_EFFORT_BYTES_PER_SECOND
-        self._effort_samples.clear()
-        while (
-            self.effort < self._max_effort and link_seconds > _RAISE_EFFORT_RATIO * compute_seconds
-        ):
-            self.effort += 1
-            compute_seconds *= _EFFORT_COST_FACTOR
-        while self.effort > 0 and link_seconds < _LOWER_EFFORT_RATIO * compute_seconds:
-            self.effort -= 1
-            compute_seconds /= _EFFORT_COST_FACTOR
+    def _adjust_effort(self, sample: ChunkSample) -> None:
+        """Choose the highest effort at which the compute budget can still fill the link."""
+        nominal_seconds = sample.stored_bytes * _SECONDS_PER_BYTE[sample.effort]
+        nominal_bytes = sample.stored_bytes * _WIRE_SHARES[sample.effort]
+        # Stored blocks cost nothing to prepare, which says nothing about the codecs' speed.
+        compute_seconds = max(sample.compute_seconds, 0 if sample.effort else nominal_seconds)
+        slowdown = self._slowdown.add_sample(compute_seconds, nominal_seconds)
+        inflation = self._inflation.add_sample(sample.wire_bytes, nominal_bytes)
+        max_cost = self._compute_budget * inflation / (self._link_rate * slowdown)
+        effort = 0 if self._link_rate > _MAX_COMPRESSED_LINK_RATE else MAX_EFFORT
+        while effort and _SECONDS_PER_BYTE[effort] / _WIRE_SHARES[effort] > max_cost:
+            effort -= 1
+        self._is_cpu_bound = not effort
+        if not sample.effort:
+            self._uncompressed_count -= 1
+        elif sample.wire_bytes > _INCOMPRESSIBLE_WIRE_SHARE * sample.stored_bytes:
+            self._uncompressed_count = _UNCOMPRESSED_CHUNK_COUNT * (sample.effort >= effort)
+        else:
+            self._uncompressed_count = 0
+        self.effort = 0 if self._uncompressed_count > 0 else effort

@@ -11,8 +11,9 @@ from shardwire.encoding import MAX_EFFORT, compress_blocks
 from shardwire.errors import InvalidRequestError, PermissionDeniedError
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
+from shardwire.rpc.sockets import get_round_trip_seconds
 from shardwire.scan import messages
-from shardwire.scan.admission import BandwidthLimiter, FairGate
+from shardwire.scan.admission import BandwidthLimiter, SenderBusyError, Slot
 from shardwire.scan.count import ShardCounter
 from shardwire.scan.fetch import compute_chunk_checksum
 from shardwire.scan.selection import Selection
@@ -27,7 +28,7 @@ _MIN_COMPRESSED_BYTES = 8 << 10
 class Sender:
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
-        self._gate = FairGate(max(16, 3 * context.config.core_count))
+        self._gate = context.gate
         self._limiter = BandwidthLimiter()
         self._lock = threading.Lock()
         self._selections: MutableMapping[bytes, Selection] = LRUCache(64)
@@ -54,7 +55,6 @@ class Sender:
         return messages.CountExtentsResponse(tuple(map(selection.count_extent, request.extent_ids)))
 
     def send_chunk(self, request: messages.ChunkRequest, call: DataCall) -> messages.ChunkHeader:
-        arrival_time = time.monotonic()
         selection = self._get_selection(request.ticket, call.caller)
         ticket = selection.ticket
         if not 1 <= len(request.ranges) <= messages.MAX_CHUNK_RANGE_COUNT:
@@ -76,19 +76,25 @@ class Sender:
             return block_sizes, compute_chunk_checksum(request, checksums), effort
 
         # A distant receiver needs several times the chunks in flight for the same rate.
-        share = 1 / compute_stream_factor(call.get_round_trip_seconds())
-        call.resources.enter_context(self._gate.acquire_slot(ticket.holder, ticket.id, share))
+        share = 1 / compute_stream_factor(get_round_trip_seconds(call.stream))
+        is_interactive = is_small or call.caller.kind is Access.USER
+        slot = Slot(ticket.holder, ticket.id, call.stream, share, is_interactive, request.max_load)
+        try:
+            call.resources.enter_context(self._gate.acquire_slot(slot))
+        except SenderBusyError:
+            return messages.ChunkHeader((), 0, 0, 0.0, 0.0, self._gate.get_load(), is_deferred=True)
         admission_time = time.monotonic()
-        if is_small or call.caller.kind is Access.USER:
+        if is_interactive:
             block_sizes, checksum, effort = build_chunk()
         else:
             block_sizes, checksum, effort = self._context.bulk_pool.submit(build_chunk).result()
         compute_seconds = time.monotonic() - admission_time
-        if ticket.bytes_per_second is not None:
-            wire_bytes = sum(memoryview(buffer).nbytes for buffer in call.reply_payload)
-            self._limiter.wait_for_budget(ticket.holder, wire_bytes, ticket.bytes_per_second)
-        queue_seconds = time.monotonic() - arrival_time - compute_seconds
-        return messages.ChunkHeader(block_sizes, checksum, effort, queue_seconds, compute_seconds)
+        wire_bytes = sum(map(len, call.reply_payload))
+        self._gate.record_payload(slot, wire_bytes)
+        rate = ticket.bytes_per_second
+        delay = self._limiter.wait_for_budget(ticket.holder, wire_bytes, rate) if rate else 0.0
+        load = self._gate.get_load()
+        return messages.ChunkHeader(block_sizes, checksum, effort, delay, compute_seconds, load)
 
     def revoke_ticket(self, request: messages.RevokeRequest, call: DataCall) -> Empty:
         with self._lock:

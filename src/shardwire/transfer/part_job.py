@@ -6,7 +6,7 @@ import logging
 import threading
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -18,15 +18,17 @@ from shardwire.encoding import Block, get_logical_bytes
 from shardwire.errors import CorruptDataError, DataUnavailableError, ShardwireError
 from shardwire.model import Shard, generate_id
 from shardwire.rpc.data_client import CallHandle
+from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.fetch import fetch_chunk, list_pieces
-from shardwire.scan.messages import ChunkRequest, Piece
+from shardwire.scan.messages import ChunkHeader, ChunkRequest, Piece
 from shardwire.scan.pieces import get_piece_row_count, select_pieces
+from shardwire.scan.tuning import ChunkSample
 from shardwire.store import Allocation
 from shardwire.transfer.hedging import Activity, HedgePolicy
 from shardwire.transfer.ledger import LedgerEntry, encode_entry, list_part_extents, load_ledger
 from shardwire.transfer.messages import PartStatus, ReceiveRequest, SourceRange
 from shardwire.transfer.scheduler import ChunkScheduler, Fetch, build_tasks
-from shardwire.transfer.streams import StreamPool
+from shardwire.transfer.streams import StreamCounts, StreamPool
 
 logger = logging.getLogger(__name__)
 
@@ -40,6 +42,8 @@ _MAX_LISTING_THREAD_COUNT = 16
 class _Stream:
     handle: CallHandle
     activity: Activity
+    # The link clock's time when the header arrived.
+    header_time: float | None = None
 
 
 class PartJob:
@@ -57,7 +61,9 @@ class PartJob:
         self._context = context
         self._pool = pool
         self._addresses = {address.node: address for address in request.addresses}
-        self._tuner = pool.get_tuner(request.source_cluster)
+        self.tuner = pool.get_tuner(request.source_cluster)
+        # Taken before the pool's lock. A seal makes system calls, which must not delay scheduling.
+        self._seal_lock = threading.Lock()
         self._hedge_policy = HedgePolicy()
         self._scheduler: ChunkScheduler | None = None
         self._streams: dict[Fetch, _Stream] = {}
@@ -70,6 +76,7 @@ class PartJob:
         self._fault: str | None = None
         self._progress_time: float | None = None
         self._row_count = self._sealed_wire_bytes = self._peak_stream_count = 0
+        self._peak_received_bytes = 0
         self._resent_bytes: int = predecessor._resent_bytes if predecessor else 0
         self._scanned_counts: Counter[SourceRange] = Counter()
         self._sender_bytes: Counter[int] = Counter()
@@ -77,7 +84,7 @@ class PartJob:
 
     def stop(self) -> None:
         """End the job. It seals nothing after this returns."""
-        with self._pool.lock:
+        with self._seal_lock, self._pool.lock:
             self._is_stopped = True
             for stream in self._streams.values():
                 stream.handle.abort()
@@ -103,27 +110,24 @@ class PartJob:
                 shard=self._shard,
             )
 
-    def get_stream_factor(self) -> int:
-        return self._tuner.stream_factor
+    def count_streams(self) -> StreamCounts:
+        active = [fetch.is_contended for fetch in self._streams if not fetch.is_hedged]
+        return StreamCounts(len(self._streams), len(active), active.count(False))
 
-    def count_streams(self) -> tuple[int, int]:
-        return sum(not fetch.is_hedged for fetch in self._streams), len(self._streams)
-
-    def start_stream(self) -> bool:
+    def start_stream(self) -> Callable[[], None] | None:
         if self._is_stopped or self._scheduler is None:
-            return False
-        if self.count_streams()[0] >= self._stream_limit:
-            return False
+            return None
+        if self.count_streams().active >= self._stream_limit:
+            return None
         now = time.monotonic()
-        fetch = self._scheduler.start_fetch(now, self._tuner.chunk_bytes)
+        fetch = self._scheduler.start_fetch(now, self.tuner.chunk_bytes, self.tuner.keeps_extents)
         if fetch is None:
-            return False
-        stream = self._streams[fetch] = _Stream(
-            CallHandle(receive_window_bytes=self._tuner.window_bytes), Activity(now, now)
-        )
+            return None
+        self.tuner.record_request()
+        handle = CallHandle(receive_window_bytes=self.tuner.window_bytes)
+        stream = self._streams[fetch] = _Stream(handle, Activity(now, now))
         self._peak_stream_count = max(self._peak_stream_count, len(self._streams))
-        self._pool.executor.submit(self._run_fetch, self._scheduler, fetch, stream.handle)
-        return True
+        return partial(self._run_fetch, self._scheduler, fetch, stream)
 
     def _run(self) -> None:
         failure_count = 0
@@ -166,12 +170,9 @@ class PartJob:
             while not self._streaming_ended.wait(_TICK_SECONDS):
                 with self._pool.lock:
                     self._hedge_slow_fetches(self._scheduler)
-                self._raise_stream_limit()
-
-    def _raise_stream_limit(self) -> None:
-        with self._pool.lock:
-            self._stream_limit += 2
-            self._pool.start_streams()
+                    self._record_partial_progress()
+                    self._stream_limit += 1
+                    self._pool.start_streams()
 
     def _list_pieces(self, failure_count: int) -> list[Piece]:
         def list_source(source: SourceRange) -> tuple[Piece, ...]:
@@ -205,6 +206,13 @@ class PartJob:
             self._scanned_counts[source] = extent_count
             self._progress_time = time.monotonic()
 
+    def _record_partial_progress(self) -> None:
+        """A slow chunk is no stall. Only a new maximum counts, so retries are no progress."""
+        unsealed_bytes = sum(stream.handle.received_bytes for stream in self._streams.values())
+        if unsealed_bytes and self._sealed_wire_bytes + unsealed_bytes > self._peak_received_bytes:
+            self._peak_received_bytes = self._sealed_wire_bytes + unsealed_bytes
+            self._progress_time = time.monotonic()
+
     def _hedge_slow_fetches(self, scheduler: ChunkScheduler) -> None:
         now = time.monotonic()
         for stream in self._streams.values():
@@ -214,34 +222,47 @@ class PartJob:
                 scheduler.hedge_fetch(fetch, now)
                 self._fault = f"{_describe_fetch(fetch)}: node {fetch.holder} does not respond"
 
-    def _run_fetch(self, scheduler: ChunkScheduler, fetch: Fetch, handle: CallHandle) -> None:
+    def _run_fetch(self, scheduler: ChunkScheduler, fetch: Fetch, stream: _Stream) -> None:
         try:
-            self._receive_chunk(scheduler, fetch, handle)
+            self._receive_chunk(scheduler, fetch, stream)
         except Exception as error:
             with self._pool.lock:
-                self._resent_bytes += handle.received_bytes
+                self._resent_bytes += stream.handle.received_bytes
                 if self._is_stopped or fetch.is_obsolete:
                     scheduler.discard_fetch(fetch)
+                elif isinstance(error, SenderBusyError):
+                    scheduler.defer_fetch(fetch)
+                    self._fault = self._fault or f"{_describe_fetch(fetch)}: {error}"
                 else:
                     scheduler.fail_fetch(fetch, time.monotonic())
                     self._record_fault(error, f"{_describe_fetch(fetch)}: ")
         with self._pool.lock:
             del self._streams[fetch]
+            if stream.header_time is not None:
+                self._pool.clock.add_payloads(-1, time.monotonic())
             if not scheduler.remaining_row_count and not self._streams:
                 self._streaming_ended.set()
-            self._pool.start_streams()
 
-    def _receive_chunk(self, scheduler: ChunkScheduler, fetch: Fetch, handle: CallHandle) -> None:
+    def _receive_chunk(self, scheduler: ChunkScheduler, fetch: Fetch, stream: _Stream) -> None:
         if fetch.holder not in self._addresses:
             raise DataUnavailableError(f"node {fetch.holder} has no known address")
         ranges = tuple(task.piece.rows for task in fetch.tasks)
-        request = ChunkRequest(self.request.ticket, ranges, self._tuner.effort)
+        request = ChunkRequest(self.request.ticket, ranges, self.tuner.effort, fetch.max_load)
         # Each fetch has its own allocation, so late bytes never touch sealed rows.
         allocations: list[Allocation] = []
+
+        def record_header(header: ChunkHeader) -> None:
+            with self._pool.lock:
+                now = time.monotonic()
+                stream.header_time = self._pool.clock.add_payloads(1, now)
+                scheduler.record_load(fetch, header.load, now)
+                self._stream_limit += 1
+                if header.load or self._stream_limit <= len(self._streams) + 1:
+                    self._pool.start_streams()
+
         with ExitStack() as resources:
 
             def allocate(block_sizes: Sequence[int]) -> Sequence[Block]:
-                self._raise_stream_limit()
                 allocation = self._context.store.allocate(self.request.fence.intent_id, block_sizes)
                 allocations.append(resources.enter_context(allocation))
                 return allocations[0].blocks
@@ -252,7 +273,8 @@ class PartJob:
                 request,
                 timeout=_FETCH_TIMEOUT_SECONDS,
                 allocate=allocate,
-                handle=handle,
+                handle=stream.handle,
+                record_header=record_header,
             )
             entry = LedgerEntry(
                 self.request.part.id,
@@ -263,16 +285,23 @@ class PartJob:
                 chunk.sample.stored_bytes,
                 chunk.sample.wire_bytes,
             )
-            with self._pool.lock:
-                self._tuner.record_chunk(chunk.sample)
-                self._hedge_policy.record_completion(entry.wire_bytes, chunk.sample.total_seconds)
+            with self._seal_lock:
                 if self._is_stopped or fetch.is_obsolete:
                     raise DataUnavailableError("the chunk is no longer needed")
                 self._context.store.seal(
                     allocations[0], entry.extent_id, chunk.checksums, encode_entry(entry)
                 )
-                scheduler.complete_fetch(fetch)
-                self._record_entry(entry, fetch)
+                with self._pool.lock:
+                    scheduler.complete_fetch(fetch)
+                    self._record_entry(entry, fetch)
+                    self._record_sample(chunk.sample, stream)
+
+    def _record_sample(self, sample: ChunkSample, stream: _Stream) -> None:
+        assert stream.header_time is not None
+        own_seconds = self._pool.clock.add_payloads(0, time.monotonic()) - stream.header_time
+        link_share = own_seconds / (sample.receive_seconds + sample.decode_seconds)
+        self.tuner.record_chunk(sample, min(link_share, 1.0))
+        self._hedge_policy.record_completion(sample.wire_bytes, sample.total_seconds)
 
     def _record_entry(self, entry: LedgerEntry, winner: Fetch) -> None:
         self._entries.append(entry)

@@ -4,9 +4,11 @@ Every holder of an extent yields the same rows, so failover, hedging and resume 
 operation: a task becomes pending again and another holder takes it.
 """
 
+import math
 from collections import deque
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import islice
 
 from shardwire.scan.messages import MAX_CHUNK_LOGICAL_BYTES, MAX_CHUNK_RANGE_COUNT, Piece
 from shardwire.scan.pieces import get_piece_row_count, slice_piece
@@ -14,10 +16,20 @@ from shardwire.scan.pieces import get_piece_row_count, slice_piece
 _SUSPICION_SECONDS = 10.0
 _RETRY_SECONDS = 0.2
 _TAIL_CHUNK_COUNT = 6
+_MIN_TAIL_BYTES = 16 << 20
+# Loads are numbers of requests. Several receivers share a busy owner's link, so near the end its
+# chunk would finish last.
+_BUSY_OWNER_LOAD = 3.5
+_LOAD_HALF_LIFE_SECONDS = 0.5
+# A request waits at a holder unless its load exceeds the next best holder's by more than this.
+_LOAD_TOLERANCE = 2
+_LOOKAHEAD_TASK_COUNT = 32
 # Only the owner holds consecutive extents, so only it can coalesce pieces smaller than this.
 _SMALL_PIECE_BYTES = 32 << 10
 # A split repeats the extent's dictionaries, so a small excess is kept whole.
 _SPLIT_FACTOR = 1.5
+# A larger piece is usually a whole extent, which a sender can send without a gather.
+_LARGE_PIECE_BYTES = 3 << 19
 # Sending this much costs about ten times the CPU of the TLS handshake that a new holder needs.
 _MIN_OPTIONAL_HOLDER_BYTES = 64 << 20
 
@@ -47,6 +59,10 @@ class Fetch:
 
     holder: int
     tasks: list[Task]
+    # Above this load, another holder is the better choice.
+    max_load: float
+    # Whether the holder's link is congested, so that the request gets only a share of it.
+    is_contended: bool
     is_hedged: bool = False
 
     @property
@@ -67,6 +83,16 @@ class _Holder:
     is_standby: bool = False
     suspect_until: float = float("-inf")
     retry_time: float = float("-inf")
+    # The requests of all receivers that compete for the holder's link, when it last replied.
+    reported_load: int = 0
+    report_time: float = 0.0
+
+    def estimate_load(self, now: float) -> int:
+        """An old report decays, so that a holder that has become idle is asked again."""
+        if not self.reported_load:
+            return 0
+        half_life_count = (now - self.report_time) / _LOAD_HALF_LIFE_SECONDS
+        return round(self.reported_load * math.pow(0.5, half_life_count))
 
     def peek_task(self, node: int) -> Task | None:
         while self.queue and (self.queue[0].fetches or self.queue[0].is_sealed):
@@ -74,7 +100,8 @@ class _Holder:
                 self.duplicates.append(task)
         while self.duplicates and not _can_take(self.duplicates[0], node):
             self.duplicates.popleft()
-        return next(iter(self.queue or self.duplicates), None)
+        queue = self.queue or self.duplicates
+        return queue[0] if queue else None
 
 
 def build_tasks(
@@ -113,6 +140,7 @@ class ChunkScheduler:
         """is_sender_bound says that the owners' links alone cannot fill the receivers' links."""
         self.remaining_row_count = sum(task.stop - task.start for task in tasks)
         self._pending_bytes = 0
+        self._has_contention = False
         self._holders = {node: _Holder() for task in tasks for node in task.piece.holders}
         for task in reversed(tasks):
             self._enqueue_task(task)
@@ -126,21 +154,49 @@ class ChunkScheduler:
         for node in self._holders.keys() & suspects:
             self._holders[node].suspect_until = now + _SUSPICION_SECONDS
 
-    def start_fetch(self, now: float, chunk_bytes: int) -> Fetch | None:
-        """Choose about chunk_bytes of stored data from the least loaded holder."""
-        node = self._choose_holder(now, self._pending_bytes < _TAIL_CHUNK_COUNT * chunk_bytes)
-        if node is None:
+    def start_fetch(
+        self, now: float, chunk_bytes: int, keeps_extents: bool = False
+    ) -> Fetch | None:
+        """Choose about chunk_bytes of stored data from the least loaded holder.
+
+        With keeps_extents, a large piece is neither split nor coalesced.
+        """
+        is_tail = self._pending_bytes < max(_TAIL_CHUNK_COUNT * chunk_bytes, _MIN_TAIL_BYTES)
+        ranks = self._rank_holders(now, is_tail)
+        if not ranks:
             return None
+        tier, _, _, node = ranks[0]
+        has_alternative = len(ranks) > 1 and ranks[1][0] == tier
+        max_load = ranks[1][1] + _LOAD_TOLERANCE if has_alternative else math.inf
         holder = self._holders[node]
-        first = (holder.queue or holder.duplicates).popleft()
-        if first.piece.stored_bytes > chunk_bytes * _SPLIT_FACTOR and not first.fetches:
+        first = self._choose_task(node, now)
+        max_piece_bytes = _LARGE_PIECE_BYTES if keeps_extents else chunk_bytes
+        is_too_large = first.piece.stored_bytes > chunk_bytes * _SPLIT_FACTOR
+        if is_too_large and not first.fetches and not keeps_extents:
             self._split_task(first, round(first.piece.stored_bytes / chunk_bytes))
-        fetch = Fetch(node, _coalesce_tasks(first, node, chunk_bytes))
+        tasks = _coalesce_tasks(first, node, chunk_bytes, max_piece_bytes)
+        fetch = Fetch(node, tasks, max_load, holder.estimate_load(now) > 0)
         holder.fetch_count += 1
         for task in fetch.tasks:
             task.fetches.append(fetch)
             self._add_backlog(task, -1)
         return fetch
+
+    def record_load(self, fetch: Fetch, load: int, now: float) -> None:
+        """Record the load in the holder's reply."""
+        holder = self._holders[fetch.holder]
+        holder.reported_load, holder.report_time = load, now
+        fetch.is_contended = load > 0
+        self._has_contention |= fetch.is_contended
+
+    def defer_fetch(self, fetch: Fetch) -> None:
+        """Forget a fetch whose holder is busy. Its other holders are now worth a connection."""
+        self._holders[fetch.holder].suspect_until = float("-inf")
+        if fetch.is_contended:
+            for task in fetch.tasks:
+                for node in task.piece.holders:
+                    self._holders[node].is_standby &= task.piece.stored_bytes <= _SMALL_PIECE_BYTES
+        self.discard_fetch(fetch)
 
     def complete_fetch(self, fetch: Fetch) -> None:
         """Record that the fetch's rows are sealed."""
@@ -182,19 +238,39 @@ class ChunkScheduler:
             if task.is_pending:
                 self._enqueue_task(task)
 
-    def _choose_holder(self, now: float, is_tail: bool) -> int | None:
+    def _rank_holders(self, now: float, is_tail: bool) -> list[tuple[int, float, int, int]]:
+        """Return (tier, load, negated backlog, node) of the usable holders, best first."""
         ranks = []
         for node, holder in self._holders.items():
             task = holder.peek_task(node)
             is_suspect = now < holder.suspect_until
             if task is None or now < holder.retry_time or (is_suspect and holder.fetch_count):
                 continue
-            # Several receivers share a busy owner's link, so its chunk would finish last.
-            is_busy = node in self._busy_owners and task.piece.stored_bytes > _SMALL_PIECE_BYTES
-            is_standby = holder.is_standby or (is_tail and is_busy)
-            load = (holder.fetch_count, -holder.backlog_bytes)
-            ranks.append((is_suspect, bool(task.fetches), is_standby, load, node))
-        return min(ranks)[-1] if ranks else None
+            load: float = holder.fetch_count
+            if holder.reported_load:
+                load += holder.estimate_load(now)
+            if is_tail and node in self._busy_owners:
+                load += _BUSY_OWNER_LOAD * (task.piece.stored_bytes > _SMALL_PIECE_BYTES)
+            tier = 4 * is_suspect + 2 * bool(task.fetches) + holder.is_standby
+            ranks.append((tier, load, -holder.backlog_bytes, node))
+        ranks.sort()
+        return ranks
+
+    def _choose_task(self, node: int, now: float) -> Task:
+        """Prefer the task whose other holders are the most loaded, which relieves them."""
+        holder = self._holders[node]
+        if not (self._has_contention and holder.queue):
+            return (holder.queue or holder.duplicates).popleft()
+
+        def get_alternative_load(task: Task) -> float:
+            others = (self._holders[other] for other in task.piece.holders if other != node)
+            return min((other.estimate_load(now) for other in others), default=math.inf)
+
+        tasks = islice(holder.queue, _LOOKAHEAD_TASK_COUNT)
+        pending = (task for task in tasks if not task.fetches and not task.is_sealed)
+        task = max(pending, key=get_alternative_load)
+        holder.queue.remove(task)
+        return task
 
     def _enqueue_task(self, task: Task) -> None:
         self._add_backlog(task, 1)
@@ -228,10 +304,12 @@ def _can_take(task: Task, node: int) -> bool:
     )
 
 
-def _coalesce_tasks(first: Task, node: int, chunk_bytes: int) -> list[Task]:
+def _coalesce_tasks(first: Task, node: int, chunk_bytes: int, max_piece_bytes: int) -> list[Task]:
     tasks = [first]
     stored_bytes, logical_bytes = first.piece.stored_bytes, first.piece.logical_bytes
     while len(tasks) < MAX_CHUNK_RANGE_COUNT and (task := tasks[-1].successor):
+        if max(first.piece.stored_bytes, task.piece.stored_bytes) > max_piece_bytes:
+            break
         stored_bytes += task.piece.stored_bytes
         logical_bytes += task.piece.logical_bytes
         # The margin below the sender's limit covers the error of the estimates.
