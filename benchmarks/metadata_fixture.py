@@ -12,7 +12,6 @@ from multiprocessing import get_context
 
 import numpy as np
 
-from shardwire.arrays.layout import MAX_EXTENT_BYTES, MAX_EXTENT_ROWS
 from shardwire.arrays.manifests import describe_shard, encode_manifest
 from shardwire.arrays.placement import choose_holders
 from shardwire.cluster.members import Member
@@ -24,11 +23,14 @@ from shardwire.store.index import Index, Record
 from shardwire.store.objects import pack_blocks
 
 SELECTIVITY = 0.075
-EXTENT_STORED_BYTES = MAX_EXTENT_BYTES // 4
+# The extents of an array that grew by appends.
+EXTENT_ROW_COUNT = 131_072
+EXTENT_LOGICAL_BYTES = 12 << 20
+EXTENT_STORED_BYTES = EXTENT_LOGICAL_BYTES // 4
 COLUMN_COUNT = 12
 # The period of choose_holders for a large shard: 16 nodes with runs of 16 extents.
 _PLACEMENT_PERIOD = 256
-_EXTENT_SIZE = (MAX_EXTENT_ROWS, MAX_EXTENT_BYTES, EXTENT_STORED_BYTES)
+_EXTENT_SIZE = (EXTENT_ROW_COUNT, EXTENT_LOGICAL_BYTES, EXTENT_STORED_BYTES)
 _SELECTED_SIZE = Size(*(int(value * SELECTIVITY) for value in _EXTENT_SIZE))
 ARRAY_NAME = "without_payload"
 
@@ -47,7 +49,7 @@ Selection.count_extent = _count_extent_without_payload
 def populate_stores(configs, logical_bytes):
     """Write two copies of every manifest and extent record to the stores of stopped nodes."""
     members = [Member(config.address, config.failure_domain) for config in configs]
-    extent_count = max(1, int(logical_bytes / len(configs) / MAX_EXTENT_BYTES))
+    extent_count = max(1, int(logical_bytes / len(configs) / EXTENT_LOGICAL_BYTES))
     shards, extent_ids, manifests = [], defaultdict(list), defaultdict(dict)
     for owner in range(len(configs)):
         holders = [
