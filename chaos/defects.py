@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from shardwire.arrays import placement
 from shardwire.model import Shard
 from shardwire.transfer import control, phases
+from shardwire.transfer.coordinator import Coordinator
 from shardwire.transfer.source_client import SourceClient
 
 DEFECTS_VARIABLE = "CHAOS_DEFECTS"
@@ -33,12 +34,15 @@ def _publish_partial_array() -> None:
 
 
 def _pin_after_acceptance() -> None:
-    @wrap_attribute(phases, "accept_transfer")
-    async def accept_without_pin(_, attempt):
-        attempt.progress.finish_phase("accept")
-        record = attempt.record.update_status(state="counting", source_version="latest")
-        await attempt.save_record(record)
-        await asyncio.sleep(1.5)
+    @wrap_attribute(Coordinator, "_run_phases")
+    async def accept_without_pin(run_phases, coordinator):
+        attempt = coordinator.attempt
+        if attempt.record.status.state == "accepting":
+            attempt.progress.finish_phase("accept")
+            record = attempt.record.update_status(state="counting", source_version="latest")
+            await attempt.save_record(record)
+            await asyncio.sleep(1.5)
+        await run_phases(coordinator)
 
     @wrap_attribute(SourceClient, "pin_snapshot")
     def pin_latest_version(pin_snapshot, client, pin_key, transfer_id, spec, _, *arguments):

@@ -47,6 +47,7 @@ NODE_ONLY = [
     "maintenance.relocate",
     "manifests.read",
     "manifests.write",
+    "poll_part",
     "query.cancel_scan",
     "query.derive_extent",
     "query.mutate_shard",

@@ -1,7 +1,6 @@
 """Shard manifests: immutable lists of extents, stored and replicated like blocks."""
 
 import threading
-import zlib
 from collections import OrderedDict
 from collections.abc import Sequence
 from weakref import WeakValueDictionary
@@ -240,12 +239,12 @@ def _write_copies(
     """Return the holders, starting with this node."""
     holders = {context.config.failure_domain: context.config.node}
     errors: dict[int, Exception] = {}
-    seed = zlib.crc32(request.manifest_id.encode())
     for timeout in _ATTEMPT_TIMEOUTS:
         if len(holders) >= required_count:
             break
         members = context.directory.list_members()
-        split = seed % max(1, len(members))
+        # A fixed order for each node reuses its connections.
+        split = (context.config.node + 1) % max(1, len(members))
         # Holders of the extents come first, so the manifest adds no point of failure.
         for member in sorted(
             members[split:] + members[:split],

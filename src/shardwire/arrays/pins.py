@@ -4,21 +4,22 @@ A pin ID is used once. Release and expiry leave a tombstone, so that a delayed r
 create the pin again.
 """
 
+import asyncio
 from collections.abc import Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from shardwire.arrays.records import (
-    ArrayPointer,
+    ArrayState,
     build_mark_retired,
-    get_array_key,
     get_retired_key,
     get_version_key,
+    load_array,
 )
-from shardwire.catalog import Catalog, Entry, Transaction, decode_record, encode_record
+from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT
-from shardwire.errors import ArrayNotFoundError, PinReleasedError
+from shardwire.errors import ArrayNotFoundError, InvalidRequestError, PinReleasedError
 from shardwire.model import Version
 
 PIN_PREFIX = "pins/"
@@ -56,59 +57,86 @@ async def acquire_pin(
     Raises:
         ArrayNotFoundError: The array or version is gone, or the pin was released or expired.
     """
-    pin_key, tombstone_key = PIN_PREFIX + pin_id, TOMBSTONE_PREFIX + pin_id
-    missing_version_id = None
-    while True:
-        existing, tombstone, pointer = await catalog.get_many(
-            [pin_key, tombstone_key, get_array_key(array)]
+    column_names = None if columns is None else tuple(columns)
+    pin = Pin(pin_id, array, version_id or "", ttl, holder, transfer_id, column_names, where)
+    state = None if version_id else await load_array(catalog, array)
+    version, _ = await save_pin(catalog, pin, state)
+    return version
+
+
+async def save_pin(catalog: Catalog, pin: Pin, state: ArrayState | None) -> tuple[Version, bool]:
+    """Like acquire_pin, but also return whether the pin is new.
+
+    With `state`, a recent result of load_array, a new pin takes the current version, whatever
+    pin.version_id is.
+    """
+    while state is not None:
+        if (version := state.version) is not None:
+            # This fails on a retired version, which collection may have pruned for other pins.
+            new_pin = replace(pin, version_id=version.id)
+            fence = _build_deletion_fence(new_pin, is_retired=False)
+            if await catalog.commit(_build_write(new_pin, ABSENT, state.version_revision) | fence):
+                return version, True
+        (existing, tombstone), latest = await asyncio.gather(
+            catalog.get_many([PIN_PREFIX + pin.id, TOMBSTONE_PREFIX + pin.id]),
+            load_array(catalog, pin.array),
         )
         if tombstone is not None:
-            raise PinReleasedError(f"pin {pin_id!r} on array {array!r} was released or expired")
-        if existing is None:
-            column_names = None if columns is None else tuple(columns)
-            pinned_id = version_id or _get_current_version_id(array, pointer)
-            pin = Pin(pin_id, array, pinned_id, ttl, holder, transfer_id, column_names, where)
-        else:
-            pin = _renew_record(decode_record(existing.value, Pin), array, version_id, ttl)
-        if pin.version_id == missing_version_id:
-            raise ArrayNotFoundError(
-                f"version {pin.version_id} of array {array!r} no longer exists"
-            )
+            raise _build_released_error(pin)
+        if existing is not None:
+            pin = replace(pin, version_id=decode_record(existing.value, Pin).version_id)
+            break
+        if latest.version is None:
+            raise ArrayNotFoundError(f"array {pin.array!r} does not exist")
+        state = latest
+    return await _pin_version(catalog, pin)
 
-        version_entry, retirement = await catalog.get_many(
-            [get_version_key(array, pin.version_id), get_retired_key(array, pin.version_id)]
-        )
+
+async def _pin_version(catalog: Catalog, pin: Pin) -> tuple[Version, bool]:
+    keys = [
+        PIN_PREFIX + pin.id,
+        TOMBSTONE_PREFIX + pin.id,
+        get_version_key(pin.array, pin.version_id),
+        get_retired_key(pin.array, pin.version_id),
+    ]
+    while True:
+        existing, tombstone, version_entry, retirement = await catalog.get_many(keys)
+        if tombstone is not None:
+            raise _build_released_error(pin)
+        record = _renew_record(decode_record(existing.value, Pin), pin) if existing else pin
         if version_entry is None:
-            # The pointer may have moved on since the first read.
-            missing_version_id = pin.version_id
-            continue
-        if retirement is not None and existing is None and version_id is None:
-            # Collection may have pruned a retired version to the rows that its pins select.
-            continue
-        write_pin = Transaction(
-            {
-                pin_key: existing.revision if existing else ABSENT,
-                tombstone_key: ABSENT,
-                version_entry.key: version_entry.revision,
-            },
-            {pin_key: encode_record(pin)},
-        )
+            raise ArrayNotFoundError(
+                f"version {pin.version_id} of array {pin.array!r} no longer exists"
+            )
+        revision = existing.revision if existing else ABSENT
+        transaction = _build_write(record, revision, version_entry.revision)
         if existing is None:
-            write_pin |= _build_deletion_fence(pin, is_retired=retirement is not None)
-        if await catalog.commit(write_pin):
-            return decode_record(version_entry.value, Version)
+            transaction |= _build_deletion_fence(pin, is_retired=retirement is not None)
+        if await catalog.commit(transaction):
+            return decode_record(version_entry.value, Version), existing is None
 
 
-def _get_current_version_id(array: str, pointer: Entry | None) -> str:
-    if pointer is None:
-        raise ArrayNotFoundError(f"array {array!r} does not exist")
-    return decode_record(pointer.value, ArrayPointer).version_id
+def _build_write(pin: Pin, pin_revision: int, version_revision: int) -> Transaction:
+    expected = {
+        PIN_PREFIX + pin.id: pin_revision,
+        TOMBSTONE_PREFIX + pin.id: ABSENT,
+        get_version_key(pin.array, pin.version_id): version_revision,
+    }
+    return Transaction(expected, {PIN_PREFIX + pin.id: encode_record(pin)})
 
 
-def _renew_record(pin: Pin, array: str, version_id: str | None, ttl: float | None) -> Pin:
-    if pin.array != array or version_id not in (None, pin.version_id):
-        raise ArrayNotFoundError(f"pin {pin.id!r} does not hold {array=}, {version_id=}")
-    return pin if pin.ttl is None else replace(pin, ttl=ttl)
+def _build_released_error(pin: Pin) -> PinReleasedError:
+    return PinReleasedError(f"pin {pin.id!r} on array {pin.array!r} was released or expired")
+
+
+def _renew_record(stored: Pin, pin: Pin) -> Pin:
+    if (stored.array, stored.version_id) != (pin.array, pin.version_id):
+        raise ArrayNotFoundError(
+            f"pin {pin.id!r} does not hold array={pin.array!r}, version_id={pin.version_id!r}"
+        )
+    if (stored.columns, stored.where) != (pin.columns, pin.where):
+        raise InvalidRequestError(f"pin {pin.id!r} was taken for a different slice")
+    return stored if stored.ttl is None else replace(stored, ttl=pin.ttl)
 
 
 def _build_deletion_fence(pin: Pin, is_retired: bool) -> Transaction:

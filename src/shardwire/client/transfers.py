@@ -16,6 +16,8 @@ from shardwire.transfer.messages import OutboundPin, PullPlan, SliceSpec, Transf
 
 _POLL_SECONDS = 0.7
 _RETRY_SECONDS = 0.1
+# The longest delay between a stall timeout and its report.
+_STALL_REPORT_SECONDS = 2.0
 _FAILURE_TYPES: dict[str | None, type[errors.TransferFailedError]] = {
     errors.InsufficientMemoryError.__name__: errors.TransferMemoryError,
     errors.ArrayExistsError.__name__: errors.TransferNameError,
@@ -118,7 +120,11 @@ class TransferCommands:
             deadline=deadline,
             call_id=generate_id(),
         )
-        end_time = time.monotonic() + self._session.timeout
+        timeout = self._session.timeout
+        if request.stall_timeout <= timeout:
+            # An unreachable source then gives the transfer's error, not an unknown outcome.
+            timeout = max(timeout, request.stall_timeout + _STALL_REPORT_SECONDS)
+        end_time = time.monotonic() + timeout
         while (remaining := end_time - time.monotonic()) > 0:
             try:
                 status = self._session.control.call(

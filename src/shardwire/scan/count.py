@@ -1,6 +1,7 @@
 """Counts the selected rows of a shard, using other holders for extents that are not local."""
 
 import threading
+import time
 from collections import defaultdict
 from collections.abc import Collection, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
@@ -45,6 +46,7 @@ class ShardCounter:
         self._pieces: list[Piece] = []
         self._runs: tuple[Size, ...] = ()
         self._failure_count = 0
+        self._progress_time = time.monotonic()
 
     def poll_count(self, request: CountRequest) -> CountResponse:
         with self._lock:
@@ -54,8 +56,10 @@ class ShardCounter:
                     target=self._run, args=(request, self._result), daemon=True
                 ).start()
             result = self._result
-        if not wait([result], COUNT_POLL_SECONDS).done:
-            return CountResponse(False, len(self._sizes))
+        is_complete = bool(wait([result], COUNT_POLL_SECONDS).done)
+        idle_seconds = time.monotonic() - self._progress_time
+        if not is_complete:
+            return CountResponse(False, len(self._sizes), idle_seconds=idle_seconds)
         if error := result.exception():
             with self._lock:
                 if self._result is result:
@@ -66,7 +70,7 @@ class ShardCounter:
         is_listed = limit is None or len(self._pieces) <= limit
         pieces = select_pieces(self._pieces, request.start, request.stop) if is_listed else ()
         return CountResponse(
-            True, len(self._sizes), self._runs, tuple(map(self._sign_piece, pieces))
+            True, len(self._sizes), self._runs, tuple(map(self._sign_piece, pieces)), idle_seconds
         )
 
     def _sign_piece(self, piece: Piece) -> Piece:
@@ -159,6 +163,7 @@ class ShardCounter:
         for extent_id, size in zip(extent_ids, sizes, strict=True):
             if size is not None:
                 self._sizes[extent_id] = size
+                self._progress_time = time.monotonic()
 
     def _build_loss_error(self, extent: Extent) -> DataUnavailableError:
         start = sum(other.row_count for other in self._extents[: self._extents.index(extent)])

@@ -75,6 +75,8 @@ class CountResponse(Struct, frozen=True):
     # A bounded number of consecutive runs that sum to the shard's selection.
     runs: tuple[Size, ...] = ()
     pieces: tuple[Piece, ...] = ()
+    # The time since scanned_extent_count last rose.
+    idle_seconds: float = 0.0
 
 
 class CountExtentsRequest(Struct, frozen=True):

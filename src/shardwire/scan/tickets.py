@@ -22,7 +22,7 @@ def verify_object_tag(signer: TagSigner, ticket_id: str, object_id: str, tag: by
 
 
 def sign_shards(signer: TagSigner, ticket_id: str, version: Version) -> tuple[SignedShard, ...]:
-    return tuple(
-        SignedShard(shard, compute_object_tag(signer, ticket_id, shard.manifest_id or ""))
-        for shard in version.shards
-    )
+    def compute_tag(manifest_id: str | None) -> bytes:
+        return compute_object_tag(signer, ticket_id, manifest_id) if manifest_id else b""
+
+    return tuple(SignedShard(shard, compute_tag(shard.manifest_id)) for shard in version.shards)

@@ -2,7 +2,8 @@
 
 import math
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
+from functools import cache, lru_cache
 from itertools import accumulate, pairwise
 
 from msgspec.structs import replace
@@ -96,16 +97,33 @@ def compute_reservations(
 ) -> Counter[int]:
     """Return the bytes that each node needs for its own parts and for copies of the others."""
     reservations: Counter[int] = Counter()
+    count_holders = _get_holder_counter(tuple(members), replicas)
+    width = min(SCATTER_WIDTH, max(1, len(members) - 1))
     for part in parts:
         if part.start == part.stop:
             continue
         byte_count = int(part.stored_bytes * _RESERVATION_FACTOR) + _RESERVATION_MARGIN_BYTES
-        width = min(SCATTER_WIDTH, max(1, len(members) - 1))
         sample_count = 1 if part.stored_bytes < _SMALL_PART_BYTES else width
-        for index in range(sample_count):
-            for node in choose_holders(members, part.node, index, None, replicas, [part.node]):
-                reservations[node] += -(-byte_count // sample_count)
+        for node, extent_count in count_holders(part.node, sample_count).items():
+            reservations[node] += extent_count * -(-byte_count // sample_count)
     return reservations
+
+
+@lru_cache(maxsize=8)
+def _get_holder_counter(
+    members: tuple[Member, ...], replicas: int
+) -> Callable[[int, int], Counter[int]]:
+    """Placement dominates the CPU time of a plan, and changes only with the membership."""
+
+    @cache
+    def count_holders(owner: int, extent_count: int) -> Counter[int]:
+        return Counter(
+            node
+            for index in range(extent_count)
+            for node in choose_holders(members, owner, index, None, replicas, [owner])
+        )
+
+    return count_holders
 
 
 def _generate_part_id() -> str:

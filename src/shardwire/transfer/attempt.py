@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable
 
@@ -16,8 +17,8 @@ from shardwire.errors import (
     TransferLimitError,
 )
 from shardwire.transfer.messages import Snapshot
-from shardwire.transfer.progress import Progress
-from shardwire.transfer.records import TransferRecord, save_record
+from shardwire.transfer.progress import Progress, Timers
+from shardwire.transfer.records import TransferRecord, build_save_timers, save_record
 from shardwire.transfer.source_client import SliceCounter, SourceClient
 
 logger = logging.getLogger(__name__)
@@ -27,26 +28,51 @@ RETRY_SECONDS = 0.1
 PIN_RENEWAL_SECONDS = 2.0
 # The pin must outlast a stall that begins just before a renewal, and a takeover after it.
 _PIN_MARGIN_SECONDS = 3 * PIN_RENEWAL_SECONDS
+# Reports of the same progress differ by their time in transit.
+_STALL_TOLERANCE_SECONDS = 0.5
 
 
 class Attempt:
     def __init__(
-        self, context: ControlContext, source: SourceClient, record: TransferRecord
+        self, context: ControlContext, source: SourceClient, record: TransferRecord, timers: Timers
     ) -> None:
         self.context = context
         self.source = source
         self.record = record
         self.spec = record.status.request
-        self.progress = Progress(record.status.phase_seconds)
+        self.progress = Progress(record.status.phase_seconds, timers)
         self.counter = SliceCounter(context, self.progress)
         self.record_changed = asyncio.Event()
+        self.has_unsaved_plan = False
+        self.has_tried_commit = False
         self._snapshot: Snapshot | None = None
+        # When the stall that the catalog shows began. Infinite if it shows none.
+        self._saved_stall_time = _get_stall_time(timers)
         self._first_pin_lock = asyncio.Lock()
         self._pin_time = time.monotonic()
 
     async def save_record(self, record: TransferRecord, extra: Transaction | None = None) -> None:
         record = record.update_status(phase_seconds=dict(self.progress.phase_seconds))
-        self.set_record(await save_record(self.context.catalog, record, extra))
+        timers = self.progress.get_timers()
+        stall_time = _get_stall_time(timers)
+        self.set_record(await save_record(self.context.catalog, record, timers, extra))
+        self.has_unsaved_plan, self._saved_stall_time = False, stall_time
+
+    async def save_stall(self) -> None:
+        """Record the start or the end of a stall, so that a successor continues its timer."""
+        timers, revision = self.progress.get_timers(), self.record.revision
+        stall_time = _get_stall_time(timers)
+        if math.isclose(stall_time, self._saved_stall_time, abs_tol=_STALL_TOLERANCE_SECONDS):
+            return
+        # NaN equals nothing, so the next call repeats a write whose outcome is unknown.
+        self._saved_stall_time = math.nan
+        is_saved = await self.context.catalog.commit(build_save_timers(self.record, timers))
+        if is_saved and revision == self.record.revision:
+            self._saved_stall_time = stall_time
+
+    async def wait_for_acceptance(self) -> None:
+        while self.record.status.state == "accepting":
+            await self.record_changed.wait()
 
     def set_record(self, record: TransferRecord) -> None:
         status = record.status
@@ -91,7 +117,12 @@ class Attempt:
         ttl = record.stall_timeout + _PIN_MARGIN_SECONDS if is_expiring else None
         try:
             self._snapshot = await self.source.pin_snapshot(
-                record.pin_keys[-1], status.id, self.spec, status.source_version, ttl
+                record.pin_keys[-1],
+                status.id,
+                self.spec,
+                status.source_version,
+                self._snapshot,
+                ttl,
             )
         except ArrayNotFoundError as error:
             if status.source_version is None and not isinstance(error, PinReleasedError):
@@ -99,3 +130,9 @@ class Attempt:
             raise TransferFailedError(f"the source's snapshot is gone: {error}") from error
         self._pin_time = time.monotonic()
         return self._snapshot
+
+
+def _get_stall_time(timers: Timers) -> float:
+    if timers.stalled_seconds is None:
+        return math.inf
+    return time.monotonic() - timers.stalled_seconds

@@ -9,6 +9,9 @@ from msgspec.structs import asdict
 
 from shardwire.arrays.placement import resolve_replicas
 from shardwire.arrays.records import build_close_intent, build_open_intent, get_array_key
+from shardwire.catalog import Transaction
+from shardwire.catalog.backend import ABSENT
+from shardwire.cluster.membership import CHANGE_KEY
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
 from shardwire.errors import (
@@ -27,6 +30,7 @@ from shardwire.transfer.dry_run import compute_plan
 from shardwire.transfer.messages import FINAL_STATES, PullRequest, SliceSpec, TransferStatus
 from shardwire.transfer.outbound import register_outbound
 from shardwire.transfer.phases import build_exists_error
+from shardwire.transfer.progress import Timers
 from shardwire.transfer.records import (
     RECORD_PREFIX,
     TransferRecord,
@@ -58,6 +62,8 @@ class TransferService:
         validate_name("transfer", request.transfer_id)
         _validate_seconds("stall_timeout", request.stall_timeout)
         _validate_seconds("deadline", request.deadline)
+        if not request.has_joined and (record := await self._start_if_new(request, caller)):
+            return await self._wait_for_acceptance(record)
         while True:
             # One snapshot, or this transfer's own commit could look like a name collision.
             keys = [get_array_key(spec.name), RECORD_PREFIX + request.transfer_id]
@@ -73,14 +79,8 @@ class TransferService:
                     return await self._wait_for_acceptance(previous)
             if pointer is not None and not spec.replace:
                 raise build_exists_error(spec)
-            record = self._build_record(request, caller, previous)
             with suppress(StaleEpochError):
-                intent = build_open_intent(record.intent_id, spec.name, None)
-                record = await save_record(context.catalog, record, intent)
-                self._supervisor.start_coordinator(record)
-                context.audit.record(
-                    caller, "pull", spec.name, transfer_id=request.transfer_id, request=asdict(spec)
-                )
+                record = await self._start_attempt(request, caller, previous, Transaction())
                 return await self._wait_for_acceptance(record)
 
     async def plan_pull(self, spec: SliceSpec, caller: Caller) -> messages.PullPlan:
@@ -133,10 +133,10 @@ class TransferService:
             )
             with suppress(StaleEpochError):
                 close_intent = build_close_intent(record.intent_id)
-                record = await save_record(context.catalog, record, close_intent)
+                record = await save_record(context.catalog, record, Timers(), close_intent)
                 name = record.status.request.name
                 context.audit.record(caller, "cancel", name, transfer_id=request.transfer_id)
-                coordinator = self._supervisor.start_coordinator(record)
+                coordinator = self._supervisor.start_coordinator(record, Timers())
                 await coordinator.wait_for_milestone("finished", _MAX_WAIT_SECONDS)
                 return record.status
 
@@ -159,6 +159,33 @@ class TransferService:
         members = self._context.membership.list_members()
         validate_partition(spec.partition, len(members))
         return resolve_replicas(members, spec.replicas)
+
+    async def _start_if_new(self, request: PullRequest, caller: Caller) -> TransferRecord | None:
+        """Start without a catalog read, if the ID and name are unused and the view is current."""
+        expected = {CHANGE_KEY: self._context.membership.revision}
+        if not request.spec.replace:
+            expected[get_array_key(request.spec.name)] = ABSENT
+        try:
+            return await self._start_attempt(request, caller, None, Transaction(expected))
+        except (StaleEpochError, InvalidRequestError):
+            return None
+
+    async def _start_attempt(
+        self,
+        request: PullRequest,
+        caller: Caller,
+        previous: TransferRecord | None,
+        conditions: Transaction,
+    ) -> TransferRecord:
+        context, spec = self._context, request.spec
+        record = self._build_record(request, caller, previous)
+        intent = build_open_intent(record.intent_id, spec.name, None)
+        record = await save_record(context.catalog, record, Timers(), conditions | intent)
+        self._supervisor.start_coordinator(record, Timers())
+        context.audit.record(
+            caller, "pull", spec.name, transfer_id=request.transfer_id, request=asdict(spec)
+        )
+        return record
 
     def _build_record(
         self, request: PullRequest, caller: Caller, previous: TransferRecord | None
@@ -266,5 +293,6 @@ def register_control(context: ControlContext) -> None:
     context.server.register(messages.CANCEL_TRANSFER, service.cancel_transfer)
     context.server.register(messages.LIST_COORDINATED, service.list_coordinated)
     register_outbound(context)
+    context.start_task(supervisor.resume_own_transfers())
     context.start_task(run_periodically(supervisor.adopt_orphans, WATCH_SECONDS))
     context.start_task(run_periodically(supervisor.expire_records, _EXPIRY_SECONDS))

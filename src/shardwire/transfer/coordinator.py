@@ -2,13 +2,14 @@
 
 import asyncio
 import logging
-import time
+import math
 from contextlib import suppress
 
 from msgspec.structs import replace
 
 from shardwire import errors
 from shardwire.arrays.records import build_close_intent
+from shardwire.scan.messages import COUNT_POLL_SECONDS
 from shardwire.transfer import phases
 from shardwire.transfer.attempt import PIN_RENEWAL_SECONDS, RETRY_SECONDS, TRANSIENT_ERRORS, Attempt
 from shardwire.transfer.delivery import Delivery
@@ -28,7 +29,7 @@ _REJECTIONS = (
     errors.VersionMismatchError,
 )
 _MAX_RETRY_SECONDS = 2.0
-_ACCEPT_TIMEOUT_SECONDS = 15.0
+_STALL_SAVE_SECONDS = 0.25
 _CLEAN_UP_WAIT_SECONDS = 0.5
 
 
@@ -38,10 +39,6 @@ class Coordinator:
         self.rejection: Exception | None = None
         self._delivery = Delivery(attempt)
         self._ended = asyncio.Event()
-        record = attempt.record
-        # Nodes' clocks may differ, so a takeover counts only the recorded phases.
-        elapsed_seconds = sum(record.status.phase_seconds.values())
-        self._deadline_time = time.monotonic() + (record.deadline or float("inf")) - elapsed_seconds
 
     def get_status(self) -> TransferStatus:
         status = self.attempt.record.status
@@ -98,10 +95,12 @@ class Coordinator:
 
     async def _commit_or_abort(self) -> None:
         try:
-            self._check_timeouts()
+            self._check_deadline()
             await run_until_first(
                 self.attempt.retry_operation(self._run_phases),
-                self._watch_timeouts(),
+                self._watch_deadline(),
+                self._watch_progress(),
+                self._save_stalls(),
                 self._renew_pin(),
             )
         except errors.StaleEpochError:
@@ -113,28 +112,48 @@ class Coordinator:
     async def _run_phases(self) -> None:
         attempt = self.attempt
         if attempt.record.status.state == "accepting":
-            await phases.accept_transfer(attempt)
-        if attempt.record.status.state == "counting":
+            await attempt.get_snapshot()
+            await gather_results([phases.accept_transfer(attempt), phases.plan_transfer(attempt)])
+        elif attempt.record.status.state == "counting":
             await phases.plan_transfer(attempt)
         await phases.stream_and_commit(attempt, self._delivery)
 
-    async def _watch_timeouts(self) -> None:
-        while True:
-            await asyncio.sleep(min(RETRY_SECONDS, self._deadline_time - time.monotonic()))
-            self._check_timeouts()
-
-    def _check_timeouts(self) -> None:
-        record, progress = self.attempt.record, self.attempt.progress
-        state, idle_seconds = record.status.state, progress.get_idle_seconds()
-        cause = f": {progress.fault}" if progress.fault else ""
-        if time.monotonic() >= self._deadline_time:
-            raise errors.TransferFailedError(f"deadline={record.deadline} s passed while {state}")
-        if idle_seconds > record.stall_timeout:
+    def _check_deadline(self) -> float:
+        """Return the seconds until the deadline, or raise if it has passed."""
+        record = self.attempt.record
+        seconds = (record.deadline or math.inf) - self.attempt.progress.get_elapsed_seconds()
+        if seconds <= 0:
             raise errors.TransferFailedError(
-                f"no progress for stall_timeout={record.stall_timeout} s while {state}{cause}"
+                f"deadline={record.deadline} s passed while {record.status.state}"
             )
-        if state == "accepting" and idle_seconds > _ACCEPT_TIMEOUT_SECONDS:
-            raise errors.TransferFailedError(f"the source cluster is unavailable{cause}")
+        return seconds
+
+    async def _watch_deadline(self) -> None:
+        while True:
+            await asyncio.sleep(self._check_deadline())
+
+    async def _watch_progress(self) -> None:
+        attempt, progress = self.attempt, self.attempt.progress
+        timeout = attempt.record.stall_timeout
+        while True:
+            while (seconds := timeout - progress.get_idle_seconds()) > 0:
+                await asyncio.sleep(seconds)
+            # Progress that occurred in time is reported only when the open polls return.
+            is_counting = attempt.record.status.state == "counting"
+            poll_seconds = COUNT_POLL_SECONDS if is_counting else self._delivery.get_poll_seconds()
+            await asyncio.sleep(poll_seconds + RETRY_SECONDS)
+            if progress.get_idle_seconds() > timeout + poll_seconds:
+                state = attempt.record.status.state
+                cause = f": {progress.fault}" if progress.fault else ""
+                raise errors.TransferFailedError(
+                    f"no progress for stall_timeout={timeout} s while {state}{cause}"
+                )
+
+    async def _save_stalls(self) -> None:
+        while True:
+            await asyncio.sleep(_STALL_SAVE_SECONDS)
+            with suppress(*TRANSIENT_ERRORS):
+                await self.attempt.save_stall()
 
     async def _renew_pin(self) -> None:
         attempt = self.attempt

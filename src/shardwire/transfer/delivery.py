@@ -16,10 +16,14 @@ from shardwire.scan.pieces import sum_sizes
 from shardwire.transfer.assignment import compute_reservations, exclude_members, reassign_part
 from shardwire.transfer.attempt import Attempt
 from shardwire.transfer.messages import (
+    MAX_POLL_SECONDS,
+    MIN_POLL_SECONDS,
+    POLL_PART,
     RECEIVE_PART,
     Flow,
     Part,
     PartStatus,
+    PollRequest,
     ReceiveRequest,
     Snapshot,
     SourceRange,
@@ -32,6 +36,8 @@ _RETRY_SECONDS = 0.1
 # An owner that sends more than this fraction of a receiver's share needs help from its replicas.
 _SENDER_BOUND_SHARE = 0.7
 _NEARLY_DELIVERED_SECONDS = 0.3
+# A poll lasts this fraction of the attempt's age.
+_POLL_FRACTION = 0.02
 # A restarted receiver keeps its sealed chunks, so waiting for it beats pulling its share again.
 _RESTART_WAIT_SECONDS = 10.0
 # A receiver may restart empty after it reports, so an older report is confirmed before commit.
@@ -45,6 +51,11 @@ class Delivery:
         self._context = attempt.context
         self._statuses: dict[Part, PartStatus] = {}
         self._report_times: dict[Part, float] = {}
+        self._reported_row_count = 0
+        # The snapshot behind the ReceiveRequest that each part's receiver has.
+        self._sent_snapshots: dict[Part, Snapshot] = {}
+        # The slice index at which each source shard starts, by Snapshot.layout.
+        self._source_offsets: dict[int, list[int]] = {}
         self._unreachable_since: dict[int, float] = {}
         self._lost_wire_bytes = 0
         self._replan_lock = asyncio.Lock()
@@ -70,7 +81,13 @@ class Delivery:
             flows=tuple(Flow(*nodes, byte_count) for nodes, byte_count in flows.items()),
         )
 
+    def get_poll_seconds(self) -> float:
+        seconds = self._attempt.progress.get_elapsed_seconds() * _POLL_FRACTION
+        return min(max(seconds, MIN_POLL_SECONDS), MAX_POLL_SECONDS)
+
     async def deliver_parts(self) -> None:
+        for part in self._statuses.keys() - set(self._attempt.record.parts):
+            self._discard_report(part)
         await gather_results(map(self._deliver_part, self._list_parts()))
         self.nearly_delivered.set()
 
@@ -112,13 +129,10 @@ class Delivery:
 
     async def _poll_part(self, part: Part) -> None:
         snapshot = await self._attempt.get_snapshot()
-        request = self._build_request(part, snapshot, await self._get_source_offsets(snapshot))
+        offsets = await self._get_source_offsets(snapshot)
         start_time = time.monotonic()
         try:
-            address = self._context.membership.get_address(part.node)
-            status = await self._context.rpc.call_data(
-                address, RECEIVE_PART, request, timeout=get_call_timeout(self._context)
-            )
+            status = await self._request_status(part, snapshot, offsets)
         except DataUnavailableError as error:
             self._unreachable_since.setdefault(part.node, start_time)
             self._attempt.progress.fault = f"destination node {part.node} is unreachable: {error}"
@@ -127,44 +141,66 @@ class Delivery:
         self._record_report(part, status)
         if self._unreachable_since.pop(part.node, None) is not None or is_unobserved:
             # Reservations do not survive a restart. Without one, chunks use the free budget.
-            byte_count = self._compute_reservations(self._attempt.record.parts)[part.node]
+            record = self._attempt.record
+            byte_count = self._compute_reservations(record.parts)[part.node]
             with suppress(InsufficientMemoryError):
-                await set_reservations(self._context, request.fence, {part.node: byte_count})
+                await set_reservations(self._context, record.fence, {part.node: byte_count})
+
+    async def _request_status(
+        self, part: Part, snapshot: Snapshot, offsets: list[int]
+    ) -> PartStatus:
+        """Send the part's description only if the receiver lacks the current one."""
+        rpc, address = self._context.rpc, self._context.membership.get_address(part.node)
+        timeout = get_call_timeout(self._context)
+        status = None
+        if self._sent_snapshots.pop(part, None) is snapshot:
+            poll = PollRequest(self._attempt.record.fence, part.id, self.get_poll_seconds())
+            timeout += poll.wait_seconds - MIN_POLL_SECONDS
+            status = (await rpc.call_data(address, POLL_PART, poll, timeout=timeout)).status
+        if status is None:
+            request = self._build_request(part, snapshot, offsets)
+            status = await rpc.call_data(address, RECEIVE_PART, request, timeout=timeout)
+        self._sent_snapshots[part] = snapshot
+        return status
 
     def _record_report(self, part: Part, status: PartStatus) -> None:
         progress = self._attempt.progress
         previous = self._statuses.get(part)
+        added_row_count = status.row_count - (previous.row_count if previous else 0)
         self._statuses[part], self._report_times[part] = status, time.monotonic()
+        self._reported_row_count += added_row_count
         if previous is not None and previous.incarnation != status.incarnation:
             self._lost_wire_bytes += previous.wire_bytes
-        if status.row_count > (previous.row_count if previous else 0):
-            progress.record_progress()
-        elif status.fault and not status.shard:
+        # A restarted job reports no idle_seconds. The rows in a first report may be old.
+        is_untimed = status.idle_seconds is None and previous is not None and added_row_count > 0
+        progress.record_progress(0.0 if is_untimed else status.idle_seconds)
+        if added_row_count <= 0 and status.fault and not status.shard:
             progress.fault = f"destination node {part.node}: {status.fault}"
-        if status.shard is not None:
-            row_count = sum(report.row_count for report in self._statuses.values())
-            remaining_ratio = self._attempt.record.status.row_count / row_count - 1
-            if progress.get_phase_seconds() * remaining_ratio < _NEARLY_DELIVERED_SECONDS:
+        if self._is_nearly_complete(status.row_count, part.stop - part.start):
+            # In a short transfer most parts have not reported yet, but are just as far.
+            row_count = self._reported_row_count * len(self._list_parts()) // len(self._statuses)
+            if self._is_nearly_complete(row_count, self._attempt.record.status.row_count):
                 self.nearly_delivered.set()
-        if status.idle_seconds is not None and status.idle_seconds < progress.get_idle_seconds():
-            progress.record_progress(status.idle_seconds)
-        if self._is_resumed and len(self._statuses) == len(self._list_parts()):
-            # A takeover must not restart the stall timer.
-            self._is_resumed = False
-            reports = self._statuses.values()
-            if not all(report.shard for report in reports):
-                progress.record_progress(min(report.idle_seconds or 0 for report in reports))
+
+    def _is_nearly_complete(self, row_count: int, expected_row_count: int) -> bool:
+        seconds = self._attempt.progress.get_elapsed_seconds()
+        return seconds * (expected_row_count - row_count) < _NEARLY_DELIVERED_SECONDS * row_count
+
+    def _discard_report(self, part: Part) -> None:
+        if report := self._statuses.pop(part, None):
+            self._lost_wire_bytes += report.wire_bytes
+            self._reported_row_count -= report.row_count
 
     async def _get_source_offsets(self, snapshot: Snapshot) -> list[int]:
-        """Return the slice index at which each of the snapshot's shards starts."""
-        record = self._attempt.record
-        row_counts = record.source_row_counts
-        if snapshot.layout != record.source_layout:
-            # The rows and their slice indices are the same, so the parts stay valid.
-            async with self._replan_lock:
-                shard_runs = await self._attempt.counter.count_shards(snapshot)
-            row_counts = tuple(sum_sizes(runs).row_count for runs in shard_runs)
-        return [0, *accumulate(row_counts)]
+        if snapshot.layout not in self._source_offsets:
+            row_counts = self._attempt.record.source_row_counts
+            if snapshot.layout != self._attempt.record.source_layout:
+                # The rows and their slice indices are the same, so the parts stay valid.
+                async with self._replan_lock:
+                    shard_runs = await self._attempt.counter.count_shards(snapshot)
+                row_counts = tuple(sum_sizes(runs).row_count for runs in shard_runs)
+            self._source_offsets[snapshot.layout] = [0, *accumulate(row_counts)]
+        return self._source_offsets[snapshot.layout]
 
     def _build_request(self, part: Part, snapshot: Snapshot, offsets: list[int]) -> ReceiveRequest:
         record = self._attempt.record
@@ -220,6 +256,5 @@ class Delivery:
                     await reserve_parts(old_parts)
                 return []
             await attempt.save_record(replace(attempt.record, parts=parts))
-            if report := self._statuses.pop(lost, None):
-                self._lost_wire_bytes += report.wire_bytes
+            self._discard_report(lost)
             return [part for part in parts if part not in old_parts]

@@ -141,6 +141,8 @@ class PinRequest(Struct, frozen=True, kw_only=True):
     columns: tuple[str, ...] | None
     where: str | None
     ttl: Annotated[float, Meta(gt=0)] | None
+    # If the Snapshot has this checksum, the reply leaves its other fields empty.
+    known_checksum: int | None = None
 
 
 class Snapshot(Struct, frozen=True, kw_only=True):
@@ -148,15 +150,16 @@ class Snapshot(Struct, frozen=True, kw_only=True):
 
     version_id: str
     # The schema after projection.
-    schema: bytes
-    ticket: bytes
-    shards: tuple[SignedShard, ...]
-    # The shards whose bounds prove that the slice has none of their rows.
-    excluded_indices: frozenset[int] = frozenset()
+    schema: bytes = b""
+    ticket: bytes = b""
+    # A shard is empty here if its bounds prove that the slice has none of its rows.
+    shards: tuple[SignedShard, ...] = ()
     # A checksum of the shards' row counts. Recovery can divide a version's rows differently.
-    layout: int
-    addresses: tuple[NodeAddress, ...]
-    suspects: tuple[int, ...]
+    layout: int = 0
+    addresses: tuple[NodeAddress, ...] = ()
+    suspects: tuple[int, ...] = ()
+    # Changes with the version's holders, the source's members and the destination's limits.
+    checksum: int | None = None
 
 
 class UnpinRequest(Struct, frozen=True):
@@ -229,6 +232,8 @@ class Fence(Struct, frozen=True, array_like=True):
 class ReserveRequest(Struct, frozen=True):
     fence: Fence
     byte_count: int
+    # Rows that the attempt has already stored belong to a plan that was never recorded.
+    is_new_plan: bool = False
 
 
 class Capacity(Struct, frozen=True):
@@ -236,7 +241,7 @@ class Capacity(Struct, frozen=True):
 
 
 class ReceiveRequest(Struct, frozen=True, kw_only=True):
-    """Starts, resumes or polls a part. It is complete, so a restarted receiver needs no more."""
+    """Starts or resumes a part. It is complete, so a restarted receiver needs no more."""
 
     fence: Fence
     transfer_id: str
@@ -264,7 +269,25 @@ class PartStatus(Struct, frozen=True, kw_only=True):
     shard: Shard | None
 
 
-RESERVE = Endpoint("reserve_transfer", ReserveRequest, Empty, Access.NODE)
+class PollRequest(Struct, frozen=True, array_like=True):
+    """Repeats the part's latest ReceiveRequest."""
+
+    fence: Fence
+    part_id: str
+    wait_seconds: float
+
+
+class PollResponse(Struct, frozen=True, array_like=True):
+    # None if the receiver has no ReceiveRequest for the part.
+    status: PartStatus | None
+
+
+# A receiver answers as soon as its part is complete, and otherwise after a time in this range.
+MIN_POLL_SECONDS = 0.2
+MAX_POLL_SECONDS = 0.5
+
+RESERVE = Endpoint("reserve_transfer", ReserveRequest, Capacity, Access.NODE)
 GET_CAPACITY = Endpoint("get_capacity", Empty, Capacity, Access.NODE)
 RECEIVE_PART = Endpoint("receive_part", ReceiveRequest, PartStatus, Access.NODE)
+POLL_PART = Endpoint("poll_part", PollRequest, PollResponse, Access.NODE)
 DISCARD_ATTEMPT = Endpoint("discard_attempt", Fence, Empty, Access.NODE)

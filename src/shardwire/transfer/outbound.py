@@ -2,19 +2,21 @@
 
 import asyncio
 import math
-from functools import lru_cache
+from functools import lru_cache, partial
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from shardwire.arrays.bounds import list_excluded_shards
-from shardwire.arrays.pins import acquire_pin, list_pins, load_pin, release_pin
-from shardwire.arrays.records import require_array
+from shardwire.arrays.pins import Pin, list_pins, load_pin, release_pin, save_pin
+from shardwire.arrays.records import ArrayState, load_array, require_array
 from shardwire.catalog import decode_record, encode_record
 from shardwire.checksum import compute_checksum
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError, TransferLimitError
 from shardwire.expressions import Filter, compile_filter, resolve_columns
 from shardwire.limits import MAX_COLUMN_COUNT, MAX_FILTER_LENGTH, check_limit, validate_name
+from shardwire.model import Shard, Version
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.scan.messages import REVOKE_TICKET, RevokeRequest, ScanTicket
 from shardwire.scan.tickets import sign_shards
@@ -24,6 +26,8 @@ from shardwire.transfer.messages import DestinationLimits, PinRequest, Snapshot
 
 _LIMITS_PREFIX = "destination-limits/"
 _MAX_PIN_KEY_LENGTH = 512
+# Compiling a longer filter would block the event loop for more than a few milliseconds.
+_MAX_INLINE_FILTER_LENGTH = 256
 
 
 @lru_cache(maxsize=64)
@@ -46,85 +50,73 @@ def _get_pin_id(caller: Caller, pin_key: str) -> str:
     return f"transfer/{caller.name}/{pin_key}"
 
 
+def _build_pin(request: PinRequest, caller: Caller) -> Pin:
+    validate_name("array", request.array)
+    validate_name("transfer", request.transfer_id)
+    check_limit("filter length", len(request.where or ""), MAX_FILTER_LENGTH)
+    check_limit("column count", len(request.columns or ()), MAX_COLUMN_COUNT)
+    return Pin(
+        id=_get_pin_id(caller, request.pin_key),
+        array=request.array,
+        version_id=request.version_id or "",
+        ttl=request.ttl,
+        holder=caller.name,
+        transfer_id=request.transfer_id,
+        columns=request.columns,
+        where=request.where,
+    )
+
+
 class OutboundService:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
 
     async def pin_snapshot(self, request: PinRequest, caller: Caller) -> Snapshot:
         context = self._context
-        validate_name("array", request.array)
-        # Within one cluster, the coordinator has checked the user's own grant.
-        if caller.kind is Access.PEER:
-            await context.authorizer.require(caller, "read", request.array)
-        validate_name("transfer", request.transfer_id)
-        check_limit("filter length", len(request.where or ""), MAX_FILTER_LENGTH)
-        check_limit("column count", len(request.columns or ()), MAX_COLUMN_COUNT)
-        pin_id = _get_pin_id(caller, request.pin_key)
-        limits, existing = await asyncio.gather(
-            self._load_limits(caller.name), load_pin(context.catalog, pin_id)
+        pin = _build_pin(request, caller)
+
+        async def require_grant() -> None:
+            # Within one cluster, the coordinator has checked the user's own grant.
+            if caller.kind is Access.PEER:
+                await context.authorizer.require(caller, "read", pin.array)
+
+        async def load_state() -> ArrayState | None:
+            return None if pin.version_id else await load_array(context.catalog, pin.array)
+
+        _, limits, state = await asyncio.gather(
+            require_grant(), self._load_limits(caller.name), load_state()
         )
-        # An earlier call may have taken the pin and failed before the checks below.
-        is_new = existing is None or request.version_id is None
-        if existing and (existing.columns, existing.where) != (request.columns, request.where):
-            raise InvalidRequestError(f"pin {pin_id!r} was taken for a different slice")
         try:
-            version = await acquire_pin(
-                context.catalog,
-                pin_id,
-                request.array,
-                version_id=request.version_id,
-                ttl=request.ttl,
-                holder=caller.name,
-                transfer_id=request.transfer_id,
-                columns=request.columns,
-                where=request.where,
-            )
+            version, is_new = await save_pin(context.catalog, pin, state)
         except ArrayNotFoundError:
             may_list_names = await context.authorizer.is_allowed(caller, "read", "*")
-            if request.version_id is None and may_list_names:
+            if not pin.version_id and may_list_names:
                 # This raises the same error with the nearest name.
-                await require_array(context.catalog, request.array)
+                await require_array(context.catalog, pin.array)
             raise
+        # An earlier call may have taken the pin and failed before the checks below.
+        is_new = is_new or not pin.version_id
+        checksum = compute_checksum(encode_record((version, context.membership.revision, limits)))
+        if checksum == request.known_checksum and not is_new:
+            return Snapshot(version_id=version.id, checksum=checksum)
         try:
-            column_indices, schema, row_filter = await asyncio.to_thread(
-                _resolve_slice, version.schema, request.columns, request.where
-            )
+            snapshot = await self._build_snapshot(pin, version, limits, checksum)
             if is_new:
                 await self._check_transfer_count(limits)
         except (InvalidRequestError, TransferLimitError):
-            await release_pin(context.catalog, pin_id)
+            await release_pin(context.catalog, pin.id)
             raise
         if is_new:
             context.audit.record(
                 caller,
                 "send",
-                request.array,
-                transfer_id=request.transfer_id,
+                pin.array,
+                transfer_id=pin.transfer_id,
                 version=version.id,
-                columns=request.columns,
-                where=request.where,
+                columns=pin.columns,
+                where=pin.where,
             )
-        ticket = ScanTicket(
-            id=pin_id,
-            holder=caller.name,
-            array=version.array,
-            version_id=version.id,
-            schema=version.schema,
-            column_indices=column_indices,
-            where=request.where,
-            bytes_per_second=limits.node_mbit and limits.node_mbit * 1e6 / 8,
-        )
-        members = context.membership.list_members()
-        return Snapshot(
-            version_id=version.id,
-            schema=schema,
-            ticket=context.signer.sign(ticket),
-            shards=sign_shards(context.signer, pin_id, version),
-            excluded_indices=list_excluded_shards(version.shards, row_filter),
-            layout=compute_checksum(repr([shard.row_count for shard in version.shards]).encode()),
-            addresses=tuple(member.address for member in members),
-            suspects=tuple(member.node for member in members if not member.is_alive),
-        )
+        return snapshot
 
     async def unpin_snapshot(self, request: messages.UnpinRequest, caller: Caller) -> Empty:
         await release_pin(self._context.catalog, _get_pin_id(caller, request.pin_key))
@@ -175,6 +167,42 @@ class OutboundService:
         await context.catalog.transact({}, {_LIMITS_PREFIX + limits.cluster: encode_record(limits)})
         context.audit.record(caller, "limit_destination", "*", limits=repr(limits))
         return Empty()
+
+    async def _build_snapshot(
+        self, pin: Pin, version: Version, limits: DestinationLimits, checksum: int
+    ) -> Snapshot:
+        context = self._context
+        resolve_slice = partial(_resolve_slice, version.schema, pin.columns, pin.where)
+        if len(pin.where or "") <= _MAX_INLINE_FILTER_LENGTH:
+            column_indices, schema, row_filter = resolve_slice()
+        else:
+            column_indices, schema, row_filter = await asyncio.to_thread(resolve_slice)
+        ticket = ScanTicket(
+            id=pin.id,
+            holder=pin.holder,
+            array=version.array,
+            version_id=version.id,
+            schema=version.schema,
+            column_indices=column_indices,
+            where=pin.where,
+            bytes_per_second=limits.node_mbit and limits.node_mbit * 1e6 / 8,
+        )
+        excluded_indices = list_excluded_shards(version.shards, row_filter)
+        shards = tuple(
+            Shard(shard.node) if index in excluded_indices else replace(shard, bounds=())
+            for index, shard in enumerate(version.shards)
+        )
+        members = context.membership.list_members()
+        return Snapshot(
+            version_id=version.id,
+            schema=schema,
+            ticket=context.signer.sign(ticket),
+            shards=sign_shards(context.signer, pin.id, replace(version, shards=shards)),
+            layout=compute_checksum(repr([shard.row_count for shard in version.shards]).encode()),
+            addresses=tuple(member.address for member in members),
+            suspects=tuple(member.node for member in members if not member.is_alive),
+            checksum=checksum,
+        )
 
     async def _load_limits(self, cluster: str) -> DestinationLimits:
         entry = await self._context.catalog.get(_LIMITS_PREFIX + cluster)

@@ -4,13 +4,13 @@ Each phase starts from the catalog record alone and ends by writing it, so any n
 """
 
 import asyncio
-from contextlib import suppress
 from functools import partial
 from itertools import chain
 
 from msgspec.structs import replace
 
 from shardwire.arrays.records import (
+    ArrayState,
     build_close_intent,
     build_publish,
     build_relocate,
@@ -20,11 +20,12 @@ from shardwire.arrays.records import (
 from shardwire.errors import ArrayExistsError, DataUnavailableError, ShardwireError
 from shardwire.maintenance.repair import replicate_shards
 from shardwire.model import Version
+from shardwire.scan.messages import Size
 from shardwire.scan.pieces import sum_sizes
 from shardwire.transfer.assignment import assign_parts, compute_reservations, exclude_members
 from shardwire.transfer.attempt import Attempt
 from shardwire.transfer.delivery import Delivery
-from shardwire.transfer.messages import SliceSpec
+from shardwire.transfer.messages import Part, SliceSpec
 from shardwire.transfer.receivers import reserve_atomically
 from shardwire.transfer.records import TransferRecord
 from shardwire.transfer.tasks import gather_results, run_until_first
@@ -42,22 +43,44 @@ async def accept_transfer(attempt: Attempt) -> None:
     snapshot = await attempt.get_snapshot()
     attempt.progress.finish_phase("accept")
     record = attempt.record.update_status(state="counting", source_version=snapshot.version_id)
-
-    async def start_count() -> None:
-        # The next phase resumes the count and reports its errors.
-        with suppress(ShardwireError):
-            await attempt.counter.count_shards(snapshot)
-
-    await gather_results([attempt.save_record(record), start_count()])
+    await attempt.save_record(record)
 
 
 async def plan_transfer(attempt: Attempt) -> None:
-    """Count the slice, partition it and reserve the receivers' memory."""
-    context, record = attempt.context, attempt.record
+    """Count the slice, partition it and reserve memory. It may run beside accept_transfer."""
     snapshot = await attempt.get_snapshot()
-    shard_runs = await attempt.counter.count_shards(snapshot)
-    attempt.progress.finish_phase("count")
-    runs = list(chain.from_iterable(shard_runs))
+    try:
+        shard_runs = await attempt.counter.count_shards(snapshot)
+        attempt.progress.finish_phase("count")
+        runs = list(chain.from_iterable(shard_runs))
+        parts, free_bytes = await _reserve_parts(attempt, runs)
+    except ShardwireError:
+        # The error would cancel the write that accepts the transfer.
+        await attempt.wait_for_acceptance()
+        raise
+    await attempt.wait_for_acceptance()
+    total = sum_sizes(runs)
+    record = attempt.record.update_status(
+        state="streaming", row_count=total.row_count, logical_bytes=total.logical_bytes
+    )
+    row_counts = tuple(sum(run.row_count for run in sizes) for sizes in shard_runs)
+    record = replace(
+        record, source_layout=snapshot.layout, source_row_counts=row_counts, parts=parts
+    )
+    # Without the record a successor plans again, and the first plan's rows stay until the attempt
+    # ends. So streaming precedes the write only if every receiver can hold its part twice.
+    if all(part.stored_bytes <= free_bytes.get(part.node, 0) for part in parts):
+        attempt.set_record(record)
+        attempt.has_unsaved_plan = True
+    else:
+        await attempt.save_record(record)
+
+
+async def _reserve_parts(
+    attempt: Attempt, runs: list[Size]
+) -> tuple[tuple[Part, ...], dict[int, int]]:
+    """Divide the runs among the reachable nodes. Also return the bytes that those have left."""
+    context, record = attempt.context, attempt.record
     excluded: set[int] = set()
     has_retried = False
     while True:
@@ -65,27 +88,14 @@ async def plan_transfer(attempt: Attempt) -> None:
         parts = assign_parts(runs, members, attempt.spec.partition)
         reservations = compute_reservations(parts, members, record.replicas)
         attempt.progress.finish_phase("plan")
-        unreachable = await reserve_atomically(context, record.fence, reservations)
+        free_bytes = await reserve_atomically(context, record.fence, reservations)
         attempt.progress.finish_phase("reserve")
-        if not unreachable:
-            break
+        if not (unreachable := reservations.keys() - free_bytes.keys()):
+            return parts, free_bytes
         # If most nodes time out at once, the likelier cause is this node. Ask them once more.
         if has_retried or len(unreachable) <= len(reservations) // 2:
             excluded |= unreachable
         has_retried = True
-    total = sum_sizes(runs)
-    record = record.update_status(
-        state="streaming", row_count=total.row_count, logical_bytes=total.logical_bytes
-    )
-    row_counts = tuple(sum_sizes(sizes).row_count for sizes in shard_runs)
-    record = replace(
-        record, source_layout=snapshot.layout, source_row_counts=row_counts, parts=parts
-    )
-    if _is_small(record):
-        # The commit records the plan. Until then a successor would plan again.
-        attempt.set_record(record)
-    else:
-        await attempt.save_record(record)
 
 
 def _is_small(record: TransferRecord) -> bool:
@@ -96,21 +106,30 @@ async def stream_and_commit(attempt: Attempt, delivery: Delivery) -> None:
     spec = attempt.spec
     needs_copies = attempt.record.replicas > 1 and attempt.record.status.row_count > 0
 
-    async def keep_pin() -> None:
+    async def save_plan() -> None:
+        if attempt.has_unsaved_plan:
+            await attempt.save_record(attempt.record)
+
+    async def prepare_commit() -> None:
+        if not _is_small(attempt.record):
+            await attempt.retry_operation(save_plan)
+            await delivery.nearly_delivered.wait()
         # Until the copies exist, the pinned snapshot is the second copy, so it must not expire.
         # The call overlaps the last rows. Earlier, a lost destination would strand more pins.
-        if not _is_small(attempt.record):
-            await delivery.nearly_delivered.wait()
         if needs_copies:
             await attempt.retry_operation(partial(attempt.pin_snapshot, is_expiring=False))
 
     snapshot = await attempt.get_snapshot()
-    await gather_results([delivery.deliver_parts(), keep_pin()])
+    await gather_results([prepare_commit(), delivery.deliver_parts()])
     attempt.progress.finish_phase("stream")
-    state = await load_array(attempt.context.catalog, spec.name)
+    # The commit compares the name, so a name that was unused at the start needs no read.
+    state = ArrayState(spec.name)
+    if spec.replace or attempt.has_tried_commit:
+        state = await load_array(attempt.context.catalog, spec.name)
     if state.version is not None and not spec.replace:
         raise build_exists_error(spec)
     shards = await delivery.confirm_shards()
+    attempt.has_tried_commit = True
     record = attempt.record
     version = Version(
         array=spec.name,

@@ -11,6 +11,7 @@ from shardwire.transfer.messages import (
     DISCARD_ATTEMPT,
     GET_CAPACITY,
     RESERVE,
+    Capacity,
     Fence,
     ReserveRequest,
 )
@@ -45,7 +46,10 @@ async def _call_nodes(
 
 async def get_free_bytes(context: ControlContext, nodes: Iterable[int]) -> dict[int, int]:
     """Return the unused and unreserved budget of those nodes that answer."""
-    results = await _call_nodes(context, nodes, GET_CAPACITY, lambda _: Empty())
+    return _select_free_bytes(await _call_nodes(context, nodes, GET_CAPACITY, lambda _: Empty()))
+
+
+def _select_free_bytes(results: Mapping[int, Capacity | ShardwireError]) -> dict[int, int]:
     return {
         node: result.available_bytes
         for node, result in results.items()
@@ -54,11 +58,17 @@ async def get_free_bytes(context: ControlContext, nodes: Iterable[int]) -> dict[
 
 
 async def set_reservations(
-    context: ControlContext, fence: Fence, reservations: Mapping[int, int]
-) -> set[int]:
-    """Set each node's total for the attempt, and return the nodes that could not be reached."""
+    context: ControlContext,
+    fence: Fence,
+    reservations: Mapping[int, int],
+    is_new_plan: bool = False,
+) -> dict[int, int]:
+    """Set each node's total for the attempt. Return the free bytes of the nodes that answered."""
     results = await _call_nodes(
-        context, reservations, RESERVE, lambda node: ReserveRequest(fence, reservations[node])
+        context,
+        reservations,
+        RESERVE,
+        lambda n: ReserveRequest(fence, reservations[n], is_new_plan),
     )
     for node, result in results.items():
         if isinstance(result, InsufficientMemoryError):
@@ -68,20 +78,20 @@ async def set_reservations(
             )
         if isinstance(result, ShardwireError) and not isinstance(result, DataUnavailableError):
             raise result
-    return {node for node, result in results.items() if isinstance(result, ShardwireError)}
+    return _select_free_bytes(results)
 
 
 async def reserve_atomically(
     context: ControlContext, fence: Fence, reservations: Mapping[int, int]
-) -> set[int]:
-    """Like set_reservations, but all or nothing.
+) -> dict[int, int]:
+    """Like set_reservations for a new plan, but all or nothing.
 
     Racing transfers can each take some of the nodes. A random backoff lets one take all.
     """
     try_count = 0
     while True:
         try:
-            unreachable = await set_reservations(context, fence, reservations)
+            free_bytes = await set_reservations(context, fence, reservations, is_new_plan=True)
         except InsufficientMemoryError:
             await release_reservations(context, fence, reservations)
             try_count += 1
@@ -89,9 +99,9 @@ async def reserve_atomically(
                 raise
             await asyncio.sleep(random.uniform(0, _MAX_BACKOFF_SECONDS))
         else:
-            if unreachable:
-                await release_reservations(context, fence, reservations.keys() - unreachable)
-            return unreachable
+            if len(free_bytes) < len(reservations):
+                await release_reservations(context, fence, free_bytes)
+            return free_bytes
 
 
 async def release_reservations(context: ControlContext, fence: Fence, nodes: Iterable[int]) -> None:

@@ -1,9 +1,11 @@
 """A transfer's catalog records.
 
 transfers/ID           the TransferRecord; commit, abort and takeover compete for its revision
-active-transfers/ID    the coordinator's node ID, for as long as work or a release is owed
+active-transfers/ID    an ActiveRecord, for as long as work or a release is owed
 transfer-log/TIME/ID   an index, newest first, for listing and expiry
 """
+
+import time
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -13,6 +15,7 @@ from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
 from shardwire.errors import StaleEpochError
 from shardwire.transfer.messages import Fence, Part, TransferStatus
+from shardwire.transfer.progress import Timers
 
 RECORD_PREFIX = "transfers/"
 ACTIVE_PREFIX = "active-transfers/"
@@ -60,6 +63,38 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
         return replace(self.update_status(coordinator=node), epoch=self.epoch + 1)
 
 
+class ActiveRecord(Struct, frozen=True):
+    coordinator: int
+    timers: Timers = Timers()
+    # The coordinator's wall clock and monotonic clock when it read `timers`.
+    clock_times: tuple[float, float] | None = None
+
+    def get_age(self, node: int) -> float:
+        """Return a lower bound on the record's age. Only the writer's own clocks can give one."""
+        if node != self.coordinator or self.clock_times is None:
+            return 0.0
+        # The wall clock can jump, and the monotonic clock changes its origin with the machine.
+        wall_time, monotonic_time = self.clock_times
+        return max(0.0, min(time.time() - wall_time, time.monotonic() - monotonic_time))
+
+
+def decode_active_record(entry: Entry) -> ActiveRecord:
+    # Release 0.1.0 stored only the node ID.
+    if entry.value.isdigit():
+        return ActiveRecord(int(entry.value))
+    return decode_record(entry.value, ActiveRecord)
+
+
+def build_save_timers(record: TransferRecord, timers: Timers) -> Transaction:
+    """Write or delete the ActiveRecord, if `record` is still current."""
+    transfer_id = record.status.id
+    expected, key = {RECORD_PREFIX + transfer_id: record.revision}, ACTIVE_PREFIX + transfer_id
+    if not record.is_active:
+        return Transaction(expected, deletes=[key])
+    active = ActiveRecord(record.status.coordinator, timers, (time.time(), time.monotonic()))
+    return Transaction(expected, {key: encode_record(active)})
+
+
 def get_log_key(creation_time: int, transfer_id: str) -> str:
     return f"{LOG_PREFIX}{_MAX_TIME - creation_time:012d}/{transfer_id}"
 
@@ -90,17 +125,14 @@ async def list_transfer_ids(
 
 
 async def save_record(
-    catalog: Catalog, record: TransferRecord, extra: Transaction | None = None
+    catalog: Catalog, record: TransferRecord, timers: Timers, extra: Transaction | None = None
 ) -> TransferRecord:
     """Write `record` and `extra` atomically, or raise StaleEpochError if a comparison fails."""
     transfer_id = record.status.id
-    key, active_key = RECORD_PREFIX + transfer_id, ACTIVE_PREFIX + transfer_id
-    puts = {key: encode_record(replace(record, revision=ABSENT))}
+    puts = {RECORD_PREFIX + transfer_id: encode_record(replace(record, revision=ABSENT))}
     if record.revision == ABSENT:
         puts[get_log_key(record.creation_time, transfer_id)] = b""
-    if record.is_active:
-        puts[active_key] = str(record.status.coordinator).encode()
-    write = Transaction({key: record.revision}, puts, [] if record.is_active else [active_key])
+    write = Transaction(puts=puts) | build_save_timers(record, timers)
     revision = await catalog.commit(write | extra if extra else write)
     if revision is None:
         raise StaleEpochError(f"transfer {transfer_id!r} or its array changed concurrently")

@@ -44,8 +44,10 @@ class SourceClient:
         transfer_id: str,
         spec: SliceSpec,
         version_id: str | None,
+        known: Snapshot | None,
         ttl: float | None,
     ) -> Snapshot:
+        """Take or renew a pin. The result is `known` itself if nothing has changed."""
         request = PinRequest(
             pin_key=pin_key,
             transfer_id=transfer_id,
@@ -54,8 +56,11 @@ class SourceClient:
             columns=spec.columns,
             where=spec.where,
             ttl=ttl,
+            known_checksum=known.checksum if known else None,
         )
         snapshot = await self._call_control(PIN_SNAPSHOT, request)
+        if known is not None and snapshot.checksum == known.checksum:
+            return known
         live = [address for address in snapshot.addresses if address.node not in snapshot.suspects]
         self._addresses = live + self._seeds
         return snapshot
@@ -115,7 +120,7 @@ class SliceCounter:
                     self.pieces[shard] = response.pieces
                 if response.scanned_extent_count > self._scanned_counts[shard]:
                     self._scanned_counts[shard] = response.scanned_extent_count
-                    self._progress.record_progress()
+                    self._progress.record_progress(response.idle_seconds)
 
         async def count_shard(index: int, shard: SignedShard) -> str | None:
             causes = []
@@ -135,7 +140,6 @@ class SliceCounter:
             count_shard(index, shard)
             for index, shard in enumerate(snapshot.shards)
             if shard.shard.row_count and shard not in self._runs
-            if index not in snapshot.excluded_indices
         )
         if fault := next(filter(None, faults), None):
             raise DataUnavailableError(fault)

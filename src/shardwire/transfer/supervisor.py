@@ -3,25 +3,28 @@
 import asyncio
 import logging
 import time
-from collections import defaultdict
 from contextlib import suppress
 from functools import cache, partial
 from itertools import islice
 
+from shardwire.catalog import Entry
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, StaleEpochError
 from shardwire.rpc.endpoint import Empty
 from shardwire.transfer import records
-from shardwire.transfer.attempt import Attempt
+from shardwire.transfer.attempt import TRANSIENT_ERRORS, Attempt
 from shardwire.transfer.coordinator import Coordinator
 from shardwire.transfer.messages import LIST_COORDINATED
-from shardwire.transfer.records import TransferRecord
+from shardwire.transfer.progress import Timers
+from shardwire.transfer.records import TransferRecord, decode_active_record
 from shardwire.transfer.source_client import SourceClient
-from shardwire.transfer.tasks import gather_results
+from shardwire.transfer.tasks import gather_results, run_until_first
 
 logger = logging.getLogger(__name__)
 
 WATCH_SECONDS = 0.4
+# Added after a round that found no active transfer.
+_IDLE_WATCH_SECONDS = 0.8
 # Well above the promised seven days, so that clock skew cannot break the promise.
 _RETENTION_SECONDS = 30 * 24 * 3600
 # Only the lowest live nodes watch, so the catalog's idle load does not grow with the cluster.
@@ -29,6 +32,10 @@ _WATCHER_COUNT = 3
 _EXPIRY_BATCH_SIZE = 5000
 # Covers a handshake and a catalog read through a link that a transfer saturates.
 _PROBE_TIMEOUT_SECONDS = 3.0
+# A new watcher does not know the age of the records, so it lets the older watchers act first.
+_NEW_WATCHER_ROUND_COUNT = 4
+# A successor has this long to learn whether a stall ended while there was no coordinator.
+_TAKEOVER_GRACE_SECONDS = 1.5
 
 
 class Supervisor:
@@ -37,9 +44,12 @@ class Supervisor:
         self.get_source = cache(partial(SourceClient, context))
         self._context = context
         self._tasks: dict[str, asyncio.Task[None]] = {}
-        self._suspected: set[tuple[str, int]] = set()
+        self._suspected: set[Entry] = set()
+        # Nodes' clocks may differ, so a record's age is the time for which this node has seen it.
+        self._first_seen_times: dict[Entry, float] = {}
+        self._round_count = 0
 
-    def start_coordinator(self, record: TransferRecord) -> Coordinator:
+    def start_coordinator(self, record: TransferRecord, timers: Timers) -> Coordinator:
         """Coordinate a record that this node has just written under a new epoch."""
         transfer_id = record.status.id
         if current := self.coordinators.get(transfer_id):
@@ -47,7 +57,7 @@ class Supervisor:
                 return current
             self._tasks[transfer_id].cancel()
         source = self.get_source(record.status.request.source_cluster)
-        coordinator = Coordinator(Attempt(self._context, source, record))
+        coordinator = Coordinator(Attempt(self._context, source, record, timers))
         self.coordinators[transfer_id] = coordinator
         self._tasks[transfer_id] = self._context.start_task(coordinator.run())
         self._tasks[transfer_id].add_done_callback(partial(self._remove_coordinator, transfer_id))
@@ -66,51 +76,90 @@ class Supervisor:
         stored = await records.load_records(self._context.catalog, list(fences))
         return {record.status.id for record in stored if record.fence == fences[record.status.id]}
 
+    async def resume_own_transfers(self) -> None:
+        """Take back the transfers of this node's previous process, without waiting for watchers."""
+        with suppress(*TRANSIENT_ERRORS):
+            await gather_results(
+                self._take_over(entry)
+                for entry in await self._context.catalog.list_prefix(records.ACTIVE_PREFIX)
+                if decode_active_record(entry).coordinator == self._context.config.node
+                if _get_transfer_id(entry) not in self.coordinators
+            )
+
     async def adopt_orphans(self) -> None:
-        """Take over the transfers that had no coordinator in two consecutive rounds."""
+        """Take over the transfers that no coordinator claimed in two consecutive rounds."""
         context = self._context
         live_nodes = (m.node for m in context.membership.list_members() if m.is_alive)
         if context.config.node not in islice(live_nodes, _WATCHER_COUNT):
+            self._round_count = 0
             return
-        transfers_by_node = defaultdict(set)
-        for entry in await context.catalog.list_prefix(records.ACTIVE_PREFIX):
-            transfer_id = entry.key.removeprefix(records.ACTIVE_PREFIX)
-            transfers_by_node[int(entry.value)].add((transfer_id, entry.revision))
-        listings = await gather_results(map(self._list_coordinated, transfers_by_node))
-        orphans = {
-            (transfer_id, revision)
-            for transfers, coordinated in zip(transfers_by_node.values(), listings, strict=True)
-            for transfer_id, revision in transfers
-            if transfer_id not in coordinated
+        entries = await context.catalog.list_prefix(records.ACTIVE_PREFIX)
+        now = time.monotonic()
+        self._first_seen_times = {e: self._first_seen_times.get(e, now) for e in entries}
+        self._round_count += 1
+        if not entries:
+            self._round_count = _NEW_WATCHER_ROUND_COUNT
+            await asyncio.sleep(_IDLE_WATCH_SECONDS * context.config.poll_interval_scale)
+            return
+        # Most transfers write their record again within one round, and so need no probe.
+        nodes = {
+            entry: decode_active_record(entry).coordinator
+            for entry, seen_time in self._first_seen_times.items()
+            if seen_time < now
         }
-        confirmed, self._suspected = orphans & self._suspected, orphans
-        await gather_results(self._take_over(*orphan) for orphan in confirmed)
+        probed_nodes = list(set(nodes.values()))
+        listings = await gather_results(map(self._list_coordinated, probed_nodes))
+        coordinated = dict(zip(probed_nodes, listings, strict=True))
+        orphans = {e for e, node in nodes.items() if _get_transfer_id(e) not in coordinated[node]}
+        confirmed, self._suspected = (
+            orphans & self._suspected,
+            orphans | (set(entries) - nodes.keys()),
+        )
+        if self._round_count > _NEW_WATCHER_ROUND_COUNT:
+            await gather_results(map(self._take_over, confirmed))
 
     async def _list_coordinated(self, node: int) -> set[str]:
-        context = self._context
+        context, transfer_ids = self._context, set[str]()
         if node == context.config.node:
             return await self.list_current_transfers()
-        if not context.membership.is_alive(node):
-            return set()
-        try:
+
+        async def probe_node() -> None:
             response = await context.rpc.call_control(
                 context.membership.get_address(node),
                 LIST_COORDINATED,
                 Empty(),
                 timeout=_PROBE_TIMEOUT_SECONDS * context.config.poll_interval_scale,
             )
-        except DataUnavailableError:
-            return set()
-        return set(response.transfer_ids)
+            transfer_ids.update(response.transfer_ids)
 
-    async def _take_over(self, transfer_id: str, revision: int) -> None:
-        context = self._context
-        record = await records.load_record(context.catalog, transfer_id)
-        if record is None or record.revision != revision:
+        async def wait_for_failure_report() -> None:
+            while context.membership.is_alive(node):
+                await asyncio.sleep(WATCH_SECONDS / 4)
+
+        if context.membership.is_alive(node):
+            with suppress(DataUnavailableError):
+                await run_until_first(probe_node(), wait_for_failure_report())
+        return transfer_ids
+
+    def _continue_timers(self, entry: Entry, stall_timeout: float) -> Timers:
+        active, now = decode_active_record(entry), time.monotonic()
+        observed_age = now - self._first_seen_times.get(entry, now)
+        age = max(observed_age, active.get_age(self._context.config.node))
+        return active.timers.add_seconds(age, max(0.0, stall_timeout - _TAKEOVER_GRACE_SECONDS))
+
+    async def _take_over(self, entry: Entry) -> None:
+        context, transfer_id = self._context, _get_transfer_id(entry)
+        current, stored = await context.catalog.get_many(
+            [entry.key, records.RECORD_PREFIX + transfer_id]
+        )
+        if current != entry or stored is None:
             return
+        record = records.decode_entry(stored)
+        timers = self._continue_timers(entry, record.stall_timeout)
         with suppress(StaleEpochError):
             adopted = record.assign_coordinator(context.config.node)
-            self.start_coordinator(await records.save_record(context.catalog, adopted))
+            adopted = await records.save_record(context.catalog, adopted, timers)
+            self.start_coordinator(adopted, timers)
             logger.warning(
                 "took over from node %d at epoch %d",
                 record.status.coordinator,
@@ -129,3 +178,7 @@ class Supervisor:
             record = await records.load_record(catalog, transfer_id)
             if record and not record.is_active and record.status.start_time < cutoff_time:
                 await catalog.commit(records.build_delete_record(record))
+
+
+def _get_transfer_id(entry: Entry) -> str:
+    return entry.key.removeprefix(records.ACTIVE_PREFIX)
