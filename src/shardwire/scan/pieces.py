@@ -34,9 +34,9 @@ def select_pieces(pieces: Sequence[Piece], start: int, stop: int | None) -> tupl
 
 def sum_sizes(sizes: Sequence[Size]) -> Size:
     return Size(
-        sum(size.row_count for size in sizes),
-        sum(size.logical_bytes for size in sizes),
-        sum(size.stored_bytes for size in sizes),
+        sum([size.row_count for size in sizes]),
+        sum([size.logical_bytes for size in sizes]),
+        sum([size.stored_bytes for size in sizes]),
     )
 
 
