@@ -1,11 +1,16 @@
 """Fixtures that all test packages share."""
 
+import gc
 import os
 import uuid
+from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
 import shardwire
+from shardwire.local import fork_server
+from tests.template_process import ForkedServer
 
 
 def pytest_configure(config):
@@ -23,19 +28,30 @@ def pytest_collection_modifyitems(items):
             item.add_marker(pytest.mark.skip(reason="network namespaces require root"))
 
 
-@pytest.fixture(scope="session")
+def pytest_collection_finish():
+    # Every full collection would otherwise traverse all imported modules.
+    gc.freeze()
+
+
+@pytest.fixture(scope="module", autouse=True)
+def fork_from_template():
+    with patch.object(fork_server, "subprocess", SimpleNamespace(Popen=ForkedServer)):
+        yield
+
+
+@pytest.fixture(scope="module")
 def platform():
-    """A shared platform. A test that injects faults starts its own."""
+    """Shared within a module only, because idle nodes cost CPU. Fault tests start their own."""
     with shardwire.LocalPlatform({"mother": 5, "lab": 3}) as platform:
         yield platform
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def mother(platform):
     return platform.connect("mother")
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def lab(platform):
     return platform.connect("lab")
 

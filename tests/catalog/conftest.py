@@ -48,7 +48,7 @@ class CatalogHarness:
         self._runner.close()
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def etcd(tmp_path_factory):
     if find_etcd() is None:
         pytest.skip("etcd is not installed: run scripts/install-etcd.sh")

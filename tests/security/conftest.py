@@ -7,7 +7,7 @@ import shardwire
 from tests.security.endpoints import NodeCaller
 
 
-@pytest.fixture(scope="package")
+@pytest.fixture(scope="module")
 def platform():
     """These tests change grants, so they do not use the shared platform."""
     clusters = {"mother": 2, "lab": 1, "ungranted": 1}
@@ -16,22 +16,22 @@ def platform():
         yield platform
 
 
-@pytest.fixture(scope="package")
+@pytest.fixture(scope="module")
 def mother(platform):
     return platform.connect("mother")
 
 
-@pytest.fixture(scope="package")
+@pytest.fixture(scope="module")
 def lab(platform):
     return platform.connect("lab")
 
 
-@pytest.fixture(scope="package")
+@pytest.fixture(scope="module")
 def get_credentials(platform):
     return lambda token: replace(platform.get_credentials("mother"), token=token)
 
 
-@pytest.fixture(scope="package")
+@pytest.fixture(scope="module")
 def open_caller(platform):
     node = platform.get_node("mother", 0)
     with ExitStack() as resources:
