@@ -10,6 +10,7 @@ import pytest
 from shardwire.encoding import encode_batch
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions import compile_filter, resolve_columns
+from shardwire.expressions.literals import build_physical_array
 from shardwire.expressions.masks import find_true_rows
 from shardwire.limits import MAX_FILTER_DEPTH, MAX_FILTER_LENGTH
 
@@ -66,6 +67,31 @@ def select_rows(where, values):
 )
 def test_boundary_values(where, values, expected):
     assert select_rows(where, values) == expected
+
+
+@pytest.mark.parametrize("symbol", OPERATORS)
+@pytest.mark.parametrize(
+    "types",
+    [
+        (pa.decimal128(5, -2), pa.decimal128(5, -2)),
+        (pa.decimal32(5, -2), pa.decimal64(5, -3)),
+        (pa.decimal128(5, -1), pa.decimal128(5, 1)),
+        (pa.decimal256(76, -80), pa.decimal128(38, -81)),
+    ],
+    ids=str,
+)
+def test_decimal_columns_with_negative_scales_compare_exactly(symbol, types):
+    rows = [(10, 1), (1, 100), (7, 7), (-30, -3), (500, 5)]
+    columns = map(build_physical_array, zip(*rows, strict=True), types)
+    batch = pa.record_batch(list(columns), names=["x", "y"])
+    units = [Decimal(10) ** -data_type.scale for data_type in types]
+    expected = [
+        index for index, (x, y) in enumerate(rows) if OPERATORS[symbol](x * units[0], y * units[1])
+    ]
+
+    row_filter = compile_filter(f"x {symbol} y", batch.schema)
+
+    assert row_filter.select_rows(encode_batch(batch).__getitem__, len(rows)).tolist() == expected
 
 
 @pytest.mark.parametrize("symbol", OPERATORS)

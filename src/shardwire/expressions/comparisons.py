@@ -16,6 +16,7 @@ from shardwire.expressions.casts import build_cast, interpret_string_literal, un
 from shardwire.expressions.data_types import (
     Kind,
     OperandError,
+    build_decimal_type,
     get_kind,
     get_physical_range,
     get_unit,
@@ -73,7 +74,18 @@ def build_comparison(name: str, left: Expression, right: Expression) -> Expressi
         )
     if get_kind(left.type) is Kind.TIME and get_unit(left.type) != get_unit(right.type):
         return _compare_time_units(name, left, right)
+    if pa.types.is_decimal(left.type) and pa.types.is_decimal(right.type):
+        # Arrow compares no negative scales, and dividing both sides alike keeps their order.
+        digit_count = -max(left.type.scale, right.type.scale)
+        if digit_count > 0:
+            left, right = _shift_point(left, digit_count), _shift_point(right, digit_count)
     return build_call(getattr(pc, name), pa.bool_(), *unify_operands([left, right]))
+
+
+def _shift_point(decimal: Expression, digit_count: int) -> Expression:
+    """Divide by 10**digit_count without changing the physical values."""
+    shifted_type = build_decimal_type(decimal.type.precision, decimal.type.scale + digit_count)
+    return build_call(lambda values: values.view(shifted_type), shifted_type, decimal)
 
 
 def _compare_time_units(name: str, left: Expression, right: Expression) -> Expression:
