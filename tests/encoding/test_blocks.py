@@ -1,6 +1,9 @@
 """Statistics, filters on the stored form, dictionary types and unusual arrays."""
 
 import math
+import sys
+import tracemalloc
+from itertools import pairwise
 
 import numpy as np
 import pyarrow as pa
@@ -8,6 +11,7 @@ import pytest
 
 from shardwire import encoding
 from shardwire.errors import InvalidRequestError
+from shardwire.sample_data import generate_events
 from tests.encoding.columns import INTEGER_TYPES, ROW_COUNTS, generate_column, generate_indices
 
 
@@ -105,3 +109,48 @@ def test_string_larger_than_a_chunk_round_trips():
     encoding.decompress_blocks(memoryview(payload), [output])
     assert len(payload) < 1 << 20
     assert encoding.decode_column(output, pa.string()).equals(array[1:])
+
+
+@pytest.mark.parametrize("offsets", [[0, 3, 2, 4], [0, -1, 2, 4], [0, 9, 9, 4]])
+def test_invalid_string_offsets_are_refused(offsets):
+    buffers = [None, pa.py_buffer(np.array(offsets, np.int32)), pa.py_buffer(b"abcd")]
+    with pytest.raises(InvalidRequestError, match="out of order or out of range"):
+        encoding.encode_column(pa.Array.from_buffers(pa.string(), 3, buffers))
+
+
+def test_encoded_and_gathered_blocks_are_adjacent():
+    encoded = encoding.encode_batch(generate_events(0, 0, 5000))
+    gathered = encoding.gather_blocks([(encoded, np.arange(0, 5000, 7))] * 2)
+    for blocks in (encoded, gathered):
+        for block, following in pairwise(blocks):
+            assert block.ctypes.data + len(block) == following.ctypes.data
+
+
+def test_kernels_leak_no_memory_and_no_references():
+    batch = generate_events(0, 0, 5000)
+    blocks, indices = encoding.encode_batch(batch), np.arange(0, 5000, 7, dtype=np.int32)
+    reducer = encoding.BlockReducer(
+        [encoding.Reduction("sum", *column) for column in enumerate(batch.schema.types)]
+    )
+
+    def run_kernels():
+        gathered = encoding.gather_blocks([(blocks, indices), (encoding.encode_batch(batch), None)])
+        payload = b"".join(encoding.compress_blocks(gathered, encoding.MAX_EFFORT))
+        encoding.decompress_blocks(memoryview(payload), gathered)
+        encoding.validate_blocks(blocks, len(batch))
+        encoding.measure_selection(blocks, indices)
+        encoding.match_range(blocks[0], 0, 100)
+        encoding.decode_batch(blocks, batch.schema)
+        reducer.reduce_blocks(blocks, lambda index: None)
+        return tracemalloc.get_traced_memory()[0], list(map(sys.getrefcount, [indices, *blocks]))
+
+    run_kernels()
+    tracemalloc.start()
+    try:
+        (first_bytes, first_counts), *_, (last_bytes, last_counts) = [
+            run_kernels() for _ in range(20)
+        ]
+    finally:
+        tracemalloc.stop()
+    assert last_counts == first_counts
+    assert last_bytes - first_bytes < 64 << 10

@@ -67,6 +67,8 @@ def test_block_that_passes_validation_is_safe_in_every_kernel(seed):
             encoding.match_range(block, 0, 100)
             encoding.measure_selection([block], indices)
             encoding.decode_column(block, data_type).validate()
+            reductions = [encoding.Reduction(name, 0, data_type) for name in ("sum", "min", "max")]
+            encoding.BlockReducer(reductions).reduce_blocks([block], lambda index: None)
             [gathered] = encoding.gather_blocks([([block], indices), ([original], None)])
             encoding.validate_block(gathered, encoding.get_row_count(gathered), data_type)
             [restored] = compress_and_restore([block], encoding.MAX_EFFORT)

@@ -9,6 +9,7 @@ from shardwire.encoding.layout import (
     get_row_count,
     get_statistics,
 )
+from shardwire.encoding.reduction import BlockReducer, Reduction, Value
 from shardwire.encoding.selection import (
     decode_batch,
     decode_batches,
@@ -25,8 +26,11 @@ from shardwire.encoding.wire.payload import MAX_EFFORT, compress_blocks, decompr
 __all__ = [
     "MAX_EFFORT",
     "Block",
+    "BlockReducer",
     "Indices",
+    "Reduction",
     "Statistics",
+    "Value",
     "compress_blocks",
     "decode_batch",
     "decode_batches",

@@ -1,11 +1,14 @@
 """Conversion between Arrow arrays and whole blocks."""
 
+from collections.abc import Sequence
+from itertools import pairwise
+
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
-from shardwire.encoding.bits import PADDING_BYTES, allocate_words, view_words
-from shardwire.encoding.jit import Bytes, Words
+from shardwire.encoding.bits import view_words
+from shardwire.encoding.buffers import BUFFER_COUNT, decode_columns, encode_columns
+from shardwire.encoding.jit import Bytes, Words, build_buffer_list
 from shardwire.encoding.layout import (
     FLAGS,
     FLOAT,
@@ -14,6 +17,7 @@ from shardwire.encoding.layout import (
     KIND,
     MAX_ROW_COUNT,
     NULL_COUNT,
+    PREFIX_OFFSETS,
     ROW_COUNT,
     SCALED_FLOAT,
     SIGNED,
@@ -27,25 +31,20 @@ from shardwire.encoding.layout import (
     get_stream,
     read_header,
 )
-from shardwire.encoding.numbers import decode_numbers, encode_numbers
 from shardwire.encoding.streams import COUNT, STREAM_HEADER_WORDS
 from shardwire.encoding.strings import (
     DECODE_PADDING_BYTES,
     MAX_KEPT_DICTIONARY_BYTES,
-    decode_strings,
-    encode_strings,
+    encode_dictionary,
     read_prefixes,
-    split_strings,
 )
 from shardwire.errors import CorruptDataError, InvalidRequestError
 from shardwire.schema import is_string_type, is_supported_type
 
-# Sorted dictionaries compress better, and are often equal between extents, which makes merging
-# them free. Large ones are rarely equal and take long to sort.
-_MAX_SORTED_ENTRY_COUNT = 8192
+_BUFFER_ALIGNMENT = 64
 _BITMAP_OFFSET = 8 * (HEADER_WORDS + STREAM_HEADER_WORDS)
-_NO_WORDS = np.empty(0, np.int64)
-_NO_TEXT = np.zeros(PADDING_BYTES, np.uint8)
+_EMPTY_BUFFER = np.empty(0, np.uint8)
+_ZERO_OFFSET = np.zeros(8, np.uint8)
 _formats: dict[int, tuple[int, int]] = {}
 
 
@@ -53,7 +52,7 @@ class TypeOverflowError(InvalidRequestError):
     """The rows do not fit in one array with the type's offsets or dictionary indices."""
 
 
-def _get_format(data_type: pa.DataType) -> tuple[int, int]:
+def get_format(data_type: pa.DataType) -> tuple[int, int]:
     """Return the kind and value bits that store data_type."""
     # Hashing a type formats it as text, which is too slow for every column of every chunk.
     if data_type.id not in _formats or pa.types.is_dictionary(data_type):
@@ -72,87 +71,68 @@ def _choose_format(data_type: pa.DataType) -> tuple[int, int]:
     return UNSIGNED if is_unsigned else SIGNED, data_type.bit_width
 
 
-def _view_buffer(array: pa.Array, index: int) -> Bytes:
-    return np.frombuffer(array.buffers()[index] or b"", np.uint8)
+def _is_view_type(data_type: pa.DataType) -> bool:
+    return bool(pa.types.is_string_view(data_type) or pa.types.is_binary_view(data_type))
 
 
-def _unpack_bitmap(array: pa.Array, buffer_index: int) -> Words:
-    first_byte, first_bit = divmod(array.offset, 8)
-    data = _view_buffer(array, buffer_index)[first_byte:]
-    bits = np.unpackbits(data, count=first_bit + len(array), bitorder="little")
-    return bits[first_bit:].astype(np.int64)
+def _get_offset_bits(data_type: pa.DataType) -> int:
+    return 64 if pa.types.is_large_string(data_type) or pa.types.is_large_binary(data_type) else 32
 
 
-def _unpack_validity(array: pa.Array) -> Words:
-    return _unpack_bitmap(array, 0) if array.null_count else _NO_WORDS
+def _build_offsets_error() -> InvalidRequestError:
+    return InvalidRequestError("string array has offsets that are out of order or out of range")
 
 
-def _unpack_numbers(array: pa.Array, kind: int, value_bits: int) -> Words:
-    if value_bits == 1:
-        return _unpack_bitmap(array, 1)
-    size = value_bits // 8
-    data = _view_buffer(array, 1)[array.offset * size : (array.offset + len(array)) * size]
-    if size >= 8:
-        return data.view(np.int64)
-    return data.view(f"{'u' if kind == UNSIGNED else 'i'}{size}").astype(np.int64)
+def _list_buffers(array: pa.Array, kind: int, value_bits: int) -> list[Bytes]:
+    """Return the BUFFER_COUNT buffers of a plain array, after checking their sizes."""
+    buffers = [np.frombuffer(each, np.uint8) if each else _EMPTY_BUFFER for each in array.buffers()]
+    validity, values, text = (*buffers, _EMPTY_BUFFER)[:BUFFER_COUNT]
+    if len(array) == 0:
+        return [_EMPTY_BUFFER, _ZERO_OFFSET, _EMPTY_BUFFER]
+    stop, has_nulls = array.offset + len(array), array.null_count > 0
+    if (
+        8 * len(values) < (stop + (kind == STRING)) * value_bits
+        or 8 * len(validity) < stop * has_nulls
+    ):
+        raise InvalidRequestError(f"{array.type} array has a buffer too short for {stop} rows")
+    return [validity if has_nulls else _EMPTY_BUFFER, values, text]
 
 
-def _has_small_offsets(data_type: pa.DataType) -> bool:
-    return bool(pa.types.is_string(data_type) or pa.types.is_binary(data_type))
+def _encode_plain_arrays(arrays: Sequence[pa.Array], row_count: int) -> list[Block]:
+    buffers, formats = [], []
+    for array in arrays:
+        kind, value_bits = get_format(array.type)
+        plain = array
+        if kind == STRING:
+            plain = array.cast(pa.large_binary()) if _is_view_type(array.type) else array
+            value_bits = _get_offset_bits(plain.type)
+        buffers += _list_buffers(plain, kind, value_bits)
+        formats += [kind, value_bits, plain.offset if row_count else 0]
+    output, offsets = encode_columns(
+        build_buffer_list(buffers), np.array(formats, np.int64), row_count
+    )
+    if len(offsets) <= len(arrays):
+        raise _build_offsets_error()
+    return [output[start:stop] for start, stop in pairwise(offsets.tolist())]
 
 
 def _unpack_strings(array: pa.Array) -> tuple[Words, Bytes]:
-    """Return offsets that start at zero, and a padded copy of the text."""
-    if len(array) == 0:
-        return np.zeros(1, np.int64), _NO_TEXT
-    size = 4 if _has_small_offsets(array.type) else 8
-    if size == 8:
-        array = array.cast(pa.large_binary())
-    data = _view_buffer(array, 1)[array.offset * size : (array.offset + len(array) + 1) * size]
-    offsets, text = data.view(f"i{size}"), _view_buffer(array, 2)
+    """Return offsets that start at zero, and the text."""
+    array = array.cast(pa.large_binary())
+    _, data, text = _list_buffers(array, STRING, 64)
+    offsets = view_words(data)[array.offset if len(array) else 0 :][: len(array) + 1]
     if offsets[0] < 0 or offsets[-1] > len(text) or (offsets[1:] < offsets[:-1]).any():
-        raise InvalidRequestError("string array has offsets that are out of order or out of range")
-    padded_text = np.concatenate([text[offsets[0] : offsets[-1]], _NO_TEXT])
-    return np.subtract(offsets, offsets[0], dtype=np.int64), padded_text
-
-
-def _build_strings(
-    data_type: pa.DataType, offsets: Words, text: Bytes, validity: pa.Buffer | None = None
-) -> pa.Array:
-    text_buffer = pa.py_buffer(text[: offsets[-1]])
-    is_view = pa.types.is_string_view(data_type) or pa.types.is_binary_view(data_type)
-    if not is_view and not _has_small_offsets(data_type):
-        offset_buffer = pa.py_buffer(offsets)
-    elif text_buffer.size < 2**31:
-        offset_buffer = pa.py_buffer(offsets.astype(np.int32))
-    else:
-        raise TypeOverflowError(f"{text_buffer.size} bytes do not fit in one {data_type} array")
-    array = pa.Array.from_buffers(
-        pa.binary() if is_view else data_type,
-        len(offsets) - 1,
-        [validity, offset_buffer, text_buffer],
-    )
-    return array.cast(pa.binary_view()).view(data_type) if is_view else array
-
-
-def _encode_plain_strings(array: pa.Array) -> Block:
-    validity = _unpack_validity(array)
-    offsets, text = _unpack_strings(array)
-    codes, prefix_offsets, prefix_text, starts, lengths = split_strings(offsets, text, validity)
-    if 1 < len(prefix_offsets) - 1 <= _MAX_SORTED_ENTRY_COUNT:
-        dictionary = _build_strings(pa.large_binary(), prefix_offsets, prefix_text)
-        order = pc.array_sort_indices(dictionary)
-        prefix_offsets, prefix_text = _unpack_strings(dictionary.take(order))
-        codes = np.argsort(_unpack_numbers(order, UNSIGNED, 64))[codes]
-    return encode_strings(validity, codes, prefix_offsets, prefix_text, starts, lengths, text)
+        raise _build_offsets_error()
+    return offsets - offsets[0], text[offsets[0] : offsets[-1]]
 
 
 def _encode_dictionary(array: pa.DictionaryArray) -> Block:
     """Store the writer's dictionary in its own order, which an ordered type gives meaning to."""
-    dictionary, validity = array.dictionary, _unpack_validity(array.indices)
-    codes = _unpack_numbers(array.indices, *_get_format(array.type.index_type))
-    if len(validity):
-        codes = codes[validity != 0]
+    get_format(array.type)
+    dictionary, indices, validity = array.dictionary, array.indices, np.empty(0, np.int64)
+    if indices.null_count:
+        validity, indices = np.asarray(indices.is_valid(), np.int64), indices.drop_null()
+    codes = indices.to_numpy().astype(np.int64)
     if len(codes) and not 0 <= codes.min() <= codes.max() < len(dictionary):
         raise InvalidRequestError(
             f"dictionary indices span {codes.min()} to {codes.max()}, but the dictionary has "
@@ -162,43 +142,43 @@ def _encode_dictionary(array: pa.DictionaryArray) -> Block:
         is_null = np.asarray(dictionary.is_null())
         indices = pa.array(np.cumsum(~is_null) - 1, mask=is_null).take(array.indices)
         entries = dictionary.cast(pa.large_binary()).drop_null()
-        return _encode_dictionary(pa.DictionaryArray.from_arrays(indices, entries))
+        return _encode_dictionary(
+            pa.DictionaryArray.from_arrays(indices, entries.view(pa.large_string()))
+        )
     is_kept = dictionary.nbytes <= MAX_KEPT_DICTIONARY_BYTES
     if not is_kept:
         used_codes, codes = np.unique(codes, return_inverse=True)
         dictionary = dictionary.cast(pa.large_binary()).take(used_codes)
-    offsets, text = _unpack_strings(dictionary)
-    block = encode_strings(validity, codes, offsets, text, _NO_WORDS, _NO_WORDS, _NO_TEXT)
+    block = encode_dictionary(validity, codes, *_unpack_strings(dictionary))
     view_words(block)[FLAGS] = KEEPS_DICTIONARY if is_kept else 0
     return block
 
 
+def _encode_arrays(arrays: Sequence[pa.Array], row_count: int) -> list[Block]:
+    if row_count > MAX_ROW_COUNT:
+        raise InvalidRequestError(f"array has {row_count} rows; a block holds {MAX_ROW_COUNT}")
+    plain_arrays = [array for array in arrays if not isinstance(array, pa.DictionaryArray)]
+    plain_blocks = iter(_encode_plain_arrays(plain_arrays, row_count))
+    return [
+        _encode_dictionary(array) if isinstance(array, pa.DictionaryArray) else next(plain_blocks)
+        for array in arrays
+    ]
+
+
 def encode_column(array: pa.Array) -> Block:
     """Return the stored form of array. The encoding depends only on the values."""
-    kind, value_bits = _get_format(array.type)
-    if len(array) > MAX_ROW_COUNT:
-        raise InvalidRequestError(f"array has {len(array)} rows; a block holds {MAX_ROW_COUNT}")
-    if pa.types.is_dictionary(array.type):
-        return _encode_dictionary(array)
-    if kind == STRING:
-        return _encode_plain_strings(array)
-    rows = _unpack_numbers(array, kind, value_bits)
-    return encode_numbers(rows, _unpack_validity(array), kind, value_bits)
+    return _encode_arrays([array], len(array))[0]
 
 
 def encode_batch(batch: pa.RecordBatch) -> list[Block]:
-    return [encode_column(column) for column in batch.columns]
+    """Return one block per column. Those of columns without a dictionary type are adjacent."""
+    return _encode_arrays(batch.columns, batch.num_rows)
 
 
 def has_dictionary(block: Block) -> bool:
     """Return whether block holds strings that decode to a dictionary type without hashing."""
     is_string = read_header(block)[KIND] == STRING
     return is_string and not get_stream(view_words(block), SUFFIX_TEXT)[COUNT]
-
-
-def _allocate_output(byte_count: int) -> Bytes:
-    # Arrow's pool recycles pages that malloc would return to the kernel.
-    return np.frombuffer(pa.allocate_buffer(byte_count + DECODE_PADDING_BYTES), np.uint8)
 
 
 def _decode_validity(block: Block, header: tuple[int, ...]) -> pa.Buffer | None:
@@ -210,28 +190,47 @@ def _decode_validity(block: Block, header: tuple[int, ...]) -> pa.Buffer | None:
     return pa.py_buffer(block[_BITMAP_OFFSET : _BITMAP_OFFSET + byte_count].tobytes())
 
 
-def _decode_fixed_width(block: Block, header: tuple[int, ...], data_type: pa.DataType) -> pa.Array:
-    byte_count = (header[ROW_COUNT] * data_type.bit_width + 7) // 8
-    output = _allocate_output(byte_count)
-    decode_numbers(block, data_type.bit_width, output)
-    buffers = [_decode_validity(block, header), pa.py_buffer(output[:byte_count])]
-    return pa.Array.from_buffers(data_type, header[ROW_COUNT], buffers, header[NULL_COUNT])
+def _check_text_size(data_type: pa.DataType, text_bytes: int) -> None:
+    if text_bytes >> (_get_offset_bits(data_type) - 1):
+        raise TypeOverflowError(f"{text_bytes} bytes do not fit in one {data_type} array")
 
 
-def _decode_dictionary(block: Block, header: tuple[int, ...], data_type: pa.DataType) -> pa.Array:
-    capacity = np.iinfo(str(data_type.index_type)).max + 1
-    offsets, text = read_prefixes(block)
-    if has_dictionary(block) and len(offsets) - 1 <= capacity:
-        indices = _decode_fixed_width(block, header, data_type.index_type)
+def _build_strings(data_type: pa.DataType, row_count: int, buffers: list[pa.Buffer]) -> pa.Array:
+    if not _is_view_type(data_type):
+        return pa.Array.from_buffers(data_type, row_count, buffers)
+    return _build_strings(pa.binary(), row_count, buffers).cast(pa.binary_view()).view(data_type)
+
+
+def _count_indices(data_type: pa.DictionaryType) -> int:
+    index_type = data_type.index_type
+    return 1 << int(index_type.bit_width - pa.types.is_signed_integer(index_type))
+
+
+def _choose_plain_type(block: Block, data_type: pa.DataType) -> pa.DataType:
+    """Return the type that the kernel decodes to: for a dictionary, its indices or values."""
+    if not isinstance(data_type, pa.DictionaryType):
+        return data_type
+    entry_count = int(get_stream(view_words(block), PREFIX_OFFSETS)[COUNT]) - 1
+    has_indices = has_dictionary(block) and entry_count <= _count_indices(data_type)
+    return data_type.index_type if has_indices else pa.large_binary()
+
+
+def _build_dictionary(block: Block, plain: pa.Array, data_type: pa.DataType) -> pa.Array:
+    if plain.type == data_type.index_type:
+        indices, (offsets, text) = plain, read_prefixes(block)
     else:
-        encoded = decode_block(block, pa.large_binary()).dictionary_encode()
-        if len(encoded.dictionary) > capacity:
+        encoded = plain.dictionary_encode()
+        if len(encoded.dictionary) > _count_indices(data_type):
             raise TypeOverflowError(
                 f"{len(encoded.dictionary)} distinct values do not fit in one {data_type} array"
             )
         offsets, text = _unpack_strings(encoded.dictionary)
         indices = encoded.indices.cast(data_type.index_type)
-    dictionary = _build_strings(data_type.value_type, offsets, text)
+    value_type = data_type.value_type
+    _check_text_size(value_type, int(offsets[-1]))
+    offset_buffer = pa.py_buffer(offsets.astype(f"int{_get_offset_bits(value_type)}"))
+    buffers = [None, offset_buffer, pa.py_buffer(text[: offsets[-1]])]
+    dictionary = _build_strings(value_type, len(offsets) - 1, buffers)
     return pa.DictionaryArray.from_arrays(
         indices, dictionary, ordered=data_type.ordered, safe=False
     )
@@ -241,19 +240,50 @@ def validate_type(block: Block, data_type: pa.DataType) -> None:
     """Raise CorruptDataError unless block decodes as data_type."""
     header = read_header(block)
     kind = FLOAT if header[KIND] == SCALED_FLOAT else header[KIND]
-    if (kind, header[VALUE_BITS]) != _get_format(data_type):
+    if (kind, header[VALUE_BITS]) != get_format(data_type):
         raise CorruptDataError(
             f"block of kind {kind} with {header[VALUE_BITS]}-bit values cannot hold {data_type}"
         )
 
 
-def decode_block(block: Block, data_type: pa.DataType) -> pa.Array:
-    validate_type(block, data_type)
-    header = read_header(block)
-    if header[KIND] != STRING:
-        return _decode_fixed_width(block, header, data_type)
-    if pa.types.is_dictionary(data_type):
-        return _decode_dictionary(block, header, data_type)
-    offsets, text = allocate_words(header[ROW_COUNT] + 1), _allocate_output(header[TEXT_BYTES])
-    decode_strings(block, offsets, text)
-    return _build_strings(data_type, offsets, text, _decode_validity(block, header))
+def decode_blocks(blocks: Sequence[Block], data_types: Sequence[pa.DataType]) -> list[pa.Array]:
+    """Return one array per block. The arrays share one allocation, which aliases no block."""
+    size = 0
+
+    def reserve_span(byte_count: int) -> tuple[int, int]:
+        nonlocal size
+        start = size
+        size += (byte_count + DECODE_PADDING_BYTES + _BUFFER_ALIGNMENT - 1) & -_BUFFER_ALIGNMENT
+        return start, byte_count
+
+    columns, layouts = [], []
+    for block, data_type in zip(blocks, data_types, strict=True):
+        validate_type(block, data_type)
+        header, plain_type = read_header(block), _choose_plain_type(block, data_type)
+        has_text = header[KIND] == STRING and not pa.types.is_integer(plain_type)
+        value_bits = _get_offset_bits(plain_type) if has_text else plain_type.bit_width
+        spans = [reserve_span(((header[ROW_COUNT] + has_text) * value_bits + 7) // 8)]
+        if has_text:
+            _check_text_size(plain_type, header[TEXT_BYTES])
+            spans.append(reserve_span(header[TEXT_BYTES]))
+        layouts += [value_bits, spans[0][0], spans[1][0] if has_text else -1]
+        columns.append((block, data_type, header, plain_type, spans))
+    # Arrow's pool recycles pages that malloc would return to the kernel.
+    output = pa.allocate_buffer(size)
+    decode_columns(
+        build_buffer_list(blocks), np.array(layouts, np.int64), np.frombuffer(output, np.uint8)
+    )
+
+    arrays = []
+    for block, data_type, header, plain_type, spans in columns:
+        buffers = [_decode_validity(block, header), *(output.slice(*span) for span in spans)]
+        if len(spans) > 1:
+            array = _build_strings(plain_type, header[ROW_COUNT], buffers)
+        else:
+            array = pa.Array.from_buffers(
+                plain_type, header[ROW_COUNT], buffers, header[NULL_COUNT]
+            )
+        arrays.append(
+            array if plain_type is data_type else _build_dictionary(block, array, data_type)
+        )
+    return arrays

@@ -8,7 +8,14 @@ from typing import Any
 import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
-from shardwire.encoding.jit import Bytes, Words, inline_subroutine, subroutine
+from shardwire.encoding.jit import (
+    BufferList,
+    Bytes,
+    Words,
+    borrow_array,
+    inline_subroutine,
+    subroutine,
+)
 
 # Typed as Any because kernels make no distinction between NumPy and Python integers.
 unsigned: Any = np.uint64
@@ -22,6 +29,8 @@ MAX_PACKED_WIDTH = 56
 PADDING_BYTES = 32
 # 2**64 divided by the golden ratio, as an int64.
 HASH_MULTIPLIER = 0x9E3779B97F4A7C15 - 2**64
+# A sequential read of this many words takes about as long as one cache miss among many.
+_MAX_PREFETCHED_WORDS_PER_ACCESS = 32
 
 
 @subroutine
@@ -30,8 +39,24 @@ def allocate_words(count: int) -> Words:
 
 
 @subroutine
+def reserve_words(buffer: Words, size: int, count: int) -> Words:
+    """Return buffer, or a longer copy of its first size words, with room for count more."""
+    if size + count <= len(buffer):
+        return buffer
+    grown = allocate_words(2 * size + count)
+    copy_elements(buffer[:size], grown)
+    return grown
+
+
+@subroutine
 def view_words(data: Bytes) -> Words:
     return data[: len(data) & -8].view(np.int64)
+
+
+@subroutine
+def borrow_words(buffers: BufferList, index: int) -> Words:
+    """Return a view of buffers[index] that must not outlive the kernel's call."""
+    return view_words(borrow_array(buffers[index]))
 
 
 @subroutine
@@ -83,6 +108,44 @@ def copy_span(source: Words, start: int, target: Words, position: int, length: i
         position += PADDING_BYTES
         if start >= stop:
             break
+
+
+@inline_subroutine
+def measure_common_prefix(
+    left: Words, left_start: int, right: Words, right_start: int, limit: int
+) -> int:
+    """Return how many bytes, up to limit, are equal in two unaligned views."""
+    length = 0
+    while length < limit:
+        difference = left[unsigned(left_start + length)] ^ right[unsigned(right_start + length)]
+        if difference & make_mask(8 * (limit - length)):
+            return length + (count_trailing_zeros(difference) >> 3)
+        length += 8
+    return limit
+
+
+@inline_subroutine
+def compare_spans(left: Words, left_start: int, right: Words, right_start: int, length: int) -> int:
+    """Return the difference of the first unequal bytes, or 0 if length bytes are equal."""
+    common = measure_common_prefix(left, left_start, right, right_start, length)
+    if common == length:
+        return 0
+    left_byte: int = left[unsigned(left_start + common)] & 0xFF
+    right_byte: int = right[unsigned(right_start + common)] & 0xFF
+    return left_byte - right_byte
+
+
+@subroutine
+def prefetch_words(words: Words, access_count: int) -> int:
+    """Load words into the cache, if that is faster than access_count scattered cache misses.
+
+    The caller must store the result, or LLVM removes the loads.
+    """
+    combined = 0
+    if len(words) <= _MAX_PREFETCHED_WORDS_PER_ACCESS * access_count:
+        for index in range(len(words)):
+            combined |= words[index]
+    return combined
 
 
 @subroutine
@@ -137,8 +200,10 @@ def subtract_wrapping(left: int, right: int) -> int:
 def find_range(values: Words, step: int) -> tuple[int, int]:
     """Return the minimum and maximum of values[i] - step * i, or zeros if values is empty."""
     minimum = maximum = values[0] if len(values) else 0
+    trend = 0
     for index in range(len(values)):
-        residual = subtract_wrapping(values[index], step * index)
+        residual = subtract_wrapping(values[index], trend)
+        trend += step
         minimum = min(minimum, residual)
         maximum = max(maximum, residual)
     return minimum, maximum

@@ -44,12 +44,18 @@ def _unscale_value(scaled: int, factor: float, value_bits: int) -> int:
 
 
 @subroutine
+def convert_bits(bits: int, value_bits: int) -> float:
+    """Return the float that has the given bit pattern."""
+    if value_bits == 32:
+        return float(np.int32(bits).view(np.float32))
+    return float(np.int64(bits).view(np.float64))
+
+
+@subroutine
 def _scale_value(bits: int, factor: float, value_bits: int) -> int:
     """Return the integer that _unscale_value maps to bits, or EXCEPTION_MARKER."""
-    if value_bits == 32:
-        product, limit = float(np.int32(bits).view(np.float32)) * factor, 2.0**24
-    else:
-        product, limit = float(np.int64(bits).view(np.float64)) * factor, 2.0**52
+    product = convert_bits(bits, value_bits) * factor
+    limit = 2.0**24 if value_bits == 32 else 2.0**52
     scaled: int = signed(np.rint(product if abs(product) < limit else 0.0))
     return scaled if _unscale_value(scaled, factor, value_bits) == bits else EXCEPTION_MARKER
 

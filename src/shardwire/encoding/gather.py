@@ -1,7 +1,7 @@
 """The kernel that concatenates selected rows of several blocks without decoding them.
 
 In every function, sources holds one column's block from each piece, and piece p selects
-indices[bounds[p] : bounds[p + 1]].
+indices[bounds[p] : bounds[p + 1]]. A block is appended to the first size words of output.
 """
 
 import numpy as np
@@ -9,16 +9,24 @@ import numpy as np
 from shardwire.encoding.bits import (
     allocate_padded,
     allocate_words,
+    borrow_words,
     copy_elements,
     copy_span,
     fill_elements,
     unsigned,
     view_bytes,
     view_unaligned,
-    view_words,
 )
 from shardwire.encoding.floats import EXCEPTION_MARKER, append_exception
-from shardwire.encoding.jit import BufferList, Bytes, Indices, Words, kernel, subroutine
+from shardwire.encoding.jit import (
+    BufferList,
+    Bytes,
+    Indices,
+    Words,
+    expanded_subroutine,
+    kernel,
+    subroutine,
+)
 from shardwire.encoding.layout import (
     EXCEPTION_BASE,
     EXCEPTIONS,
@@ -30,6 +38,7 @@ from shardwire.encoding.layout import (
     NULL_COUNT,
     PREFIX_OFFSETS,
     PREFIX_TEXT,
+    ROW_COUNT,
     SCALED_FLOAT,
     STRING,
     SUFFIX_OFFSETS,
@@ -64,13 +73,19 @@ _Sources = tuple[BufferList, int]
 
 @subroutine
 def _get_source(sources: _Sources, piece: int) -> Words:
-    return view_words(sources[0][sources[1] + piece])
+    return borrow_words(sources[0], sources[1] + piece)
 
 
-@subroutine
+@expanded_subroutine
 def _gather_numbers(
-    sources: _Sources, indices: Indices, bounds: Words, header: Words, validity: Words
-) -> Words:
+    sources: _Sources,
+    indices: Indices,
+    bounds: Words,
+    header: Words,
+    validity: Words,
+    output: Words,
+    size: int,
+) -> tuple[Words, int]:
     value_count, limb_count = bounds[-1], count_limbs(header[VALUE_BITS])
     values = allocate_words(value_count * limb_count)
     exceptions = allocate_words(value_count if header[KIND] == SCALED_FLOAT else 0)
@@ -91,7 +106,7 @@ def _gather_numbers(
                 bits = source_exceptions[number]
                 exception_count = append_exception(exceptions, exception_count, bits)
                 values[index] = EXCEPTION_MARKER + exception_count - 1
-    return build_number_block(header, validity, values, exceptions[:exception_count])
+    return build_number_block(output, size, header, validity, values, exceptions[:exception_count])
 
 
 @subroutine
@@ -105,7 +120,7 @@ def _have_equal_dictionaries(left: Words, right: Words) -> bool:
     return difference == 0
 
 
-@subroutine
+@expanded_subroutine
 def _merge_dictionaries(sources: _Sources, bounds: Words, codes: Words) -> tuple[Words, Bytes, int]:
     """Renumber codes for one dictionary of the entries in use. Returns offsets, text and flags."""
     piece_count = len(bounds) - 1
@@ -169,8 +184,10 @@ def _merge_dictionaries(sources: _Sources, bounds: Words, codes: Words) -> tuple
     return offsets, text, flags if offsets[-1] <= MAX_KEPT_DICTIONARY_BYTES else 0
 
 
-@subroutine
-def _gather_strings(sources: _Sources, indices: Indices, bounds: Words, validity: Words) -> Words:
+@expanded_subroutine
+def _gather_strings(
+    sources: _Sources, indices: Indices, bounds: Words, validity: Words, output: Words, size: int
+) -> tuple[Words, int]:
     piece_count, value_count = len(bounds) - 1, bounds[-1]
     suffix_count = 0
     for piece in range(piece_count):
@@ -191,7 +208,10 @@ def _gather_strings(sources: _Sources, indices: Indices, bounds: Words, validity
         offsets[index + 1] = position
 
     prefix_offsets, prefix_text, flags = _merge_dictionaries(sources, bounds, codes)
-    block = build_string_block(validity, codes, prefix_offsets, prefix_text, offsets)
+    grown, end = build_string_block(
+        output, size, validity, codes, prefix_offsets, prefix_text, offsets
+    )
+    block = grown[size:]
     block[FLAGS] = flags
     stream = get_stream(block, SUFFIX_TEXT)
     for piece in range(piece_count if suffix_count else 0):
@@ -199,7 +219,7 @@ def _gather_strings(sources: _Sources, indices: Indices, bounds: Words, validity
         start, stop = bounds[piece], bounds[piece + 1]
         copy_spans(text, starts[start:stop], offsets[start:], get_data(stream))
     clear_padding(stream)
-    return block
+    return grown, end
 
 
 @subroutine
@@ -219,18 +239,30 @@ def _find_common_format(sources: _Sources, bounds: Words, header: Words) -> bool
     return is_common
 
 
-@kernel
-def gather_columns(
-    blocks: BufferList, rows: Indices, row_bounds: Words, outputs: BufferList
-) -> None:
-    """Append one block per column to outputs. blocks is ordered by column, then by piece.
+@subroutine
+def _estimate_output_words(blocks: BufferList, bounds: Words) -> int:
+    """Return a capacity with which the output rarely has to grow."""
+    word_count = 0
+    for index in range(len(blocks)):
+        block, piece = borrow_words(blocks, index), index % (len(bounds) - 1)
+        word_count += len(block) * (bounds[piece + 1] - bounds[piece]) // max(block[ROW_COUNT], 1)
+    # A number block reserves a word per value before its width is known.
+    return int(word_count * 3 // 2 + bounds[-1])
 
-    The output is empty for a column whose pieces have different number formats.
+
+@kernel
+def gather_columns(blocks: BufferList, rows: Indices, row_bounds: Words) -> tuple[Bytes, Words]:
+    """Return one block per column, concatenated, and their byte offsets.
+
+    blocks is ordered by column, then by piece. A column whose pieces have different number formats
+    gets an empty block.
     """
     piece_count, row_count = len(row_bounds) - 1, len(rows)
     row_validity, header = allocate_words(row_count), allocate_words(HEADER_WORDS)
     value_indices, value_bounds = np.empty(row_count, np.int32), allocate_words(piece_count + 1)
-    value_bounds[0] = 0
+    output = allocate_words(_estimate_output_words(blocks, row_bounds))
+    block_offsets = allocate_words(len(blocks) // piece_count + 1)
+    value_bounds[0] = block_offsets[0] = size = 0
     for first in range(0, len(blocks), piece_count):
         sources = (blocks, first)
         indices, bounds = rows, row_bounds
@@ -248,15 +280,15 @@ def gather_columns(
                     indices[bounds[piece] :],
                 )
         validity = row_validity[: row_count if bounds[-1] < row_count else 0]
-        if not _find_common_format(sources, bounds, header):
-            block = header[:0]
-        elif header[KIND] == STRING:
-            block = _gather_strings(sources, indices, bounds, validity)
-        else:
+        is_common = _find_common_format(sources, bounds, header)
+        if is_common and header[KIND] == STRING:
+            output, size = _gather_strings(sources, indices, bounds, validity, output, size)
+        elif is_common:
             exponent = header[EXPONENT]
             write_header(
                 header, header[KIND], header[VALUE_BITS], row_count, row_count - bounds[-1]
             )
             header[EXPONENT] = exponent
-            block = _gather_numbers(sources, indices, bounds, header, validity)
-        outputs.append(view_bytes(block))
+            output, size = _gather_numbers(sources, indices, bounds, header, validity, output, size)
+        block_offsets[first // piece_count + 1] = 8 * size
+    return view_bytes(output[:size]), block_offsets

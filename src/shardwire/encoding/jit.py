@@ -14,6 +14,7 @@ import tempfile
 import threading
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack, suppress
+from itertools import islice
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -32,7 +33,11 @@ Indices = npt.NDArray[np.int32]
 BufferList = list[Bytes]
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
+_Array = TypeVar("_Array", Bytes, Words, Indices)
 _BYTES_TYPE = numba.uint8[::1]
+# Passing a typed list to a kernel costs as much as passing this many arrays.
+_GROUP_SIZE = 12
+_BufferGroup = tuple[Bytes, ...]
 _NUMBA_TYPES = {
     int: numba.int64,
     float: numba.float64,
@@ -41,6 +46,7 @@ _NUMBA_TYPES = {
     Words: numba.int64[::1],
     Indices: numba.int32[::1],
     BufferList: numba.types.ListType(_BYTES_TYPE),
+    _BufferGroup: numba.types.UniTuple(_BYTES_TYPE, _GROUP_SIZE),
 }
 _MAX_COMPILER_COUNT = 6
 _OPTIONS = {"error_model": "numpy", "no_cfunc_wrapper": True}
@@ -128,12 +134,37 @@ def short_kernel(function: _Function) -> _Function:
 
 def subroutine(function: _Function) -> _Function:
     """Make function callable from kernels. Python callers still run it uncompiled."""
-    return cast(_Function, register_jitable(nogil=True, **_OPTIONS)(function))
+    # Numba compiles a callee once per distinct set of caller options, so these equal a kernel's.
+    decorate = register_jitable(nogil=True, no_cpython_wrapper=False, **_OPTIONS)
+    return cast(_Function, decorate(function))
+
+
+def expanded_subroutine(function: _Function) -> _Function:
+    """Like subroutine, for a function that is compiled as part of its only caller.
+
+    Numba optimizes all callees again for each function that it compiles, so this saves one round.
+    """
+    return cast(_Function, numba.njit(inline="always", **_OPTIONS)(function))
 
 
 def inline_subroutine(function: _Function) -> _Function:
     """Like subroutine, for a function whose result holds constants that callers must see."""
     return cast(_Function, register_jitable(forceinline=True, **_OPTIONS)(function))
+
+
+def _view_memory(array: _Array) -> _Array:
+    # Without its own variable, the conversion to a pointer would leak a reference to array.
+    handle = array.ctypes
+    pointer = handle
+    view: _Array = numba.carray(pointer, len(array), array.dtype)
+    return view
+
+
+# Returns a view whose slices need no atomic reference counting. It does not keep the memory alive,
+# so array must be an argument of a kernel or a subroutine, and the view must not outlive the call.
+borrow_array = numba.njit(locals={"pointer": numba.types.voidptr}, forceinline=True, **_OPTIONS)(
+    _view_memory
+)
 
 
 def _load_kernels(lock_operation: int = fcntl.LOCK_EX | fcntl.LOCK_NB) -> None:
@@ -167,8 +198,9 @@ def _create_list() -> BufferList:
 
 
 @short_kernel
-def _append_buffer(buffers: BufferList, buffer: Bytes) -> None:
-    buffers.append(buffer)
+def _append_buffers(buffers: BufferList, group: _BufferGroup, count: int) -> None:
+    for index in range(count):
+        buffers.append(group[index])
 
 
 @short_kernel
@@ -178,7 +210,7 @@ def get_buffer(buffers: BufferList, index: int) -> Bytes:
 
 
 def build_buffer_list(buffers: Iterable[Bytes]) -> BufferList:
-    buffer_list = _create_list()
-    for buffer in buffers:
-        _append_buffer(buffer_list, buffer)
+    buffer_list, iterator = _create_list(), iter(buffers)
+    while group := tuple(islice(iterator, _GROUP_SIZE)):
+        _append_buffers(buffer_list, group + group[:1] * (_GROUP_SIZE - len(group)), len(group))
     return buffer_list

@@ -6,13 +6,20 @@ import numpy as np
 
 from shardwire.encoding.bits import (
     allocate_words,
+    borrow_words,
     copy_elements,
     get_bit_length,
     take_sample,
     unsigned,
-    view_words,
 )
-from shardwire.encoding.jit import BufferList, Indices, Words, kernel, subroutine
+from shardwire.encoding.jit import (
+    BufferList,
+    Indices,
+    Words,
+    expanded_subroutine,
+    kernel,
+    subroutine,
+)
 from shardwire.encoding.layout import (
     FLAGS,
     HEADER_WORDS,
@@ -66,7 +73,7 @@ def _measure_strings(block: Words, rows: Indices) -> tuple[int, int, float]:
     return prefix_bytes, suffix_bytes, square_sum
 
 
-@subroutine
+@expanded_subroutine
 def _estimate_strings(block: Words, rows: Indices) -> tuple[int, int]:
     """Return the rows' prefix and suffix bytes: prorated if a sample agrees, otherwise exact."""
     if len(rows) > _MAX_EXACT_ROW_COUNT:
@@ -88,7 +95,7 @@ def measure_columns(blocks: BufferList, rows: Indices) -> tuple[int, int]:
     """Return the logical and stored bytes of the rows, summed over blocks."""
     logical_bytes = stored_bytes = 0
     for column in range(len(blocks)):
-        block = view_words(blocks[column])
+        block = borrow_words(blocks, column)
         logical_bytes += count_fixed_bytes(block, len(rows))
         stored_bytes += 8 * HEADER_WORDS
         prefix_bytes = suffix_bytes = 0

@@ -5,9 +5,11 @@ from shardwire.encoding.bits import (
     allocate_padded,
     allocate_words,
     copy_elements,
+    make_mask,
+    reserve_words,
+    signed,
     subtract_wrapping,
     unsigned,
-    view_bytes,
     view_words,
 )
 from shardwire.encoding.floats import (
@@ -17,7 +19,7 @@ from shardwire.encoding.floats import (
     unscale_floats,
     write_float_statistics,
 )
-from shardwire.encoding.jit import Bytes, Words, kernel, subroutine
+from shardwire.encoding.jit import Bytes, Words, expanded_subroutine, kernel, subroutine
 from shardwire.encoding.layout import (
     EXCEPTION_BASE,
     EXCEPTIONS,
@@ -40,30 +42,34 @@ from shardwire.encoding.layout import (
     write_header,
 )
 from shardwire.encoding.nulls import drop_nulls, get_bitmap, insert_nulls
-from shardwire.encoding.packing import TILE_SIZE, pack_values, unpack_values
+from shardwire.encoding.packing import TILE_SIZE, pack_values
 from shardwire.encoding.streams import (
-    BASE,
     COUNT,
-    STEP,
-    WIDTH,
     count_stream_words,
-    get_data,
     read_stream,
+    read_tiles,
     write_stream,
 )
 
 
 @subroutine
-def build_number_block(header: Words, validity: Words, values: Words, exceptions: Words) -> Words:
-    """Return a block with statistics. values has one run per limb."""
+def build_number_block(
+    output: Words, start: int, header: Words, validity: Words, values: Words, exceptions: Words
+) -> tuple[Words, int]:
+    """Write a block with statistics at output[start:]. values has one run per limb.
+
+    Returns output, which is reallocated if it is too short, and the end of the block.
+    """
     kind, limb_count = header[KIND], count_limbs(header[VALUE_BITS])
     value_count = len(values) // limb_count
-    block = allocate_words(
+    max_size = (
         HEADER_WORDS
         + count_stream_words(len(validity), 1)
         + limb_count * count_stream_words(value_count + PADDING_BYTES, 64)
         + count_stream_words(len(exceptions) + PADDING_BYTES, 64)
     )
+    output = reserve_words(output, start, max_size)
+    block = output[start:]
     copy_elements(header, block)
     if kind == SCALED_FLOAT:
         block[EXCEPTION_BASE] = rebase_exceptions(values)
@@ -88,14 +94,14 @@ def build_number_block(header: Words, validity: Words, values: Words, exceptions
         copy_elements(exceptions, values[2:])
     if value_count and (kind == FLOAT) | (kind == SCALED_FLOAT):
         write_float_statistics(block, values)
-    trimmed = allocate_words(size)
-    copy_elements(block[:size], trimmed)
-    return trimmed
+    return output, start + size
 
 
-@kernel
-def encode_numbers(rows: Words, validity: Words, kind: int, value_bits: int) -> Bytes:
-    """Return the block of rows, which has one word per row and limb."""
+@expanded_subroutine
+def encode_numbers(
+    output: Words, start: int, rows: Words, validity: Words, kind: int, value_bits: int
+) -> tuple[Words, int]:
+    """Like build_number_block, for one word per row and limb."""
     limb_count = count_limbs(value_bits)
     row_count = len(rows) // limb_count
     if limb_count == 1:
@@ -119,29 +125,59 @@ def encode_numbers(rows: Words, validity: Words, kind: int, value_bits: int) -> 
         if 4 * len(unscalable) <= len(values):
             header[KIND], header[EXPONENT] = SCALED_FLOAT, exponent
             values, exceptions = scaled, unscalable
-    return view_bytes(build_number_block(header, validity, values, exceptions))
+    return build_number_block(output, start, header, validity, values, exceptions)
 
 
-@kernel
-def decode_numbers(block_bytes: Bytes, value_bits: int, output: Bytes) -> None:
+@expanded_subroutine
+def decode_numbers(block: Words, value_bits: int, output: Bytes) -> None:
     """Write the Arrow value buffer, or a string block's codes, to the padded output."""
-    block, output_words = view_words(block_bytes), view_words(output)
-    row_count, limb_count = block[ROW_COUNT], count_limbs(value_bits)
-    rows = output_words[:row_count] if value_bits == 64 else allocate_words(row_count)
-    values = rows[: row_count - block[NULL_COUNT]]
+    row_count, limb_count, output_words = (
+        block[ROW_COUNT],
+        count_limbs(value_bits),
+        view_words(output),
+    )
+    batch_size = _get_batch_size(block)
+    buffer, exceptions = allocate_words(batch_size), read_exceptions(block)
     for limb in range(limb_count):
         stream = get_stream(block, VALUES + limb)
-        unpack_values(get_data(stream), stream[WIDTH], stream[BASE], stream[STEP], values)
-        if block[KIND] == SCALED_FLOAT:
-            unscale_floats(block, values, read_stream(get_stream(block, EXCEPTIONS)))
-        if block[NULL_COUNT]:
-            insert_nulls(rows, len(values), get_bitmap(block))
-        if limb_count > 1:
-            for row in range(row_count):
-                sign = output_words[row * limb_count] >> 63 if limb else 0
-                output_words[row * limb_count + limb] = rows[row] ^ sign
-        elif value_bits < 64:
-            pack_values(rows, value_bits, 0, 0, output)
+        for start in range(0, row_count, batch_size):
+            target = output_words[start:] if value_bits == 64 else buffer
+            rows = target[: min(batch_size, row_count - start)]
+            values = read_tiles(stream, start, rows)
+            if block[KIND] == SCALED_FLOAT:
+                unscale_floats(block, values, exceptions)
+            if block[NULL_COUNT]:
+                insert_nulls(rows, len(values), get_bitmap(block))
+            if limb_count > 1:
+                for row in range(start, start + len(rows)):
+                    sign = output_words[row * limb_count] >> 63 if limb else 0
+                    output_words[row * limb_count + limb] = rows[row - start] ^ sign
+            elif value_bits < 64:
+                pack_values(rows, value_bits, 0, 0, output[start * value_bits >> 3 :])
+
+
+@subroutine
+def read_exceptions(block: Words) -> Words:
+    if block[KIND] != SCALED_FLOAT:
+        return allocate_words(0)
+    return read_stream(get_stream(block, EXCEPTIONS))
+
+
+@subroutine
+def _get_batch_size(block: Words) -> int:
+    """Return how many rows to decode at a time. With nulls, tiles do not line up with rows."""
+    return int(block[ROW_COUNT]) if block[NULL_COUNT] else TILE_SIZE
+
+
+@subroutine
+def _mark_values(values: Words, low: int, span: int, bitmap: Words) -> None:
+    """Write whole words of bitmap, and therefore read up to 63 words past the end of values."""
+    for index in range((len(values) + 63) >> 6):
+        word = 0
+        for bit in range(64):
+            distance = subtract_wrapping(values[unsigned(64 * index + bit)], low)
+            word |= signed(unsigned(distance) <= unsigned(span)) << bit
+        bitmap[index] = word
 
 
 @kernel
@@ -149,21 +185,16 @@ def mark_rows_in_range(block_bytes: Bytes, low: int, span: int) -> Bytes:
     """Return a bitmap of the non-null rows whose value - low is at most span, both unsigned."""
     block = view_words(block_bytes)
     stream, row_count = get_stream(block, VALUES), block[ROW_COUNT]
-    data, count, width, step = get_data(stream), stream[COUNT], stream[WIDTH], stream[STEP]
     output = allocate_padded((row_count + 7) >> 3)
-    # Without nulls, one tile at a time stays in the L1 cache.
-    rows = allocate_words(row_count if block[NULL_COUNT] else TILE_SIZE)
-    for start in range(0, count, TILE_SIZE):
-        values = rows[start if block[NULL_COUNT] else 0 :][: min(count - start, TILE_SIZE)]
-        base = subtract_wrapping(stream[BASE] + step * start, low)
-        unpack_values(data[start * width >> 3 :], width, base, step, values)
-        for index in range(len(values)):
-            values[index] = unsigned(values[index]) <= unsigned(span)
-        pack_values(values, 1, 0, 0, output[start >> 3 :])
-    if block[NULL_COUNT]:
-        bitmap, words = get_bitmap(block), view_words(output)
-        insert_nulls(rows, count, bitmap)
-        pack_values(rows, 1, 0, 0, output)
-        for index in range((row_count + 63) >> 6 if count else 0):
-            words[index] &= bitmap[index]
+    words, bitmap, batch_size = view_words(output), get_bitmap(block), _get_batch_size(block)
+    buffer = allocate_words(batch_size + 64)
+    for start in range(0, row_count, batch_size):
+        rows = buffer[: min(batch_size, row_count - start)]
+        value_count = len(read_tiles(stream, start, rows))
+        if block[NULL_COUNT]:
+            insert_nulls(rows, value_count, bitmap)
+        _mark_values(rows, low, span, words[start >> 6 :])
+    for index in range((row_count + 63) >> 6 if block[NULL_COUNT] else 0):
+        words[index] &= bitmap[index] if stream[COUNT] else 0
+    words[row_count >> 6] &= make_mask(row_count & 63)
     return output[: (row_count + 7) >> 3]

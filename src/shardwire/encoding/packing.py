@@ -11,19 +11,25 @@ import numpy as np
 
 from shardwire.encoding.bits import (
     allocate_words,
+    fill_elements,
     make_mask,
+    prefetch_words,
     shift_right,
     signed,
     unsigned,
     view_unaligned,
     view_words,
 )
-from shardwire.encoding.jit import Bytes, Indices, Words, subroutine
+from shardwire.encoding.jit import Bytes, Indices, Words, expanded_subroutine, subroutine
 
 _LANE_BITS = 5
 _LANE_COUNT = 1 << _LANE_BITS
 TILE_SIZE = 64 * _LANE_COUNT
 _BATCH_SIZE = 512
+# Masks that change no value let LLVM use 32-bit vector elements.
+_MAX_LANE_LENGTH = 2**20 - 1
+# Unpacking whole tiles is faster than single fields if at least one in this many is selected.
+_MAX_DENSE_STRIDE = 4
 
 
 @subroutine
@@ -60,13 +66,15 @@ def _get_lane_start(bit_position: int) -> int:
 
 @subroutine
 def _join_words(low: int, high: int, shift: int) -> int:
-    return shift_right(low, shift) | (high << (-shift & 63))
+    # LLVM compiles this idiom to a funnel shift.
+    return shift_right(low, shift) | (high << (64 - shift)) if shift else low
 
 
 @subroutine
 def _add_trend(source: Any, count: int, base: int, step: int, target: Any) -> None:
     for index in range(count):
-        target[index] = signed(source[index]) + base + step * index
+        target[index] = signed(source[index]) + base
+        base += step
 
 
 @subroutine
@@ -77,23 +85,26 @@ def pack_values(values: Words, width: int, base: int, step: int, data: Bytes) ->
         _add_trend(values, count, -base, -step, words)
     elif width == 32:
         _add_trend(values, count, -base, -step, words.view(np.uint32))
+    elif width == 16:
+        _add_trend(values, count, -base, -step, words.view(np.uint16))
     elif width == 8:
         _add_trend(values, count, -base, -step, data)
     elif width > 0:
-        done = _count_interleaved(count, width)
+        done, trend = _count_interleaved(count, width), base
         for start in range(0, done, _LANE_COUNT):
             position = (start >> _LANE_BITS) * width
             first, shift = _get_lane_start(position), position & 63
-            # A trip count that LLVM cannot see makes it vectorize instead of unroll.
-            lane_count, kept = min(count - start, _LANE_COUNT), make_mask(shift)
-            for lane in range(lane_count):
-                field = (values[unsigned(start + lane)] - base - step * (start + lane)) & mask
+            kept = (1 << shift) - 1
+            for lane in range(_LANE_COUNT):
+                field = (values[unsigned(start + lane)] - trend - step * lane) & mask
                 words[unsigned(first + lane)] = (
                     words[unsigned(first + lane)] & kept | field << shift
                 )
-            for lane in range(lane_count if shift + width > 64 else 0):
-                field = (values[unsigned(start + lane)] - base - step * (start + lane)) & mask
+            # A trip count that LLVM cannot see makes it vectorize this short loop, not unroll it.
+            for lane in range(min(count - start, _LANE_COUNT) if shift + width > 64 else 0):
+                field = (values[unsigned(start + lane)] - trend - step * lane) & mask
                 words[unsigned(first + _LANE_COUNT + lane)] = field >> (64 - shift)
+            trend += step * _LANE_COUNT
         if width == 1 and step == 0:
             done = count & -64
             for word_index in range(count >> 6):
@@ -115,22 +126,26 @@ def unpack_values(data: Bytes, width: int, base: int, step: int, values: Words) 
         _add_trend(words, count, base, step, values)
     elif width == 32:
         _add_trend(words.view(np.uint32), count, base, step, values)
+    elif width == 16:
+        _add_trend(words.view(np.uint16), count, base, step, values)
     elif width == 8:
         _add_trend(data, count, base, step, values)
     elif width <= 1:
         for start in range(0, count, 64):
             word = words[unsigned(start * width >> 6)]
             for bit in range(min(count - start, 64)):
-                values[unsigned(start + bit)] = (word >> bit & mask) + base + step * (start + bit)
+                values[unsigned(start + bit)] = (word >> bit & mask) + base
+                base += step
     else:
-        done = _count_interleaved(count, width)
+        done, trend = _count_interleaved(count, width), base
         for start in range(0, done, _LANE_COUNT):
             position = (start >> _LANE_BITS) * width
             first, last = _get_lane_start(position), _get_lane_start(position + width - 1)
-            for lane in range(min(count - start, _LANE_COUNT)):
+            for lane in range(_LANE_COUNT):
                 low, high = words[unsigned(first + lane)], words[unsigned(last + lane)]
                 field = _join_words(low, high, position & 63) & mask
-                values[unsigned(start + lane)] = field + base + step * (start + lane)
+                values[unsigned(start + lane)] = field + trend + step * lane
+            trend += step * _LANE_COUNT
         source = view_unaligned(data)
         for index in range(done, count):
             values[unsigned(index)] = (
@@ -138,15 +153,13 @@ def unpack_values(data: Bytes, width: int, base: int, step: int, values: Words) 
             )
 
 
-@subroutine
-def _unpack_dense(
-    data: Bytes, width: int, base: int, step: int, indices: Indices, values: Words
-) -> None:
+@expanded_subroutine
+def _unpack_dense(data: Bytes, width: int, base: int, indices: Indices, values: Words) -> None:
     tile = allocate_words(TILE_SIZE)
     done = 0
     while done < len(indices):
         start = indices[done] & -TILE_SIZE
-        unpack_values(data[start * width >> 3 :], width, base + step * start, step, tile)
+        unpack_values(data[start * width >> 3 :], width, base, 0, tile)
         count = _count_below(indices[done : done + TILE_SIZE], start + TILE_SIZE)
         for output in range(done, done + count):
             values[unsigned(output)] = tile[unsigned(indices[unsigned(output)] - start)]
@@ -155,23 +168,28 @@ def _unpack_dense(
 
 @subroutine
 def _unpack_sparse(
-    words: Words, width: int, base: int, step: int, indices: Indices, values: Words
+    words: Words, width: int, base: int, indices: Indices, values: Words, scratch: Words
 ) -> None:
-    # The loads have their own loop, so the arithmetic vectorizes and more cache misses overlap.
-    lows, highs, mask = allocate_words(_BATCH_SIZE), allocate_words(_BATCH_SIZE), make_mask(width)
-    for start in range(0, len(indices), _BATCH_SIZE):
-        count = min(len(indices) - start, _BATCH_SIZE)
-        for slot in range(count):
-            index = indices[unsigned(start + slot)]
-            position, lane = (index >> _LANE_BITS) * (width & 63), index & (_LANE_COUNT - 1)
-            lows[slot] = _get_lane_start(position) + lane
-            highs[slot] = _get_lane_start(position + width - 1) + lane
-        for slot in range(count):
-            lows[slot], highs[slot] = words[unsigned(lows[slot])], words[unsigned(highs[slot])]
-        for slot in range(count):
-            index = indices[unsigned(start + slot)]
-            field = _join_words(lows[slot], highs[slot], (index >> _LANE_BITS) * (width & 63) & 63)
-            values[unsigned(start + slot)] = (field & mask) + base + step * index
+    """Unpack up to _BATCH_SIZE interleaved fields. scratch has 2 * _BATCH_SIZE words."""
+    # The loads have their own loop, so that the arithmetic before and after them vectorizes.
+    addresses, mask = scratch[_BATCH_SIZE:].view(np.uint32), make_mask(width)
+    for slot in range(len(indices)):
+        position = ((indices[slot] >> _LANE_BITS) & _MAX_LANE_LENGTH) * (width & 63)
+        lane = indices[slot] & (_LANE_COUNT - 1)
+        addresses[slot] = _get_lane_start(position) + lane
+        addresses[_BATCH_SIZE + slot] = _get_lane_start(position + ((width - 1) & 63)) + lane
+    for slot in range(len(indices)):
+        values[slot], scratch[slot] = words[addresses[slot]], words[addresses[_BATCH_SIZE + slot]]
+    for slot in range(len(indices)):
+        shift = ((indices[slot] >> _LANE_BITS) & 63) * (width & 63) & 63
+        values[slot] = (_join_words(values[slot], scratch[slot], shift) & mask) + base
+
+
+@subroutine
+def _unpack_plain(data: Bytes, width: int, base: int, indices: Indices, values: Words) -> None:
+    source, mask = view_unaligned(data), make_mask(width)
+    for slot in range(len(indices)):
+        values[slot] = (load_bits(source, indices[slot] * width) & mask) + base
 
 
 @subroutine
@@ -184,17 +202,27 @@ def _count_below(indices: Indices, limit: int) -> int:
     return count
 
 
-@subroutine
+@expanded_subroutine
 def unpack_selected(
     data: Bytes, count: int, width: int, base: int, step: int, indices: Indices, values: Words
 ) -> None:
     """Unpack the values at the strictly increasing indices, out of count packed values."""
-    split = _count_below(indices, _count_interleaved(count, width))
-    if split and indices[split - 1] - indices[0] < 3 * split:
-        _unpack_dense(data, width, base, step, indices[:split], values)
-    elif split:
-        _unpack_sparse(view_words(data), width, base, step, indices[:split], values)
-    source, mask = view_unaligned(data), make_mask(width)
-    for output in range(split, len(indices)):
-        index = signed(indices[unsigned(output)])
-        values[unsigned(output)] = (load_bits(source, index * width) & mask) + base + step * index
+    split, done = _count_below(indices, _count_interleaved(count, width)), 0
+    if width == 0:
+        done = len(indices)
+        fill_elements(values[:done], base)
+    elif split and indices[split - 1] - indices[0] < _MAX_DENSE_STRIDE * split:
+        done = split
+        _unpack_dense(data, width, base, indices[:split], values)
+    words, scratch = view_words(data), allocate_words(2 * _BATCH_SIZE)
+    while done < len(indices):
+        batch = indices[done : min(done + _BATCH_SIZE, split if done < split else len(indices))]
+        accessed_words = words[batch[0] * width >> 6 : batch[-1] * width >> 6]
+        values[done] = prefetch_words(accessed_words, len(batch))
+        if done < split:
+            _unpack_sparse(words, width, base, batch, values[done:], scratch)
+        else:
+            _unpack_plain(data, width, base, batch, values[done:])
+        done += len(batch)
+    for slot in range(len(indices) if step else 0):
+        values[slot] += step * indices[slot]

@@ -10,16 +10,17 @@ import numpy as np
 from shardwire.encoding.bits import (
     HASH_MULTIPLIER,
     allocate_words,
+    compare_spans,
     count_trailing_zeros,
     fill_elements,
     get_bit_length,
-    make_mask,
+    measure_common_prefix,
     shift_right,
     subtract_wrapping,
     unsigned,
     view_unaligned,
 )
-from shardwire.encoding.jit import Bytes, Words, inline_subroutine, subroutine
+from shardwire.encoding.jit import Bytes, Words, expanded_subroutine, inline_subroutine, subroutine
 
 # Crafted hash collisions cost duplicate entries rather than quadratic time.
 _MAX_PROBE_COUNT = 256
@@ -58,17 +59,6 @@ def _are_spans_equal(source: Words, left: int, right: int, length: int) -> bool:
         offset = min(offset, length - 8)
         difference |= source[unsigned(left + offset)] ^ source[unsigned(right + offset)]
     return difference == 0
-
-
-@subroutine
-def _measure_common_prefix(source: Words, left: int, right: int, limit: int) -> int:
-    length = 0
-    while length < limit:
-        difference = source[unsigned(left + length)] ^ source[unsigned(right + length)]
-        if difference & make_mask(8 * (limit - length)):
-            return length + (count_trailing_zeros(difference) >> 3)
-        length += 8
-    return limit
 
 
 @subroutine
@@ -136,7 +126,7 @@ def _measure_templates(text: Bytes, starts: Words, lengths: Words) -> Words:
     common_length = lengths[0]
     for index in range(len(starts)):
         limit = min(common_length, lengths[index])
-        common_length = _measure_common_prefix(source, starts[0], starts[index], limit)
+        common_length = measure_common_prefix(source, starts[0], source, starts[index], limit)
     template_lengths = allocate_words(len(starts))
     template_bytes = total_bytes = 0
     for index in range(len(starts)):
@@ -148,7 +138,7 @@ def _measure_templates(text: Bytes, starts: Words, lengths: Words) -> Words:
     return template_lengths[: len(starts) if is_useful else 0]
 
 
-@subroutine
+@expanded_subroutine
 def choose_prefixes(
     text: Bytes, starts: Words, lengths: Words, codes: Words
 ) -> tuple[Words, Words]:
@@ -168,3 +158,27 @@ def choose_prefixes(
     zero = allocate_words(1)
     zero[0] = 0
     return zero, zero
+
+
+@subroutine
+def sort_spans(text: Bytes, starts: Words, lengths: Words) -> Words:
+    """Return the indices of the spans in the order of their bytes, by merge sort."""
+    source, count = view_unaligned(text), len(starts)
+    order, merged = allocate_words(count), allocate_words(count)
+    for index in range(count):
+        order[index] = index
+    for level in range(get_bit_length(count - 1)):
+        for first in range(0, count, 2 << level):
+            middle, stop = min(first + (1 << level), count), min(first + (2 << level), count)
+            left, right = first, middle
+            for position in range(first, stop):
+                takes_left = right == stop
+                if left < middle and right < stop:
+                    one, other = order[left], order[right]
+                    length = min(lengths[one], lengths[other])
+                    difference = compare_spans(source, starts[one], source, starts[other], length)
+                    takes_left = (difference or lengths[one] - lengths[other]) <= 0
+                merged[position] = order[left if takes_left else right]
+                left, right = left + takes_left, right + 1 - takes_left
+        order, merged = merged, order
+    return order

@@ -1,15 +1,16 @@
 """Operations on selected rows of blocks. indices strictly increase; None selects every row."""
 
 from collections.abc import Sequence
-from itertools import accumulate, chain
+from itertools import accumulate, chain, pairwise
 
 import numpy as np
 import pyarrow as pa
 
-from shardwire.encoding.arrow import TypeOverflowError, decode_block, encode_column, has_dictionary
+from shardwire.encoding.arrow import TypeOverflowError, decode_blocks, encode_column, has_dictionary
 from shardwire.encoding.bits import (
     INT64_MAX,
     INT64_MIN,
+    borrow_words,
     copy_padded,
     count_set_bits,
     count_trailing_zeros,
@@ -25,7 +26,6 @@ from shardwire.encoding.jit import (
     Indices,
     Words,
     build_buffer_list,
-    get_buffer,
     kernel,
     short_kernel,
 )
@@ -57,7 +57,7 @@ def _is_valid_selection(blocks: BufferList, rows: Indices, bounds: Words) -> boo
         for index in range(len(selected) - 1):
             error_count += selected[index] >= selected[index + 1]
         for index in range(piece, len(blocks) if len(selected) else 0, piece_count):
-            error_count += selected[0] < 0 or selected[-1] >= view_words(blocks[index])[ROW_COUNT]
+            error_count += selected[0] < 0 or selected[-1] >= borrow_words(blocks, index)[ROW_COUNT]
     return error_count == 0
 
 
@@ -81,16 +81,17 @@ def _flatten_pieces(pieces: Sequence[Piece]) -> tuple[BufferList, Indices, Words
 
 
 def gather_blocks(pieces: Sequence[Piece]) -> list[Block]:
-    """Return one block per column with the selected rows of all pieces, concatenated."""
+    """Return one block per column with the selected rows of all pieces, concatenated.
+
+    New blocks are usually adjacent in one buffer.
+    """
     first_blocks, first_indices = pieces[0]
     if not first_blocks or (len(pieces) == 1 and first_indices is None):
         return list(first_blocks)
-    outputs = build_buffer_list(())
-    gather_columns(*_flatten_pieces(pieces), outputs)
-    gathered = [get_buffer(outputs, column) for column in range(len(first_blocks))]
+    output, offsets = gather_columns(*_flatten_pieces(pieces))
     return [
-        block if len(block) else _gather_mixed_floats(pieces, column)
-        for column, block in enumerate(gathered)
+        output[start:stop] if start < stop else _gather_mixed_floats(pieces, column)
+        for column, (start, stop) in enumerate(pairwise(offsets.tolist()))
     ]
 
 
@@ -168,14 +169,13 @@ def decode_dictionary(
 
 def decode_column(block: Block, type: pa.DataType, indices: Indices | None = None) -> pa.Array:
     """Return the selected rows as an array that never aliases block."""
-    return decode_block(gather_blocks([([block], indices)])[0], type)
+    return decode_blocks(gather_blocks([([block], indices)]), [type])[0]
 
 
 def decode_batch(
     blocks: Sequence[Block], schema: pa.Schema, indices: Indices | None = None
 ) -> pa.RecordBatch:
-    selected = zip(gather_blocks([(blocks, indices)]), schema.types, strict=True)
-    columns = [decode_block(block, data_type) for block, data_type in selected]
+    columns = decode_blocks(gather_blocks([(blocks, indices)]), schema.types)
     return pa.RecordBatch.from_arrays(columns, schema=schema)
 
 

@@ -16,7 +16,7 @@ from shardwire.encoding.bits import (
     make_mask,
     view_bytes,
 )
-from shardwire.encoding.jit import Bytes, Indices, Words, subroutine
+from shardwire.encoding.jit import Bytes, Indices, Words, borrow_array, subroutine
 from shardwire.encoding.packing import pack_values, unpack_selected, unpack_values
 
 COUNT, WIDTH, BASE, STEP = range(4)
@@ -89,10 +89,23 @@ def read_stream(stream: Words) -> Words:
 
 
 @subroutine
+def read_tiles(stream: Words, start: int, buffer: Words) -> Words:
+    """Return the values from index start that fit in buffer, which can stay in the cache.
+
+    start is a multiple of TILE_SIZE. So is the length of buffer, unless it holds all other values.
+    """
+    width, step = stream[WIDTH], stream[STEP]
+    values, base = buffer[: stream[COUNT] - start], stream[BASE] + step * start
+    unpack_values(get_data(stream)[start * width >> 3 :], width, base, step, values)
+    return values
+
+
+@subroutine
 def take_values(stream: Words, indices: Indices, values: Words) -> None:
     """Set values[i] to the stream's value at indices[i]. indices are sorted."""
     count, width, base, step = stream[COUNT], stream[WIDTH], stream[BASE], stream[STEP]
-    unpack_selected(get_data(stream), count, width, base, step, indices, values)
+    data = get_data(borrow_array(stream))
+    unpack_selected(data, count, width, base, step, borrow_array(indices), borrow_array(values))
 
 
 @subroutine

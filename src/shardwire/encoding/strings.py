@@ -13,12 +13,22 @@ from shardwire.encoding.bits import (
     copy_padded,
     copy_span,
     get_bit_length,
+    prefetch_words,
+    reserve_words,
     unsigned,
     view_bytes,
     view_unaligned,
     view_words,
 )
-from shardwire.encoding.jit import Bytes, Words, kernel, short_kernel, subroutine
+from shardwire.encoding.jit import (
+    Bytes,
+    Words,
+    borrow_array,
+    expanded_subroutine,
+    kernel,
+    short_kernel,
+    subroutine,
+)
 from shardwire.encoding.layout import (
     HEADER_WORDS,
     NULL_COUNT,
@@ -34,7 +44,7 @@ from shardwire.encoding.layout import (
     write_header,
 )
 from shardwire.encoding.nulls import drop_nulls, get_bitmap, insert_nulls
-from shardwire.encoding.prefixes import choose_prefixes
+from shardwire.encoding.prefixes import choose_prefixes, sort_spans
 from shardwire.encoding.streams import (
     COUNT,
     clear_padding,
@@ -49,6 +59,10 @@ from shardwire.encoding.streams import (
 MAX_KEPT_DICTIONARY_BYTES = 128 * 1024
 # Decoding copies this much of every prefix if any is long, which beats a branch on its length.
 DECODE_PADDING_BYTES = 2 * PADDING_BYTES
+_BATCH_SIZE = 256
+# Sorted dictionaries compress better, and are often equal between extents, which makes merging
+# them free. Large ones are rarely equal and take long to sort.
+_MAX_SORTED_ENTRY_COUNT = 8192
 
 
 @subroutine
@@ -66,9 +80,16 @@ def accumulate_lengths(lengths: Words) -> Words:
 def copy_spans(text: Bytes, starts: Words, offsets: Words, output: Bytes) -> None:
     """Copy the span at starts[i] of text to [offsets[i], offsets[i + 1]) of output."""
     source, target = view_unaligned(text), view_unaligned(output)
-    for index in range(len(starts)):
-        position = offsets[index]
-        copy_span(source, starts[index], target, position, offsets[index + 1] - position)
+    words = view_words(borrow_array(text))
+    for first in range(0, len(starts), _BATCH_SIZE):
+        last = min(first + _BATCH_SIZE, len(starts)) - 1
+        accessed_words = words[starts[first] >> 3 : starts[last] >> 3]
+        line_count = last - first + ((offsets[last] - offsets[first]) >> 6)
+        output[offsets[first]] = prefetch_words(accessed_words, line_count)
+        for index in range(first, last + 1):
+            position = offsets[unsigned(index)]
+            length = offsets[unsigned(index + 1)] - position
+            copy_span(source, starts[unsigned(index)], target, position, length)
 
 
 @subroutine
@@ -81,23 +102,42 @@ def concatenate_spans(text: Bytes, starts: Words, lengths: Words) -> tuple[Words
 
 
 @subroutine
-def sum_prefix_lengths(codes: Words, prefix_offsets: Words) -> int:
-    lengths = allocate_words(len(prefix_offsets) - 1)
-    for code in range(len(lengths)):
-        lengths[code] = prefix_offsets[code + 1] - prefix_offsets[code]
+def measure_spans(offsets: Words) -> Words:
+    """Invert accumulate_lengths."""
+    lengths = allocate_words(len(offsets) - 1)
+    for index in range(len(lengths)):
+        lengths[index] = offsets[index + 1] - offsets[index]
+    return lengths
+
+
+@subroutine
+def sum_prefix_lengths(codes: Words, prefix_lengths: Words) -> int:
+    """Return the total length of the prefixes that codes select, or -1 if one is out of range."""
     total = 0
     for index in range(len(codes)):
-        total += lengths[unsigned(codes[index])]
+        # The branch also keeps LLVM from using gather instructions, which are slower.
+        if unsigned(codes[index]) >= unsigned(len(prefix_lengths)):
+            return -1
+        total += prefix_lengths[unsigned(codes[index])]
     return total
 
 
 @subroutine
 def build_string_block(
-    validity: Words, codes: Words, prefix_offsets: Words, prefix_text: Bytes, suffix_offsets: Words
-) -> Words:
-    """Return a block whose SUFFIX_TEXT stream the caller must fill and clear the padding of."""
+    output: Words,
+    start: int,
+    validity: Words,
+    codes: Words,
+    prefix_offsets: Words,
+    prefix_text: Bytes,
+    suffix_offsets: Words,
+) -> tuple[Words, int]:
+    """Write a block at output[start:]. The caller fills in the text of any suffixes.
+
+    Returns output, which is reallocated if it is too short, and the end of the block.
+    """
     prefix_bytes, suffix_bytes = prefix_offsets[-1], suffix_offsets[-1]
-    block = allocate_words(
+    max_size = (
         HEADER_WORDS
         + count_stream_words(len(validity), 1)
         + count_stream_words(len(codes), get_bit_length(len(prefix_offsets)))
@@ -107,7 +147,8 @@ def build_string_block(
         + count_stream_words(suffix_bytes, 8)
         + 3 * PADDING_BYTES // 8  # An integer stream has more padding if its width turns out as 8.
     )
-    row_count = max(len(validity), len(codes))
+    output = reserve_words(output, start, max_size)
+    block, row_count = output[start:], max(len(validity), len(codes))
     write_header(block, STRING, STRING_VALUE_BITS, row_count, row_count - len(codes))
     size = HEADER_WORDS
     for values in (validity, codes, prefix_offsets):
@@ -120,55 +161,72 @@ def build_string_block(
     size += write_stream(block[size:], suffix_offsets)[0]
     # A caller without suffixes passes a single offset, and a stream of zeros has no data.
     block[offsets_start + COUNT] = len(codes) + 1
-    size += len(create_stream(block[size:], suffix_bytes, 8, 0, 0))
-    block[TEXT_BYTES] = sum_prefix_lengths(codes, prefix_offsets) + suffix_bytes
-    return block[:size]
+    stream = create_stream(block[size:], suffix_bytes, 8, 0, 0)
+    clear_padding(stream)
+    size += len(stream)
+    block[TEXT_BYTES] = sum_prefix_lengths(codes, measure_spans(prefix_offsets)) + suffix_bytes
+    return output, start + size
 
 
-@kernel
-def split_strings(
-    offsets: Words, text: Bytes, validity: Words
-) -> tuple[Words, Words, Bytes, Words, Words]:
-    """Return codes, prefix offsets, prefix text, and the suffixes' spans in the padded text."""
-    starts, stops = drop_nulls(offsets[:-1], validity), drop_nulls(offsets[1:], validity)
-    count = len(starts)
-    codes, lengths = allocate_words(count), allocate_words(count)
+@expanded_subroutine
+def _sort_prefixes(text: Bytes, starts: Words, lengths: Words, codes: Words) -> tuple[Words, Words]:
+    """Return the starts and lengths in sorted order, and renumber codes to match."""
+    order, ranks = sort_spans(text, starts, lengths), allocate_words(len(starts))
+    sorted_starts, sorted_lengths = allocate_words(len(starts)), allocate_words(len(starts))
+    for rank in range(len(order)):
+        code = order[rank]
+        ranks[code], sorted_starts[rank], sorted_lengths[rank] = rank, starts[code], lengths[code]
+    for index in range(len(codes)):
+        codes[index] = ranks[unsigned(codes[index])]
+    return sorted_starts, sorted_lengths
+
+
+@expanded_subroutine
+def encode_strings(
+    output: Words, start: int, offsets: Words, text: Bytes, validity: Words
+) -> tuple[Words, int]:
+    """Like build_string_block, for Arrow offsets and the padded text that begins at offsets[0]."""
+    valid_starts, valid_stops = (
+        drop_nulls(offsets[:-1], validity),
+        drop_nulls(offsets[1:], validity),
+    )
+    count, first_offset = len(valid_starts), offsets[0]
+    codes, starts, lengths = allocate_words(count), allocate_words(count), allocate_words(count)
     for index in range(count):
-        lengths[index] = stops[index] - starts[index]
+        starts[index] = valid_starts[index] - first_offset
+        lengths[index] = valid_stops[index] - valid_starts[index]
     prefix_starts, prefix_lengths = choose_prefixes(text, starts, lengths, codes)
-    suffix_starts = allocate_words(count)
+    if 1 < len(prefix_starts) <= _MAX_SORTED_ENTRY_COUNT:
+        prefix_starts, prefix_lengths = _sort_prefixes(text, prefix_starts, prefix_lengths, codes)
+    suffix_bytes = 0
     for index in range(count):
         prefix_length = prefix_lengths[unsigned(codes[index])]
-        suffix_starts[index] = starts[index] + prefix_length
+        starts[index] += prefix_length
         lengths[index] -= prefix_length
+        suffix_bytes += lengths[index]
     prefix_offsets, prefix_text = concatenate_spans(text, prefix_starts, prefix_lengths)
-    return codes, prefix_offsets, prefix_text, suffix_starts, lengths
+    suffix_offsets = accumulate_lengths(lengths[: count if suffix_bytes else 0])
+    grown, end = build_string_block(
+        output, start, validity, codes, prefix_offsets, prefix_text, suffix_offsets
+    )
+    if suffix_bytes:
+        stream = get_stream(grown[start:], SUFFIX_TEXT)
+        copy_spans(text, starts, suffix_offsets, get_data(stream))
+        clear_padding(stream)
+    return grown, end
 
 
 @kernel
-def encode_strings(
-    validity: Words,
-    codes: Words,
-    prefix_offsets: Words,
-    prefix_text: Bytes,
-    suffix_starts: Words,
-    suffix_lengths: Words,
-    text: Bytes,
-) -> Bytes:
-    """Return the block of the given parts. The suffix arrays are empty if there are none."""
-    suffix_offsets = accumulate_lengths(suffix_lengths)
-    block = build_string_block(validity, codes, prefix_offsets, prefix_text, suffix_offsets)
-    stream = get_stream(block, SUFFIX_TEXT)
-    if stream[COUNT]:
-        copy_spans(text, suffix_starts, suffix_offsets, get_data(stream))
-    clear_padding(stream)
-    return view_bytes(block)
+def encode_dictionary(validity: Words, codes: Words, offsets: Words, text: Bytes) -> Bytes:
+    """Return the block of strings that are entries of the given dictionary."""
+    block, size = build_string_block(codes[:0], 0, validity, codes, offsets, text, offsets[:1])
+    return view_bytes(block[:size])
 
 
-@kernel
-def decode_strings(block_bytes: Bytes, offsets: Words, text: Bytes) -> None:
+@expanded_subroutine
+def decode_strings(block: Words, offsets: Words, text: Bytes) -> None:
     """Write the Arrow offsets of every row, and the text, which needs DECODE_PADDING_BYTES."""
-    block, target = view_words(block_bytes), view_unaligned(text)
+    target = view_unaligned(text)
     codes = read_stream(get_stream(block, VALUES))
     prefix_offsets = read_stream(get_stream(block, PREFIX_OFFSETS))
     prefix_text = allocate_padded(prefix_offsets[-1] + DECODE_PADDING_BYTES)

@@ -5,12 +5,25 @@ from collections.abc import Sequence
 import pyarrow as pa
 
 from shardwire.encoding.arrow import validate_type
-from shardwire.encoding.bits import count_set_bits, find_range, view_words
+from shardwire.encoding.bits import (
+    INT64_MAX,
+    allocate_words,
+    borrow_words,
+    count_set_bits,
+)
 from shardwire.encoding.floats import MAX_EXPONENT
-from shardwire.encoding.jit import BufferList, Words, build_buffer_list, kernel, subroutine
+from shardwire.encoding.jit import (
+    BufferList,
+    Words,
+    build_buffer_list,
+    expanded_subroutine,
+    kernel,
+    subroutine,
+)
 from shardwire.encoding.layout import (
     EXCEPTIONS,
     EXPONENT,
+    FORMAT_VERSION,
     HEADER_WORDS,
     KIND,
     MAX_ROW_COUNT,
@@ -29,6 +42,7 @@ from shardwire.encoding.layout import (
     VALIDITY,
     VALUE_BITS,
     VALUES,
+    VERSION,
     Block,
     count_limbs,
     count_streams,
@@ -36,6 +50,7 @@ from shardwire.encoding.layout import (
     get_stream,
     is_text_stream,
 )
+from shardwire.encoding.packing import TILE_SIZE
 from shardwire.encoding.streams import (
     BASE,
     COUNT,
@@ -45,8 +60,9 @@ from shardwire.encoding.streams import (
     count_stream_words,
     is_valid_width,
     read_stream,
+    read_tiles,
 )
-from shardwire.encoding.strings import sum_prefix_lengths
+from shardwire.encoding.strings import measure_spans, sum_prefix_lengths
 from shardwire.errors import CorruptDataError
 
 _DEFECTS = (
@@ -126,16 +142,34 @@ def has_valid_bitmap(block: Words) -> bool:
 
 
 @subroutine
-def are_valid_offsets(offsets: Words, text_bytes: int) -> bool:
-    if len(offsets) == 0 or offsets[0] != 0 or offsets[-1] != text_bytes:
-        return False
-    inversion_count = 0
-    for index in range(len(offsets) - 1):
-        inversion_count += offsets[index] > offsets[index + 1]
-    return inversion_count == 0
+def are_valid_offsets(stream: Words, text_bytes: int) -> bool:
+    """Return whether the values of stream ascend from 0 to text_bytes."""
+    if stream[COUNT] == 0 or stream[WIDTH] | stream[BASE] | stream[STEP] == 0:
+        return bool(stream[COUNT] > 0 and text_bytes == 0)
+    tile = allocate_words(TILE_SIZE)
+    previous, is_valid = 0, True
+    for start in range(0, stream[COUNT], TILE_SIZE):
+        offsets = read_tiles(stream, start, tile)
+        is_valid &= previous <= offsets[0] if start else offsets[0] == 0
+        for index in range(len(offsets) - 1):
+            is_valid &= offsets[index] <= offsets[index + 1]
+        previous = offsets[-1]
+    return is_valid and previous == text_bytes
 
 
-@subroutine
+@expanded_subroutine
+def _are_valid_codes(stream: Words, prefix_lengths: Words, prefix_bytes: int) -> bool:
+    """Return whether the values of stream select prefixes with prefix_bytes in total."""
+    tile, total = allocate_words(TILE_SIZE), 0
+    for start in range(0, stream[COUNT], TILE_SIZE):
+        tile_bytes = sum_prefix_lengths(read_tiles(stream, start, tile), prefix_lengths)
+        if tile_bytes < 0:
+            return False
+        total += tile_bytes
+    return total == prefix_bytes
+
+
+@expanded_subroutine
 def _find_defect(block: Words) -> int:
     if not has_valid_header(block):
         return _BAD_HEADER
@@ -152,28 +186,31 @@ def _find_defect(block: Words) -> int:
     if block[KIND] != STRING:
         return _NO_DEFECT
 
-    prefix_offsets = read_stream(get_stream(block, PREFIX_OFFSETS))
+    prefix_offsets = get_stream(block, PREFIX_OFFSETS)
     stream, suffix_bytes = get_stream(block, SUFFIX_OFFSETS), get_stream(block, SUFFIX_TEXT)[COUNT]
-    has_suffixes = suffix_bytes | stream[WIDTH] | stream[BASE] | stream[STEP] != 0
     if (
         stream[COUNT] != value_count + 1
         or not are_valid_offsets(prefix_offsets, get_stream(block, PREFIX_TEXT)[COUNT])
-        or (has_suffixes and not are_valid_offsets(read_stream(stream), suffix_bytes))
+        or not are_valid_offsets(stream, suffix_bytes)
     ):
         return _BAD_OFFSETS
-    codes = read_stream(get_stream(block, VALUES))
-    minimum, maximum = find_range(codes, 0)
-    if value_count and (minimum < 0 or maximum >= len(prefix_offsets) - 1):
-        return _BAD_CODES
-    if sum_prefix_lengths(codes, prefix_offsets) + suffix_bytes != block[TEXT_BYTES]:
+    lengths = measure_spans(read_stream(prefix_offsets))
+    if not _are_valid_codes(get_stream(block, VALUES), lengths, block[TEXT_BYTES] - suffix_bytes):
         return _BAD_CODES
     return _NO_DEFECT
 
 
 @kernel
-def _find_first_defect(blocks: BufferList) -> tuple[int, int]:
+def _find_first_defect(blocks: BufferList, row_count: int) -> tuple[int, int]:
     for index in range(len(blocks)):
-        defect = _BAD_STREAMS if len(blocks[index]) & 7 else _find_defect(view_words(blocks[index]))
+        block = borrow_words(blocks, index)
+        if (
+            len(block) < HEADER_WORDS
+            or block[VERSION] != FORMAT_VERSION
+            or block[ROW_COUNT] != row_count
+        ):
+            return index, _BAD_HEADER
+        defect = _BAD_STREAMS if len(blocks[index]) & 7 else _find_defect(block)
         if defect != _NO_DEFECT:
             return index, defect
     return 0, _NO_DEFECT
@@ -184,11 +221,10 @@ def validate_blocks(blocks: Sequence[Block], row_count: int) -> None:
 
     Raises VersionMismatchError for a block in another format version.
     """
-    for index, block in enumerate(blocks):
-        if (actual := get_row_count(block)) != row_count:
-            raise CorruptDataError(f"block {index} has {actual} rows, expected {row_count}")
-    index, defect = _find_first_defect(build_buffer_list(blocks))
+    index, defect = _find_first_defect(build_buffer_list(blocks), min(row_count, INT64_MAX))
     if defect != _NO_DEFECT:
+        if (actual := get_row_count(blocks[index])) != row_count:
+            raise CorruptDataError(f"block {index} has {actual} rows, expected {row_count}")
         raise CorruptDataError(
             f"block {index} of {len(blocks[index])} bytes is malformed: {_DEFECTS[defect]}"
         )

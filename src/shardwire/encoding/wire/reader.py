@@ -9,7 +9,7 @@ from shardwire.encoding.bits import (
     signed,
     view_words,
 )
-from shardwire.encoding.jit import BufferList, Bytes, Words, kernel, subroutine
+from shardwire.encoding.jit import BufferList, Bytes, Words, expanded_subroutine, kernel, subroutine
 from shardwire.encoding.layout import (
     HEADER_WORDS,
     ROW_COUNT,
@@ -60,7 +60,7 @@ from shardwire.encoding.wire.transforms import (
 from shardwire.encoding.wire.varint import FAILED, read_bounded, read_varint, read_varints
 
 
-@subroutine
+@expanded_subroutine
 def _read_frame(frame: Bytes, stream: Words) -> bool:
     width = get_frame_width(stream[WIDTH])
     if len(frame) != (stream[COUNT] * width + 7) >> 3:
@@ -82,14 +82,14 @@ def _read_bytes(payload: Bytes, position: int, data: Bytes) -> int:
     return position
 
 
-@subroutine
+@expanded_subroutine
 def _read_planes(payload: Bytes, position: int, block: Words, stream_index: int) -> int:
     if not is_text_stream(block, stream_index):
         return FAILED
-    stream = get_stream(block, stream_index)
-    offsets = read_stream(get_stream(block, stream_index - 1))
-    if not are_valid_offsets(offsets, stream[COUNT]):
+    stream, offset_stream = get_stream(block, stream_index), get_stream(block, stream_index - 1)
+    if not are_valid_offsets(offset_stream, stream[COUNT]):
         return FAILED
+    offsets = read_stream(offset_stream)
     bounds, planes = measure_planes(offsets), allocate_padded(stream[COUNT])
     for plane in range(len(bounds) - 1):
         position = _read_bytes(payload, position, planes[bounds[plane] : bounds[plane + 1]])
@@ -97,7 +97,7 @@ def _read_planes(payload: Bytes, position: int, block: Words, stream_index: int)
     return position
 
 
-@subroutine
+@expanded_subroutine
 def _read_integers(
     payload: Bytes, position: int, stream: Words, mode: int, groups: Words, group_count: int
 ) -> int:

@@ -11,7 +11,7 @@ from shardwire.encoding.bits import (
     take_sample,
     view_words,
 )
-from shardwire.encoding.jit import BufferList, Bytes, Words, kernel, subroutine
+from shardwire.encoding.jit import BufferList, Bytes, Words, expanded_subroutine, kernel, subroutine
 from shardwire.encoding.layout import (
     HEADER_WORDS,
     NULL_COUNT,
@@ -100,7 +100,7 @@ def _write_bytes(output: Bytes, position: int, data: Bytes) -> int:
     return write_symbols(output, position, symbols, 256)
 
 
-@subroutine
+@expanded_subroutine
 def _write_byte_record(
     output: Bytes, start: int, block: Words, stream_index: int, settings: Settings
 ) -> tuple[int, bool]:
@@ -136,7 +136,7 @@ def _get_key_groups(keys: _Keys, slot: int) -> Words:
     return keys.groups[slot * row_count : (slot + 1) * row_count]
 
 
-@subroutine
+@expanded_subroutine
 def _choose_key(keys: _Keys, values: Words, validity: Words, bits_per_value: float) -> int:
     """Return the slot of the key that best predicts the leading values, or -1."""
     best_slot, best_gain = -1, 0.5 * len(values)
@@ -164,7 +164,7 @@ def _add_key(keys: _Keys, column: int, groups: Words, group_count: int) -> None:
     copy_elements(groups, _get_key_groups(keys, oldest))
 
 
-@subroutine
+@expanded_subroutine
 def _write_integer_record(
     output: Bytes,
     position: int,
@@ -234,7 +234,7 @@ def _write_integer_record(
     return write_values(output, position, main, main_plan), is_repetitive
 
 
-@subroutine
+@expanded_subroutine
 def _build_frame_input(stream: Words) -> Bytes:
     width, data = get_frame_width(stream[WIDTH]), get_data(stream)
     byte_count = (stream[COUNT] * width + 7) >> 3
