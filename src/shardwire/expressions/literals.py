@@ -7,6 +7,7 @@ from fractions import Fraction
 
 import pyarrow as pa
 
+from shardwire.encoding import Value
 from shardwire.expressions.data_types import (
     MAX_DECIMAL_PRECISION,
     NANOSECONDS_PER_DAY,
@@ -93,3 +94,21 @@ def build_physical_array(values: list[int | float], data_type: pa.DataType) -> p
         data = b"".join(int(value).to_bytes(width, "little", signed=True) for value in values)
         return pa.Array.from_buffers(data_type, len(values), [None, pa.py_buffer(data)])
     return pa.array(values, data_type)
+
+
+def get_physical_value(scalar: pa.Scalar) -> Value:
+    if not scalar.is_valid:
+        return None
+    if isinstance(scalar, pa.BinaryScalar):
+        return bytes(scalar.as_buffer())
+    value = get_exact_value(scalar)
+    return value if isinstance(value, float) else int(value // get_unit(scalar.type))
+
+
+def build_single_row(value: Value, data_type: pa.DataType) -> pa.Array:
+    """Invert get_physical_value, into an array of length 1."""
+    if value is None:
+        return pa.nulls(1, data_type)
+    if isinstance(value, bytes):
+        return pa.array([value], pa.binary()).view(data_type)
+    return build_physical_array([bool(value) if data_type == pa.bool_() else value], data_type)

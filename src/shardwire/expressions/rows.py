@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import contextmanager
 
 import pyarrow as pa
@@ -12,6 +12,7 @@ from shardwire.encoding import (
     Indices,
     decode_column,
     decode_dictionary,
+    gather_blocks,
     get_statistics,
     match_range,
 )
@@ -102,3 +103,7 @@ class BlockRows(Rows):
         validity = pa.py_buffer(match_range(block, None, None)) if null_count else None
         buffers = [validity, pa.py_buffer(bitmap)]
         return pa.Array.from_buffers(pa.bool_(), self.row_count, buffers, null_count)
+
+    def gather_columns(self, column_indices: Sequence[int]) -> list[Block]:
+        """Return blocks that hold only these rows."""
+        return gather_blocks([(list(map(self._get_block, column_indices)), self._indices)])

@@ -16,8 +16,10 @@ from shardwire.expressions.data_types import view_physical_values
 from shardwire.expressions.masks import find_true_rows, pack_mask
 from shardwire.expressions.parsing import quote_sql
 from shardwire.expressions.rows import BlockRows, GetBlock, Rows
-from shardwire.query.aggregation import Aggregation, normalize_key
+from shardwire.query.aggregation import MERGE_FUNCTIONS, Aggregation, normalize_key
+from shardwire.query.groups import Groups
 from shardwire.query.statement import Statement, parse_select, resolve_statement
+from shardwire.query.totals import Totals
 from shardwire.schema import deserialize_schema
 
 _ROW_INDEX = "row_index"
@@ -159,21 +161,21 @@ class _GroupPlan(QueryPlan):
         super().__init__(statement, aggregation)
         having = statement.having
         self._having = aggregation.compile_node(having, pa.bool_()) if having else None
-        self.state_schema = aggregation.build_state_schema()
+        columns = aggregation.list_state_columns()
+        is_single_row = all(column.function in MERGE_FUNCTIONS for column in columns)
+        self._states = Totals(columns, schema) if is_single_row else Groups(columns)
+        self.state_schema = self._states.schema
 
     def compute_state(
         self, get_block: GetBlock, row_count: int, indices: Indices | None, start_row: int
     ) -> pa.Table:
-        rows = BlockRows(self._schema, get_block, row_count, indices)
-        if self._aggregation.needs_only_row_count:
-            return self._build_count_state(rows.row_count)
-        return self._aggregation.compute_state(rows)
+        return self._states.compute_state(BlockRows(self._schema, get_block, row_count, indices))
 
     def merge_states(self, states: pa.Table) -> pa.Table:
-        return self._aggregation.merge_states(states)
+        return self._states.merge_states(states)
 
     def compute_result(self, states: pa.Table) -> pa.Table:
-        groups = self._aggregation.compute_groups(states)
+        groups = self._states.compute_groups(states)
         if self._having is not None:
             groups = groups.take_rows(find_true_rows(self._having.evaluate(groups)))
         columns = self._evaluate_expressions(groups)
@@ -184,9 +186,6 @@ class _GroupPlan(QueryPlan):
             return self._select_outputs(pa.table(columns))
         table = pa.table({name: normalize_key(values) for name, values in columns.items()})
         return self._select_outputs(table.group_by(list(columns), use_threads=False).aggregate([]))
-
-    def _build_count_state(self, row_count: int) -> pa.Table:
-        return pa.Table.from_arrays([pa.array([row_count], pa.int64())], schema=self.state_schema)
 
 
 def _narrow_integer_sums(sums: pa.Array) -> pa.Array:

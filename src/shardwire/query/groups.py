@@ -1,0 +1,83 @@
+"""States of grouped aggregates, computed by Acero.
+
+A state table has the group keys, one column per count(DISTINCT) argument, and the accumulators.
+A row carries either accumulator values or one distinct value, and is null elsewhere. Merging is
+therefore one GROUP BY, and several distinct counts take additive, not multiplicative, space.
+"""
+
+from collections.abc import Sequence
+
+import pyarrow as pa
+import pyarrow.acero  # Table.group_by would import this during the first query.
+
+from shardwire.expressions.rows import Rows
+from shardwire.query.aggregation import MERGE_FUNCTIONS, StateColumn, prepare_input
+
+# The input column and Acero function of each output column.
+_Aggregates = dict[str, tuple[str | list[str], str]]
+
+
+class Groups:
+    def __init__(self, columns: Sequence[StateColumn]) -> None:
+        self.schema = pa.schema([(column.name, column.type) for column in columns])
+        self._columns = columns
+        self._key_names = [column.name for column in columns if column.function is None]
+        self._distinct_names = [each.name for each in columns if each.function == "count_distinct"]
+        self._aggregates: _Aggregates = {}
+        self._merge_aggregates: _Aggregates = {}
+        for column in columns:
+            if column.function in MERGE_FUNCTIONS:
+                name = column.name
+                self._aggregates[name] = (name if column.argument else [], column.function)
+                self._merge_aggregates[name] = (name, MERGE_FUNCTIONS[column.function])
+
+    def compute_state(self, rows: Rows) -> pa.Table:
+        inputs = {}
+        for column in self._columns:
+            if column.argument is not None:
+                inputs[column.name] = prepare_input(column.function, column.argument, rows)
+        table = pa.table(inputs)
+        parts = [self._group_rows(table, [name], {}) for name in self._distinct_names]
+        if self._aggregates or not parts:
+            parts.append(self._group_rows(table, [], self._aggregates))
+        return pa.concat_tables(parts)
+
+    def merge_states(self, states: pa.Table) -> pa.Table:
+        return self._group_rows(states, self._distinct_names, self._merge_aggregates)
+
+    def compute_groups(self, states: pa.Table) -> Rows:
+        """Return one row per group, on which the compiled expressions are evaluated."""
+        distinct_counts: _Aggregates = {
+            name: (name, "count_distinct") for name in self._distinct_names
+        }
+        groups = _run_group_by(states, self._key_names, self._merge_aggregates | distinct_counts)
+
+        def load_column(index: int) -> pa.Array:
+            column = self._columns[index]
+            values = groups[column.name].combine_chunks()
+            is_count = column.function in ("count_all", "count", "count_distinct")
+            return values.fill_null(0) if is_count else values
+
+        return Rows(groups.num_rows, load_column)
+
+    def _group_rows(
+        self, table: pa.Table, distinct_names: list[str], aggregates: _Aggregates
+    ) -> pa.Table:
+        """Group by the keys and `distinct_names`, and return a state table."""
+        groups = _run_group_by(table, self._key_names + distinct_names, aggregates)
+        names = set(groups.column_names)
+        columns = {}
+        for column in self._columns:
+            if column.name not in names:
+                columns[column.name] = pa.nulls(groups.num_rows, column.type)
+            else:
+                values = groups[column.name]
+                columns[column.name] = (
+                    values if values.type == column.type else values.cast(column.type)
+                )
+        return pa.table(columns)
+
+
+def _run_group_by(table: pa.Table, keys: list[str], aggregates: _Aggregates) -> pa.Table:
+    groups = table.group_by(keys, use_threads=False).aggregate(list(aggregates.values()))
+    return groups.rename_columns([*keys, *aggregates])

@@ -1,0 +1,89 @@
+"""States of aggregates without GROUP BY or DISTINCT.
+
+A row of a state table is one MessagePack list of physical values. An Arrow column per value would
+cost more, for each extent and again for each merge, than reducing the extent's rows does.
+"""
+
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from shardwire.encoding import BlockReducer, Reduction, Value
+from shardwire.expressions.literals import build_single_row, get_physical_value
+from shardwire.expressions.rows import BlockRows, Rows
+from shardwire.query.aggregation import StateColumn, prepare_input
+
+
+class Totals:
+    schema = pa.schema({"totals": pa.large_binary()})
+
+    def __init__(self, columns: Sequence[StateColumn], array_schema: pa.Schema) -> None:
+        self._columns = columns
+        # Aggregates of bare columns run on blocks. The others evaluate their argument first.
+        reductions = {
+            index: Reduction(
+                column.function, column.column_index, array_schema.field(column.column_index).type
+            )
+            for index, column in enumerate(columns)
+            if column.function and column.column_index is not None
+        }
+        self._reducer = BlockReducer(list(reductions.values()))
+        self._reduced_indices = list(reductions)
+
+    def compute_state(self, rows: BlockRows) -> pa.Table:
+        reduced = self._reducer.reduce_blocks(
+            rows.gather_columns(self._reducer.column_indices),
+            lambda position: _reduce_values(self._columns[self._reduced_indices[position]], rows),
+        )
+        values = dict(zip(self._reduced_indices, reduced, strict=True))
+        return self._pack_state(
+            [
+                values[index] if index in values else _reduce_values(column, rows)
+                for index, column in enumerate(self._columns)
+            ]
+        )
+
+    def merge_states(self, states: pa.Table) -> pa.Table:
+        return self._pack_state(self._merge_rows(states))
+
+    def compute_groups(self, states: pa.Table) -> Rows:
+        """Return the single row on which the compiled expressions are evaluated."""
+        values = self._merge_rows(states)
+        return Rows(1, lambda index: build_single_row(values[index], self._columns[index].type))
+
+    def _pack_state(self, values: Sequence[Value]) -> pa.Table:
+        # MessagePack has no integers beyond 64 bits, so those are strings of digits.
+        packed = msgspec.msgpack.encode(
+            [str(value) if type(value) is int and abs(value) >> 63 else value for value in values]
+        )
+        return pa.Table.from_arrays([pa.array([packed], pa.large_binary())], schema=self.schema)
+
+    def _merge_rows(self, states: pa.Table) -> list[Value]:
+        rows = map(msgspec.msgpack.decode, states[0].to_pylist())
+        return [
+            _merge_values(column.function, values)
+            for column, *values in zip(self._columns, *rows, strict=True)
+        ]
+
+
+def _reduce_values(column: StateColumn, rows: Rows) -> Value:
+    if column.argument is None:
+        return rows.row_count
+    values = prepare_input(column.function, column.argument, rows)
+    return get_physical_value(pc.call_function(column.function, [values]))
+
+
+def _merge_values(function: str | None, packed_values: list[Any]) -> Any:
+    values = [
+        int(value) if type(value) is str else value for value in packed_values if value is not None
+    ]
+    if not values:
+        return 0 if function in ("count_all", "count") else None
+    if function not in ("min", "max"):
+        return sum(values)
+    # NaN, which differs from itself, is the result only if there is no other value.
+    comparable = [value for value in values if value == value] or values
+    return min(comparable) if function == "min" else max(comparable)

@@ -1,0 +1,108 @@
+"""Aggregation plans on stored blocks of every type, with exact Python arithmetic as the oracle."""
+
+import math
+from fractions import Fraction
+from itertools import chain
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pytest
+
+from shardwire.encoding import encode_batch
+from shardwire.errors import CorruptDataError
+from shardwire.query.plan import compile_query
+from shardwire.schema import is_string_type, serialize_schema
+from tests.encoding.columns import ALL_TYPES, ROW_COUNTS, generate_column, generate_indices
+
+
+def run_plan(sql, batches, selections):
+    plan = compile_query(sql, serialize_schema(batches[0].schema))
+    states = [
+        plan.compute_state(encode_batch(batch).__getitem__, len(batch), indices, 0)
+        for batch, indices in zip(batches, selections, strict=True)
+    ]
+    merged = plan.merge_states(pa.concat_tables(states[1:] or [plan.state_schema.empty_table()]))
+    result = plan.compute_result(pa.concat_tables([states[0], merged]))
+    return list(zip(*(list_values(column.combine_chunks()) for column in result), strict=True))
+
+
+def list_values(array):
+    if pa.types.is_temporal(array.type):
+        array = array.view(pa.type_for_alias(f"int{array.type.bit_width}"))
+    return array.to_pylist()
+
+
+def assert_aggregates(actual, values, seed):
+    """Compare count(*), count, min, max and, if present, sum."""
+    row_count, count, minimum, maximum, *total = actual
+    present = [value for value in values if value is not None]
+    ordered = [value for value in present if value == value]
+    assert (row_count, count) == (len(values), len(present)), f"{seed=}"
+    if present and not ordered:
+        assert math.isnan(minimum), f"{seed=}"
+        assert math.isnan(maximum), f"{seed=}"
+    else:
+        expected = min(ordered, default=None), max(ordered, default=None)
+        assert (minimum, maximum) == expected, f"{seed=}"
+    if total and not present:
+        assert total == [None], f"{seed=}"
+    elif total and not isinstance(present[0], float):
+        assert Fraction(total[0]) == sum(map(Fraction, present)), f"{seed=}"
+    elif total and (magnitude := sum(map(abs, present))) < math.inf:
+        assert total[0] == pytest.approx(sum(present), abs=1e-12 * magnitude), f"{seed=}"
+    elif total and not all(map(math.isfinite, present)):
+        assert not math.isfinite(total[0]), f"{seed=}"
+
+
+def format_aggregates(data_type):
+    has_sum = not is_string_type(data_type) and not pa.types.is_temporal(data_type)
+    return "count(*), count(x), min(x), max(x)" + ", sum(x)" * has_sum
+
+
+def generate_values(rng, data_type, row_count):
+    array = generate_column(rng, data_type, row_count)
+    if pa.types.is_decimal(data_type) and data_type.byte_width <= 8:
+        # The generator uses all bits, which exceeds the type's precision.
+        integers = array.view(pa.type_for_alias(f"int{data_type.bit_width}"))
+        return pc.divide(integers, pa.scalar(10, integers.type)).view(data_type)
+    return array
+
+
+def select_values(array, indices):
+    values = list_values(array)
+    return values if indices is None else [values[index] for index in indices]
+
+
+@pytest.mark.parametrize("data_type", ALL_TYPES, ids=str)
+def test_totals_are_exact(data_type):
+    sql = f"SELECT {format_aggregates(data_type)} FROM t"
+    for seed in range(20):
+        rng = np.random.default_rng([seed, ALL_TYPES.index(data_type)])
+        row_counts = rng.choice(ROW_COUNTS, rng.integers(1, 4))
+        arrays = [generate_values(rng, data_type, row_count) for row_count in row_counts]
+        selections = [generate_indices(rng, len(array)) for array in arrays]
+
+        [actual] = run_plan(sql, [pa.record_batch({"x": array}) for array in arrays], selections)
+
+        assert_aggregates(actual, list(chain(*map(select_values, arrays, selections))), seed)
+
+
+def test_extreme_string_is_found_among_prefixes_that_extend_each_other():
+    for seed in range(10):
+        rng = np.random.default_rng(seed)
+        prefixes = rng.choice(["item", "item-", "item/", "items", "itemz-"], 3)
+        values = [f"{prefix}{rng.integers(10**6)}" for prefix in rng.choice(prefixes, 9000)]
+        batch = pa.record_batch({"x": values})
+
+        actual = run_plan("SELECT min(x), max(x) FROM t", [batch], [None])
+
+        assert actual == [(min(values), max(values))], f"{seed=}"
+
+
+def test_block_of_another_type_is_not_reduced():
+    plan = compile_query("SELECT max(x) FROM t", serialize_schema(pa.schema({"x": pa.int64()})))
+    blocks = encode_batch(pa.record_batch({"x": ["text"]}))
+
+    with pytest.raises(CorruptDataError, match="cannot hold int64"):
+        plan.compute_state(blocks.__getitem__, 1, None, 0)
