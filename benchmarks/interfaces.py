@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from statistics import median
 from typing import NamedTuple
@@ -17,12 +18,12 @@ from typing import NamedTuple
 import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
-from pyarrow import flight
+from pyarrow import csv, flight
 
 import shardwire
 from benchmarks.dataset import create_data_directory
 from benchmarks.oracle import check_equal
-from shardwire.sample_data import generate_events
+from benchmarks.tables import TABLES, TableDefinition
 
 CLUSTER = "lab"
 BATCH_ROW_COUNT = 131_072
@@ -31,12 +32,56 @@ QUERY = (
     "WHERE sensor_id < 50000 GROUP BY channel ORDER BY channel"
 )
 DUCKDB_LOAD = (
-    "import duckdb, sys; duckdb.execute('CREATE TABLE t AS FROM read_parquet(?)', sys.argv[1:])"
+    "import duckdb, sys; duckdb.execute('CREATE TABLE t AS FROM read_{}(?)', sys.argv[1:])"
 )
-PYARROW_EXPORT = (
-    "import pyarrow as pa, pyarrow.parquet as pq, sys; "
-    "pq.write_table(pa.ipc.open_file(pa.memory_map(sys.argv[1])).read_all(), sys.argv[2])"
+PYARROW_READ = (
+    "import pyarrow as pa, sys; table = pa.ipc.open_file(pa.memory_map(sys.argv[1])).read_all(); "
 )
+
+
+class FileFormat(NamedTuple):
+    write_file: Callable[[pa.Table, Path], None]
+    read_file: Callable[[Path, pa.Schema], pa.Table]
+    # The programs of the peers.
+    load_program: str
+    export_program: str
+
+
+def write_arrow(table: pa.Table, path: Path) -> None:
+    with pa.ipc.new_file(path, table.schema) as writer:
+        writer.write_table(table)
+
+
+def read_csv(path: Path, schema: pa.Schema) -> pa.Table:
+    options = csv.ConvertOptions(
+        column_types=schema,
+        null_values=[""],
+        strings_can_be_null=True,
+        quoted_strings_can_be_null=False,
+    )
+    return csv.read_csv(path, csv.ReadOptions(block_size=4 << 20), convert_options=options)
+
+
+FORMATS = {
+    "Parquet": FileFormat(
+        pq.write_table,
+        lambda path, schema: pq.read_table(path).cast(schema),
+        DUCKDB_LOAD.format("parquet"),
+        PYARROW_READ + "import pyarrow.parquet as pq; pq.write_table(table, sys.argv[2])",
+    ),
+    "CSV": FileFormat(
+        csv.write_csv,
+        read_csv,
+        DUCKDB_LOAD.format("csv"),
+        PYARROW_READ + "import duckdb; duckdb.from_arrow(table).write_csv(sys.argv[2])",
+    ),
+    "Arrow": FileFormat(
+        write_arrow,
+        lambda path, _: pa.ipc.open_file(pa.OSFile(str(path))).read_all(),
+        PYARROW_READ + "import duckdb; duckdb.from_arrow(table).create('t')",
+        PYARROW_READ + "w = pa.ipc.new_file(sys.argv[2], table.schema); w.write(table); w.close()",
+    ),
+}
 
 
 class Comparison(NamedTuple):
@@ -75,9 +120,9 @@ def run_python(*arguments: str | Path) -> bytes:
     return subprocess.run([sys.executable, *arguments], check=True, stdout=subprocess.PIPE).stdout
 
 
-def generate_table(seed: int, row_count: int) -> pa.Table:
+def generate_table(definition: TableDefinition, seed: int, row_count: int) -> pa.Table:
     def generate_batch(start: int) -> pa.RecordBatch:
-        return generate_events(seed, start, min(BATCH_ROW_COUNT, row_count - start))
+        return definition.generate_batch(seed, start, min(BATCH_ROW_COUNT, row_count - start))
 
     with ThreadPoolExecutor() as threads:
         starts = range(0, row_count, BATCH_ROW_COUNT)
@@ -108,6 +153,8 @@ def list_client_comparisons(client: shardwire.Client, table: pa.Table) -> Iterat
         partial(query_duckdb, "FROM events"),
         check_rows,
     )
+    if "sensor_id" not in table.schema.names:
+        return
     yield Comparison(
         "query",
         partial(client.query, QUERY),
@@ -133,24 +180,33 @@ def list_command_comparisons(
     def run_command(*arguments: str | Path) -> bytes:
         return run_python("-m", "shardwire", *arguments, "--profile", profile_path)
 
-    parquet_path, arrow_path = directory / "input.parquet", directory / "input.arrow"
-    pq.write_table(table, parquet_path)
-    with pa.ipc.new_file(arrow_path, table.schema) as writer:
-        writer.write_table(table)
-    yield Comparison(
-        "`shardwire load`",
-        partial(run_command, "load", "events", parquet_path, "--mode=replace"),
-        "DuckDB, new process",
-        partial(run_python, "-c", DUCKDB_LOAD, parquet_path),
-        lambda *_: check_equal(client.read("events").read_all(), table),
-    )
-    yield Comparison(
-        "`shardwire export`",
-        partial(run_command, "export", "events", directory / "output.parquet"),
-        "pyarrow, new process",
-        partial(run_python, "-c", PYARROW_EXPORT, arrow_path, directory / "peer.parquet"),
-        lambda *_: check_equal(pq.read_table(directory / "output.parquet"), table),
-    )
+    table_path = directory / "table.arrow"
+    write_arrow(table, table_path)
+
+    def compare_format(name: str, file_format: FileFormat) -> Iterator[Comparison]:
+        input_path, output_path, peer_path = (
+            directory / f"{stem}.{name.lower()}" for stem in ("input", "output", "peer")
+        )
+        file_format.write_file(table, input_path)
+        client.write("events", table, mode="replace")
+        yield Comparison(
+            f"`shardwire export`, {name}",
+            partial(run_command, "export", "events", output_path),
+            f"{'DuckDB' if 'duckdb' in file_format.export_program else 'pyarrow'}, new process",
+            partial(run_python, "-c", file_format.export_program, table_path, peer_path),
+            lambda *_: check_equal(file_format.read_file(output_path, table.schema), table),
+        )
+        yield Comparison(
+            f"`shardwire load`, {name}",
+            partial(run_command, "load", "events", input_path, "--mode=replace"),
+            "DuckDB, new process",
+            partial(run_python, "-c", file_format.load_program, input_path),
+            # CSV has no types, and Parquet has no timestamps in seconds.
+            lambda *_: check_equal(client.read("events").read_all().cast(table.schema), table),
+        )
+
+    for name, file_format in FORMATS.items():
+        yield from compare_format(name, file_format)
     yield Comparison(
         "`shardwire ls`",
         partial(run_command, "ls"),
@@ -191,6 +247,7 @@ def start_gateway(stack: ExitStack, profile_path: Path) -> flight.FlightClient:
 def main() -> None:
     parser = argparse.ArgumentParser("python -m benchmarks.interfaces", description=__doc__)
     parser.add_argument("--rows", type=int, nargs="+", default=[1_000, 5_000_000])
+    parser.add_argument("--table", choices=TABLES, default="events")
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--catalog", choices=["etcd", "sqlite"], default="etcd")
@@ -205,18 +262,19 @@ def main() -> None:
         gateway, token = start_gateway(stack, profile_path), platform.get_credentials(CLUSTER).token
         print("| Operation | Rows | Shardwire ms | Peer | Peer ms | Ratio |\n" + "|---" * 6 + "|")
         for row_count in arguments.rows:
-            table = generate_table(arguments.seed, row_count)
+            table = generate_table(TABLES[arguments.table], arguments.seed, row_count)
             server = stack.enter_context(TableServer(table, arguments.nodes))
             peer = stack.enter_context(flight.connect(("127.0.0.1", server.port)))
-            for comparison in (
-                *list_client_comparisons(client, table),
-                *list_command_comparisons(client, table, profile_path, directory),
-                Comparison(
-                    "gateway",
-                    partial(read_flight, gateway, token),
-                    "Flight server, in process",
-                    partial(read_flight, peer, ""),
-                ),
+            gateway_comparison = Comparison(
+                "gateway",
+                partial(read_flight, gateway, token),
+                "Flight server, in process",
+                partial(read_flight, peer, ""),
+            )
+            for comparison in chain(
+                list_client_comparisons(client, table),
+                list_command_comparisons(client, table, profile_path, directory),
+                [gateway_comparison],
             ):
                 seconds, peer_seconds = measure_comparison(comparison, arguments.runs)
                 print(
