@@ -1,7 +1,10 @@
+import bz2
 import datetime
+import gzip
 import random
 from decimal import Decimal
 
+import duckdb
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -255,3 +258,13 @@ def test_probably_unintended_text_column_is_reported(
 ):
     read_csv(content, **options)
     assert expected_text in caplog.text if expected_text else not caplog.text
+
+
+@pytest.mark.parametrize(("suffix", "codec"), [("gz", gzip), ("bz2", bz2)])
+def test_compressed_csv_with_many_members_is_one_file_to_other_readers(tmp_path, suffix, codec):
+    table, path = pa.table({"number": range(1000)}), tmp_path / f"numbers.csv.{suffix}"
+    write_file(table.to_reader(100), path, infer_format(path))
+    assert codec.decompress(path.read_bytes()).decode().split()[1:] == list(map(str, range(1000)))
+    assert read_file(path) == table
+    if codec is gzip:
+        assert duckdb.read_csv(str(path)).to_arrow_table() == pl.read_csv(path).to_arrow() == table

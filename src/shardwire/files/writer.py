@@ -2,7 +2,7 @@
 
 import os
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -18,6 +18,8 @@ from shardwire.files.parquet_concatenation import concatenate_parquet, serialize
 # Each thread holds one row group or batch.
 _MAX_THREAD_COUNT = 12
 ROW_GROUP_BYTES = 32 << 20
+# These codecs are slow, and their files may consist of independently compressed members.
+_MULTI_MEMBER_CODECS = ("gzip", "bz2")
 _MAX_DECIMAL128_PRECISION = 38
 _MAX_DECIMAL256_PRECISION = 76
 _VIEW_REPLACEMENTS = {pa.string_view(): pa.string(), pa.binary_view(): pa.binary()}
@@ -36,9 +38,16 @@ def write_file(reader: pa.RecordBatchReader, path: Path | None, file_format: Fil
         # Only the stream format can store the dictionaries of an empty batch.
         if table.num_rows or file_format == FileFormat.ARROW_STREAM
     )
+    codec = None if path is None or _is_special_file(path) else COMPRESSION_CODECS.get(path.suffix)
+    member_codec = codec if codec in _MULTI_MEMBER_CODECS and file_format in DELIMITERS else None
     try:
-        with _open_output(path) as sink:
-            _write_tables(tables, schema, sink, file_format)
+        with _open_output(path, None if member_codec else codec) as sink:
+            if file_format in DELIMITERS:
+                sink.writelines(_serialize_csv(tables, schema, file_format, member_codec))
+            elif file_format == FileFormat.PARQUET:
+                concatenate_parquet(_map_tables(serialize_parquet, tables), schema, sink)
+            else:
+                _write_arrow(tables, schema, sink, file_format)
     except pa.ArrowException as error:
         raise InvalidRequestError(f"cannot write the format {file_format}: {error}") from None
 
@@ -80,26 +89,37 @@ def _get_parquet_decimal_type(field: pa.Field) -> pa.DataType:
     return create_type(precision, scale)
 
 
-def _write_tables(
+def _map_tables(
+    serialize_table: Callable[[pa.Table], pa.Buffer], tables: Iterator[pa.Table]
+) -> Iterator[pa.Buffer]:
+    return map_parallel(serialize_table, tables, min(count_cores(), _MAX_THREAD_COUNT), _get_size)
+
+
+def _get_size(table: pa.Table) -> int:
+    return int(table.nbytes)
+
+
+def _serialize_csv(
+    tables: Iterator[pa.Table], schema: pa.Schema, file_format: FileFormat, codec: str | None
+) -> Iterator[pa.Buffer]:
+    def serialize_table(table: pa.Table, include_header: bool = False) -> pa.Buffer:
+        options = csv.WriteOptions(include_header=include_header, delimiter=DELIMITERS[file_format])
+        output = pa.BufferOutputStream()
+        with pa.output_stream(output, codec) as stream:
+            csv.write_csv(table, stream, options)
+        return output.getvalue()
+
+    yield serialize_table(pa.Table.from_batches([], schema), include_header=True)
+    yield from _map_tables(serialize_table, tables)
+
+
+def _write_arrow(
     tables: Iterator[pa.Table], schema: pa.Schema, sink: pa.NativeFile, file_format: FileFormat
 ) -> None:
-    def serialize_csv(table: pa.Table, include_header: bool = False) -> pa.Buffer:
-        stream = pa.BufferOutputStream()
-        options = csv.WriteOptions(include_header=include_header, delimiter=DELIMITERS[file_format])
-        csv.write_csv(table, stream, options)
-        return stream.getvalue()
-
-    thread_count = min(count_cores(), _MAX_THREAD_COUNT)
-    if file_format == FileFormat.PARQUET:
-        concatenate_parquet(map_parallel(serialize_parquet, tables, thread_count), schema, sink)
-    elif file_format in DELIMITERS:
-        sink.write(serialize_csv(pa.Table.from_batches([], schema), include_header=True))
-        sink.writelines(map_parallel(serialize_csv, tables, thread_count))
-    else:
-        create_writer = pa.ipc.new_file if file_format == FileFormat.ARROW else pa.ipc.new_stream
-        with create_writer(sink, schema) as writer:
-            for table in tables:
-                writer.write_table(table)
+    create_writer = pa.ipc.new_file if file_format == FileFormat.ARROW else pa.ipc.new_stream
+    with create_writer(sink, schema) as writer:
+        for table in tables:
+            writer.write_table(table)
 
 
 def _group_batches(reader: pa.RecordBatchReader, group_bytes: int) -> Iterator[pa.Table]:
@@ -125,9 +145,13 @@ def _group_batches(reader: pa.RecordBatchReader, group_bytes: int) -> Iterator[p
         yield pa.Table.from_batches(batches)
 
 
+def _is_special_file(path: Path) -> bool:
+    return path.exists() and not path.is_file()
+
+
 @contextmanager
-def _open_output(path: Path | None) -> Iterator[pa.NativeFile]:
-    if path is None or (path.exists() and not path.is_file()):
+def _open_output(path: Path | None, codec: str | None) -> Iterator[pa.NativeFile]:
+    if path is None or _is_special_file(path):
         # A pipe or a device cannot be replaced by a rename.
         with open(path or os.dup(sys.stdout.fileno()), "wb") as file:
             yield pa.PythonFile(file, mode="w")
@@ -135,7 +159,7 @@ def _open_output(path: Path | None) -> Iterator[pa.NativeFile]:
     target_path = path.resolve()
     temporary_path = target_path.with_name(f".{target_path.name}.{os.getpid()}.partial")
     try:
-        with pa.output_stream(temporary_path, COMPRESSION_CODECS.get(path.suffix)) as sink:
+        with pa.output_stream(temporary_path, codec) as sink:
             yield sink
         temporary_path.replace(target_path)
     finally:
