@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from shardwire.catalog import Entry, Transaction, decode_record, encode_record
+from shardwire.catalog.backend import KeyRange
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES
 from shardwire.errors import (
     CatalogUnavailableError,
@@ -127,3 +128,42 @@ def test_records_carry_their_format_version():
         decode_record(b"\x09" + value[1:], list[int])
     with pytest.raises(CorruptDataError):
         decode_record(value[:-1], list[int])
+
+
+async def test_concurrent_large_transactions_and_reads(catalog):
+    values = {f"key-{index}": bytes([index]) * 1_300_000 for index in range(3)}
+
+    await asyncio.gather(*(catalog.transact({}, {key: value}) for key, value in values.items()))
+
+    entries = await asyncio.gather(*map(catalog.get, values))
+    assert {entry.key: entry.value for entry in entries} == values
+
+
+async def test_newest_first_sorts_before_the_limit(catalog):
+    for key in ("a/1", "a/3", "a/2", "b"):
+        await catalog.transact({}, {key: b""})
+
+    snapshot = await catalog.read([KeyRange("a/", "a0", limit=2, newest_first=True)])
+
+    assert [entry.key for entry in snapshot.ranges[0]] == ["a/2", "a/3"]
+
+
+async def test_only_reads_that_start_together_share_a_request(catalog, monkeypatch):
+    await catalog.transact({}, {"a": b"old", "b": b"other"})
+    read, snapshots, may_return = catalog.backend.read, asyncio.Queue(), asyncio.Event()
+
+    async def read_with_delay(ranges):
+        snapshots.put_nowait(snapshot := await read(ranges))
+        await may_return.wait()
+        return snapshot
+
+    monkeypatch.setattr(catalog.backend, "read", read_with_delay)
+    cancelled, *earlier = (asyncio.create_task(catalog.get(key)) for key in "aab")
+    await snapshots.get()
+    cancelled.cancel()
+    await catalog.transact({}, {"a": b"new"})
+    may_return.set()
+
+    assert (await catalog.get("a")).value == b"new"
+    assert [(await task).value for task in earlier] == [b"old", b"other"]
+    assert snapshots.qsize() == 1

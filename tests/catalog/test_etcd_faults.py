@@ -7,7 +7,7 @@ import pytest
 
 from shardwire.catalog import Entry
 from shardwire.catalog.adaptive_timeout import AdaptiveTimeout
-from shardwire.catalog.etcd_gateway import EtcdGateway
+from shardwire.catalog.etcd_client import EtcdClient
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
 
 pytestmark = pytest.mark.parametrize("harness", ["etcd"], indirect=True)
@@ -24,15 +24,15 @@ def restore_members(etcd):
 
 def intercept_next_request(monkeypatch, handle_request):
     """Lose the next response. `handle_request` receives a function that delivers the request."""
-    post = EtcdGateway._post
+    attempt_request = EtcdClient._attempt_request
 
-    async def intercept(gateway, endpoint, request, failures):
-        monkeypatch.setattr(EtcdGateway, "_post", post)
+    async def intercept(client, endpoint, request, failures):
+        monkeypatch.setattr(EtcdClient, "_attempt_request", attempt_request)
         original = replace(request)
         request.unresolved_count += 1
-        await handle_request(lambda: post(gateway, endpoint, original, {}))
+        await handle_request(lambda: attempt_request(client, endpoint, original, {}))
 
-    monkeypatch.setattr(EtcdGateway, "_post", intercept)
+    monkeypatch.setattr(EtcdClient, "_attempt_request", intercept)
 
 
 async def test_commit_with_a_lost_response_applies_once(harness, catalog, monkeypatch):

@@ -234,4 +234,18 @@ async def test_array_loads_although_a_writer_commits_before_every_read(catalog, 
 
     catalog.read = read_after_commit
 
-    assert (await records.load_array(catalog, "events")).version.id == "last"
+    assert (await records.load_array(catalog, "events")).version.id == "intermediate"
+    assert version_ids == ["last"]
+
+
+async def test_array_loads_after_relocations_of_its_current_and_retired_versions(catalog):
+    for version_id in ("retired", "current"):
+        await publish_version(catalog, version_id)
+    for relocated_id in ("retired", "current", "retired"):
+        record = await records.load_version(catalog, "events", relocated_id)
+        await catalog.commit(records.build_relocate(*record))
+
+        state = await records.load_array(catalog, "events")
+
+        expected = await records.load_version(catalog, "events", "current")
+        assert (state.version, state.version_revision) == expected

@@ -24,9 +24,6 @@ INTENT_PREFIX = "intents/"
 # How long a retired version stays readable without a pin.
 RETIREMENT_GRACE_SECONDS = 2.0
 
-# The version ID that each array had when it was last loaded. A correct hint saves a catalog read.
-_version_hints: LRUCache[str, str] = LRUCache(4096)
-
 
 class ArrayPointer(Struct, frozen=True):
     version_id: str
@@ -52,6 +49,10 @@ class ArrayState(Struct, frozen=True):
     version_revision: int = ABSENT
 
 
+# By catalog epoch and array name. An unchanged version record is not transferred again.
+_known_states: LRUCache[tuple[str, str], ArrayState] = LRUCache(256)
+
+
 def get_array_key(array: str) -> str:
     return ARRAY_PREFIX + array
 
@@ -68,24 +69,44 @@ def get_intent_key(intent_id: str) -> str:
     return INTENT_PREFIX + intent_id
 
 
+def get_known_state(catalog: Catalog, name: str) -> ArrayState:
+    """Return the latest state in which this process has seen the array exist. It may be stale."""
+    return _known_states.get((catalog.identity.epoch, name)) or ArrayState(name)
+
+
+def remember_state(catalog: Catalog, state: ArrayState) -> None:
+    if state.version_revision > get_known_state(catalog, state.name).version_revision:
+        _known_states[catalog.identity.epoch, state.name] = state
+
+
 async def load_array(catalog: Catalog, name: str) -> ArrayState:
-    """Take one read if the array is unchanged since the last call, and two however busy it is."""
+    """Take one read, unless repair has rewritten a retired version since the last change."""
     prefix = get_version_key(name, "")
-    candidates = [KeyRange(prefix + _version_hints.get(name, ""))]
+    cached = get_known_state(catalog, name)
+    newest = KeyRange(
+        prefix,
+        get_prefix_stop(prefix),
+        min_revision=cached.version_revision + 1,
+        limit=1,
+        newest_first=True,
+    )
+    candidates = [newest]
     while True:
-        snapshot = await catalog.read([KeyRange(get_array_key(name)), *candidates])
-        entries = {entry.key: entry for found in snapshot.ranges for entry in found}
-        if (pointer := entries.get(get_array_key(name))) is None:
+        pointers, *found = (await catalog.read([KeyRange(get_array_key(name)), *candidates])).ranges
+        if not pointers:
             return ArrayState(name)
-        version_id = _version_hints[name] = decode_record(pointer.value, ArrayPointer).version_id
-        version_key = prefix + version_id
-        if entry := entries.get(version_key):
+        version_id = decode_record(pointers[0].value, ArrayPointer).version_id
+        entries = {entry.key: entry for entries in found for entry in entries}
+        if not entries and cached.version and cached.version.id == version_id:
+            return replace(cached, pointer_revision=pointers[0].revision)
+        if entry := entries.get(prefix + version_id):
             version = decode_record(entry.value, Version)
-            return ArrayState(name, version, pointer.revision, entry.revision)
-        if version_key == candidates[0].start:
-            raise CorruptDataError(f"array {name!r} refers to the missing record {version_key}")
-        successors = KeyRange(prefix, get_prefix_stop(prefix), min_revision=pointer.revision + 1)
-        candidates = [KeyRange(version_key), successors]
+            state = ArrayState(name, version, pointers[0].revision, entry.revision)
+            remember_state(catalog, state)
+            return state
+        if KeyRange(prefix + version_id) in candidates:
+            raise CorruptDataError(f"array {name!r} refers to the missing version {version_id}")
+        candidates = [KeyRange(prefix + version_id), newest]
 
 
 async def require_array(catalog: Catalog, name: str) -> Version:

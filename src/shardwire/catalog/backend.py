@@ -51,6 +51,8 @@ class KeyRange(Struct, frozen=True):
     keys_only: bool = False
     min_revision: int = 0
     limit: int | None = None
+    # Sorts by descending revision instead of by key, before `limit` applies.
+    newest_first: bool = False
 
 
 def get_prefix_stop(prefix: str) -> str:
@@ -60,7 +62,7 @@ def get_prefix_stop(prefix: str) -> str:
 
 class Snapshot(Struct, frozen=True):
     revision: int
-    # One list for each requested range, in key order.
+    # One list for each requested range.
     ranges: list[list[Entry]]
 
 

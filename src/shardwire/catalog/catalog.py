@@ -26,6 +26,7 @@ from shardwire.catalog.identity import (
     build_install_identity,
     load_or_create_identity,
 )
+from shardwire.catalog.read_batching import ReadBatcher
 from shardwire.catalog.serialization import decode_record
 from shardwire.catalog.state_files import load_state_file, save_state_file
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
@@ -47,6 +48,7 @@ class Catalog:
 
     def __init__(self, backend: Backend, state: _RememberedState, state_directory: Path) -> None:
         self.backend = backend
+        self._reader = ReadBatcher(backend)
         self.identity = state.identity
         self._latest_revision = state.latest_revision
         self._read_time = -math.inf
@@ -109,7 +111,7 @@ class Catalog:
         while True:
             identity, latest_revision = self.identity, self._latest_revision
             snapshot = await _read_with_offset(
-                self.backend, [*ranges, KeyRange(IDENTITY_KEY)], identity.revision_offset
+                self._reader, [*ranges, KeyRange(IDENTITY_KEY)], identity.revision_offset
             )
             entries = snapshot.ranges.pop()
             if identity != self.identity:
@@ -197,10 +199,12 @@ class Catalog:
         return CommitLog(self._state_directory / f"catalog-{self.cluster_uuid}")
 
 
-async def _read_with_offset(backend: Backend, ranges: Sequence[KeyRange], offset: int) -> Snapshot:
+async def _read_with_offset(
+    reader: ReadBatcher, ranges: Sequence[KeyRange], offset: int
+) -> Snapshot:
     if not offset:
-        return await backend.read(ranges)
-    snapshot = await backend.read(
+        return await reader.read(ranges)
+    snapshot = await reader.read(
         [replace(item, min_revision=max(0, item.min_revision - offset)) for item in ranges]
     )
     return Snapshot(

@@ -14,9 +14,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import count
 
-import msgspec
-from msgspec import Struct
-
 from shardwire.catalog.backend import (
     ABSENT,
     INTERNAL_PREFIX,
@@ -26,42 +23,9 @@ from shardwire.catalog.backend import (
     Snapshot,
     Transaction,
 )
-from shardwire.catalog.etcd_gateway import EtcdGateway, GatewayRequest
+from shardwire.catalog.etcd_client import EtcdClient, EtcdRequest
+from shardwire.catalog.etcd_messages import decode_response, encode_read, encode_transaction
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
-
-
-class _KeyValue(Struct, gc=False):
-    key: bytes
-    mod_revision: int
-    value: bytes = b""
-
-
-class _RangeResponse(Struct):
-    kvs: list[_KeyValue] = msgspec.field(default_factory=list)
-
-
-class _OperationResponse(Struct):
-    response_range: _RangeResponse = msgspec.field(default_factory=_RangeResponse)
-
-    def list_entries(self) -> list[Entry]:
-        return [
-            Entry(item.key.decode(), item.value, item.mod_revision)
-            for item in self.response_range.kvs
-        ]
-
-
-class _Header(Struct):
-    revision: int
-
-
-class _TransactionResponse(Struct):
-    header: _Header
-    succeeded: bool = False
-    responses: list[_OperationResponse] = msgspec.field(default_factory=list)
-
-
-# The gateway encodes 64-bit integers as strings, which only lax decoding accepts.
-_DECODER = msgspec.json.Decoder(_TransactionResponse, strict=False)
 
 
 @dataclass
@@ -72,24 +36,21 @@ class _WriterSlot:
 
 class EtcdBackend:
     def __init__(
-        self, endpoints: Sequence[str], ssl_context: ssl.SSLContext | None, writer_name: str
+        self, endpoints: Sequence[str], ssl_context: ssl.SSLContext, writer_name: str
     ) -> None:
         """`writer_name` must be unique among running clients, and should survive restarts."""
-        self._gateway = EtcdGateway(endpoints, ssl_context)
+        self._client = EtcdClient(endpoints, ssl_context)
         self._new_slots = (
             _WriterSlot(f"{INTERNAL_PREFIX}writers/{writer_name}/{index}") for index in count()
         )
         self._idle_slots: list[_WriterSlot] = []
 
     def check_responsive(self) -> None:
-        self._gateway.check_responsive()
+        self._client.check_responsive()
 
     async def read(self, ranges: Sequence[KeyRange]) -> Snapshot:
-        body = msgspec.json.encode({"success": [_build_range(item) for item in ranges]})
-        response = await self._send(GatewayRequest(body, _compute_deadline()))
-        return Snapshot(
-            response.header.revision, [result.list_entries() for result in response.responses]
-        )
+        request = EtcdRequest(encode_read(ranges), _compute_deadline())
+        return decode_response(await self._client.send(request)).snapshot
 
     async def commit(self, transaction: Transaction) -> int | None:
         slot = self._idle_slots.pop() if self._idle_slots else next(self._new_slots)
@@ -100,7 +61,7 @@ class EtcdBackend:
 
     async def _commit_in_slot(self, transaction: Transaction, slot: _WriterSlot) -> int | None:
         token = os.urandom(16)
-        request = GatewayRequest(b"", _compute_deadline())
+        request = EtcdRequest(b"", _compute_deadline())
         try:
             while True:
                 expected_revision = slot.revision
@@ -121,55 +82,22 @@ class EtcdBackend:
             raise
 
     async def _swap_slot(
-        self, request: GatewayRequest, slot: _WriterSlot, value: bytes, transaction: Transaction
+        self, request: EtcdRequest, slot: _WriterSlot, value: bytes, transaction: Transaction
     ) -> bytes:
         """Try to write `value` to `slot` along with `transaction`. Return the slot's value."""
         guarded = transaction | Transaction({slot.key: slot.revision}, {slot.key: value})
-        request.body = _encode_transaction(guarded, read_on_failure=slot.key)
-        response = await self._send(request)
-        if response.succeeded:
-            slot.revision = response.header.revision
+        request.body = encode_transaction(guarded, read_on_failure=slot.key)
+        response = decode_response(await self._client.send(request))
+        if response.has_succeeded:
+            slot.revision = response.snapshot.revision
             return value
-        (entry,) = response.responses[0].list_entries() or [Entry(slot.key, b"", ABSENT)]
+        (entry,) = response.snapshot.ranges[0] or [Entry(slot.key, b"", ABSENT)]
         slot.revision = entry.revision
         return entry.value
 
-    async def _send(self, request: GatewayRequest) -> _TransactionResponse:
-        return _DECODER.decode(await self._gateway.send(request))
-
     async def close(self) -> None:
-        await self._gateway.close()
+        await self._client.close()
 
 
 def _compute_deadline() -> float:
     return asyncio.get_running_loop().time() + REQUEST_TIMEOUT_SECONDS
-
-
-def _build_range(key_range: KeyRange) -> dict[str, object]:
-    fields = {
-        "key": key_range.start.encode() or b"\0",
-        "range_end": (key_range.stop or "").encode(),
-        "keys_only": key_range.keys_only,
-        "min_mod_revision": key_range.min_revision,
-        "limit": key_range.limit,
-    }
-    return {"request_range": {name: value for name, value in fields.items() if value}}
-
-
-def _encode_transaction(transaction: Transaction, read_on_failure: str) -> bytes:
-    comparisons = [
-        {"key": key.encode(), "target": "MOD", "mod_revision": revision}
-        for key, revision in transaction.expected.items()
-    ]
-    puts = [
-        {"request_put": {"key": key.encode(), "value": value}}
-        for key, value in transaction.puts.items()
-    ]
-    deletes = [{"request_delete_range": {"key": key.encode()}} for key in transaction.deletes]
-    return msgspec.json.encode(
-        {
-            "compare": comparisons,
-            "success": puts + deletes,
-            "failure": [_build_range(KeyRange(read_on_failure))],
-        }
-    )

@@ -101,7 +101,7 @@ def _read_range(connection: sqlite3.Connection, key_range: KeyRange) -> list[Ent
     rows = connection.execute(
         f"SELECT key, {value_column}, revision FROM entries"
         f" WHERE key >= ? AND key {stop_operator} ? AND key != '' AND revision >= ?"
-        " ORDER BY key LIMIT ?",
+        f" ORDER BY {'revision DESC' if key_range.newest_first else 'key'} LIMIT ?",
         (
             key_range.start,
             key_range.stop or key_range.start,

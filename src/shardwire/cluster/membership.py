@@ -39,6 +39,7 @@ class Membership(MemberView):
         self._registration_epoch: str | None = None
         self.revision = ABSENT
         self.is_started = False
+        self._changed = asyncio.Event()
         # The saved view lets a node that restarts without a catalog reach the other nodes.
         self._members: dict[int, Member] = {}
         with suppress(CorruptDataError):
@@ -95,6 +96,11 @@ class Membership(MemberView):
             members = {node: item for node, item in sorted(members.items()) if not item.is_removed}
             await asyncio.to_thread(save_state_file, self._view_path, members, is_durable=False)
             self._members, self._view_epoch, self.revision = members, epoch, change.revision
+            self._changed.set()
+            self._changed.clear()
+
+    async def wait_for_change(self) -> None:
+        await self._changed.wait()
 
     async def report_failure(self, suspect: Member) -> None:
         """Mark `suspect` as dead, unless it restarted or this node was marked dead meanwhile."""

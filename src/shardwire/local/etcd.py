@@ -27,7 +27,7 @@ _NODES_PER_THREAD = 64
 _CORES_PER_THREAD = 8
 _OPTIONS = {
     # An election then ends within one catalog request timeout.
-    "heartbeat-interval": "50",
+    "heartbeat-interval": "100",
     "election-timeout": "500",
     "pre-vote": "true",
     "auto-compaction-retention": "5m",

@@ -208,7 +208,7 @@ def _write_etcd_files(
     layout: ClusterLayout, authority: ClusterAuthority, index: int, directory: Path
 ) -> None:
     host = layout.etcd_hosts[index]
-    # The JSON gateway connects to its own member through the loopback address.
+    # Tools on the host, and the member itself, connect through the loopback address.
     _copy_certificate_files(authority.issue_etcd_certificate(index, [host, "127.0.0.1"]), directory)
     client_url = _list_etcd_urls(layout, port_offset=0)[index]
     peer_urls = _list_etcd_urls(layout, port_offset=1)
@@ -233,8 +233,6 @@ def _write_etcd_files(
         "heartbeat-interval": 50,
         "election-timeout": 500,
         "pre-vote": True,
-        # In a configuration file, unlike on the command line, the gateway is off by default.
-        "enable-grpc-gateway": True,
         "client-transport-security": security,
         "peer-transport-security": security,
     }

@@ -1,4 +1,4 @@
-"""Hedged requests to the JSON gateways of an etcd cluster."""
+"""Hedged requests to the members of an etcd cluster."""
 
 import asyncio
 import random
@@ -7,33 +7,34 @@ import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-import aiohttp
-
 from shardwire.catalog.adaptive_timeout import AdaptiveTimeout
 from shardwire.catalog.backend import REQUEST_TIMEOUT_SECONDS
+from shardwire.catalog.grpc_connection import GrpcConnection
 from shardwire.errors import CatalogUnavailableError
 
 # A paused member accepts connections and never answers, so silence triggers another attempt.
 # Earlier attempts stay open: a cluster that is merely slow still answers before the deadline.
 _MIN_HEDGE_DELAY_SECONDS = 0.25
 _MAX_HEDGE_DELAY_SECONDS = 1.2
-# Attempts outlive their request. Cancelling one would close its connection, and the resulting
-# TLS handshakes keep an overloaded cluster overloaded.
+# Attempts outlive their request, because a late response raises the hedge delay.
 _ATTEMPT_TIMEOUT_SECONDS = 4.0
+# A new connection replaces one that TCP's backoff would delay after a partition heals.
+_MAX_SILENT_SECONDS = 1.2
 _RETRY_DELAY_SECONDS = 0.05
 # Requests wait for an election, but not once an outage has outlasted one. This is just long
 # enough to try each of three members.
 _OUTAGE_TIMEOUT_SECONDS = 0.55
 # A request is overdue once a second member has had time to answer it.
 _OVERDUE_HEDGE_FACTOR = 1.8
-# With this header a member without a leader refuses a request at once, before proposing it.
-_HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
+# With this metadata a member without a leader refuses a request at once, before proposing it.
+_METADATA = {"hasleader": "true"}
+_METHOD_PATH = "/etcdserverpb.KV/Txn"
 _NO_RESPONSE = "no response"
-_REFUSALS = (b"etcdserver: no leader", b"etcdserver: too many requests")
+_REFUSALS = ("etcdserver: no leader", "etcdserver: too many requests")
 
 
 @dataclass
-class GatewayRequest:
+class EtcdRequest:
     """A transaction that is safe to deliver more than once."""
 
     body: bytes
@@ -43,8 +44,8 @@ class GatewayRequest:
     unresolved_count: int = 0
 
 
-class EtcdGateway:
-    def __init__(self, endpoints: Sequence[str], ssl_context: ssl.SSLContext | None) -> None:
+class EtcdClient:
+    def __init__(self, endpoints: Sequence[str], ssl_context: ssl.SSLContext) -> None:
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
         self._preferred_index = random.randrange(len(endpoints))
         self._hedge_delay = AdaptiveTimeout(_MIN_HEDGE_DELAY_SECONDS, _MAX_HEDGE_DELAY_SECONDS)
@@ -53,12 +54,8 @@ class EtcdGateway:
         self._silence_start_time: float | None = None
         # Whether the members have reported an outage since the latest response.
         self._has_outage = False
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=ssl_context or True, limit=0, limit_per_host=8),
-            headers=_HEADERS,
-            timeout=aiohttp.ClientTimeout(_ATTEMPT_TIMEOUT_SECONDS),
-            cookie_jar=aiohttp.DummyCookieJar(),
-        )
+        self._ssl_context = ssl_context
+        self._connections: dict[str, GrpcConnection] = {}
 
     def check_responsive(self) -> None:
         if self._silence_start_time is None:
@@ -71,7 +68,7 @@ class EtcdGateway:
                 f"has succeeded for {seconds:.1f} s"
             )
 
-    async def send(self, request: GatewayRequest) -> bytes:
+    async def send(self, request: EtcdRequest) -> bytes:
         """Return the first response from any member, or raise CatalogUnavailableError."""
         loop = asyncio.get_running_loop()
         attempts: dict[asyncio.Task[bytes | None], int] = {}
@@ -85,7 +82,7 @@ class EtcdGateway:
         try:
             while (now := loop.time()) < request.deadline:
                 if now >= next_attempt_time:
-                    attempt = self._post(self._endpoints[index], request, failures)
+                    attempt = self._attempt_request(self._endpoints[index], request, failures)
                     attempts[asyncio.create_task(attempt)] = index
                     index = (index + 1) % len(self._endpoints)
                     next_attempt_time = now + self._hedge_delay.seconds
@@ -117,31 +114,43 @@ class EtcdGateway:
         reasons = [reason for reason in failures.values() if reason != _NO_RESPONSE]
         return len(reasons) == len(self._endpoints) or any("no leader" in item for item in reasons)
 
-    async def _post(
-        self, endpoint: str, request: GatewayRequest, failures: dict[str, str]
+    async def _attempt_request(
+        self, endpoint: str, request: EtcdRequest, failures: dict[str, str]
     ) -> bytes | None:
         """Return the response body, or None after recording the reason in `failures`."""
         failures.setdefault(endpoint, _NO_RESPONSE)
-        request.unresolved_count += 1
         start_time = time.monotonic()
+        connection = self._get_connection(endpoint)
         try:
-            async with self._session.post(f"{endpoint}/v3/kv/txn", data=request.body) as response:
-                body = await response.read()
-        except (aiohttp.ClientError, OSError) as error:
-            if isinstance(error, aiohttp.ClientConnectorError):
-                request.unresolved_count -= 1
-            failures[endpoint] = repr(error.__cause__ or error)
+            async with asyncio.timeout(_ATTEMPT_TIMEOUT_SECONDS):
+                # The caller may have replaced the body by the time that the connection is open.
+                body = request.body
+                request.unresolved_count += 1
+                try:
+                    await connection.wait_until_open()
+                except OSError:
+                    request.unresolved_count -= 1
+                    raise
+                response = await connection.call_method(body)
+        except OSError as error:
+            request.unresolved_count -= str(error) in _REFUSALS
+            failures[endpoint] = repr(error)
             return None
-        if not response.ok and any(refusal in body for refusal in _REFUSALS):
-            request.unresolved_count -= 1
-        if response.ok:
-            self._silence_start_time, self._has_outage = None, False
-            self._hedge_delay.record_latency(time.monotonic() - start_time)
-            return body
-        failures[endpoint] = f"HTTP {response.status} {body[:120].decode(errors='replace')}"
-        return None
+        self._silence_start_time, self._has_outage = None, False
+        self._hedge_delay.record_latency(time.monotonic() - start_time)
+        return response
+
+    def _get_connection(self, endpoint: str) -> GrpcConnection:
+        if connection := self._connections.get(endpoint):
+            if connection.accepts_calls and connection.silent_seconds < _MAX_SILENT_SECONDS:
+                return connection
+            asyncio.get_running_loop().call_later(_ATTEMPT_TIMEOUT_SECONDS, connection.close)
+        connection = GrpcConnection(endpoint + _METHOD_PATH, _METADATA, self._ssl_context)
+        self._connections[endpoint] = connection
+        return connection
 
     async def close(self) -> None:
         for task in self._open_attempts:
             task.cancel()
-        await self._session.close()
+        for connection in self._connections.values():
+            connection.close()
