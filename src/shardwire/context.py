@@ -46,7 +46,7 @@ class ControlContext:
 
     def start_task(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
         """Run `coroutine` in the background and log the exception if it raises one."""
-        task = asyncio.create_task(coroutine, name=repr(coroutine))
+        task = asyncio.create_task(coroutine, name=getattr(coroutine, "__qualname__", None))
         self._tasks.add(task)
         task.add_done_callback(self._finish_task)
         return task
@@ -75,3 +75,5 @@ class WorkerContext:
     gate: FairGate
     # The scans of queries and mutations that need more than one time slice.
     running_scans: set[object] = field(default_factory=set)
+    # The size of the copies that the store has lost, or None while that is unknown.
+    missing_bytes: int | None = None

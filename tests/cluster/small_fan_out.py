@@ -2,4 +2,4 @@
 
 from shardwire.management import status
 
-status._MAX_FAN_OUT = 2
+status._NODES_PER_RELAY = 3

@@ -24,6 +24,12 @@ async def list_readable_arrays(context: ControlContext, caller: Caller) -> list[
 async def load_current_version(context: ControlContext, caller: Caller, array: str) -> Version:
     version = (await records.load_array(context.catalog, array)).version
     if version is None:
-        suggestion = suggest_name(array, await list_readable_arrays(context, caller))
-        raise ArrayNotFoundError(f"array {array!r} does not exist{suggestion}")
+        raise await build_not_found_error(context, caller, array)
     return version
+
+
+async def build_not_found_error(
+    context: ControlContext, caller: Caller, array: str
+) -> ArrayNotFoundError:
+    suggestion = suggest_name(array, await list_readable_arrays(context, caller))
+    return ArrayNotFoundError(f"array {array!r} does not exist{suggestion}")

@@ -1,93 +1,70 @@
-"""Group commit: the appends that arrive during one commit to an array share the next one."""
+"""Adds the rows of a batch of appends to a version."""
 
-import asyncio
 from collections.abc import Sequence
-from dataclasses import dataclass
 
+from shardwire.arrays import layout
 from shardwire.arrays.assembly import assemble_shards
-from shardwire.arrays.commit import Successor, derive_version, publish_group, require_version
-from shardwire.arrays.intents import build_aborted_error
-from shardwire.arrays.messages import Receipt, WriteTicket
+from shardwire.arrays.commit_queue import Change
+from shardwire.arrays.compatibility import check_schemas_match
+from shardwire.arrays.messages import AppendRowsRequest, MutationRequest, WriteTicket
+from shardwire.arrays.mutations import build_node_ticket
+from shardwire.arrays.placement import is_writable
 from shardwire.context import ControlContext
-from shardwire.errors import InvalidRequestError
+from shardwire.errors import DataUnavailableError, InvalidRequestError
 from shardwire.model import Shard, Version
 from shardwire.schema import deserialize_schema
 
-# Each append adds two writes to a transaction that can have 120.
-_MAX_GROUP_SIZE = 48
 
-
-@dataclass(frozen=True)
-class _Append:
+class StagedAppend(MutationRequest, frozen=True):
     ticket: WriteTicket
     shards: tuple[Shard, ...]
-    result: asyncio.Future[Receipt]
 
 
-class AppendQueue:
-    def __init__(self, context: ControlContext) -> None:
-        self._context = context
-        # Array name to intent ID to append. A queue exists while a task drains it.
-        self._queues: dict[str, dict[str, _Append]] = {}
-
-    async def commit_append(self, ticket: WriteTicket, shards: tuple[Shard, ...]) -> Receipt:
-        if ticket.array not in self._queues:
-            self._queues[ticket.array] = {}
-            self._context.start_task(self._drain_queue(ticket.array))
-        append = _Append(ticket, shards, asyncio.get_running_loop().create_future())
-        append = self._queues[ticket.array].setdefault(ticket.intent_id, append)
-        return await asyncio.shield(append.result)
-
-    async def _drain_queue(self, array: str) -> None:
-        queue = self._queues[array]
-        while queue:
-            group = _select_group(queue)
-            try:
-                receipts = await self._commit_group(array, group)
-                failure: Exception = build_aborted_error(array)
-            except Exception as error:
-                receipts, failure = {}, error
-            for intent_id in group:
-                if intent_id in receipts:
-                    queue.pop(intent_id).result.set_result(receipts[intent_id])
-                else:
-                    queue.pop(intent_id).result.set_exception(failure)
-        del self._queues[array]
-
-    async def _commit_group(self, array: str, group: dict[str, _Append]) -> dict[str, Receipt]:
-        async def build_successor(current: Version | None, intent_ids: Sequence[str]) -> Successor:
-            current = require_version(array, current)
-            appends = [group[intent_id] for intent_id in intent_ids]
-            ticket = appends[0].ticket
-            has_same_schema = deserialize_schema(ticket.schema) == deserialize_schema(
-                current.schema
-            )
-            if not has_same_schema or ticket.replicas < current.replicas:
-                raise InvalidRequestError(
-                    f"array {array!r} was replaced during the append, "
-                    "with another schema or more replicas"
-                )
-            added = [shard for append in appends for shard in append.shards]
-            shards = await assemble_shards(self._context, ticket, current.shards, added)
-            row_counts = [sum(shard.row_count for shard in append.shards) for append in appends]
-            return Successor(derive_version(current, shards), row_counts)
-
-        return await publish_group(
-            self._context,
-            array,
-            list(group),
-            build_successor,
-            shares_blocks=True,
-            is_exclusive=True,
+def check_append(current: Version, schema: bytes, replicas: int | None) -> None:
+    origin = f"array {current.array!r}"
+    check_schemas_match(deserialize_schema(current.schema), deserialize_schema(schema), origin)
+    if replicas not in (None, current.replicas):
+        raise InvalidRequestError(
+            f"cannot append with {replicas=}: {origin} has {current.replicas}"
         )
 
 
-def _select_group(queue: dict[str, _Append]) -> dict[str, _Append]:
-    """Return the oldest appends that were staged for the same schema and number of replicas."""
-    oldest = next(iter(queue.values())).ticket
-    compatible = [
-        (intent_id, append)
-        for intent_id, append in queue.items()
-        if (append.ticket.schema, append.ticket.replicas) == (oldest.schema, oldest.replicas)
-    ]
-    return dict(compatible[:_MAX_GROUP_SIZE])
+def list_writable_nodes(context: ControlContext) -> list[int]:
+    if not (nodes := [m.node for m in context.membership.list_members() if is_writable(m)]):
+        raise DataUnavailableError("every node is down or draining")
+    return nodes
+
+
+async def append_staged_shards(
+    context: ControlContext, current: Version, appends: Sequence[StagedAppend]
+) -> Change:
+    for ticket in (append.ticket for append in appends):
+        has_same_schema = deserialize_schema(ticket.schema) == deserialize_schema(current.schema)
+        if not has_same_schema or ticket.replicas < current.replicas:
+            raise InvalidRequestError(
+                f"array {current.array!r} was replaced during the append, "
+                "with another schema or more replicas"
+            )
+    added = [shard for append in appends for shard in append.shards]
+    ticket = build_node_ticket(context, current, appends[0].intent_id)
+    shards = await assemble_shards(context, ticket, current.shards, added)
+    return Change(shards, [sum(shard.row_count for shard in append.shards) for append in appends])
+
+
+async def append_inline_rows(
+    context: ControlContext, current: Version, requests: Sequence[AppendRowsRequest]
+) -> Change:
+    """Have one worker store the rows of all `requests` as one extent."""
+    for request in requests:
+        check_append(current, request.schema, request.replicas)
+    membership, nodes = context.membership, list_writable_nodes(context)
+    growth_limit = layout.choose_growth_limit(current.shards, len(membership.list_members()))
+    owners = layout.order_append_owners(current.shards, nodes, growth_limit)
+    responsive = (node for node in owners if membership.is_responsive(node, context.rpc.suspects))
+    rows = [request.rows for request in requests]
+    row_counts = [part.row_count for part in rows]
+    added = Shard(
+        next(responsive, owners[0]), sum(row_counts), sum(part.logical_bytes for part in rows)
+    )
+    ticket = build_node_ticket(context, current, requests[0].intent_id)
+    return Change(await assemble_shards(context, ticket, current.shards, [added], rows), row_counts)

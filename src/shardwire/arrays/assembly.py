@@ -6,9 +6,19 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from shardwire.arrays import layout, messages
-from shardwire.arrays.messages import CheckStoreRequest, ShardProof, StagedShard, WriteTicket
+from shardwire.arrays.messages import (
+    CheckStoreRequest,
+    InlineRows,
+    ShardProof,
+    StagedShard,
+    WriteTicket,
+)
 from shardwire.context import ControlContext
-from shardwire.errors import DataUnavailableError, InvalidRequestError, PermissionDeniedError
+from shardwire.errors import (
+    DataUnavailableError,
+    InvalidRequestError,
+    PermissionDeniedError,
+)
 from shardwire.maintenance.repair import relocate_shards
 from shardwire.model import Shard, Version
 
@@ -25,13 +35,19 @@ _MERGE_TIMEOUTS = (1.0, 4.0, 16.0)
 
 
 async def verify_staged_shards(
-    context: ControlContext, ticket: WriteTicket, staged: Sequence[StagedShard]
+    context: ControlContext,
+    ticket: WriteTicket,
+    staged: Sequence[StagedShard],
+    *,
+    checks_holders: bool = True,
 ) -> tuple[Shard, ...]:
     """Return the shards, after replacing the copies on nodes that have failed since sealing."""
     proofs = [_verify_proof(context, ticket, shard) for shard in staged]
     manifest_ids = [proof.shard.manifest_id for proof in proofs if proof.shard.manifest_id]
     if len(set(manifest_ids)) < len(manifest_ids):
         raise InvalidRequestError("shards lists the same staged shard more than once")
+    if not checks_holders:
+        return tuple(proof.shard for proof in proofs)
     is_bulk = sum(proof.shard.stored_bytes for proof in proofs) >= _BULK_WRITE_BYTES
     timeouts = _BULK_CHECK_TIMEOUTS if is_bulk else _CHECK_TIMEOUTS
     for timeout in timeouts[:-1]:
@@ -108,37 +124,58 @@ async def assemble_shards(
     ticket: WriteTicket,
     existing: tuple[Shard, ...],
     added: Sequence[Shard],
+    rows: Sequence[InlineRows] = (),
 ) -> tuple[Shard, ...]:
-    """Concatenate both lists, merging shards so that their number stays O(nodes)."""
+    """Concatenate both lists, merging shards so that their number stays O(nodes).
+
+    If there are `rows`, the last of `added` is their placeholder and has no manifest.
+    """
     if not any(shard.row_count for shard in added):
         return existing or (added[0],)
     groups = layout.group_shards(existing, added, len(context.membership.list_members()))
 
     async def merge_group(group: layout.ShardGroup) -> list[Shard]:
+        group_rows = list(rows) if group is groups[-1] else []
         try:
-            return [await _merge_shards(context, ticket, group)]
+            return [await _merge_shards(context, ticket, group.owner, group.shards, group_rows)]
         except DataUnavailableError:
-            if not existing:
+            if not existing or len(group.shards) == 1:
                 raise
-            # An append must not depend on the holders of older rows. A later one merges them.
+        # An append must not depend on the holders of older rows. A later one merges them.
+        if not group_rows:
             return group.shards
+        stored = await _merge_shards(context, ticket, added[-1].node, [], group_rows)
+        return [*group.shards[:-1], stored]
 
-    merged = iter(await asyncio.gather(*(merge_group(g) for g in groups if len(g.shards) > 1)))
-    parts = [next(merged) if len(group.shards) > 1 else group.shards for group in groups]
+    def needs_merge(group: layout.ShardGroup) -> bool:
+        return len(group.shards) > 1 or group.shards[0].manifest_id is None
+
+    merged = iter(await asyncio.gather(*map(merge_group, filter(needs_merge, groups))))
+    parts = [next(merged) if needs_merge(group) else group.shards for group in groups]
     return tuple(shard for part in parts for shard in part)
 
 
 async def _merge_shards(
-    context: ControlContext, ticket: WriteTicket, group: layout.ShardGroup
+    context: ControlContext,
+    ticket: WriteTicket,
+    owner: int,
+    shards: list[Shard],
+    rows: list[InlineRows],
 ) -> Shard:
-    membership = context.membership
-    request = messages.MergeShardsRequest(context.signer.sign(ticket), group.owner, group.shards)
-    # The holders of the newest shard have just answered, so they come first.
-    holders = [node for shard in reversed(group.shards) for node in shard.manifest_holders]
-    nodes = list(dict.fromkeys([*holders[:3], context.config.node]))
+    membership, suspects = context.membership, context.rpc.suspects
+    # The holders of the newest shard are the most likely to have its extents too.
+    holders = [node for shard in reversed(shards) for node in shard.manifest_holders]
+    nodes = list(dict.fromkeys([*(holders[:3] or [owner]), context.config.node]))
     errors = {}
     for timeout in _MERGE_TIMEOUTS:
-        for node in [node for node in nodes if membership.is_alive(node)] or nodes:
+        live_nodes = [node for node in nodes if membership.is_alive(node)] or nodes
+        for node in sorted(live_nodes, key=lambda n: not membership.is_responsive(n, suspects)):
+            silent_nodes = [
+                n for n in nodes if n != node and not membership.is_responsive(n, suspects)
+            ]
+            request = messages.MergeShardsRequest(
+                context.signer.sign(ticket), owner, shards, rows, silent_nodes
+            )
             try:
                 address = membership.get_address(node)
                 return await context.rpc.call_data(
@@ -147,4 +184,4 @@ async def _merge_shards(
             except DataUnavailableError as error:
                 errors[node] = str(error)
     causes = "; ".join(dict.fromkeys(errors.values()))
-    raise DataUnavailableError(f"cannot merge shards of array {ticket.array!r}: {causes}")
+    raise DataUnavailableError(f"cannot store a shard of array {ticket.array!r}: {causes}")

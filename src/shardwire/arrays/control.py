@@ -22,6 +22,7 @@ def register_control(context: ControlContext) -> None:
     server.register(messages.ABORT_INTENT, writes.abort_intent)
     server.register(messages.SUMMARIZE_PINS, writes.summarize_pins)
     register_mutation(context, messages.COMMIT_WRITE, writes.commit_write)
+    register_mutation(context, messages.APPEND_ROWS, writes.append_rows)
     register_mutation(context, messages.DROP_ARRAY, writes.drop_array)
 
     expiry = ReceiptExpiry(context.catalog)

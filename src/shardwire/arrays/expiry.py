@@ -12,6 +12,7 @@ from operator import or_
 
 from shardwire.arrays.pins import PIN_PREFIX, TOMBSTONE_PREFIX, Pin, build_release_pin
 from shardwire.arrays.records import (
+    ANNOUNCE_GARBAGE,
     INTENT_PREFIX,
     RETIRED_PREFIX,
     RETIREMENT_GRACE_SECONDS,
@@ -23,10 +24,13 @@ from shardwire.catalog import Catalog, Entry, Transaction, decode_record
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
 from shardwire.errors import ShardwireError
 
+EXPIRY_INTERVAL_SECONDS = 0.35
+# The time after which an unpinned retired version has normally been deleted.
+RETIREMENT_DELAY_SECONDS = RETIREMENT_GRACE_SECONDS + 2.5 * EXPIRY_INTERVAL_SECONDS
 # Far longer than the timeout of any request that acquires a pin.
 TOMBSTONE_TTL_SECONDS = 600.0
-# Each deletion writes at most two keys.
-_BATCH_SIZE = MAX_OPERATION_COUNT // 2
+# Each deletion writes at most two keys of its own, and one that all share.
+_BATCH_SIZE = (MAX_OPERATION_COUNT - 1) // 2
 
 
 class RecordExpiry:
@@ -86,11 +90,14 @@ def _plan_deletions(ages: dict[Entry, float]) -> Iterator[Transaction]:
                 yield deletion | build_release_pin(pin.id)
         elif entry.key.startswith(INTENT_PREFIX):
             if _is_expired(age, decode_record(entry.value, Intent).ttl):
-                yield deletion
+                yield deletion | ANNOUNCE_GARBAGE
         elif _is_expired(age, RETIREMENT_GRACE_SECONDS):
             retirement = decode_record(entry.value, Retirement)
             if retirement.version_id not in pinned_version_ids:
                 version_key = get_version_key(retirement.array, retirement.version_id)
+                # A pin has delayed the deletion, so the nodes no longer expect it.
+                if age > RETIREMENT_DELAY_SECONDS:
+                    deletion |= ANNOUNCE_GARBAGE
                 yield deletion | Transaction(deletes=[version_key])
 
 

@@ -8,7 +8,13 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from shardwire.arrays.messages import MutationRequest, Receipt
-from shardwire.arrays.records import Intent, build_close_intent, get_intent_key, renew_intent
+from shardwire.arrays.records import (
+    ANNOUNCE_GARBAGE,
+    Intent,
+    build_close_intent,
+    get_intent_key,
+    renew_intent,
+)
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
 from shardwire.errors import DataUnavailableError
@@ -20,6 +26,13 @@ RECEIPT_PREFIX = "receipts/"
 class IntentStates:
     open_revisions: dict[str, int] = field(default_factory=dict)
     receipts: dict[str, Receipt] = field(default_factory=dict)
+
+    def get_outcome(self, intent: MutationRequest) -> Receipt | None:
+        """Return the receipt, or None if the intent is open. Raise if it was aborted."""
+        receipt = self.receipts.get(intent.intent_id)
+        if receipt is None and intent.intent_id not in self.open_revisions:
+            raise build_aborted_error(intent.array)
+        return receipt
 
 
 def _get_receipt_key(array: str, intent_id: str) -> str:
@@ -58,7 +71,9 @@ async def abort_intent(catalog: Catalog, intent: MutationRequest) -> Receipt | N
     while True:
         states = await load_intents(catalog, intent.array, [intent.intent_id])
         revision = states.open_revisions.get(intent.intent_id)
-        if revision is None or await catalog.commit(build_close_intent(intent.intent_id, revision)):
+        if revision is None or await catalog.commit(
+            build_close_intent(intent.intent_id, revision) | ANNOUNCE_GARBAGE
+        ):
             return states.receipts.get(intent.intent_id)
 
 

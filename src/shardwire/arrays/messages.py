@@ -17,6 +17,9 @@ LEASE_TTL_SECONDS = 20.0
 LEASE_RENEWAL_SECONDS = 4.0
 RECEIPT_TTL_SECONDS = 300.0
 MAX_STAGED_SHARD_COUNT = 8192
+# An append up to this size is one control request. A full commit group of them fits in one extent.
+MAX_INLINE_ROWS = 2048
+MAX_INLINE_BYTES = 128 << 10
 
 
 class ArrayRequest(Struct, frozen=True):
@@ -151,6 +154,18 @@ class CommitWriteRequest(MutationRequest, frozen=True):
     shards: Annotated[list[StagedShard], Meta(min_length=1, max_length=MAX_STAGED_SHARD_COUNT)]
 
 
+class InlineRows(Struct, frozen=True):
+    row_count: Annotated[int, Meta(ge=1, le=MAX_INLINE_ROWS)]
+    logical_bytes: Annotated[int, Meta(ge=0, le=MAX_INLINE_BYTES)]
+    blocks: list[bytes]
+
+
+class AppendRowsRequest(MutationRequest, frozen=True):
+    schema: bytes
+    replicas: int | None
+    rows: InlineRows
+
+
 class CheckStoreRequest(Struct, frozen=True):
     incarnations: list[str]
     manifest_ids: list[str]
@@ -160,6 +175,10 @@ class MergeShardsRequest(Struct, frozen=True):
     ticket: bytes
     owner: int
     shards: list[Shard]
+    # These rows follow the shards' rows, as one new extent.
+    rows: list[InlineRows]
+    # Nodes that did not answer an earlier attempt.
+    silent_nodes: list[int]
 
 
 class OpenReadRequest(Struct, frozen=True):
@@ -203,6 +222,7 @@ RENEW_INTENT = Endpoint("arrays.renew_intent", MutationRequest, MemberList, Acce
 ABORT_INTENT = Endpoint("arrays.abort_intent", MutationRequest, AbortResponse, Access.USER)
 SUMMARIZE_PINS = Endpoint("arrays.summarize_pins", ArrayRequest, PinSummary, Access.USER)
 COMMIT_WRITE = Endpoint("arrays.write", CommitWriteRequest, Receipt, MUTATION_ACCESS)
+APPEND_ROWS = Endpoint("arrays.inline.write", AppendRowsRequest, Receipt, MUTATION_ACCESS)
 DROP_ARRAY = Endpoint("arrays.drop", MutationRequest, Receipt, MUTATION_ACCESS)
 
 PUT_EXTENT = Endpoint("arrays.put_extent", PutExtentRequest, StagedExtent, MUTATION_ACCESS)

@@ -8,10 +8,12 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from shardwire.arrays import intents
+from shardwire.arrays.access import build_not_found_error
 from shardwire.arrays.messages import (
     LEASE_RENEWAL_SECONDS,
     MutationRequest,
     Receipt,
+    WriteTicket,
 )
 from shardwire.arrays.pins import list_pins
 from shardwire.checksum import compute_checksum
@@ -19,6 +21,7 @@ from shardwire.cluster.messages import PING
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
 from shardwire.errors import (
+    ArrayNotFoundError,
     CatalogUnavailableError,
     InsufficientMemoryError,
     NodeUnreachableError,
@@ -27,7 +30,7 @@ from shardwire.errors import (
     ShardwireError,
 )
 from shardwire.limits import validate_name
-from shardwire.model import NodeAddress
+from shardwire.model import NodeAddress, Version
 from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
 
 Mutation = TypeVar("Mutation", bound=MutationRequest)
@@ -62,6 +65,8 @@ def register_mutation(
         except InsufficientMemoryError as error:
             summary = await summarize_pins(context, caller)
             raise InsufficientMemoryError(f"{error}{summary}") from None
+        except ArrayNotFoundError:
+            raise await build_not_found_error(context, caller, request.array) from None
         action = endpoint.name.rpartition(".")[2]
         details = {"version": receipt.version_id, "row_count": receipt.row_count}
         context.audit.record(caller, action, request.array, **details)
@@ -131,6 +136,18 @@ async def _forward_mutation(
         return call.result()
     finally:
         call.cancel()
+
+
+def build_node_ticket(context: ControlContext, version: Version, intent_id: str) -> WriteTicket:
+    """Return the ticket with which this cluster's workers store a change to `version`."""
+    return WriteTicket(
+        intent_id=intent_id,
+        holder=context.config.cluster,
+        array=version.array,
+        mode="append",
+        schema=version.schema,
+        replicas=version.replicas,
+    )
 
 
 async def summarize_pins(context: ControlContext, caller: Caller) -> str:

@@ -4,7 +4,10 @@ arrays/NAME          the ID of the array's current version
 versions/NAME/ID     a Version; its blocks are kept for as long as this key exists
 retired/NAME/ID      marks a version that is deleted once it has no pin
 intents/ID           an open writer; its blocks are kept for as long as this key exists
+garbage-announced    rewritten to make every node collect soon; only a hint
 """
+
+from collections.abc import Sequence
 
 from cachetools import LRUCache
 from msgspec import Struct
@@ -14,12 +17,14 @@ from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
 from shardwire.errors import ArrayNotFoundError, CorruptDataError
 from shardwire.limits import suggest_name
-from shardwire.model import Version
+from shardwire.model import Shard, Version
 
 ARRAY_PREFIX = "arrays/"
 VERSION_PREFIX = "versions/"
 RETIRED_PREFIX = "retired/"
 INTENT_PREFIX = "intents/"
+GARBAGE_KEY = "garbage-announced"
+ANNOUNCE_GARBAGE = Transaction(puts={GARBAGE_KEY: b""})
 
 # How long a retired version stays readable without a pin.
 RETIREMENT_GRACE_SECONDS = 2.0
@@ -145,7 +150,7 @@ def build_publish(state: ArrayState, version: Version) -> Transaction:
     version_key = get_version_key(version.array, version.id)
     splittable = version.shards if version.pending_transfer else ()
     version = replace(version, published_row_counts=tuple(shard.row_count for shard in splittable))
-    return _build_supersede(state) | Transaction(
+    return _build_supersede(state, version.shards) | Transaction(
         {version_key: ABSENT},
         {
             get_array_key(state.name): encode_record(ArrayPointer(version.id)),
@@ -155,17 +160,29 @@ def build_publish(state: ArrayState, version: Version) -> Transaction:
 
 
 def build_drop(state: ArrayState) -> Transaction:
-    return _build_supersede(state) | Transaction(deletes=[get_array_key(state.name)])
+    return _build_supersede(state, ()) | Transaction(deletes=[get_array_key(state.name)])
 
 
-def _build_supersede(state: ArrayState) -> Transaction:
+def build_compare_state(state: ArrayState) -> Transaction:
     expected = {get_array_key(state.name): state.pointer_revision}
+    if state.version is not None:
+        # A successor shares objects with the record that its writer read. After a relocation
+        # those objects may have been collected, so the record must be unchanged too.
+        expected[get_version_key(state.name, state.version.id)] = state.version_revision
+    return Transaction(expected)
+
+
+def _build_supersede(state: ArrayState, shards: Sequence[Shard]) -> Transaction:
+    transaction = build_compare_state(state)
     if state.version is None:
-        return Transaction(expected)
-    # A successor shares objects with the record that its writer read. After a relocation
-    # those objects may have been collected, so the record must be unchanged too.
-    expected[get_version_key(state.name, state.version.id)] = state.version_revision
-    return Transaction(expected) | build_mark_retired(state.name, state.version.id)
+        return transaction
+    previous = state.version.shards
+    loses_rows = sum(s.row_count for s in shards) < sum(s.row_count for s in previous)
+    if loses_rows or {s.manifest_id for s in shards if s.row_count}.isdisjoint(
+        s.manifest_id for s in previous
+    ):
+        transaction |= ANNOUNCE_GARBAGE
+    return transaction | build_mark_retired(state.name, state.version.id)
 
 
 def build_mark_retired(array: str, version_id: str) -> Transaction:

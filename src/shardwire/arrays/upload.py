@@ -1,7 +1,7 @@
 """Sends the copies of new extents to their holders. Clients and workers both use it."""
 
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -29,6 +29,8 @@ _MIN_BYTES_PER_SECOND = 20e6
 _ROUND_DELAY_SECONDS = 0.1
 _MAX_ROUND_COUNT = 7
 
+StoreExtent = Callable[[PutExtentRequest, Sequence[Block]], StagedExtent]
+
 
 class Uploader:
     """Thread-safe. Nodes that fail a call are avoided for a few seconds."""
@@ -40,7 +42,10 @@ class Uploader:
         ticket: bytes,
         replicas: int,
         timeout: float,
+        local_stores: Mapping[int, StoreExtent] | None = None,
     ) -> None:
+        """`local_stores` has the function with which a worker stores its own node's copy."""
+        self._local_stores = local_stores or {}
         self._client = client
         self._ticket = ticket
         self._replicas = replicas
@@ -81,7 +86,10 @@ class Uploader:
                     break
                 node = holders[len(copies)]
                 try:
-                    copies[node] = self.call_node(node, PUT_EXTENT, request, timeout, blocks)
+                    if store_extent := self._local_stores.get(node):
+                        copies[node] = store_extent(request, blocks)
+                    else:
+                        copies[node] = self.call_node(node, PUT_EXTENT, request, timeout, blocks)
                 except (DataUnavailableError, InsufficientMemoryError) as error:
                     if isinstance(error, InsufficientMemoryError) and not skips_full_nodes:
                         raise

@@ -14,17 +14,23 @@ from shardwire.arrays import layout, messages
 from shardwire.arrays.bounds import measure_bounds, merge_bounds
 from shardwire.arrays.manifests import is_responsive, load_manifest, save_manifest
 from shardwire.arrays.messages import ExtentProof, StagedExtent, StagedShard, WriteTicket
-from shardwire.arrays.placement import get_scatter_offset
 from shardwire.arrays.upload import Uploader
 from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
-from shardwire.encoding import Block, gather_blocks, get_logical_bytes, validate_block
+from shardwire.encoding import (
+    Block,
+    gather_blocks,
+    get_logical_bytes,
+    get_statistics,
+    validate_block,
+)
 from shardwire.errors import (
     CorruptDataError,
     DataUnavailableError,
     InsufficientMemoryError,
     InvalidRequestError,
     PermissionDeniedError,
+    VersionMismatchError,
 )
 from shardwire.maintenance.messages import READ_OBJECT, ReadObjectRequest
 from shardwire.model import Extent, Shard
@@ -34,6 +40,7 @@ from shardwire.schema import deserialize_schema
 
 _TEMPORARY_METADATA = b"temporary"
 _MOVE_TIMEOUT_SECONDS = 30.0
+_INLINE_TIMEOUT_SECONDS = 1.0
 # Compaction is optional and delays a commit, so its timeout is short.
 _COMPACTION_TIMEOUT_SECONDS = 0.4
 
@@ -43,7 +50,6 @@ class ExtentWriter:
         self._context = context
 
     def put_extent(self, request: messages.PutExtentRequest, call: DataCall) -> StagedExtent:
-        context = self._context
         ticket = self._verify_ticket(request.ticket, call.caller)
         schema, sizes = deserialize_schema(ticket.schema), request.block_sizes
         if len(sizes) != len(schema) or not 1 <= request.row_count <= layout.MAX_EXTENT_ROWS:
@@ -51,7 +57,13 @@ class ExtentWriter:
                 f"an extent needs {len(schema)} blocks and 1 to {layout.MAX_EXTENT_ROWS} rows, "
                 f"got {len(sizes)} blocks and row_count={request.row_count}"
             )
-        received = _split_payload(call.payload, sizes)
+        return self._store_extent(ticket, request, _split_payload(call.payload, sizes))
+
+    def _store_extent(
+        self, ticket: WriteTicket, request: messages.PutExtentRequest, received: Sequence[Block]
+    ) -> StagedExtent:
+        context = self._context
+        schema, sizes = deserialize_schema(ticket.schema), request.block_sizes
         # The client cannot choose the ID, so it cannot address another write's objects.
         identity = (ticket.intent_id, request.nonce, request.checksums, request.is_temporary)
         extent_id = hashlib.sha256(msgspec.msgpack.encode(identity)).hexdigest()[:32]
@@ -121,18 +133,32 @@ class ExtentWriter:
     def merge_shards(self, request: messages.MergeShardsRequest, call: DataCall) -> Shard:
         context = self._context
         ticket = self._verify_ticket(request.ticket, call.caller)
+        for node in request.silent_nodes:
+            if member := context.directory.get_member(node):
+                context.rpc.suspects.add(member.address)
         extents = [extent for shard in request.shards for extent in load_manifest(context, shard)]
+        bounds = [shard.bounds for shard in request.shards if shard.manifest_id]
+
+        def upload_pieces(pieces: list[list[Block]], start: int, timeout: float) -> StagedExtent:
+            blocks = gather_blocks([(p, None) for p in pieces]) if len(pieces) > 1 else pieces[0]
+            # Consecutive small extents have the same holders, and so reuse their connections.
+            index = sum(e.logical_bytes for e in extents[:start]) // layout.MIN_EXTENT_BYTES
+            uploader = self._create_uploader(ticket, timeout)
+            return uploader.upload_extent(blocks, request.owner, index, skips_full_nodes=True)
+
+        if request.rows:
+            pieces = [_validate_inline_rows(rows, ticket) for rows in request.rows]
+            staged = upload_pieces(pieces, len(extents), _INLINE_TIMEOUT_SECONDS)
+            extents.append(staged.extent)
+            bounds.append(context.signer.verify(staged.proofs[0], ExtentProof).bounds)
         with suppress(DataUnavailableError, InsufficientMemoryError):
             for run in reversed(layout.plan_compaction(extents)):
-                pieces = [(self._load_blocks(e, call.resources), None) for e in extents[run]]
-                staged = self._create_uploader(ticket, _COMPACTION_TIMEOUT_SECONDS).upload_extent(
-                    gather_blocks(pieces),
-                    request.owner,
-                    get_scatter_offset(ticket.intent_id) + run.start,
-                )
-                extents[run] = [staged.extent]
+                pieces = [self._load_blocks(extent, call.resources) for extent in extents[run]]
+                extents[run] = [
+                    upload_pieces(pieces, run.start, _COMPACTION_TIMEOUT_SECONDS).extent
+                ]
         merged = save_manifest(context, ticket.intent_id, request.owner, extents, ticket.replicas)
-        return replace(merged, bounds=merge_bounds(shard.bounds for shard in request.shards))
+        return replace(merged, bounds=merge_bounds(bounds))
 
     def _verify_ticket(self, signed_ticket: bytes, caller: Caller) -> WriteTicket:
         ticket = self._context.signer.verify(signed_ticket, WriteTicket)
@@ -148,7 +174,15 @@ class ExtentWriter:
     def _create_uploader(self, ticket: WriteTicket, timeout: float) -> Uploader:
         context = self._context
         members = context.directory.list_members()
-        return Uploader(context.rpc, members, context.signer.sign(ticket), ticket.replicas, timeout)
+        local_stores = {context.config.node: partial(self._store_extent, ticket)}
+        return Uploader(
+            context.rpc,
+            members,
+            context.signer.sign(ticket),
+            ticket.replicas,
+            timeout,
+            local_stores,
+        )
 
     def _open_blocks(self, extent_id: str, resources: ExitStack) -> list[Block]:
         stored = resources.enter_context(self._context.store.open(extent_id))
@@ -170,6 +204,24 @@ class ExtentWriter:
         blocks = _split_payload(payload, header.block_sizes)
         _verify_checksums(blocks, header.checksums)
         return blocks
+
+
+def _validate_inline_rows(rows: messages.InlineRows, ticket: WriteTicket) -> list[Block]:
+    """Return the blocks. They arrived inside TLS, so any defect is the request's."""
+    schema = deserialize_schema(ticket.schema)
+    blocks = [np.frombuffer(block, np.uint8) for block in rows.blocks]
+    if len(blocks) != len(schema):
+        raise InvalidRequestError(f"the rows have {len(blocks)} blocks, expected {len(schema)}")
+    for block, field in zip(blocks, schema, strict=True):
+        try:
+            validate_block(block, rows.row_count, field.type)
+        except (CorruptDataError, VersionMismatchError) as error:
+            raise InvalidRequestError(f"column {field.name!r} is invalid: {error}") from None
+        if not field.nullable and get_statistics(block).null_count:
+            raise InvalidRequestError(f"column {field.name!r} is not nullable but contains nulls")
+    if (logical_bytes := sum(map(get_logical_bytes, blocks))) != rows.logical_bytes:
+        raise InvalidRequestError(f"the blocks have {logical_bytes=}, not {rows.logical_bytes}")
+    return blocks
 
 
 def _split_payload(payload: memoryview, block_sizes: Sequence[int]) -> list[Block]:

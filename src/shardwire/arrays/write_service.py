@@ -1,26 +1,30 @@
 """Control endpoints that open, renew, abort and commit writes and drops."""
 
-from collections.abc import Sequence
+from functools import partial
 
 from shardwire.arrays import intents, layout, messages, records
 from shardwire.arrays.access import authorize_array, load_current_version
-from shardwire.arrays.appends import AppendQueue
+from shardwire.arrays.appends import (
+    StagedAppend,
+    append_inline_rows,
+    append_staged_shards,
+    check_append,
+    list_writable_nodes,
+)
 from shardwire.arrays.assembly import assemble_shards, verify_staged_shards
 from shardwire.arrays.commit import Successor, publish_successor, require_version
-from shardwire.arrays.compatibility import check_schemas_match
+from shardwire.arrays.commit_queue import get_commit_queue
 from shardwire.arrays.messages import ArrayRequest, MutationRequest, Receipt, WriteTicket
 from shardwire.arrays.mutations import summarize_pins
-from shardwire.arrays.placement import is_writable, resolve_replicas
+from shardwire.arrays.placement import resolve_replicas
 from shardwire.context import ControlContext
 from shardwire.errors import (
     ArrayExistsError,
     CatalogUnavailableError,
-    DataUnavailableError,
-    InvalidRequestError,
     OutcomeUnknownError,
     PermissionDeniedError,
 )
-from shardwire.maintenance.collection import request_collection
+from shardwire.limits import check_limit
 from shardwire.model import Version, generate_id
 from shardwire.rpc.endpoint import Caller
 from shardwire.schema import deserialize_schema, validate_schema
@@ -31,11 +35,13 @@ _MIN_APPENDED_SHARD_BYTES = 512 << 10
 class WriteService:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
-        self._appends = AppendQueue(context)
+        self._queue = get_commit_queue(context)
+        # The queue batches the requests that have the same function.
+        self._append_staged_shards = partial(append_staged_shards, context)
+        self._append_inline_rows = partial(append_inline_rows, context)
 
     async def open_intent(self, request: ArrayRequest, caller: Caller) -> MutationRequest:
         await authorize_array(self._context, caller, "write", request.array)
-        await load_current_version(self._context, caller, request.array)
         return await self._create_intent(request.array)
 
     async def open_write(
@@ -48,11 +54,10 @@ class WriteService:
             # A new array gets a shard on a node that has only just joined or returned.
             await context.membership.refresh()
         members = context.membership.list_members()
-        if not (owners := [member.node for member in members if is_writable(member)]):
-            raise DataUnavailableError("every node is down or draining")
+        owners = list_writable_nodes(context)
         if request.mode == "append":
             current = await load_current_version(context, caller, array)
-            _check_append(request, current)
+            check_append(current, request.schema, request.replicas)
             schema, replicas = current.schema, current.replicas
             growth_limit = layout.choose_growth_limit(current.shards, len(members))
             owners = layout.order_append_owners(current.shards, owners, growth_limit)
@@ -93,8 +98,6 @@ class WriteService:
     ) -> messages.AbortResponse:
         await authorize_array(self._context, caller, "write", request.array)
         receipt = await intents.abort_intent(self._context.catalog, request)
-        members = self._context.membership.list_members()
-        request_collection(self._context, [member.node for member in members])
         return messages.AbortResponse(receipt)
 
     async def summarize_pins(self, request: ArrayRequest, caller: Caller) -> messages.PinSummary:
@@ -108,12 +111,13 @@ class WriteService:
             raise PermissionDeniedError("the write ticket belongs to another write")
         staged = await verify_staged_shards(context, ticket, request.shards)
         if ticket.mode == "append":
-            return await self._appends.commit_append(ticket, staged)
+            append = StagedAppend(ticket.array, ticket.intent_id, ticket, staged)
+            return await self._queue.commit_change(append, self._append_staged_shards)
 
-        async def build_successor(current: Version | None, _: Sequence[str]) -> Successor:
+        def build_successor(current: Version | None) -> Successor:
             if current is not None and ticket.mode == "create":
                 raise _build_exists_error(ticket.array)
-            return Successor(version, [sum(shard.row_count for shard in staged)])
+            return Successor(version, {request.intent_id: sum(shard.row_count for shard in staged)})
 
         has_distinct_owners = len({shard.node for shard in staged}) == len(staged)
         version = Version(
@@ -125,14 +129,19 @@ class WriteService:
             if has_distinct_owners
             else await assemble_shards(context, ticket, (), staged),
         )
-        return await publish_successor(context, request, build_successor, shares_blocks=False)
+        return await publish_successor(context.catalog, request, build_successor)
+
+    async def append_rows(self, request: messages.AppendRowsRequest) -> Receipt:
+        block_bytes = sum(map(len, request.rows.blocks))
+        check_limit("byte count of inline blocks", block_bytes, messages.MAX_INLINE_BYTES)
+        return await self._queue.commit_change(request, self._append_inline_rows)
 
     async def drop_array(self, request: MutationRequest) -> Receipt:
-        async def build_successor(current: Version | None, _: Sequence[str]) -> Successor:
+        def build_successor(current: Version | None) -> Successor:
             shards = require_version(request.array, current).shards
-            return Successor(None, [sum(shard.row_count for shard in shards)])
+            return Successor(None, {request.intent_id: sum(shard.row_count for shard in shards)})
 
-        return await publish_successor(self._context, request, build_successor, shares_blocks=False)
+        return await publish_successor(self._context.catalog, request, build_successor)
 
     async def _create_intent(self, array: str) -> MutationRequest:
         """Every attempt gets a new ID, so a delayed duplicate cannot reopen a closed intent."""
@@ -145,17 +154,6 @@ class WriteService:
             # No client learns the ID, so the intent can only expire.
             raise CatalogUnavailableError(f"the catalog is unavailable: {error}") from error
         return MutationRequest(array, intent_id)
-
-
-def _check_append(request: messages.OpenWriteRequest, current: Version) -> None:
-    origin = f"array {current.array!r}"
-    check_schemas_match(
-        deserialize_schema(current.schema), deserialize_schema(request.schema), origin
-    )
-    if request.replicas not in (None, current.replicas):
-        raise InvalidRequestError(
-            f"cannot append with replicas={request.replicas}: {origin} has {current.replicas}"
-        )
 
 
 def _build_exists_error(array: str) -> ArrayExistsError:

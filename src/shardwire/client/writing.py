@@ -15,7 +15,8 @@ from shardwire.client.session import Session
 from shardwire.client.sources import Source, is_duckdb_result, open_source
 from shardwire.client.splitting import measure_batches, split_batches
 from shardwire.client.staging import Stager
-from shardwire.errors import InvalidRequestError, ShardwireError
+from shardwire.encoding import encode_batch, gather_blocks, get_logical_bytes
+from shardwire.errors import InsufficientMemoryError, InvalidRequestError, ShardwireError
 from shardwire.limits import validate_name
 from shardwire.schema import deserialize_schema, serialize_schema
 
@@ -66,6 +67,15 @@ def write_array(
     session: Session, name: str, data: Any, mode: WriteMode, replicas: int | None
 ) -> None:
     source = open_source(data)
+    if mode == "append" and (rows := _encode_inline_rows(source.batches)):
+        schema = serialize_schema(source.schema)
+        request = messages.AppendRowsRequest(
+            name, session.open_intent(name), schema, replicas, rows
+        )
+        # A staged write waits for memory to be freed.
+        with suppress(InsufficientMemoryError):
+            session.commit_intent(messages.APPEND_ROWS, request)
+            return
     with OpenWrite(session, name, source.schema, mode, replicas) as write:
         stager = write.stager
         batches = _buffer_short_stream(source.batches)
@@ -78,6 +88,23 @@ def write_array(
         else:
             shards = stager.stage_stream(batches, max(STREAM_BUFFER_BYTES, source.estimated_bytes))
         write.commit(shards)
+
+
+def _encode_inline_rows(batches: Iterable[pa.RecordBatch]) -> messages.InlineRows | None:
+    """Return None unless the rows are in memory and fit in one control request."""
+    if not isinstance(batches, list):
+        return None
+    row_count = sum(batch.num_rows for batch in batches)
+    if not 1 <= row_count <= messages.MAX_INLINE_ROWS:
+        return None
+    if measure_batches(batches) > messages.MAX_INLINE_BYTES:
+        return None
+    pieces = [encode_batch(batch) for batch in batches if batch.num_rows]
+    blocks = gather_blocks([(piece, None) for piece in pieces]) if len(pieces) > 1 else pieces[0]
+    logical_bytes = sum(map(get_logical_bytes, blocks))
+    if max(logical_bytes, sum(map(len, blocks))) > messages.MAX_INLINE_BYTES:
+        return None
+    return messages.InlineRows(row_count, logical_bytes, [block.tobytes() for block in blocks])
 
 
 def _buffer_short_stream(batches: Iterable[pa.RecordBatch]) -> Iterable[pa.RecordBatch]:

@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from shardwire.errors import NodeUnreachableError
 from shardwire.model import NodeAddress
+from shardwire.rpc.suspects import Suspects
 
 
 class Member(Struct, frozen=True, gc=False):
@@ -39,6 +40,9 @@ class MemberView(ABC):
     def list_members(self) -> list[Member]:
         return list(self._get_members().values())
 
+    def get_view_revision(self) -> int:
+        return max((member.revision for member in self._get_members().values()), default=0)
+
     def get_member(self, node: int) -> Member | None:
         return self._get_members().get(node)
 
@@ -50,3 +54,15 @@ class MemberView(ABC):
     def is_alive(self, node: int) -> bool:
         member = self.get_member(node)
         return member is not None and member.is_alive
+
+    def is_responsive(self, node: int, suspects: Suspects) -> bool:
+        """A failure of this process's own calls is known before the membership shows it."""
+        member = self.get_member(node)
+        return member is not None and member.is_alive and member.address not in suspects
+
+    def list_unresponsive_nodes(self, suspects: Suspects) -> set[int]:
+        members = self._get_members().items()
+        dead_nodes = {node for node, member in members if not member.is_alive}
+        if not suspects:
+            return dead_nodes
+        return dead_nodes | {node for node, member in members if member.address in suspects}

@@ -36,10 +36,19 @@ class ProbeRequest(Struct, frozen=True):
 
 
 class UsageRequest(Struct, frozen=True):
-    # The callee refreshes its view if that is older.
-    membership_revision: int
-    # Further nodes that the callee asks on the caller's behalf.
-    relayed: list[NodeAddress]
+    # A node refreshes its view of the members if that is older.
+    view_revision: int
+    # The nodes whose workers the callee asks.
+    addresses: list[NodeAddress]
+
+
+class WorkerReport(Struct, frozen=True):
+    usage: NodeUsage
+    view_revision: int
+
+
+class RefreshRequest(Struct, frozen=True):
+    checks_store: bool
 
 
 class UsageReport(Struct, frozen=True):
@@ -86,5 +95,6 @@ REMOVE_NODE = Endpoint("cluster.remove_node", NodeRequest, Empty, Access.USER)
 PING = Endpoint("cluster.ping", Empty, Empty, Access.NODE)
 PROBE_NODE = Endpoint("cluster.probe_node", ProbeRequest, Empty, Access.NODE)
 COLLECT_USAGE = Endpoint("cluster.collect_usage", UsageRequest, UsageReport, Access.NODE)
-GET_WORKER_USAGE = Endpoint("cluster.get_worker_usage", Empty, NodeUsage, Access.NODE)
+GET_WORKER_USAGE = Endpoint("cluster.get_worker_usage", Empty, WorkerReport, Access.NODE)
+REFRESH_NODE = Endpoint("cluster.refresh_node", RefreshRequest, Empty, Access.NODE)
 SAVE_CHECKPOINT = Endpoint("cluster.save_checkpoint", Empty, SavedCheckpoint, Access.NODE)

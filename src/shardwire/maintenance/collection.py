@@ -2,31 +2,33 @@
 
 The store is listed before the catalog is read. An object in that listing was written under an
 intent that the snapshot shows as open, committed or aborted, so none is freed too early.
+
+A pass on every node after every small change would cost more than the changes. A node runs one
+when a transaction announces much garbage, when the catalog becomes quiet, when its store grows,
+and otherwise every few seconds.
 """
 
 import asyncio
 import logging
-import math
 import random
 import time
-from collections.abc import Iterable
 from contextlib import suppress
 from functools import cache
 
-from msgspec.structs import replace
-
-from shardwire.arrays.records import RETIREMENT_GRACE_SECONDS
+from shardwire.arrays.expiry import RETIREMENT_DELAY_SECONDS
+from shardwire.arrays.records import GARBAGE_KEY, RETIREMENT_GRACE_SECONDS
+from shardwire.catalog.backend import KeyRange
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
 from shardwire.maintenance.messages import (
     COLLECT,
     GET_STORE_STATE,
-    HINT_COLLECTION,
+    WAIT_FOR_STORE,
     CollectRequest,
     PinnedSelection,
     Reference,
     StoreState,
-    StoreStateRequest,
+    StoreWaitRequest,
 )
 from shardwire.maintenance.snapshot import CatalogSnapshot, VersionRecord, get_snapshot_reader
 from shardwire.model import Shard
@@ -38,18 +40,19 @@ logger = logging.getLogger(__name__)
 MAX_REVISION_AGE = 1.2
 _INTERVAL_SECONDS = 1.0
 _MIN_INTERVAL_SECONDS = 0.1
+_MAX_INTERVAL_SECONDS = 10.0
 _WORKER_TIMEOUT = 120.0
-_HINT_TIMEOUT = 2.0
-_FIRST_PASS_TIMEOUT = 0.5
+_PASS_TIMEOUT = 0.5
 
 
 class CollectionLoop:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
         self._interval_scale = context.config.poll_interval_scale
-        self._last_state: StoreState | None = None
+        # The revisions of the catalog and of GARBAGE_KEY at the latest poll.
+        self._polled_revision = self._announced_revision = 0
         self._hint = asyncio.Event()
-        self._first_pass = asyncio.Event()
+        self._pass_completed = asyncio.Event()
         self._missing_bytes: int | None = None
         # The last request that left the worker nothing to do, and the catalog state behind it.
         self._completed_request: CollectRequest | None = None
@@ -57,26 +60,54 @@ class CollectionLoop:
         self._local_shards: dict[VersionRecord, tuple[Shard, ...]] = {}
         # When this node first saw each retired version held by transfers alone.
         self._transfer_only_times: dict[str, float] = {}
+        self._awaits_pruning = False
+        # The intents that were open when the worker started may commit copies that it has lost.
+        self._process_id: str | None = None
+        self._inherited_intents: frozenset[str] = frozenset()
 
-    def schedule_pass(self) -> None:
+    async def poll_catalog(self) -> None:
+        snapshot = await self._context.catalog.read([KeyRange(GARBAGE_KEY)])
+        announced_revision = max((entry.revision for entry in snapshot.ranges[0]), default=0)
+        if announced_revision != self._announced_revision:
+            # The first pass finds the garbage, which retired versions protect until the second.
+            self._hint.set()
+            asyncio.get_running_loop().call_later(RETIREMENT_DELAY_SECONDS, self._hint.set)
+        elif self._completed_revision < snapshot.revision == self._polled_revision:
+            self._hint.set()
+        self._polled_revision, self._announced_revision = snapshot.revision, announced_revision
+
+    async def watch_store(self) -> None:
+        rpc, address = self._context.rpc, self._context.config.address
+        while True:
+            seconds = _MAX_INTERVAL_SECONDS * self._interval_scale * random.uniform(0.5, 1.0)
+            request, timeout = StoreWaitRequest(seconds), seconds + _WORKER_TIMEOUT
+            try:
+                await rpc.call_data(address, WAIT_FOR_STORE, request, timeout=timeout)
+            except ShardwireError:
+                await asyncio.sleep(_INTERVAL_SECONDS)
+            self._hint.set()
+
+    async def wait_for_pass(self) -> None:
+        """Have the worker compare its store with the catalog, unless that takes long."""
+        self._pass_completed.clear()
         self._hint.set()
+        await self.get_missing_bytes()
 
     async def get_missing_bytes(self) -> int | None:
         with suppress(TimeoutError):
-            async with asyncio.timeout(_FIRST_PASS_TIMEOUT):
-                await self._first_pass.wait()
+            async with asyncio.timeout(_PASS_TIMEOUT):
+                await self._pass_completed.wait()
         return self._missing_bytes
 
     async def run_forever(self) -> None:
         is_failing = False
         while True:
-            is_hinted = self._hint.is_set()
             self._hint.clear()
             try:
-                await self._run_pass(is_hinted)
+                await self._run_pass()
                 is_failing = False
             except Exception as error:
-                if not is_failing and self._first_pass.is_set():
+                if not is_failing and self._pass_completed.is_set():
                     is_unexpected = not isinstance(error, ShardwireError)
                     logger.warning("collection is suspended: %s", error, exc_info=is_unexpected)
                 is_failing = True
@@ -84,48 +115,41 @@ class CollectionLoop:
             await asyncio.sleep(_MIN_INTERVAL_SECONDS)
             interval = _INTERVAL_SECONDS * self._interval_scale * random.uniform(0.7, 1.0)
             with suppress(TimeoutError):
-                async with asyncio.timeout(interval):
+                async with asyncio.timeout(interval if self._has_pending_work() else None):
                     await self._hint.wait()
 
-    async def _run_pass(self, is_hinted: bool) -> None:
+    def _has_pending_work(self) -> bool:
+        return (
+            self._completed_request is None or self._awaits_pruning or bool(self._inherited_intents)
+        )
+
+    async def _run_pass(self) -> None:
         catalog, rpc = self._context.catalog, self._context.rpc
         address = self._context.config.address
         completed = self._completed_request
-        known_state = completed.state if completed and not self._missing_bytes else None
-        state = await rpc.call_data(
-            address, GET_STORE_STATE, StoreStateRequest(known_state), timeout=_WORKER_TIMEOUT
-        )
-        previous_state, self._last_state = self._last_state, state
-        if completed and not self._transfer_only_times:
-            # New objects alone need no pass until they stop arriving.
-            is_growing = (
-                not is_hinted
-                and state != previous_state
-                and replace(completed.state, sequence=state.sequence) == state
-            )
-            if is_growing or state == completed.state:
-                is_urgent = is_hinted or bool(completed.expiring_versions)
-                max_age = 0 if is_urgent else MAX_REVISION_AGE * self._interval_scale
-                # A change that this node has already seen makes a fresh revision unnecessary.
-                if (
-                    await catalog.get_revision(max_age=math.inf) <= self._completed_revision
-                    and await catalog.get_revision(max_age=max_age) <= self._completed_revision
-                ):
-                    return
+        state = await rpc.call_data(address, GET_STORE_STATE, Empty(), timeout=_WORKER_TIMEOUT)
+        if completed and state == completed.state and not self._awaits_pruning:
+            max_age = 0 if completed.expiring_versions else MAX_REVISION_AGE * self._interval_scale
+            if await catalog.get_revision(max_age) <= self._completed_revision:
+                return
         snapshot = await get_snapshot_reader(catalog).read_snapshot()
         self._completed_revision = snapshot.revision
+        if state.process_id != self._process_id:
+            self._process_id, self._inherited_intents = state.process_id, snapshot.open_intents
+        self._inherited_intents &= snapshot.open_intents
         request = self._build_request(state, snapshot)
         if request != completed:
             response = await rpc.call_data(address, COLLECT, request, timeout=_WORKER_TIMEOUT)
             self._completed_request = request if response.is_complete else None
             self._missing_bytes = response.missing_bytes
-            self._first_pass.set()
+            self._pass_completed.set()
 
     def _build_request(self, state: StoreState, snapshot: CatalogSnapshot) -> CollectRequest:
         self._local_shards = {
             record: self._get_local_shards(record) for record in snapshot.records.values()
         }
         selections = self._list_pinned_selections(snapshot)
+        self._awaits_pruning = len(selections) < len(self._transfer_only_times)
         return CollectRequest(
             state=state,
             open_intents=snapshot.open_intents,
@@ -183,15 +207,3 @@ async def get_missing_bytes(context: ControlContext) -> int | None:
     not verified its other copies since it found a corrupt one.
     """
     return await get_collection_loop(context).get_missing_bytes()
-
-
-def request_collection(context: ControlContext, nodes: Iterable[int]) -> None:
-    """Ask `nodes` to collect now rather than at their next pass. Does not wait."""
-
-    async def send_hint(node: int) -> None:
-        with suppress(ShardwireError):
-            address = context.membership.get_address(node)
-            await context.rpc.call_control(address, HINT_COLLECTION, Empty(), timeout=_HINT_TIMEOUT)
-
-    for node in set(nodes):
-        context.start_task(send_hint(node))

@@ -23,9 +23,8 @@ class StoreState(Struct, frozen=True):
     corrupt_count: int
 
 
-class StoreStateRequest(Struct, frozen=True):
-    # The reply is delayed while the store is empty and in this state.
-    known_state: StoreState | None
+class StoreWaitRequest(Struct, frozen=True):
+    timeout: float
 
 
 class PinnedSelection(Struct, frozen=True):
@@ -110,9 +109,8 @@ class RelocateResponse(Struct, frozen=True):
     shard: Shard | None
 
 
-HINT_COLLECTION = Endpoint("maintenance.hint_collection", Empty, Empty, Access.NODE)
-
-GET_STORE_STATE = Endpoint("maintenance.get_state", StoreStateRequest, StoreState, Access.NODE)
+WAIT_FOR_STORE = Endpoint("maintenance.wait_for_store", StoreWaitRequest, Empty, Access.NODE)
+GET_STORE_STATE = Endpoint("maintenance.get_state", Empty, StoreState, Access.NODE)
 COLLECT = Endpoint("maintenance.collect", CollectRequest, CollectResponse, Access.NODE)
 READ_OBJECT = Endpoint("maintenance.read_object", ReadObjectRequest, ObjectHeader, Access.NODE)
 COPY_OBJECTS = Endpoint("maintenance.copy_objects", CopyRequest, CopyResponse, Access.NODE)

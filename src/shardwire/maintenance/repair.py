@@ -8,7 +8,7 @@ from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, NodeUnreachableError
 from shardwire.maintenance.health import estimate_absent_bytes, get_holders, needs_repair
 from shardwire.maintenance.messages import JOB_POLL_TIMEOUT, RELOCATE_SHARD, RelocateRequest
-from shardwire.maintenance.snapshot import get_snapshot_reader
+from shardwire.maintenance.snapshot import CatalogSnapshot
 from shardwire.model import Shard, Version
 
 _MAX_CONCURRENT_SHARDS = 64
@@ -82,14 +82,13 @@ async def _run_relocation(context: ControlContext, request: RelocateRequest) -> 
     raise DataUnavailableError(f"the shard of node {shard.node} is unreachable: {cause}")
 
 
-async def measure_under_replicated_bytes(
-    context: ControlContext, missing_bytes: Mapping[int, int]
+def measure_under_replicated_bytes(
+    snapshot: CatalogSnapshot, missing_bytes: Mapping[int, int]
 ) -> int:
     """Estimate the size of the copies that current and pinned versions lack.
 
     `missing_bytes` has an entry for each reachable node: the size of the copies that it lost.
     """
-    snapshot = await get_snapshot_reader(context.catalog).read_snapshot()
     live_nodes = frozenset(missing_bytes)
     return sum(missing_bytes.values()) + sum(
         estimate_absent_bytes(shard, record.version.replicas, live_nodes)

@@ -28,6 +28,7 @@ logger = logging.getLogger(__name__)
 
 # A node that restarts within this time keeps its copies, and nothing is moved.
 REPAIR_DELAY_SECONDS = 10.0
+_AUDIT_INTERVAL_SECONDS = 5.0
 _INTENT_TTL_SECONDS = 15.0
 _RENEWAL_INTERVAL_SECONDS = 2.0
 _MAX_RETRY_SECONDS = 30.0
@@ -74,6 +75,7 @@ class RepairLoop:
         # When this node first saw each dead member, by node ID and record revision.
         self._failure_times: dict[tuple[int, int], float] = {}
         self._healthy_state: tuple[int, frozenset[int]] | None = None
+        self._audit_time = 0.0
         self._slots = asyncio.Semaphore(_MAX_CONCURRENT_ARRAYS)
         self._tasks: dict[str, asyncio.Task[None]] = {}
         # The next attempt's time and the current delay, by array. Membership changes reset them.
@@ -83,7 +85,19 @@ class RepairLoop:
     async def start_repairs(self) -> None:
         usable_nodes = self._list_usable_nodes()
         if not self._context.membership.is_leader():
+            await self._context.membership.wait_for_change()
             return
+        # While every member is usable, writers make all their copies themselves.
+        is_complete = len(usable_nodes) == len(self._context.membership.list_members())
+        is_unchanged = self._retry_state == (self._context.membership.revision, usable_nodes)
+        if (
+            self._healthy_state
+            and is_complete
+            and is_unchanged
+            and time.monotonic() < self._audit_time
+        ):
+            return
+        self._audit_time = time.monotonic() + _AUDIT_INTERVAL_SECONDS
         max_age = MAX_REVISION_AGE * self._context.config.poll_interval_scale
         revision = await self._context.catalog.get_revision(max_age=max_age)
         if self._healthy_state == (revision, usable_nodes):

@@ -1,6 +1,7 @@
 """Registers manifests, collection and repair in the worker process."""
 
 import threading
+import time
 from functools import partial
 
 from shardwire.arrays.manifests import read_manifest, register_manifest_endpoints
@@ -13,9 +14,13 @@ from shardwire.maintenance.relocation import relocate_shard
 from shardwire.maintenance.restoration import Restorer, Scrubber
 from shardwire.model import Shard
 from shardwire.rpc.data_server import DataCall
+from shardwire.rpc.endpoint import Empty
 
-# An empty node has nothing to free, so it rarely reads the catalog.
-_EMPTY_STORE_WAIT_SECONDS = 10.0
+_CHECK_INTERVAL_SECONDS = 1.0
+# Changes leave their garbage on the nodes that store their results. So a store is collected early
+# once it has grown by this size, or by this share of its free memory.
+_MAX_GROWTH_BYTES = 64 << 20
+_MAX_GROWTH_SHARE = 1 / 64
 
 
 def register_worker(context: WorkerContext) -> None:
@@ -27,10 +32,17 @@ def register_worker(context: WorkerContext) -> None:
     copy_jobs = JobTable(copier.copy_objects)
     relocation_jobs = JobTable[messages.RelocateRequest, Shard](partial(relocate_shard, context))
 
-    def get_store_state(request: messages.StoreStateRequest, call: DataCall) -> messages.StoreState:
-        if request.known_state == collector.get_state():
-            context.store.wait_for_contents(_EMPTY_STORE_WAIT_SECONDS)
-        return collector.get_state()
+    def wait_for_store(request: messages.StoreWaitRequest, call: DataCall) -> Empty:
+        """Return once the store has grown or has found a corrupt copy, or after the timeout."""
+        store, deadline = context.store, time.monotonic() + request.timeout
+        usage = store.get_usage()
+        free_bytes = max(0, usage.budget_bytes - usage.used_bytes - usage.reserved_bytes)
+        max_bytes = usage.used_bytes + min(_MAX_GROWTH_BYTES, _MAX_GROWTH_SHARE * free_bytes)
+        while time.monotonic() < deadline and store.get_usage().used_bytes <= max_bytes:
+            time.sleep(_CHECK_INTERVAL_SECONDS)
+            if store.list_corrupt_ids():
+                break
+        return Empty()
 
     def collect_garbage(
         request: messages.CollectRequest, call: DataCall
@@ -45,9 +57,9 @@ def register_worker(context: WorkerContext) -> None:
             scrubber.report_corruption()
             is_unverified = True
         restorer.set_missing_copies(result.missing_copies)
-        if is_unverified:
-            return messages.CollectResponse(is_complete=False, missing_bytes=None)
-        return messages.CollectResponse(result.is_complete, result.missing_bytes)
+        context.missing_bytes = None if is_unverified else result.missing_bytes
+        is_complete = result.is_complete and not is_unverified
+        return messages.CollectResponse(is_complete, context.missing_bytes)
 
     def poll_copy(request: messages.CopyRequest, call: DataCall) -> messages.CopyResponse:
         return messages.CopyResponse(copy_jobs.poll_job(request))
@@ -58,7 +70,8 @@ def register_worker(context: WorkerContext) -> None:
         return messages.RelocateResponse(relocation_jobs.poll_job(request))
 
     register_manifest_endpoints(context)
-    context.server.register(messages.GET_STORE_STATE, get_store_state)
+    context.server.register(messages.GET_STORE_STATE, lambda request, call: collector.get_state())
+    context.server.register(messages.WAIT_FOR_STORE, wait_for_store)
     context.server.register(messages.COLLECT, collect_garbage)
     context.server.register(messages.READ_OBJECT, copier.send_object)
     context.server.register(messages.COPY_OBJECTS, poll_copy)

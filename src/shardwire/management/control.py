@@ -1,13 +1,15 @@
 """Registers the cluster's endpoints and background tasks in the control process."""
 
+import asyncio
 import random
 from functools import partial
 
-from shardwire.arrays.expiry import RecordExpiry
+from shardwire.arrays.expiry import EXPIRY_INTERVAL_SECONDS, RecordExpiry
 from shardwire.catalog.checkpoint import save_checkpoint
 from shardwire.cluster import messages
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
+from shardwire.maintenance.collection import get_collection_loop
 from shardwire.management.checkpoints import (
     CHECKPOINT_INTERVAL_SECONDS,
     TRUNCATION_INTERVAL_SECONDS,
@@ -16,12 +18,11 @@ from shardwire.management.checkpoints import (
 from shardwire.management.decommission import drain_node, remove_node
 from shardwire.management.failure_detector import PROBE_INTERVAL_SECONDS, FailureDetector
 from shardwire.management.recovery import GET_BACKUP, RESTORE_CATALOG, CatalogRecovery
-from shardwire.management.status import collect_status, report_usage
+from shardwire.management.status import collect_status, refresh_node, report_usage
 from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.rpc.protocol import LIST_ADDRESSES, AddressList
 
 _REFRESH_INTERVAL_SECONDS = 1.0
-_EXPIRY_INTERVAL_SECONDS = 0.25
 _MAX_LISTED_ADDRESS_COUNT = 32
 
 
@@ -29,6 +30,7 @@ def register_control(context: ControlContext) -> None:
     server = context.server
     server.register(messages.GET_STATUS, lambda request, _: collect_status(context))
     server.register(messages.COLLECT_USAGE, lambda request, _: report_usage(context, request))
+    server.register(messages.REFRESH_NODE, lambda request, _: refresh_node(context, request))
     server.register(messages.DRAIN_NODE, partial(drain_node, context))
     server.register(messages.REMOVE_NODE, partial(remove_node, context))
     server.register(LIST_ADDRESSES, lambda request, _: _list_addresses(context))
@@ -51,6 +53,12 @@ def _start_failure_detection(context: ControlContext) -> None:
     async def answer_ping(request: Empty, caller: Caller) -> Empty:
         return request
 
+    async def poll_catalog() -> None:
+        # Concurrent reads share one request.
+        await asyncio.gather(
+            detector.maintain_registration(), get_collection_loop(context).poll_catalog()
+        )
+
     detector = FailureDetector(context)
     context.server.register(messages.PING, answer_ping)
     context.server.register(
@@ -58,9 +66,7 @@ def _start_failure_detection(context: ControlContext) -> None:
     )
     scale = context.config.poll_interval_scale
     context.start_task(run_periodically(detector.probe_successors, scale * PROBE_INTERVAL_SECONDS))
-    context.start_task(
-        run_periodically(detector.maintain_registration, scale * _REFRESH_INTERVAL_SECONDS)
-    )
+    context.start_task(run_periodically(poll_catalog, scale * _REFRESH_INTERVAL_SECONDS))
 
 
 def _start_expiry(context: ControlContext) -> None:
@@ -72,8 +78,9 @@ def _start_expiry(context: ControlContext) -> None:
             await expiry.expire_tombstones()
         else:
             expiry.reset_ages()
+            await context.membership.wait_for_change()
 
-    context.start_task(run_periodically(expire_records, _EXPIRY_INTERVAL_SECONDS))
+    context.start_task(run_periodically(expire_records, EXPIRY_INTERVAL_SECONDS))
 
 
 def _start_checkpoints(context: ControlContext) -> None:

@@ -1,25 +1,35 @@
-"""The cluster status, collected from the nodes on demand so that it is never stale."""
+"""The cluster status, collected from the nodes on demand so that it is never stale.
+
+Each worker is asked by the same relay whichever node takes the request, so a large cluster's status
+needs few new connections.
+"""
 
 import asyncio
+import math
 import time
+from collections import defaultdict
 from collections.abc import Sequence
+from contextlib import suppress
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 
-from shardwire.arrays.pins import PIN_PREFIX
 from shardwire.cluster.messages import (
     COLLECT_USAGE,
     GET_WORKER_USAGE,
+    REFRESH_NODE,
     ClusterStatus,
     NodeStatus,
     NodeUsage,
+    RefreshRequest,
     UsageReport,
     UsageRequest,
+    WorkerReport,
 )
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
-from shardwire.maintenance.collection import get_missing_bytes
+from shardwire.maintenance.collection import get_collection_loop
 from shardwire.maintenance.repair import measure_under_replicated_bytes
+from shardwire.maintenance.snapshot import get_snapshot_reader
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Empty
 
@@ -29,20 +39,18 @@ _CALL_TIMEOUT_SECONDS = 10.0
 _STRAGGLER_FACTOR = 2
 _MIN_WAIT_SECONDS = 0.7
 _MIN_RELAY_WAIT_SECONDS = 0.3
-# Larger clusters are asked through relays, which bounds the connections of each node.
-_MAX_FAN_OUT = 32
+_NODES_PER_RELAY = 12
+_MAX_RELAY_COUNT = 32
 
 _Usage = dict[int, NodeUsage]
 
 
 async def collect_status(context: ControlContext) -> ClusterStatus:
-    await context.membership.refresh()
-    members = context.membership.list_members()
-    addresses = [member.address for member in members if member.is_alive]
-    usage, pins = await asyncio.gather(
-        _collect_usage(context, addresses),
-        context.catalog.list_prefix(PIN_PREFIX, keys_only=True),
+    _, snapshot = await asyncio.gather(
+        context.membership.refresh(), get_snapshot_reader(context.catalog).read_snapshot()
     )
+    members = context.membership.list_members()
+    usage = await _collect_usage(context, [member.address for member in members if member.is_alive])
     # A node that has not checked its store may have restarted empty, so it counts as absent.
     missing_bytes = {
         node: node_usage.missing_bytes
@@ -63,63 +71,83 @@ async def collect_status(context: ControlContext) -> ClusterStatus:
     return ClusterStatus(
         cluster=context.config.cluster,
         nodes=nodes,
-        pin_count=len(pins),
-        under_replicated_bytes=await measure_under_replicated_bytes(context, missing_bytes),
+        pin_count=sum(map(len, snapshot.pins.values())),
+        under_replicated_bytes=measure_under_replicated_bytes(snapshot, missing_bytes),
     )
 
 
 async def report_usage(context: ControlContext, request: UsageRequest) -> UsageReport:
-    if context.membership.revision < request.membership_revision:
-        await context.membership.refresh()
-
-    async def fetch_local_usage() -> _Usage:
-        missing_bytes, usage = await asyncio.gather(
-            get_missing_bytes(context), fetch_worker_usage(context, _CALL_TIMEOUT_SECONDS)
-        )
-        return {context.config.node: replace(usage, missing_bytes=missing_bytes)} if usage else {}
-
-    calls = [context.start_task(fetch_local_usage()), *_start_calls(context, request.relayed)]
+    calls = _start_worker_calls(context, request)
     return UsageReport(await _wait_for_calls(calls, _MIN_RELAY_WAIT_SECONDS))
+
+
+async def refresh_node(context: ControlContext, request: RefreshRequest) -> Empty:
+    await context.membership.refresh()
+    if request.checks_store:
+        await get_collection_loop(context).wait_for_pass()
+    return Empty()
 
 
 async def fetch_worker_usage(context: ControlContext, timeout: float) -> NodeUsage | None:
     """Return this node's memory usage, or None if its worker does not answer."""
-    address = context.config.address
-    try:
-        return await context.rpc.call_data(address, GET_WORKER_USAGE, Empty(), timeout=timeout)
-    except DataUnavailableError:
-        return None
+    with suppress(DataUnavailableError):
+        return (await _fetch_report(context, context.config.address, timeout)).usage
+    return None
+
+
+async def _fetch_report(
+    context: ControlContext, address: NodeAddress, timeout: float = _CALL_TIMEOUT_SECONDS
+) -> WorkerReport:
+    return await context.rpc.call_data(address, GET_WORKER_USAGE, Empty(), timeout=timeout)
 
 
 async def _collect_usage(context: ControlContext, addresses: Sequence[NodeAddress]) -> _Usage:
-    # This node is asked directly, so that one answer arrives even if all relays are silent.
-    others = [address for address in addresses if address.node != context.config.node]
-    calls = _start_calls(context, [context.config.address]) + _start_calls(context, others)
-    usage = await _wait_for_calls(calls, _MIN_WAIT_SECONDS)
-    # A silent relay must not make its whole group look dead.
-    for address in others:
-        if address.node not in usage:
-            calls += _start_calls(context, [address])
-    return await _wait_for_calls(calls, _MIN_WAIT_SECONDS)
+    view_revision = context.membership.get_view_revision()
+    member_count = len(context.membership.list_members())
+    relay_count = min(math.ceil(member_count / _NODES_PER_RELAY), _MAX_RELAY_COUNT)
+    groups = defaultdict(list)
+    for address in addresses:
+        groups[address.node % relay_count].append(address)
 
-
-def _start_calls(
-    context: ControlContext, addresses: Sequence[NodeAddress]
-) -> list[asyncio.Task[_Usage]]:
-    async def call_relay(relay: NodeAddress, *relayed: NodeAddress) -> _Usage:
-        request = UsageRequest(context.membership.revision, list(relayed))
+    async def call_relay(group: list[NodeAddress]) -> _Usage:
+        request = UsageRequest(view_revision, group)
         try:
             report = await context.rpc.call_control(
-                relay, COLLECT_USAGE, request, timeout=_CALL_TIMEOUT_SECONDS
+                group[0], COLLECT_USAGE, request, timeout=_CALL_TIMEOUT_SECONDS
             )
         except DataUnavailableError:
             return {}
         return report.nodes
 
-    return [
-        context.start_task(call_relay(*addresses[start::_MAX_FAN_OUT]))
-        for start in range(min(len(addresses), _MAX_FAN_OUT))
-    ]
+    calls = [context.start_task(call_relay(group)) for group in groups.values()]
+    # This node is asked directly, so that one answer arrives even if all relays are silent.
+    calls += _start_worker_calls(context, UsageRequest(view_revision, [context.config.address]))
+    usage = await _wait_for_calls(calls, _MIN_WAIT_SECONDS)
+    # A silent relay must not make its whole group look dead.
+    if silent := [address for address in addresses if address.node not in usage]:
+        calls += _start_worker_calls(context, UsageRequest(view_revision, silent))
+        usage = await _wait_for_calls(calls, _MIN_WAIT_SECONDS)
+    return usage
+
+
+def _start_worker_calls(
+    context: ControlContext, request: UsageRequest
+) -> list[asyncio.Task[_Usage]]:
+    async def fetch_usage(address: NodeAddress) -> _Usage:
+        try:
+            report = await _fetch_report(context, address)
+        except DataUnavailableError:
+            return {}
+        refresh = RefreshRequest(checks_store=report.usage.missing_bytes is None)
+        if refresh.checks_store or report.view_revision < request.view_revision:
+            with suppress(DataUnavailableError):
+                await context.rpc.call_control(
+                    address, REFRESH_NODE, refresh, timeout=_CALL_TIMEOUT_SECONDS
+                )
+                report = await _fetch_report(context, address)
+        return {address.node: report.usage}
+
+    return [context.start_task(fetch_usage(address)) for address in request.addresses]
 
 
 async def _wait_for_calls(calls: Sequence[asyncio.Task[_Usage]], min_seconds: float) -> _Usage:

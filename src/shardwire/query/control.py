@@ -2,15 +2,16 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 
 from shardwire.arrays import records
 from shardwire.arrays.access import authorize_array, load_current_version
 from shardwire.arrays.assembly import verify_staged_shards
-from shardwire.arrays.commit import Change, commit_change
-from shardwire.arrays.messages import LEASE_RENEWAL_SECONDS, LEASE_TTL_SECONDS, Receipt, WriteTicket
-from shardwire.arrays.mutations import register_mutation
+from shardwire.arrays.commit_queue import Change, CommitConflictError, get_commit_queue
+from shardwire.arrays.messages import LEASE_RENEWAL_SECONDS, LEASE_TTL_SECONDS, Receipt
+from shardwire.arrays.mutations import build_node_ticket, register_mutation
 from shardwire.arrays.pins import acquire_pin, release_pin
 from shardwire.context import ControlContext
 from shardwire.errors import (
@@ -32,15 +33,17 @@ _PIN_DELAY_SECONDS = records.RETIREMENT_GRACE_SECONDS / 4
 _WORKER_MARGIN_SECONDS = 0.5
 # Parsing this many characters takes about a millisecond.
 _MAX_INLINE_PARSE_LENGTH = 400
+# A slow scan blocks the array's other writers only after it has lost this many races.
+_SLOW_SCAN_SECONDS = 0.1
+_MAX_CONCURRENT_SCAN_COUNT = 3
+# Copies that were sealed this recently need no check: a commit itself can take as long.
+_MAX_UNCHECKED_AGE_SECONDS = 1.0
 
 
 async def _run_query(
     context: ControlContext, request: messages.QueryRequest, caller: Caller
 ) -> messages.ResultReference:
-    if len(request.sql) <= _MAX_INLINE_PARSE_LENGTH:
-        select = parse_select(request.sql)
-    else:
-        select = await asyncio.to_thread(parse_select, request.sql)
+    select = await _run_parser(partial(parse_select, request.sql), len(request.sql))
     array = get_array_name(select)
     await authorize_array(context, caller, "read", array)
     version = await load_current_version(context, caller, array)
@@ -55,41 +58,76 @@ async def _run_mutation(
     if is_delete != (request.mutation.assignments is None):
         raise InvalidRequestError("an update needs assignments, and a delete takes none")
 
-    async def scan_for_change(version: Version) -> Change:
-        ticket = WriteTicket(
-            intent_id=request.intent_id,
-            holder=context.config.cluster,
-            array=request.array,
-            mode="append",
-            schema=version.schema,
-            replicas=version.replicas,
+    change = _MutationChange(context, request)
+    return await get_commit_queue(context).commit_change(
+        request, change.build_change, change.prepare_change
+    )
+
+
+class _MutationChange:
+    """Scans before it enters the commit queue, and again if a writer changes the same shards."""
+
+    def __init__(self, context: ControlContext, request: messages.MutateRequest) -> None:
+        self._context = context
+        self._request = request
+        self._latest_scan: tuple[Version, Change] | None = None
+        self._scan_count = 0
+        self._may_block_queue = False
+
+    async def prepare_change(self, version: Version) -> None:
+        if not self._may_block_queue and await self._rebase_change(version) is None:
+            await self._scan_for_change(version)
+
+    async def build_change(self, version: Version, _: Sequence[messages.MutateRequest]) -> Change:
+        if change := await self._rebase_change(version):
+            return change
+        if not self._may_block_queue:
+            raise CommitConflictError
+        return await self._scan_for_change(version)
+
+    async def _rebase_change(self, version: Version) -> Change | None:
+        if self._latest_scan is None:
+            return None
+        scanned, change = self._latest_scan
+        if scanned.schema != version.schema:
+            return None
+        if scanned.shards == version.shards:
+            return change
+        mutation = self._request.mutation
+        text_length = len(mutation.where or "") + sum(
+            len(text) for _, text in mutation.assignments or ()
         )
+        plan = await _run_parser(partial(compile_mutation, mutation, version.schema), text_length)
+        shards = rebase_shards(scanned.shards, change.shards, version.shards, plan.filter)
+        return None if shards is None else Change(shards, change.row_counts)
+
+    async def _scan_for_change(self, version: Version) -> Change:
+        context, request, start_time = self._context, self._request, time.monotonic()
+        ticket = build_node_ticket(context, version, request.intent_id)
         job = messages.MutationJob(ticket, request.mutation)
         message = messages.RunMutationRequest(job, request.timeout, version)
         with _pin_if_slow(context, version, holder=ticket.holder):
             response = await _scan_version(
                 context, version, messages.RUN_MUTATION, message, request.timeout
             )
+        seconds = time.monotonic() - start_time
         staged = response.changed_shards
-        verified = await verify_staged_shards(context, ticket, list(staged.values()))
+        is_recent = seconds + response.reused_age_seconds < _MAX_UNCHECKED_AGE_SECONDS
+        verified = await verify_staged_shards(
+            context, ticket, list(staged.values()), checks_holders=not is_recent
+        )
         changed = dict(zip(staged, verified, strict=True))
         shards = tuple(changed.get(index, shard) for index, shard in enumerate(version.shards))
-        return Change(shards, response.row_count)
+        self._scan_count += 1
+        self._may_block_queue |= (
+            seconds < _SLOW_SCAN_SECONDS or self._scan_count >= _MAX_CONCURRENT_SCAN_COUNT
+        )
+        self._latest_scan = version, Change(shards, [response.row_count])
+        return self._latest_scan[1]
 
-    previous: tuple[Version, Change] | None = None
 
-    async def build_change(version: Version) -> Change:
-        nonlocal previous
-        if previous is not None and previous[0].schema == version.schema:
-            scanned, change = previous
-            plan = await asyncio.to_thread(compile_mutation, request.mutation, version.schema)
-            shards = rebase_shards(scanned.shards, change.shards, version.shards, plan.filter)
-            if shards is not None:
-                return Change(shards, change.row_count)
-        previous = version, await scan_for_change(version)
-        return previous[1]
-
-    return await commit_change(context, request, build_change)
+async def _run_parser(parse: Callable[[], Response], text_length: int) -> Response:
+    return parse() if text_length <= _MAX_INLINE_PARSE_LENGTH else await asyncio.to_thread(parse)
 
 
 async def _scan_version(

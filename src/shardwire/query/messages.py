@@ -66,6 +66,7 @@ class RunMutationResponse(Struct, frozen=True):
     # By index in the version.
     changed_shards: dict[int, StagedShard]
     row_count: int
+    reused_age_seconds: float
 
 
 class Task(Struct, frozen=True):
@@ -128,6 +129,8 @@ class MutationTaskResponse(TaskResponse, frozen=True):
     replacements: dict[int, list[Extent]]
     # The (node, store incarnation) pairs in which the new extents were sealed.
     incarnations: set[tuple[int, str]]
+    # The age at the task's start of the oldest new extent that an earlier attempt had sealed.
+    reused_age_seconds: float
 
 
 class DeriveExtentRequest(Struct, frozen=True):

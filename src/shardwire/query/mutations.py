@@ -1,6 +1,7 @@
 """A worker's two roles in an update or delete: rewriting its extents, and assembling shards."""
 
 import threading
+import time
 from collections import ChainMap, defaultdict
 from collections.abc import Mapping, MutableMapping, Sequence
 from dataclasses import dataclass
@@ -29,6 +30,7 @@ class _Rewrite:
     row_count: int
     extents: list[Extent]
     incarnations: set[tuple[int, str]]
+    start_time: float
 
 
 class MutationService:
@@ -65,13 +67,18 @@ class MutationService:
             for index, shard in enumerate(version.shards)
             if any(response.row_count for response in responses[shard])
         }
-        row_count = sum(response.row_count for group in responses.values() for response in group)
-        return messages.RunMutationResponse(changed_shards, row_count)
+        accepted = [response for group in responses.values() for response in group]
+        return messages.RunMutationResponse(
+            changed_shards,
+            sum(response.row_count for response in accepted),
+            max((response.reused_age_seconds for response in accepted), default=0.0),
+        )
 
     def mutate_shard(self, message: MutationTaskRequest, call: DataCall) -> MutationTaskResponse:
         job, task = message.job, message.task
         plan = compile_mutation(job.mutation, job.ticket.schema)
-        writer = ReplacementWriter(self._context, self._scatter.liveness, message)
+        writer = ReplacementWriter(self._context, message)
+        start_time = time.monotonic()
         rewrites: dict[int, _Rewrite] = {}
 
         def rewrite_match(match: Match) -> bool:
@@ -83,7 +90,7 @@ class MutationService:
                 extents, incarnations = (
                     writer.write_extents(match, blocks) if blocks else ([], set())
                 )
-                rewrite = _Rewrite(match.row_count, extents, incarnations)
+                rewrite = _Rewrite(match.row_count, extents, incarnations, start_time)
                 with self._lock:
                     self._rewrites[key] = rewrite
             rewrites[match.extent_index] = rewrite
@@ -93,10 +100,11 @@ class MutationService:
         row_count = sum(rewrite.row_count for rewrite in rewrites.values())
         replacements = {index: rewrite.extents for index, rewrite in rewrites.items()}
         incarnations = {pair for rewrite in rewrites.values() for pair in rewrite.incarnations}
+        age = max((start_time - rewrite.start_time for rewrite in rewrites.values()), default=0.0)
         if task.extent_indices is not None or report.missing:
-            return MutationTaskResponse(report, row_count, None, replacements, incarnations)
+            return MutationTaskResponse(report, row_count, None, replacements, incarnations, age)
         shard = self._replace_extents(job.ticket, task.shard, replacements)
-        return MutationTaskResponse(report, row_count, shard, {}, incarnations)
+        return MutationTaskResponse(report, row_count, shard, {}, incarnations, age)
 
     def _stage_shard(
         self, job: messages.MutationJob, shard: Shard, responses: Sequence[MutationTaskResponse]

@@ -5,7 +5,6 @@ from collections.abc import Mapping
 from itertools import accumulate, pairwise
 
 import numpy as np
-from msgspec.structs import replace
 
 from shardwire.arrays.layout import MAX_EXTENT_BYTES
 from shardwire.arrays.messages import ExtentProof
@@ -14,9 +13,8 @@ from shardwire.arrays.upload import Uploader
 from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
 from shardwire.encoding import Block, gather_blocks, get_logical_bytes, get_row_count
-from shardwire.errors import CorruptDataError, DataUnavailableError, NodeUnreachableError
+from shardwire.errors import CorruptDataError, DataUnavailableError
 from shardwire.model import Extent, generate_id
-from shardwire.query.liveness import Liveness
 from shardwire.query.messages import (
     DERIVE_EXTENT,
     DeriveExtentRequest,
@@ -33,11 +31,8 @@ _SPLIT_THRESHOLD_BYTES = 2 * MAX_EXTENT_BYTES
 
 
 class ReplacementWriter:
-    def __init__(
-        self, context: WorkerContext, liveness: Liveness, request: MutationTaskRequest
-    ) -> None:
+    def __init__(self, context: WorkerContext, request: MutationTaskRequest) -> None:
         self._context = context
-        self._liveness = liveness
         self._ticket = request.job.ticket
         self._task = request.task
 
@@ -70,7 +65,7 @@ class ReplacementWriter:
         writable = {
             member.node for member in context.directory.list_members() if is_writable(member)
         }
-        writable -= self._liveness.list_suspects()
+        writable -= context.directory.list_unresponsive_nodes(context.rpc.suspects)
         if len(base.holders) < self._ticket.replicas or not writable.issuperset(base.holders):
             return None
         blocks = list(changed_blocks.values())
@@ -90,9 +85,7 @@ class ReplacementWriter:
                     address, DERIVE_EXTENT, request, timeout=_DERIVE_TIMEOUT, payload=blocks
                 )
                 incarnations.add((node, response.incarnation))
-            except DataUnavailableError as error:
-                if isinstance(error, NodeUnreachableError):
-                    self._liveness.suspect_node(node)
+            except DataUnavailableError:
                 return None
         return incarnations
 
@@ -101,11 +94,7 @@ class ReplacementWriter:
     ) -> tuple[list[Extent], set[tuple[int, str]]]:
         """Store whole extents on any writable nodes, as a write does."""
         context, ticket, task = self._context, self._ticket, self._task
-        suspects = self._liveness.list_suspects()
-        members = [
-            replace(member, is_alive=member.node not in suspects)
-            for member in context.directory.list_members()
-        ]
+        members = context.directory.list_members()
         uploader = Uploader(
             context.rpc, members, context.signer.sign(ticket), ticket.replicas, task.timeout
         )

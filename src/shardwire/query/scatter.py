@@ -25,10 +25,10 @@ from shardwire.errors import (
 )
 from shardwire.expressions import Filter
 from shardwire.model import NodeAddress, Version, generate_id
-from shardwire.query.liveness import Liveness
 from shardwire.query.messages import (
     CANCEL_SCAN,
     MAX_TIMEOUT_SECONDS,
+    PROBE_WORKER,
     CancelScanRequest,
     RowSpan,
     Task,
@@ -37,7 +37,7 @@ from shardwire.query.messages import (
 from shardwire.query.statistics import ShardStatistics
 from shardwire.query.tasks import build_timeout_error
 from shardwire.rpc.async_client import AsyncClient
-from shardwire.rpc.endpoint import Endpoint, Request, Response
+from shardwire.rpc.endpoint import Empty, Endpoint, Request, Response
 from shardwire.rpc.node_credentials import NodeCredentials
 
 _FIRST_PROBE_DELAY = 0.1
@@ -72,8 +72,8 @@ class Scatter:
     """Runs the calls of all scans on one event loop, so a scan needs no thread per shard."""
 
     def __init__(self, context: WorkerContext) -> None:
-        self._rpc = AsyncClient(NodeCredentials(context.config))
-        self.liveness = Liveness(context.directory, self._rpc)
+        self._rpc = AsyncClient(NodeCredentials(context.config), context.rpc.suspects)
+        self._probes: dict[tuple[int, float], asyncio.Task[bool]] = {}
         self._directory = context.directory
         self._statistics = ShardStatistics()
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -108,7 +108,7 @@ class Scatter:
     async def _scan_version(self, scan: Scan) -> None:
         shards = scan.version.shards
         start_rows = accumulate((shard.row_count for shard in shards), initial=0)
-        suspects = self.liveness.list_suspects()
+        suspects = self._list_suspects()
         excluded_indices = list_excluded_shards(shards, scan.filter)
         try:
             async with asyncio.timeout(scan.timeout), asyncio.TaskGroup() as group:
@@ -166,15 +166,13 @@ class Scatter:
         except OverloadedError:
             raise
         except DataUnavailableError as error:
-            if isinstance(error, NodeUnreachableError):
-                self.liveness.suspect_node(node)
             spans = _exclude_holder(scan, spans, node, str(error))
         else:
             if result is not None:
                 reports.append(result.report)
                 spans = _exclude_holder(scan, result.report.missing, node, "it has no intact copy")
         if spans:
-            reports += await self._scan_spans(scan, task, spans, self.liveness.list_suspects())
+            reports += await self._scan_spans(scan, task, spans, self._list_suspects())
         return reports
 
     async def _call_node(
@@ -191,14 +189,14 @@ class Scatter:
                 await asyncio.wait([call], timeout=delay)
                 if call.done():
                     return call.result()
-                probe = asyncio.ensure_future(self.liveness.probe_node(node, probe_timeout))
+                probe = asyncio.ensure_future(self._probe_node(node, probe_timeout))
                 await asyncio.wait([call, probe], return_when=asyncio.FIRST_COMPLETED)
                 if call.done():
                     return call.result()
                 if probe.result():
                     delay = min(2 * delay, _MAX_PROBE_DELAY)
                     continue
-                suspects = self.liveness.list_suspects() | {node}
+                suspects = self._list_suspects() | {node}
                 if not any(suspects.issuperset(span.holders) for span in spans):
                     return None
                 if probe_timeout >= _MAX_PROBE_TIMEOUT:
@@ -210,6 +208,25 @@ class Scatter:
             elif not call.cancelled():
                 # If this task was cancelled, nothing else retrieves the call's exception.
                 call.exception()
+
+    def _list_suspects(self) -> set[int]:
+        """Suspicion only changes the order in which holders are asked."""
+        return self._directory.list_unresponsive_nodes(self._rpc.suspects)
+
+    async def _probe_node(self, node: int, timeout: float) -> bool:
+        """Return whether the node's worker answers. Concurrent callers share one probe."""
+        key = (node, timeout)
+        if key not in self._probes:
+            self._probes[key] = asyncio.create_task(self._send_probe(node, timeout))
+            self._probes[key].add_done_callback(lambda _: self._probes.pop(key))
+        return await asyncio.shield(self._probes[key])
+
+    async def _send_probe(self, node: int, timeout: float) -> bool:
+        with contextlib.suppress(DataUnavailableError):
+            address = self._directory.get_address(node)
+            await self._rpc.call_data(address, PROBE_WORKER, Empty(), timeout=timeout)
+            return True
+        return False
 
     async def _cancel_scan(self, scan_id: str, node: int) -> None:
         # Best effort: the node's tasks and results also end at the scan's timeout.

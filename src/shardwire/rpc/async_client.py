@@ -5,6 +5,7 @@ import re
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 
+from shardwire.errors import NodeUnreachableError
 from shardwire.model import NodeAddress
 from shardwire.rpc import frames, protocol
 from shardwire.rpc.credentials import get_server_name
@@ -12,6 +13,7 @@ from shardwire.rpc.endpoint import Endpoint, Request, Response
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.rpc.sockets import set_socket_options
 from shardwire.rpc.stream_pool import Reply, Stream, StreamPool
+from shardwire.rpc.suspects import Suspects
 
 # A ControlServer always sends Content-Length.
 _RESPONSE_HEAD = re.compile(
@@ -22,7 +24,9 @@ _RESPONSE_HEAD = re.compile(
 class AsyncClient:
     """Pools connections. `timeout` limits the whole call, and a call can be cancelled."""
 
-    def __init__(self, credentials: NodeCredentials) -> None:
+    def __init__(self, credentials: NodeCredentials, suspects: Suspects | None = None) -> None:
+        # The nodes whose data port failed a call.
+        self.suspects = Suspects() if suspects is None else suspects
         self._credentials = credentials
         self._connect_lock = asyncio.Lock()
         self._pool = StreamPool(self._open_stream)
@@ -57,9 +61,14 @@ class AsyncClient:
     ) -> Response:
         """Call a data endpoint that neither takes nor returns a payload."""
         content = frames.encode_frame(endpoint.name, request)
-        frame = await self._call_port(
-            address, address.data_port, endpoint.name, content, _read_frame, timeout
-        )
+        try:
+            frame = await self._call_port(
+                address, address.data_port, endpoint.name, content, _read_frame, timeout
+            )
+        except NodeUnreachableError:
+            self.suspects.add(address)
+            raise
+        self.suspects.discard(address)
         return frames.decode_response(frame, endpoint.response_type)
 
     async def _call_port(

@@ -82,7 +82,7 @@ class ControlClient:
         """`discovers_members` adds live members to `addresses`. Timeouts add to `suspects`."""
         self.set_addresses(addresses)
         self._discovery_time = -math.inf if discovers_members else math.inf
-        self._suspects = suspects or Suspects()
+        self._suspects = Suspects() if suspects is None else suspects
         self._address = random.choice(self._addresses)
         self._credentials = credentials
         self._timeout = timeout

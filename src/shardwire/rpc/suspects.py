@@ -21,3 +21,6 @@ class Suspects:
 
     def __contains__(self, address: NodeAddress) -> bool:
         return time.monotonic() < self._deadlines.get((address.host, address.control_port), 0)
+
+    def __bool__(self) -> bool:
+        return time.monotonic() < max(self._deadlines.copy().values(), default=0)

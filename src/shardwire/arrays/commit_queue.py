@@ -1,0 +1,178 @@
+"""Group commit: the appends, updates and deletes that arrive during one commit share the next.
+
+Each transaction is conditional, so the queue only prevents conflicts. Safety does not depend on it.
+"""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Hashable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import cache
+from itertools import islice
+from typing import Any, NamedTuple, TypeVar
+
+from msgspec.structs import replace
+
+from shardwire.arrays import records
+from shardwire.arrays.commit import (
+    Successor,
+    commit_successor,
+    derive_version,
+    load_commit_state,
+    require_version,
+)
+from shardwire.arrays.messages import MutationRequest, Receipt
+from shardwire.context import ControlContext
+from shardwire.errors import InvalidRequestError, OverloadedError
+from shardwire.model import Shard, Version
+
+# Each change adds two writes to a transaction that can have 120.
+MAX_GROUP_SIZE = 48
+_POLL_SECONDS = 0.05
+_TRANSFER_WAIT_SECONDS = 2.0
+
+Mutation = TypeVar("Mutation", bound=MutationRequest)
+
+
+class Change(NamedTuple):
+    """The shards of the next version, and the number of rows that each request affected."""
+
+    shards: tuple[Shard, ...]
+    row_counts: Sequence[int]
+
+
+BuildChange = Callable[[Version, Sequence[Mutation]], Awaitable[Change]]
+
+
+class CommitConflictError(Exception):
+    """The request must leave the queue, and be prepared again on the current version."""
+
+
+@dataclass(eq=False)
+class _Entry:
+    request: MutationRequest
+    build_change: BuildChange[Any]
+    # Read after the request arrived, so no earlier state is a valid base for it.
+    state: records.ArrayState
+    intent_revision: int
+    result: asyncio.Future[Receipt]
+    # Set after a batch was invalid, so that only the invalid request fails.
+    is_isolated: bool = False
+
+
+class CommitQueue:
+    def __init__(self, context: ControlContext) -> None:
+        self._context = context
+        # Array name to intent ID to entry. A queue exists while a task drains it.
+        self._queues: dict[str, dict[str, _Entry]] = {}
+
+    async def commit_change(
+        self,
+        request: Mutation,
+        build_change: BuildChange[Mutation],
+        prepare_change: Callable[[Version], Awaitable[None]] | None = None,
+    ) -> Receipt:
+        """Commit a change that shares blocks with the current version, exactly once.
+
+        Args:
+            build_change: Blocks the array's other changes. It takes a version, which may include
+                uncommitted changes of the group, and all requests queued with an equal function.
+            prepare_change: Runs before each attempt, concurrently with other changes.
+        """
+        array, intent_id = request.array, request.intent_id
+        transfer_deadline = time.monotonic() + _TRANSFER_WAIT_SECONDS
+        while True:
+            state, states = await load_commit_state(self._context.catalog, array, [intent_id])
+            if receipt := states.get_outcome(request):
+                return receipt
+            version = require_version(array, state.version)
+            if version.pending_transfer is not None:
+                await _wait_for_transfer(version, transfer_deadline)
+                continue
+            if prepare_change is not None:
+                await prepare_change(version)
+            if array not in self._queues:
+                self._queues[array] = {}
+                self._context.start_task(self._drain_queue(array))
+            revision = states.open_revisions[intent_id]
+            entry = _Entry(request, build_change, state, revision, asyncio.Future())
+            with suppress(CommitConflictError):
+                return await asyncio.shield(self._queues[array].setdefault(intent_id, entry).result)
+
+    async def _drain_queue(self, array: str) -> None:
+        queue = self._queues[array]
+        while group := list(islice(queue.values(), MAX_GROUP_SIZE)):
+            states = [records.get_known_state(self._context.catalog, array)]
+            states += [entry.state for entry in group]
+            state = max(states, key=lambda state: state.version_revision)
+            successor = await _build_successor(require_version(array, state.version), group)
+            included = [queue[intent_id] for intent_id in successor.row_counts]
+            try:
+                receipts = await self._commit_group(state, included, successor) if included else {}
+                for intent_id, receipt in receipts.items():
+                    queue[intent_id].result.set_result(receipt)
+            except Exception as error:
+                for entry in included:
+                    entry.result.set_exception(error)
+            for entry in group:
+                if entry.result.done():
+                    del queue[entry.request.intent_id]
+        del self._queues[array]
+
+    async def _commit_group(
+        self, state: records.ArrayState, group: Sequence[_Entry], successor: Successor
+    ) -> dict[str, Receipt]:
+        catalog = self._context.catalog
+        revisions = {entry.request.intent_id: entry.intent_revision for entry in group}
+        while not (receipts := await commit_successor(catalog, state, revisions, successor)):
+            current, states = await load_commit_state(catalog, state.name, list(revisions))
+            # The renewal of an intent also fails the comparison, but needs no new build.
+            if current != state or len(states.open_revisions) < len(revisions):
+                raise CommitConflictError
+            revisions = states.open_revisions
+        return receipts
+
+
+@cache
+def get_commit_queue(context: ControlContext) -> CommitQueue:
+    return CommitQueue(context)
+
+
+async def _wait_for_transfer(version: Version, deadline: float) -> None:
+    if time.monotonic() >= deadline:
+        raise OverloadedError(
+            f"array {version.array!r} cannot change until transfer "
+            f"{version.pending_transfer!r} has replicated it"
+        )
+    await asyncio.sleep(_POLL_SECONDS)
+
+
+async def _build_successor(base: Version, group: Sequence[_Entry]) -> Successor:
+    """Apply the group's batches in order, up to the first that fails."""
+    batches = defaultdict[Hashable, list[_Entry]](list)
+    for entry in group:
+        batches[entry if entry.is_isolated else entry.build_change].append(entry)
+    shards, row_counts = base.shards, dict[str, int]()
+    for batch in batches.values():
+        requests = [entry.request for entry in batch]
+        try:
+            if base.pending_transfer is not None:
+                raise CommitConflictError
+            shards, counts = await batch[0].build_change(replace(base, shards=shards), requests)
+        except Exception as error:
+            # An error on top of uncommitted changes is not final, so that batch stays queued.
+            if not row_counts:
+                _fail_batch(batch, error)
+            break
+        row_counts.update(zip((request.intent_id for request in requests), counts, strict=True))
+    return Successor(derive_version(base, shards), row_counts)
+
+
+def _fail_batch(batch: Sequence[_Entry], error: Exception) -> None:
+    for entry in batch:
+        if isinstance(error, InvalidRequestError) and len(batch) > 1:
+            entry.is_isolated = True
+        else:
+            entry.result.set_exception(error)
