@@ -1,7 +1,6 @@
 """Starts the clusters, loads their arrays and starts the client processes."""
 
 import logging
-import math
 import os
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -23,21 +22,6 @@ UNREPLICATED_SHARD_COUNT = 4
 LOCAL_ARRAYS = ("local_0", "local_1", "local_2")
 LOCAL_ROW_COUNT = 200_000
 CLIENT_PROCESS_COUNT = 8
-# At the default intervals, the background polls of 176 nodes occupy several cores.
-POLL_INTERVAL_SCALE = 4
-# Clients and etcd members stand for separate machines, so they should not wait for the nodes.
-SERVICE_WEIGHT = 8
-
-
-def raise_session_weight(pid: int, weight: int) -> None:
-    """Give the session of `pid` the scheduling weight of `weight` processes.
-
-    With autogroup scheduling, all nodes together otherwise weigh as much as one etcd member.
-    """
-    path = Path(f"/proc/{pid}/autogroup")
-    if path.exists():
-        # Each nice level is a factor of 1.25.
-        path.write_text(str(-min(20, round(math.log(weight, 1.25)))))
 
 
 def write_local_arrays(directory: Path, profile_path: Path) -> None:
@@ -60,21 +44,10 @@ class Deployment:
         with ThreadPoolExecutor(1) as thread:
             generation = thread.submit(write_dataset, self.pool, self.directory, dataset)
             self.platform = stack.enter_context(
-                shardwire.LocalPlatform(
-                    clusters,
-                    catalog="etcd",
-                    link_mbit=link_mbit,
-                    poll_interval_scale=POLL_INTERVAL_SCALE,
-                )
+                shardwire.LocalPlatform(clusters, catalog="etcd", link_mbit=link_mbit)
             )
             generation.result()
         logger.info("started %d nodes", sum(clusters.values()))
-        raise_session_weight(
-            self.platform.get_node(SOURCE_CLUSTER, 0).pids[0], len(os.sched_getaffinity(0))
-        )
-        for name in clusters:
-            for member in self.platform.get_catalog(name).members:
-                raise_session_weight(member.pid, SERVICE_WEIGHT)
         self.platform.network.set_link_rate(None)
         self.clients = {name: self.platform.connect(name) for name in clusters}
         self.profile_paths = {name: self.platform.get_profile_path(name) for name in clusters}
@@ -85,9 +58,9 @@ class Deployment:
             process.submit(initialize_client_process, self.profile_paths)
             for process in self.client_processes
         ]
+        # Like programs in separate terminals, the clients do not share a session.
         for process in self.client_processes:
             process.submit(os.setsid).result()
-            raise_session_weight(process.submit(os.getpid).result(), SERVICE_WEIGHT)
         self.row_counts = self._load_arrays()
         for initialization in initializations:
             initialization.result()

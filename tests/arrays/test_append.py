@@ -5,7 +5,9 @@ import pyarrow as pa
 import pytest
 
 from shardwire import ArrayNotFoundError, InvalidRequestError
+from shardwire.arrays import messages
 from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
+from shardwire.schema import serialize_schema
 from tests.arrays.helpers import build_table, read_table
 
 
@@ -96,3 +98,28 @@ def test_append_directly_after_a_pull(mother, lab, array_name):
     lab.pull("mother", array_name).wait()
     lab.write(array_name, table[200_000:], mode="append")
     assert read_table(lab, array_name) == table
+
+
+def test_invalid_small_appends_do_not_fail_their_commit_group(lab, array_name):
+    schema = pa.schema([pa.field("value", pa.int64(), nullable=False)])
+    lab.write(array_name, pa.table({"value": [-1]}, schema))
+    session = lab._session
+
+    def append_row(index):
+        if index % 3 == 0:
+            lab.write(array_name, {"value": [index]}, mode="append")
+        elif index % 3 == 1:
+            with pytest.raises(InvalidRequestError, match="'value' is not nullable"):
+                lab.write(array_name, {"value": [index, None]}, mode="append")
+        else:
+            rows = messages.InlineRows(1, 8, [b"malformed"])
+            request = messages.AppendRowsRequest(
+                array_name, session.open_intent(array_name), serialize_schema(schema), None, rows
+            )
+            with pytest.raises(InvalidRequestError, match="column 'value' is invalid"):
+                session.commit_intent(messages.APPEND_ROWS, request)
+
+    with ThreadPoolExecutor(12) as pool:
+        list(pool.map(append_row, range(24)))
+
+    assert sorted(read_table(lab, array_name)["value"].to_pylist()) == [-1, *range(0, 24, 3)]

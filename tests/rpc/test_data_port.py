@@ -1,6 +1,7 @@
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 
 import numpy as np
 import pytest
@@ -67,9 +68,13 @@ def test_stale_pooled_connection_is_replaced(servers, data_client):
     assert call_echo(data_client, servers) == b"content"
 
 
-def test_idle_connection_has_no_thread_and_stays_usable(servers, data_client):
+def test_idle_connections_have_no_threads_and_stay_usable(servers, data_client):
     call_echo(data_client, servers)
-    wait_until(lambda: all(thread.name != "connection" for thread in threading.enumerate()))
+    with ExitStack() as resources:
+        for _ in range(30):
+            client = resources.enter_context(closing(DataClient(data_client._credentials)))
+            call_echo(client, servers)
+        assert sum(thread.name == "connection" for thread in threading.enumerate()) < 15
     assert call_echo(data_client, servers) == b"content"
 
 

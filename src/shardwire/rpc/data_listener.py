@@ -1,4 +1,8 @@
-"""Schedules data-port connections: a thread for each active one, one selector for the idle ones."""
+"""Schedules data-port connections: idle threads wait on one selector for the idle connections.
+
+The kernel wakes one thread for each request, and that thread serves it. So a small request needs
+neither a new thread nor a handoff between two.
+"""
 
 import logging
 import select
@@ -16,8 +20,10 @@ from shardwire.rpc.sockets import abort_socket
 
 logger = logging.getLogger(__name__)
 
-# How long a thread waits for its connection's next request before it exits.
-_LINGER_MILLISECONDS = 500
+# A thread exits after this time without a request, unless it is one of the last few.
+_THREAD_IDLE_TIMEOUT = 30.0
+_MIN_IDLE_THREAD_COUNT = 3
+_ONE_READ = select.EPOLLIN | select.EPOLLONESHOT
 _ACCEPT_RETRY_DELAY = 0.05
 
 
@@ -42,12 +48,13 @@ class DataListener:
         self._context = credentials.create_server_context()
         self._table = table
         self._serve_request = serve_request
-        self._lock = threading.Lock()
+        self._lock = threading.Condition(threading.Lock())
         self._idle: dict[int, tuple[AcceptedConnection, float]] = {}
         self._is_closed = False
         self._selector = select.epoll()
-        self._selector.register(listener, select.EPOLLIN)
-        self.thread = threading.Thread(target=self._run_selector, name="listener", daemon=True)
+        self._idle_thread_count = 0
+        self._start_thread()
+        self.thread = threading.Thread(target=self._run_listener, name="listener", daemon=True)
         self.thread.start()
 
     def close(self) -> None:
@@ -55,21 +62,25 @@ class DataListener:
             self._is_closed = True
         abort_socket(self._listener)
         self.thread.join()
-        self._close_idle_before(float("inf"))
+        # The aborted listener stays readable, so it wakes every idle thread.
+        self._selector.register(self._listener, select.EPOLLIN)
+        with self._lock:
+            self._lock.wait_for(lambda: not self._idle_thread_count)
+            while self._idle:
+                self._close_connection(self._idle.popitem()[1][0])
         self._selector.close()
         self._listener.close()
 
-    def _run_selector(self) -> None:
+    def _run_listener(self) -> None:
+        poller = select.poll()
+        poller.register(self._listener, select.POLLIN)
         next_expiry = 0.0
         while not self._is_closed:
-            for descriptor, _ in self._selector.poll(EXPIRY_INTERVAL):
-                if descriptor != self._listener.fileno():
-                    self._start_thread(self._remove_idle(descriptor))
-                elif not self._is_closed:
-                    self._accept_connection()
+            if poller.poll(1000 * EXPIRY_INTERVAL) and not self._is_closed:
+                self._accept_connection()
             if (now := time.monotonic()) >= next_expiry:
                 self._table.expire_unauthenticated(now)
-                self._close_idle_before(now - SERVER_IDLE_TIMEOUT)
+                self._abort_idle_before(now - SERVER_IDLE_TIMEOUT)
                 next_expiry = now + EXPIRY_INTERVAL
 
     def _accept_connection(self) -> None:
@@ -89,53 +100,70 @@ class DataListener:
             accepted.close()
             return
         self._table.add(stream, time.monotonic())
-        self._add_idle(AcceptedConnection(stream, tls=self._tls))
+        self._add_idle(AcceptedConnection(stream, tls=self._tls), self._selector.register)
 
-    def _start_thread(self, connection: AcceptedConnection) -> None:
+    def _start_thread(self) -> None:
         try:
-            threading.Thread(
-                target=self._serve_connection, args=(connection,), name="connection", daemon=True
-            ).start()
+            threading.Thread(target=self._serve_requests, name="connection", daemon=True).start()
         except RuntimeError as error:
-            logger.warning("cannot serve a data connection: %s", error)
+            logger.warning("data requests wait for a free thread: %s", error)
+
+    def _serve_requests(self) -> None:
+        while connection := self._wait_for_request():
+            try:
+                if self._serve_connection(connection):
+                    self._add_idle(connection, self._selector.modify)
+                    continue
+            except OSError as error:
+                logger.debug("data connection ended: %s", error)
+            except Exception:
+                logger.exception("data connection failed")
             self._close_connection(connection)
 
-    def _serve_connection(self, connection: AcceptedConnection) -> None:
-        stream = connection.stream
-        poller = select.poll()
-        poller.register(stream, select.POLLIN)
-        try:
-            if not connection.has_handshake:
-                connection.perform_handshake()
-                connection.has_handshake = True
-            while not self._is_closed and self._serve_request(connection):
-                if not stream.pending() and not poller.poll(_LINGER_MILLISECONDS):
-                    self._add_idle(connection)
-                    return
-        except OSError as error:
-            logger.debug("data connection ended: %s", error)
-        except Exception:
-            logger.exception("data connection failed")
-        self._close_connection(connection)
+    def _wait_for_request(self) -> AcceptedConnection | None:
+        """Return a readable connection, or None if the thread should exit."""
+        while True:
+            with self._lock:
+                if self._is_closed:
+                    return None
+                self._idle_thread_count += 1
+            events = self._selector.poll(_THREAD_IDLE_TIMEOUT, maxevents=1)
+            with self._lock:
+                other_count = self._idle_thread_count = self._idle_thread_count - 1
+                if self._is_closed or (not events and other_count >= _MIN_IDLE_THREAD_COUNT):
+                    self._lock.notify()
+                    return None
+                if not events:
+                    continue
+                connection, _ = self._idle.pop(events[0][0])
+            if not other_count:
+                self._start_thread()
+            return connection
 
-    def _add_idle(self, connection: AcceptedConnection) -> None:
+    def _serve_connection(self, connection: AcceptedConnection) -> bool:
+        """Return whether the connection is reusable."""
+        if not connection.has_handshake:
+            connection.perform_handshake()
+            connection.has_handshake = True
+        while self._serve_request(connection):
+            if not connection.stream.pending():
+                return True
+        return False
+
+    def _add_idle(self, connection: AcceptedConnection, arm: Callable[[int, int], None]) -> None:
         with self._lock:
             if self._is_closed:
                 self._close_connection(connection)
                 return
             self._idle[connection.stream.fileno()] = (connection, time.monotonic())
-            self._selector.register(connection.stream, select.EPOLLIN)
+            arm(connection.stream.fileno(), _ONE_READ)
 
-    def _remove_idle(self, descriptor: int) -> AcceptedConnection:
+    def _abort_idle_before(self, cutoff: float) -> None:
+        """An aborted connection becomes readable, and the thread that takes it closes it."""
         with self._lock:
-            self._selector.unregister(descriptor)
-            return self._idle.pop(descriptor)[0]
-
-    def _close_idle_before(self, cutoff: float) -> None:
-        with self._lock:
-            expired = [key for key, (_, idle_time) in self._idle.items() if idle_time < cutoff]
-        for descriptor in expired:
-            self._close_connection(self._remove_idle(descriptor))
+            for connection, idle_time in self._idle.values():
+                if idle_time < cutoff:
+                    abort_socket(connection.stream)
 
     def _close_connection(self, connection: AcceptedConnection) -> None:
         self._table.remove(connection.stream)
