@@ -88,6 +88,7 @@ AUTHORIZED = [
     "create_token",
     "create_user",
     "drop_user",
+    "fetch_batch",
     "fetch_chunk",
     "get_transfer",
     "grant_access",

@@ -3,6 +3,7 @@
 import threading
 import time
 from collections.abc import MutableMapping
+from functools import partial
 
 from cachetools import LRUCache, TTLCache
 
@@ -14,6 +15,7 @@ from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.rpc.sockets import get_round_trip_seconds
 from shardwire.scan import messages
 from shardwire.scan.admission import BandwidthLimiter, SenderBusyError, Slot
+from shardwire.scan.batches import send_batch
 from shardwire.scan.count import ShardCounter
 from shardwire.scan.fetch import compute_chunk_checksum
 from shardwire.scan.selection import Selection
@@ -122,4 +124,5 @@ def register_worker(context: WorkerContext) -> None:
     context.server.register(messages.COUNT_SHARD, sender.count_shard)
     context.server.register(messages.COUNT_EXTENTS, sender.count_extents)
     context.server.register(messages.FETCH_CHUNK, sender.send_chunk)
+    context.server.register(messages.FETCH_BATCH, partial(send_batch, sender.send_chunk))
     context.server.register(messages.REVOKE_TICKET, sender.revoke_ticket)

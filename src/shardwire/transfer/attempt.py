@@ -16,7 +16,7 @@ from shardwire.errors import (
     TransferFailedError,
     TransferLimitError,
 )
-from shardwire.transfer.messages import Snapshot
+from shardwire.transfer.messages import Part, RelayedChunk, Snapshot
 from shardwire.transfer.progress import Progress, Timers
 from shardwire.transfer.records import TransferRecord, build_save_timers, save_record
 from shardwire.transfer.source_client import SliceCounter, SourceClient
@@ -43,6 +43,7 @@ class Attempt:
         self.progress = Progress(record.status.phase_seconds, timers)
         self.counter = SliceCounter(context, self.progress)
         self.record_changed = asyncio.Event()
+        self.relayed_chunks: dict[Part, list[RelayedChunk]] = {}
         self.has_unsaved_plan = False
         self.has_tried_commit = False
         self._snapshot: Snapshot | None = None

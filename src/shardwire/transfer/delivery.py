@@ -227,6 +227,7 @@ class Delivery:
             is_sender_bound=largest_share > _SENDER_BOUND_SHARE * (part.stop - part.start),
             addresses=tuple(address for address in snapshot.addresses if address.node in nodes),
             suspects=tuple(nodes & {*snapshot.suspects, *self._attempt.counter.suspects}),
+            chunks=tuple(self._attempt.relayed_chunks.pop(part, ())),
         )
 
     def _compute_reservations(self, parts: tuple[Part, ...]) -> Counter[int]:

@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from shardwire.model import NodeAddress, Shard
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
-from shardwire.scan.messages import Piece, SignedShard
+from shardwire.scan.messages import InlineChunk, Piece, RowRange, SignedShard
 
 State = Literal["accepting", "counting", "streaming", "committed", "failed", "cancelled"]
 Milestone = Literal["accepted", "finished", "replicated"]
@@ -222,6 +222,14 @@ class SourceRange(Struct, frozen=True, array_like=True):
     shard_pieces: tuple[Piece, ...] = ()
 
 
+class RelayedChunk(Struct, frozen=True, array_like=True):
+    """The slice rows from `start`, which the coordinator fetched for a receiver."""
+
+    start: int
+    ranges: tuple[RowRange, ...]
+    content: InlineChunk
+
+
 class Fence(Struct, frozen=True, array_like=True):
     """Identifies an attempt, by its intent, and the epoch of its coordinator."""
 
@@ -252,6 +260,7 @@ class ReceiveRequest(Struct, frozen=True, kw_only=True):
     is_sender_bound: bool
     addresses: tuple[NodeAddress, ...]
     suspects: tuple[int, ...]
+    chunks: tuple[RelayedChunk, ...] = ()
 
 
 class PartStatus(Struct, frozen=True, kw_only=True):

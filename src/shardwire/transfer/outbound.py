@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from shardwire.arrays.bounds import list_excluded_shards
 from shardwire.arrays.pins import Pin, list_pins, load_pin, release_pin, save_pin
-from shardwire.arrays.records import ArrayState, load_array, require_array
+from shardwire.arrays.records import load_array, require_array
 from shardwire.catalog import decode_record, encode_record
 from shardwire.checksum import compute_checksum
 from shardwire.context import ControlContext
@@ -74,20 +74,8 @@ class OutboundService:
     async def pin_snapshot(self, request: PinRequest, caller: Caller) -> Snapshot:
         context = self._context
         pin = _build_pin(request, caller)
-
-        async def require_grant() -> None:
-            # Within one cluster, the coordinator has checked the user's own grant.
-            if caller.kind is Access.PEER:
-                await context.authorizer.require(caller, "read", pin.array)
-
-        async def load_state() -> ArrayState | None:
-            return None if pin.version_id else await load_array(context.catalog, pin.array)
-
-        _, limits, state = await asyncio.gather(
-            require_grant(), self._load_limits(caller.name), load_state()
-        )
         try:
-            version, is_new = await save_pin(context.catalog, pin, state)
+            (version, is_new), limits = await self._save_pin(pin, caller)
         except ArrayNotFoundError:
             may_list_names = await context.authorizer.is_allowed(caller, "read", "*")
             if not pin.version_id and may_list_names:
@@ -167,6 +155,25 @@ class OutboundService:
         await context.catalog.transact({}, {_LIMITS_PREFIX + limits.cluster: encode_record(limits)})
         context.audit.record(caller, "limit_destination", "*", limits=repr(limits))
         return Empty()
+
+    async def _save_pin(
+        self, pin: Pin, caller: Caller
+    ) -> tuple[tuple[Version, bool], DestinationLimits]:
+        """Authorize the caller, then call save_pin. Independent catalog reads overlap."""
+        catalog = self._context.catalog
+
+        async def require_grant() -> None:
+            # Within one cluster, the coordinator has checked the user's own grant.
+            if caller.kind is Access.PEER:
+                await self._context.authorizer.require(caller, "read", pin.array)
+
+        if pin.version_id:
+            await require_grant()
+            return await asyncio.gather(save_pin(catalog, pin, None), self._load_limits(pin.holder))
+        _, limits, state = await asyncio.gather(
+            require_grant(), self._load_limits(pin.holder), load_array(catalog, pin.array)
+        )
+        return await save_pin(catalog, pin, state), limits
 
     async def _build_snapshot(
         self, pin: Pin, version: Version, limits: DestinationLimits, checksum: int

@@ -25,9 +25,10 @@ from shardwire.scan.pieces import sum_sizes
 from shardwire.transfer.assignment import assign_parts, compute_reservations, exclude_members
 from shardwire.transfer.attempt import Attempt
 from shardwire.transfer.delivery import Delivery
-from shardwire.transfer.messages import Part, SliceSpec
+from shardwire.transfer.messages import Part, SliceSpec, Snapshot
 from shardwire.transfer.receivers import reserve_atomically
 from shardwire.transfer.records import TransferRecord
+from shardwire.transfer.relay import fetch_relayed_chunks
 from shardwire.transfer.tasks import gather_results, run_until_first
 
 _ARRAY_POLL_SECONDS = 0.5
@@ -53,7 +54,7 @@ async def plan_transfer(attempt: Attempt) -> None:
         shard_runs = await attempt.counter.count_shards(snapshot)
         attempt.progress.finish_phase("count")
         runs = list(chain.from_iterable(shard_runs))
-        parts, free_bytes = await _reserve_parts(attempt, runs)
+        parts, free_bytes = await _reserve_parts(attempt, snapshot, runs)
     except ShardwireError:
         # The error would cancel the write that accepts the transfer.
         await attempt.wait_for_acceptance()
@@ -77,7 +78,7 @@ async def plan_transfer(attempt: Attempt) -> None:
 
 
 async def _reserve_parts(
-    attempt: Attempt, runs: list[Size]
+    attempt: Attempt, snapshot: Snapshot, runs: list[Size]
 ) -> tuple[tuple[Part, ...], dict[int, int]]:
     """Divide the runs among the reachable nodes. Also return the bytes that those have left."""
     context, record = attempt.context, attempt.record
@@ -88,7 +89,10 @@ async def _reserve_parts(
         parts = assign_parts(runs, members, attempt.spec.partition)
         reservations = compute_reservations(parts, members, record.replicas)
         attempt.progress.finish_phase("plan")
-        free_bytes = await reserve_atomically(context, record.fence, reservations)
+        attempt.relayed_chunks, free_bytes = await asyncio.gather(
+            fetch_relayed_chunks(context, snapshot, attempt.counter, parts),
+            reserve_atomically(context, record.fence, reservations),
+        )
         attempt.progress.finish_phase("reserve")
         if not (unreachable := reservations.keys() - free_bytes.keys()):
             return parts, free_bytes

@@ -15,6 +15,7 @@ from shardwire.rpc.endpoint import Empty
 from shardwire.transfer import messages
 from shardwire.transfer.messages import MAX_POLL_SECONDS, MIN_POLL_SECONDS, Fence, ReceiveRequest
 from shardwire.transfer.part_job import PartJob
+from shardwire.transfer.relay import seal_relayed_chunks
 from shardwire.transfer.streams import StreamPool
 
 # A restart discards the chunks in flight, so only a job that is idle this long gets new holders.
@@ -96,7 +97,9 @@ class Receiver:
         assignment = self._assignments.get(request.part.id)
         job = assignment.job if assignment else None
         if job is None or _needs_restart(job, request):
-            if job is not None:
+            if job is None:
+                seal_relayed_chunks(self._context.store, request)
+            else:
                 job.stop()
             job = PartJob(self._context, self._pool, request, job)
         self._assignments[request.part.id] = _Assignment(job, request, time.monotonic())
