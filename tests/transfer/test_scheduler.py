@@ -83,16 +83,27 @@ def test_other_rows_are_requested_before_a_duplicate():
     assert [scheduler.start_fetch(1, 1000).tasks[0].start for _ in range(4)] == [100, 200, 300, 0]
 
 
-def test_a_deferred_fetch_moves_to_a_standby_holder_and_returns_when_that_is_busier():
-    tasks = build_tasks(0, [build_piece(0, 10_000, (0, 1))], [])
-    scheduler = ChunkScheduler(tasks, [], 0, is_sender_bound=False)
+def defer_fetches(scheduler, loads):
     fetches = []
-    for load in (5, 20, 5):
+    for load in loads:
         fetches.append(scheduler.start_fetch(0, 1 << 20))
         scheduler.record_load(fetches[-1], load, 0)
-        scheduler.defer_fetch(fetches[-1])
+        scheduler.defer_fetch(fetches[-1], 0)
+    return fetches
+
+
+def test_a_deferred_fetch_settles_on_the_holder_with_the_lower_load():
+    scheduler = ChunkScheduler(build_tasks(0, [build_piece(0, 10_000, (0, 1))], []), [], 0)
+    fetches = defer_fetches(scheduler, [5, 20, 5])
     assert [fetch.holder for fetch in fetches] == [0, 1, 0]
     assert 5 < fetches[1].max_load < 20 < fetches[2].max_load
+
+
+def test_a_standby_holder_relieves_a_congested_owner_only_at_a_far_lower_load():
+    tasks = build_tasks(0, [build_piece(0, 10_000, (0, 1))], [])
+    fetches = defer_fetches(ChunkScheduler(tasks, [], 0, is_sender_bound=False), [12, 8, 12])
+    assert [fetch.holder for fetch in fetches] == [0, 1, 0]
+    assert fetches[1].max_load < 6
 
 
 def test_an_owner_first_sends_the_rows_of_the_busiest_other_holder():

@@ -231,7 +231,7 @@ class PartJob:
                 if self._is_stopped or fetch.is_obsolete:
                     scheduler.discard_fetch(fetch)
                 elif isinstance(error, SenderBusyError):
-                    scheduler.defer_fetch(fetch)
+                    scheduler.defer_fetch(fetch, time.monotonic())
                     self._fault = self._fault or f"{_describe_fetch(fetch)}: {error}"
                 else:
                     scheduler.fail_fetch(fetch, time.monotonic())

@@ -24,6 +24,7 @@ _LOAD_HALF_LIFE_SECONDS = 0.5
 # A request waits at a holder unless its load exceeds the next best holder's by more than this.
 _LOAD_TOLERANCE = 2
 _LOOKAHEAD_TASK_COUNT = 32
+_RELIEF_LOAD_SHARE = 0.3
 # Only the owner holds consecutive extents, so only it can coalesce pieces smaller than this.
 _SMALL_PIECE_BYTES = 32 << 10
 # A split repeats the extent's dictionaries, so a small excess is kept whole.
@@ -81,6 +82,8 @@ class _Holder:
     fetch_count: int = 0
     # A standby holder is asked only for rows that no other healthy holder can send.
     is_standby: bool = False
+    # Whether a standby holder may also replace a congested one, while its own load is far lower.
+    can_relieve: bool = False
     suspect_until: float = float("-inf")
     retry_time: float = float("-inf")
     # The requests of all receivers that compete for the holder's link, when it last replied.
@@ -169,6 +172,8 @@ class ChunkScheduler:
         has_alternative = len(ranks) > 1 and ranks[1][0] == tier
         max_load = ranks[1][1] + _LOAD_TOLERANCE if has_alternative else math.inf
         holder = self._holders[node]
+        if holder.is_standby and not tier:
+            max_load *= _RELIEF_LOAD_SHARE
         first = self._choose_task(node, now)
         max_piece_bytes = _LARGE_PIECE_BYTES if keeps_extents else chunk_bytes
         is_too_large = first.piece.stored_bytes > chunk_bytes * _SPLIT_FACTOR
@@ -189,13 +194,16 @@ class ChunkScheduler:
         fetch.is_contended = load > 0
         self._has_contention |= fetch.is_contended
 
-    def defer_fetch(self, fetch: Fetch) -> None:
-        """Forget a fetch whose holder is busy. Its other holders are now worth a connection."""
-        self._holders[fetch.holder].suspect_until = float("-inf")
-        if fetch.is_contended:
-            for task in fetch.tasks:
+    def defer_fetch(self, fetch: Fetch, now: float) -> None:
+        """Forget a fetch whose holder is busy. Its standby holders are now worth a connection."""
+        holder = self._holders[fetch.holder]
+        holder.suspect_until = float("-inf")
+        if holder.is_standby and fetch.max_load < math.inf:
+            holder.retry_time = now + _RETRY_SECONDS
+        for task in fetch.tasks:
+            if fetch.is_contended and task.piece.stored_bytes > _SMALL_PIECE_BYTES:
                 for node in task.piece.holders:
-                    self._holders[node].is_standby &= task.piece.stored_bytes <= _SMALL_PIECE_BYTES
+                    self._holders[node].can_relieve = True
         self.discard_fetch(fetch)
 
     def complete_fetch(self, fetch: Fetch) -> None:
@@ -251,7 +259,8 @@ class ChunkScheduler:
                 load += holder.estimate_load(now)
             if is_tail and node in self._busy_owners:
                 load += _BUSY_OWNER_LOAD * (task.piece.stored_bytes > _SMALL_PIECE_BYTES)
-            tier = 4 * is_suspect + 2 * bool(task.fetches) + holder.is_standby
+            is_standby = holder.is_standby and not holder.can_relieve
+            tier = 4 * is_suspect + 2 * bool(task.fetches) + is_standby
             ranks.append((tier, load, -holder.backlog_bytes, node))
         ranks.sort()
         return ranks
