@@ -67,10 +67,10 @@ def _trim_heap_while_idle(listener: DataListener) -> None:
             _libc.malloc_trim(0)
 
 
-def _configure_allocator() -> None:
+def _configure_allocator(core_count: int) -> None:
     """Let glibc reuse chunk buffers. By default it unmaps them, and each use faults them in."""
-    _libc.mallopt(_M_MMAP_THRESHOLD, 16 << 20)
-    _libc.mallopt(_M_TRIM_THRESHOLD, 32 << 20)
+    _libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+    _libc.mallopt(_M_TRIM_THRESHOLD, min(core_count, 16) * (32 << 20))
     # Each arena keeps its own free memory.
     _libc.mallopt(_M_ARENA_MAX, 1)
 
@@ -78,7 +78,7 @@ def _configure_allocator() -> None:
 def _start_services(config: NodeConfig) -> DataListener:
     credentials = NodeCredentials(config)
     authorizer = WorkerAuthorizer(config, credentials)
-    _configure_allocator()
+    _configure_allocator(config.core_count)
     warm_up()
     gc.freeze()
     context = WorkerContext(

@@ -8,6 +8,7 @@ is whatever no record covers, so a crash cannot leak memory.
 import itertools
 import math
 import threading
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -69,6 +70,9 @@ class BlockStore:
         self._lock = threading.Condition(threading.Lock())
         self._budget = Budget(budget_bytes, sum(stop - start for start, stop in used_ranges))
         self._objects = {record.id: ObjectState(record) for record in records}
+        self._ids_by_intent: defaultdict[str, dict[str, None]] = defaultdict(dict)
+        for record in records:
+            self._ids_by_intent[record.intent_id][record.id] = None
         # Includes objects that were freed but are still open.
         self._sharing_groups = SharingGroups(self._objects.values())
         self._partial = {state for state in self._objects.values() if is_partial(state.record)}
@@ -251,7 +255,8 @@ class BlockStore:
     def list_objects(self, intent_id: str | None = None) -> list[ObjectInfo]:
         """Describe the objects that are not known to be corrupt."""
         with self._lock:
-            states = list(self._objects.values())
+            ids = self._objects if intent_id is None else self._ids_by_intent.get(intent_id, ())
+            states = [self._objects[object_id] for object_id in ids]
         return [
             state.describe()
             for state in states
@@ -274,6 +279,7 @@ class BlockStore:
                 self._index.remove(object_id)
                 with self._lock:
                     del self._objects[object_id]
+                    self._remove_from_intent(state.record)
             self._release(state)
         with self._index_lock:
             self._index.compact()
@@ -330,7 +336,9 @@ class BlockStore:
             state.created_sequence = state.tagged_sequence = self._advance_sequence()
             if replaced is not None:
                 state.created_sequence = replaced.created_sequence
+                self._remove_from_intent(replaced.record)
             self._objects[state.record.id] = state
+            self._ids_by_intent[state.record.intent_id][state.record.id] = None
             self._sharing_groups.add(state)
             if is_partial(state.record):
                 self._partial.add(state)
@@ -342,8 +350,16 @@ class BlockStore:
         if record != state.record:
             self._index.add(record)
         with self._lock:
+            self._remove_from_intent(state.record)
+            self._ids_by_intent[intent_id][record.id] = None
             state.record = record
             state.tagged_sequence = self._advance_sequence()
+
+    def _remove_from_intent(self, record: Record) -> None:
+        object_ids = self._ids_by_intent[record.intent_id]
+        del object_ids[record.id]
+        if not object_ids:
+            del self._ids_by_intent[record.intent_id]
 
     def _advance_sequence(self) -> int:
         self._sequence += 1
