@@ -1,18 +1,18 @@
 """Formats results: a table for each case, and a compact summary."""
 
 from collections.abc import Sequence
+from itertools import groupby
 
 from benchmarks.cases import DEFAULT_OPTIONS, SHARDWIRE, Case
 from benchmarks.results import CaseResult, Run
 
-MAX_SUMMARY_LENGTH = 1_900
 CASE_HEADER = (
     "system|median s|(warm-up) runs|wire MB|ratio|bound|busiest|imbalance|CPU s/GB|"
     "peak GB src/dst|scan s"
 )
 SUMMARY_HEADER = (
-    "SUMMARY (all verified). Shardwire | best peer: median s, share of link bound, CPU s/GB"
-    " | speedup (with scan)"
+    "SUMMARY (all verified). Logical MB: Shardwire | best peer | speedup (with scan). Each system:"
+    " (warm-up) runs in s, wire MB, share of link bound, CPU s/GB, +scan s, [replicated s]"
 )
 
 
@@ -24,6 +24,10 @@ def get_median_run(runs: Sequence[Run]) -> Run:
 
 def format_optional(value: float | None, specification: str) -> str:
     return "-" if value is None else format(value, specification)
+
+
+def format_seconds(runs: Sequence[Run]) -> str:
+    return " ".join(("({:.3f})" if run.is_warmup else "{:.3f}").format(run.seconds) for run in runs)
 
 
 def format_cpu_cost(run: Run, result: CaseResult) -> str:
@@ -60,7 +64,7 @@ def format_system_row(name: str, result: CaseResult) -> list[str]:
     return [
         name,
         f"{median.seconds:.3f}",
-        " ".join(("({:.3f})" if run.is_warmup else "{:.3f}").format(run.seconds) for run in runs),
+        format_seconds(runs),
         f"{median.wire_bytes / 1e6:.1f}",
         f"{result.logical_bytes / median.wire_bytes:.2f}",
         format_optional(median.link_bound_share, ".0%"),
@@ -105,33 +109,32 @@ def format_case(result: CaseResult) -> str:
 
 
 def summarize_case(result: CaseResult) -> str:
-    def summarize_run(run: Run) -> str:
-        share = format_optional(run.link_bound_share, ".0%")
-        return f"{run.seconds:.3f} {share} {format_cpu_cost(run, result)}"
+    def summarize_system(name: str) -> str:
+        run = get_median_run(result.runs[name])
+        return (
+            f"{format_seconds(result.runs[name])} {run.wire_bytes / 1e6:.0f} "
+            f"{format_optional(run.link_bound_share, '.0%')} {format_cpu_cost(run, result)} "
+            f"+{format_optional(run.scan_seconds, '.2f')}"
+        ) + (f" [{run.details['replicated_seconds']:.1f}]" if name == SHARDWIRE else "")
 
     medians = {name: get_median_run(runs) for name, runs in result.runs.items()}
     shardwire = medians.pop(SHARDWIRE, None)
-    parts = [summarize_run(shardwire) if shardwire else "-"]
+    parts = [summarize_system(SHARDWIRE) if shardwire else "-"]
     if medians:
         name, peer = min(medians.items(), key=lambda item: item[1].seconds)
-        parts.append(f"{name} {summarize_run(peer)}")
+        parts.append(f"{name} {summarize_system(name)}")
         if shardwire:
             parts.append(f"{peer.seconds / shardwire.seconds:.2f}x")
             if shardwire.scan_seconds is not None:
                 total_seconds = shardwire.seconds + shardwire.scan_seconds
                 parts[-1] += f" ({(peer.seconds + peer.scan_seconds) / total_seconds:.2f}x)"
-    return f" {format_conditions(result.case)}: {' | '.join(parts)}"
+    return (
+        f" {format_conditions(result.case)} {result.logical_bytes / 1e6:.0f}: {' | '.join(parts)}"
+    )
 
 
 def format_summary(results: Sequence[CaseResult]) -> str:
-    """Return one line for each case, in fewer than 2,000 characters."""
-    summary = SUMMARY_HEADER
-    previous_setup = None
-    for index, result in enumerate(results):
-        setup = format_setup(result.case)
-        entry = ("" if setup == previous_setup else f"\n{setup}") + f"\n{summarize_case(result)}"
-        if len(summary) + len(entry) > MAX_SUMMARY_LENGTH:
-            return f"{summary}\n{len(results) - index} more cases are in the tables above"
-        summary += entry
-        previous_setup = setup
-    return summary
+    lines = [SUMMARY_HEADER]
+    for setup, group in groupby(results, lambda result: format_setup(result.case)):
+        lines += [setup, *map(summarize_case, group)]
+    return "\n".join(lines)
