@@ -7,7 +7,7 @@ import xxhash
 # xxhash releases the GIL for a larger input.
 _STEP_BYTES = 64 << 10
 # Hashing this much takes less time than reacquiring a contended GIL.
-_MAX_STEPPED_BYTES = 2 << 20
+_MAX_STEPPED_BYTES = 512 << 10
 
 
 def compute_checksum(buffer: Any) -> int:
