@@ -6,7 +6,7 @@ from shardwire.client.parallel import map_parallel, prefetch_items
 from tests.polling import wait_until
 
 
-@pytest.mark.parametrize(("item_bytes", "max_pending_count"), [(0, 9), (100 << 20, 3), (1e12, 2)])
+@pytest.mark.parametrize(("item_bytes", "max_pending_count"), [(0, 9), (50 << 20, 3), (1e12, 2)])
 def test_pending_items_are_bounded_by_count_and_bytes(item_bytes, max_pending_count):
     taken, results = [], []
     items = (taken.append(item) or item for item in range(50))

@@ -191,7 +191,7 @@ def test_parquet_export_names_a_decimal_that_has_too_many_digits(tmp_path):
 
 
 def test_concatenated_row_groups_equal_those_of_a_sequential_writer(tmp_path, monkeypatch):
-    monkeypatch.setattr(writer, "ROW_GROUP_BYTES", 1)
+    monkeypatch.setattr(writer, "_MAX_ROW_GROUP_BYTES", 1)
     events = generate_events(1, 0, 4000)
     # Thrift encodes lists of 15 or more columns or row groups differently.
     table = pa.table(events.columns * 2, [f"column_{i}" for i in range(2 * events.num_columns)])

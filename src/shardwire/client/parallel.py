@@ -9,7 +9,7 @@ from typing import TypeVar
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
-_MAX_PENDING_BYTES = 256 << 20
+_MAX_PENDING_BYTES = 128 << 20
 
 
 def map_parallel(
@@ -17,10 +17,11 @@ def map_parallel(
     items: Iterable[Item],
     thread_count: int,
     measure_item: Callable[[Item], float] = lambda item: 0,
+    max_bytes: int = _MAX_PENDING_BYTES,
 ) -> Generator[Result, None, None]:
     """Like `map`, with at most `thread_count + 1` items started but not yet yielded.
 
-    No item starts while the byte counts that `measure_item` returns for those exceed a limit.
+    No item starts while the sizes that `measure_item` returns for those exceed `max_bytes`.
     """
     iterator = iter(items)
     head = list(islice(iterator, 2))
@@ -38,9 +39,7 @@ def map_parallel(
             pending.append((pool.submit(function, item), measure_item(item)))
             pending_bytes += pending[-1][1]
             while pending and (
-                len(pending) > thread_count
-                or pending_bytes > _MAX_PENDING_BYTES
-                or pending[0][0].done()
+                len(pending) > thread_count or pending_bytes > max_bytes or pending[0][0].done()
             ):
                 pending_bytes -= pending[0][1]
                 yield pending.popleft()[0].result()

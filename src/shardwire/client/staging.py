@@ -32,6 +32,8 @@ Result = TypeVar("Result")
 
 # Each thread holds one extent and keeps one link busy. See journal/write-path.md.
 _THREAD_COUNT = 16
+# Keeps six links busy even with the largest extents.
+_MAX_PENDING_SHARD_BYTES = 256 << 20
 # Shards of a stream of unknown length are cut between extents, so those start small.
 _MIN_STREAM_EXTENT_BYTES = 128 << 10
 # Long enough for the memory of an array that was just dropped or replaced to be freed.
@@ -88,7 +90,9 @@ class Stager:
             return task.shard_index, self._upload_extent(task)
 
         extents: list[list[StagedExtent]] = [[] for _ in owners]
-        for shard_index, extent in _run_tasks(upload_task, filter(None, tasks)):
+        for shard_index, extent in map_parallel(
+            upload_task, filter(None, tasks), _THREAD_COUNT, _measure_task, _MAX_PENDING_SHARD_BYTES
+        ):
             extents[shard_index].append(extent)
         return self._save_shards(owners, extents)
 
@@ -99,7 +103,8 @@ class Stager:
         the nodes then move them to their owners, which does not use the client's link.
         """
         tasks = self._cut_temporary_extents(batches, min_bytes)
-        temporary = list(_run_tasks(partial(self._upload_extent, is_temporary=True), tasks))
+        upload_task = partial(self._upload_extent, is_temporary=True)
+        temporary = list(map_parallel(upload_task, tasks, _THREAD_COUNT, _measure_task))
         sizes = [staged.extent.logical_bytes for staged in temporary]
         owners = self.choose_owners(sum(sizes))
         parts = layout.partition_sizes(sizes, len(owners))
@@ -218,10 +223,8 @@ class Stager:
         return ""
 
 
-def _run_tasks(
-    function: Callable[[_ExtentTask], Result], tasks: Iterable[_ExtentTask]
-) -> Iterator[Result]:
-    return map_parallel(function, tasks, _THREAD_COUNT, lambda task: task.max_bytes)
+def _measure_task(task: _ExtentTask) -> float:
+    return task.max_bytes
 
 
 def _check_value_sizes(last_row: pa.RecordBatch) -> None:

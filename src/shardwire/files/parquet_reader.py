@@ -11,7 +11,7 @@ from shardwire.client.parallel import prefetch_items
 _BATCH_BYTES = 16 << 20
 _MAX_BATCH_ROWS = 131_072
 _SAMPLE_ROW_COUNT = 256
-_PREFETCHED_BATCH_COUNT = 5
+_PREFETCHED_BATCH_COUNT = 4
 
 
 def open_parquet(path: Path) -> tuple[pa.Schema, Iterator[Iterator[pa.RecordBatch]]]:

@@ -18,7 +18,7 @@ from shardwire.files.parquet_reader import estimate_logical_bytes, open_parquet
 # Consecutive rows of one file. An open part decodes a bounded number of batches in advance.
 _Part = Iterable[pa.RecordBatch]
 
-_MAX_OPEN_PART_COUNT = 4
+_MAX_OPEN_PART_COUNT = 3
 _ARROW_FILE_MAGIC = b"ARROW1"
 
 

@@ -17,7 +17,10 @@ from shardwire.files.parquet_concatenation import concatenate_parquet, serialize
 
 # Each thread holds one row group or batch.
 _MAX_THREAD_COUNT = 12
-ROW_GROUP_BYTES = 32 << 20
+_MIN_ROW_GROUP_BYTES = 16 << 20
+_MAX_ROW_GROUP_BYTES = 64 << 20
+# The footer has an entry for each column chunk, so a wide table gets larger row groups.
+_COLUMN_CHUNK_BYTES = 128 << 10
 # These codecs are slow, and their files may consist of independently compressed members.
 _MULTI_MEMBER_CODECS = ("gzip", "bz2")
 _MAX_DECIMAL128_PRECISION = 38
@@ -31,7 +34,7 @@ def write_file(reader: pa.RecordBatchReader, path: Path | None, file_format: Fil
     decodable_schema = pa.schema(fields)
     fields = [field.with_type(_get_output_type(field, file_format)) for field in fields]
     schema = pa.schema(fields, reader.schema.metadata)
-    group_bytes = ROW_GROUP_BYTES if file_format == FileFormat.PARQUET else 0
+    group_bytes = _choose_row_group_bytes(schema) if file_format == FileFormat.PARQUET else 0
     tables = (
         table if table.schema == schema else table.cast(decodable_schema).cast(schema)
         for table in _group_batches(reader, group_bytes)
@@ -87,6 +90,10 @@ def _get_parquet_decimal_type(field: pa.Field) -> pa.DataType:
         )
     create_type = pa.decimal128 if precision <= _MAX_DECIMAL128_PRECISION else pa.decimal256
     return create_type(precision, scale)
+
+
+def _choose_row_group_bytes(schema: pa.Schema) -> int:
+    return min(max(len(schema) * _COLUMN_CHUNK_BYTES, _MIN_ROW_GROUP_BYTES), _MAX_ROW_GROUP_BYTES)
 
 
 def _map_tables(
