@@ -182,9 +182,7 @@ def register_manifest_endpoints(context: WorkerContext) -> None:
 
 
 def is_responsive(context: WorkerContext, node: int) -> bool:
-    """A timeout on this node's own calls shows a failure before the membership does."""
-    member = context.directory.get_member(node)
-    return member is not None and member.is_alive and member.address not in context.rpc.suspects
+    return context.directory.is_responsive(node, context.rpc.suspects)
 
 
 def _write_local(

@@ -35,6 +35,8 @@ from shardwire.transfer.tasks import gather_results
 _RETRY_SECONDS = 0.1
 # An owner that sends more than this fraction of a receiver's share needs help from its replicas.
 _SENDER_BOUND_SHARE = 0.7
+# They can help only if it also sends this multiple of the mean over all source nodes.
+_UNEVEN_SHARE_FACTOR = 1.15
 _NEARLY_DELIVERED_SECONDS = 0.3
 # A poll lasts this fraction of the attempt's age.
 _POLL_FRACTION = 0.02
@@ -206,6 +208,10 @@ class Delivery:
         record = self._attempt.record
         overlaps = intersect_range(offsets, part.start, part.stop)
         largest_share = max(offsets[index + 1] - offsets[index] for index, _, _ in overlaps)
+        max_owner_share = max(
+            _SENDER_BOUND_SHARE * (part.stop - part.start),
+            _UNEVEN_SHARE_FACTOR * offsets[-1] / max(1, len(snapshot.addresses)),
+        )
         sources = tuple(
             SourceRange(
                 snapshot.shards[index],
@@ -224,7 +230,7 @@ class Delivery:
             part=part,
             ticket=snapshot.ticket,
             sources=sources,
-            is_sender_bound=largest_share > _SENDER_BOUND_SHARE * (part.stop - part.start),
+            is_sender_bound=largest_share > max_owner_share,
             addresses=tuple(address for address in snapshot.addresses if address.node in nodes),
             suspects=tuple(nodes & {*snapshot.suspects, *self._attempt.counter.suspects}),
             chunks=tuple(self._attempt.relayed_chunks.pop(part, ())),

@@ -92,6 +92,7 @@ class Supervisor:
         live_nodes = (m.node for m in context.membership.list_members() if m.is_alive)
         if context.config.node not in islice(live_nodes, _WATCHER_COUNT):
             self._round_count = 0
+            await context.membership.wait_for_change()
             return
         entries = await context.catalog.list_prefix(records.ACTIVE_PREFIX)
         now = time.monotonic()
