@@ -10,7 +10,7 @@ from shardwire.cli.main import main
 
 # pyarrow and Numba import these if they are installed. The file commands use none of them.
 _UNUSED_MODULES = ("cffi", "pandas", "scipy", "yaml")
-_COLLECTION_THRESHOLD = 50_000
+_COLLECTION_THRESHOLD = 300_000
 
 
 def run_process() -> NoReturn:

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import argparse
 import logging
-from collections.abc import Iterator
+import sys
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -99,19 +100,23 @@ def _track_progress(
 ) -> Iterator[tuple[pa.RecordBatchReader, StreamTotals]]:
     """Count the rows that pass through the returned reader, and show them on a terminal."""
     import pyarrow as pa
-    from tqdm import tqdm
 
     totals = StreamTotals()
 
-    def read_batches() -> Iterator[pa.RecordBatch]:
+    def read_batches(report_rows: Callable[[int], object]) -> Iterator[pa.RecordBatch]:
         for batch in source:
             totals.row_count += batch.num_rows
             totals.logical_bytes += batch.nbytes
-            bar.update(batch.num_rows)
+            report_rows(batch.num_rows)
             yield batch
 
-    with tqdm(total=row_count, unit=" rows", unit_scale=True, leave=False, disable=None) as bar:
-        yield pa.RecordBatchReader.from_batches(source.schema, read_batches()), totals
+    if not sys.stderr.isatty():
+        yield pa.RecordBatchReader.from_batches(source.schema, read_batches(lambda _: None)), totals
+        return
+    from tqdm import tqdm
+
+    with tqdm(total=row_count, unit=" rows", unit_scale=True, leave=False) as bar:
+        yield pa.RecordBatchReader.from_batches(source.schema, read_batches(bar.update)), totals
 
 
 def _add_format_option(parser: argparse.ArgumentParser) -> None:

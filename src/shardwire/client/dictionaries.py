@@ -8,7 +8,6 @@ from collections.abc import Iterator
 
 import msgspec
 import pyarrow as pa
-import pyarrow.compute as pc
 import zstandard
 
 _METADATA_KEY = b"shardwire.dictionary"
@@ -71,6 +70,9 @@ class DictionaryRestorer:
     def restore_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
         """Recode to the recorded dictionaries, followed by any values that they lack."""
         for index, recorded in self._dictionaries.items():
+            # The import takes 60 ms, and most arrays have no dictionary.
+            import pyarrow.compute as pc
+
             field, column = batch.schema[index], batch.column(index)
             values = column.dictionary.cast(pa.large_binary())
             merged = pa.concat_arrays([recorded, values]).unique()

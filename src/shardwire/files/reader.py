@@ -11,7 +11,6 @@ import pyarrow.parquet as pq
 
 from shardwire.config import count_cores
 from shardwire.errors import InvalidRequestError
-from shardwire.files.csv_reader import open_csv
 from shardwire.files.formats import DELIMITERS, CsvOptions, FileFormat, infer_format
 from shardwire.files.parquet_reader import estimate_logical_bytes, open_parquet
 
@@ -80,6 +79,9 @@ def _open_file(
     if file_format == FileFormat.PARQUET:
         return open_parquet(path)
     if file_format in DELIMITERS:
+        # It imports pyarrow.compute, which takes 60 ms.
+        from shardwire.files.csv_reader import open_csv
+
         schema, batches = open_csv(path, DELIMITERS[file_format], csv_options)
         return schema, [batches]
     reader = _open_arrow(path)
