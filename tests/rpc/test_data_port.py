@@ -112,5 +112,5 @@ def test_blocked_call_ends_on_abort_or_timeout(servers, data_client, is_aborted)
 
 def test_receive_window_can_be_limited_and_restored(servers, data_client):
     content = os.urandom(1 << 20)
-    for byte_count in (256 << 10, None):
+    for byte_count in (16 << 10, 1 << 20, 16 << 10, None):
         assert call_echo(data_client, servers, content, CallHandle(byte_count)) == content

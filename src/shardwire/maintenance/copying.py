@@ -22,11 +22,13 @@ from shardwire.rpc.data_server import DataCall
 from shardwire.scan.admission import Slot
 from shardwire.scan.fetch import receive_blocks
 from shardwire.scan.tuning import ChunkSample, LinkTuner
+from shardwire.store.objects import unpack_blocks
 from shardwire.threads import create_bulk_pool
 
 _MAX_SLOT_COUNT = 16
 # Copies share a sender's link as one destination. No cluster or user can have this name.
 _DESTINATION = ""
+_SMALL_OBJECT_BYTES = 32 << 10
 _READ_TIMEOUT = 5.0
 _QUERY_YIELD_SECONDS = 0.05
 # Extends the timeout for a large object, which is compressed before its first byte is sent.
@@ -50,7 +52,8 @@ class Copier:
 
     def send_object(self, request: ReadObjectRequest, call: DataCall) -> ObjectHeader:
         stored = call.resources.enter_context(self._context.store.open(request.object_id))
-        slot = Slot(_DESTINATION, request.object_id, call.stream)
+        is_small = sum(size for _, size, _ in unpack_blocks(stored.record)) <= _SMALL_OBJECT_BYTES
+        slot = Slot(_DESTINATION, request.object_id, call.stream, is_interactive=is_small)
         call.resources.enter_context(self._context.gate.acquire_slot(slot))
         start_time = time.monotonic()
 

@@ -160,7 +160,7 @@ class DataClient:
     ) -> tuple[Connection, Frame]:
         pooled = self._pool.acquire(address)
         while True:
-            connection = pooled or self._create_connection(address)
+            connection = pooled or self._create_connection(address, handle)
             try:
                 connection.timeout = max(timeout, _MIN_TIMEOUT)
                 handle._attach(connection.stream)
@@ -174,9 +174,9 @@ class DataClient:
                     raise
                 pooled = None
 
-    def _create_connection(self, address: NodeAddress) -> Connection:
+    def _create_connection(self, address: NodeAddress, handle: CallHandle) -> Connection:
         stream = self._credentials.get_client_context(address.cluster).wrap_socket(
-            create_socket(address.host),
+            create_socket(address.host, handle.receive_window_bytes),
             server_hostname=get_server_name(address.node),
             do_handshake_on_connect=False,
         )

@@ -7,10 +7,13 @@ from contextlib import suppress
 from shardwire.errors import InvalidRequestError
 
 _LISTEN_BACKLOG = 4096
+_DEFAULT_WINDOW_BYTES = 64 << 10
+_BUFFER_WINDOW_COUNT = 8
 _MAX_WINDOW_BYTES = 1 << 29
 _SO_BUF_LOCK = 72  # Linux 5.14 and later.
 _SO_MEMINFO = 55
 _MEMINFO_WMEM_ALLOC = struct.Struct("8xI")
+_TCP_INFO_BYTES_RECEIVED = struct.Struct("128xQ")
 _TCP_INFO_MIN_RTT = struct.Struct("148xI")
 _TCP_INFO_DELIVERY_RATE = struct.Struct("160xQ")
 # An acknowledgement is charged only a few bytes.
@@ -37,10 +40,16 @@ def create_listener(host: str, port: int) -> socket.socket:
     return listener
 
 
-def create_socket(host: str) -> socket.socket:
-    """Create a socket that can connect to `host`."""
+def create_socket(host: str, window_bytes: int | None = None) -> socket.socket:
+    """Create a socket that can connect to `host`. window_bytes bounds its initial TCP window."""
     stream = socket.socket(_get_family(host))
     set_socket_options(stream)
+    if window_bytes is not None and window_bytes < _DEFAULT_WINDOW_BYTES:
+        with suppress(OSError):
+            # A size that is still fixed at connect() would disable window scaling.
+            locks = stream.getsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK)
+            stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, window_bytes)
+            stream.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, locks)
     return stream
 
 
@@ -49,9 +58,13 @@ def set_receive_window(stream: socket.socket, byte_count: int | None) -> None:
     # A single segment in flight would wait for a delayed acknowledgement.
     minimum = 2 * stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
     window = min(max(byte_count or _MAX_WINDOW_BYTES, minimum), _MAX_WINDOW_BYTES)
-    # A fixed buffer size disables autotuning, which would raise the clamp again. A smaller buffer
-    # would drop bytes of the window that is already advertised. The kernel doubles the value.
-    buffer_bytes = max(window, stream.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // 2)
+    # A buffer above the window keeps the link busy while the reader waits for a core. However,
+    # the first full segments of a connection reset the clamp to the buffer size.
+    is_new = _get_tcp_info(stream, _TCP_INFO_BYTES_RECEIVED) < _DEFAULT_WINDOW_BYTES
+    buffer_bytes = window if is_new else min(_BUFFER_WINDOW_COUNT * window, _MAX_WINDOW_BYTES)
+    # A smaller buffer would drop bytes of the advertised window. The kernel reports twice the size.
+    buffer_bytes = max(buffer_bytes, stream.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // 2)
+    # A fixed buffer size disables autotuning, which would raise the clamp again.
     stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, buffer_bytes)
     if stream.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) < window:
         # net.core.rmem_max caps a fixed size. Autotuning has its own, higher limit.
@@ -62,14 +75,12 @@ def set_receive_window(stream: socket.socket, byte_count: int | None) -> None:
 
 def get_round_trip_seconds(stream: socket.socket) -> float:
     """Return the lowest round-trip time that the kernel has measured on the connection."""
-    info = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_MIN_RTT.size)
-    return float(_TCP_INFO_MIN_RTT.unpack(info)[0] / 1e6)
+    return _get_tcp_info(stream, _TCP_INFO_MIN_RTT) / 1e6
 
 
 def get_delivery_rate(stream: socket.socket) -> int:
     """Return the bytes per second that were acknowledged in the last round trip."""
-    info = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_DELIVERY_RATE.size)
-    return int(_TCP_INFO_DELIVERY_RATE.unpack(info)[0])
+    return _get_tcp_info(stream, _TCP_INFO_DELIVERY_RATE)
 
 
 def has_queued_packets(stream: socket.socket) -> bool:
@@ -83,6 +94,10 @@ def abort_socket(stream: socket.socket) -> None:
     # SSLSocket.shutdown would also remove the TLS layer while another thread is using it.
     with suppress(OSError):
         socket.socket.shutdown(stream, socket.SHUT_RDWR)
+
+
+def _get_tcp_info(stream: socket.socket, field: struct.Struct) -> int:
+    return int(field.unpack(stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, field.size))[0])
 
 
 def _get_family(host: str) -> socket.AddressFamily:

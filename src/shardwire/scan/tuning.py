@@ -21,7 +21,7 @@ _TARGET_QUEUE_SECONDS = 0.004
 # streams can shorten the queue.
 MIN_STREAM_BYTES_PER_SECOND = 4e6
 _WINDOW_ROUND_TRIP_COUNT = 4
-_SHARING_STREAM_COUNT = 4
+_SHARING_STREAM_COUNT = 6
 # Bytes per second that the window always permits, so that a distant link ramps up at once.
 _MIN_WINDOW_RATE = 25e6
 _INITIAL_WINDOW_BYTES = 64 << 10
@@ -34,7 +34,7 @@ _PROBE_DECAY_SECONDS = 0.02
 _INITIAL_LINK_RATE = 5e6
 # By effort, for typical columns: both sides' kernel time per stored byte, and the share of the
 # stored bytes that is sent. Measurements scale both.
-_SECONDS_PER_BYTE = (1.5e-9, 3.2e-9, 4.8e-9, 8.0e-9, 9.7e-9)
+_SECONDS_PER_BYTE = (1.5e-9, 2.9e-9, 4.4e-9, 7.5e-9, 9.0e-9)
 _WIRE_SHARES = (1.0, 0.9, 0.69, 0.63, 0.58)
 # The mean number of a receiver's requests that may be in kernels while its link is full.
 _COMPUTE_BUDGET_PER_CORE = 0.75
@@ -157,9 +157,7 @@ class LinkTuner:
         self._slowdown, self._inflation = _MovingRatio(), _MovingRatio()
 
     def _update_link_rate(self, sample: ChunkSample, link_share: float) -> None:
-        own_seconds = link_share * sample.link_seconds
-        total_rate = self._total_rate.add_sample(sample.wire_bytes, own_seconds)
-        rate = max(total_rate, sample.wire_bytes / sample.link_seconds)
+        rate = self._total_rate.add_sample(sample.wire_bytes, link_share * sample.link_seconds)
         decay_seconds = _PROBE_DECAY_SECONDS if self._is_probing else _RATE_DECAY_SECONDS
         old_weight = math.exp(-sample.link_seconds / decay_seconds)
         self._link_rate = rate * max(1.0, self._link_rate / rate) ** old_weight
