@@ -14,7 +14,7 @@ from shardwire import DataUnavailableError, InvalidRequestError
 from shardwire.files import csv_reader, parquet_reader, writer
 from shardwire.files.csv_reader import BLOCK_BYTES
 from shardwire.files.formats import CsvOptions, infer_format
-from shardwire.files.reader import open_files
+from shardwire.files.reader import measure_files, open_files
 from shardwire.files.writer import write_file
 from shardwire.sample_data import generate_events
 
@@ -268,3 +268,19 @@ def test_compressed_csv_with_many_members_is_one_file_to_other_readers(tmp_path,
     assert read_file(path) == table
     if codec is gzip:
         assert duckdb.read_csv(str(path)).to_arrow_table() == pl.read_csv(path).to_arrow() == table
+
+
+def test_utf16_file_is_transcoded_across_chunks(read_csv, monkeypatch):
+    monkeypatch.setattr(csv_reader, "BLOCK_BYTES", 101)
+    content = "title\r\nid,city\r\n" + "".join(f"{index},東京\r\n" for index in range(300))
+    actual = read_csv(content.encode("utf-16"), encoding="utf-16", skip_rows=1)
+    assert actual == {"id": list(range(300)), "city": ["東京"] * 300}
+
+
+def test_size_estimate_is_low_by_at_most_a_factor_of_three(tmp_path):
+    table = pa.table(generate_events(1, 0, 5000))
+    paths = [tmp_path / "events.parquet", tmp_path / "events.csv"]
+    for path in paths:
+        write_table(table, path)
+        assert table.nbytes / 3 < measure_files([path], None)[1] < table.nbytes
+    assert [measure_files(paths[:count], None)[0] for count in (1, 2)] == [5000, None]
