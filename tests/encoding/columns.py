@@ -1,5 +1,7 @@
 """Seeded generators of columns of every supported type, and a bit-exact comparison."""
 
+from itertools import pairwise
+
 import numpy as np
 import pyarrow as pa
 
@@ -77,7 +79,7 @@ def generate_strings(rng, row_count):
 
     words = ["", "東京", "\0", *(generate_text(25) for _ in range(rng.choice([1, 5, 300])))]
     choices = rng.integers(len(words), size=row_count)
-    match rng.integers(7):
+    match rng.integers(8):
         case 0:
             return [words[choice] for choice in choices]
         case 1:
@@ -90,6 +92,12 @@ def generate_strings(rng, row_count):
             return [f"category-{choice}" for choice in choices]
         case 5:
             return [f"{'/long/path' * 30}/{index:08}" for index in range(row_count)]
+        case 6:
+            tokens = ["", "東京", "a" * 70, *(generate_text(4) for _ in range(50))]
+            text = " ".join(rng.choice(tokens, 10 * row_count))
+            # The cuts leave spaces at either end of some strings.
+            cuts = np.sort(rng.integers(len(text) + 1, size=row_count + 1))
+            return [text[start:stop] for start, stop in pairwise(cuts)]
     return [generate_text(30) for _ in choices]
 
 

@@ -10,6 +10,7 @@ import pyarrow as pa
 import pytest
 import zstandard
 
+from benchmarks.tables import generate_sentences
 from shardwire import encoding
 from shardwire.encoding import layout, streams
 from shardwire.errors import CorruptDataError, VersionMismatchError
@@ -81,6 +82,7 @@ def test_block_that_passes_validation_is_safe_in_every_kernel(seed):
 def test_mutated_payload_stays_within_its_buffers(seed, effort):
     rng = np.random.default_rng([seed, effort])
     chunks = [encoding.encode_batch(generate_events(seed, 0, 600))] * 10
+    chunks += [[encoding.encode_column(generate_sentences(rng, rng.integers(0, 20, 500)))]] * 3
     chunks += [[encoding.encode_column(generate_column(rng, item, 2100))] for item in ALL_TYPES]
     rejected_count = 0
     for blocks in chunks:

@@ -2,12 +2,14 @@
 
 import argparse
 import inspect
+import pydoc_data.topics
 
 import numpy as np
 import pyarrow as pa
 import pytest
 
 from benchmarks.codecs import write_ipc
+from benchmarks.tables import generate_sentences
 from shardwire import encoding
 from shardwire.sample_data import generate_events
 
@@ -39,6 +41,11 @@ COLUMNS = {
     "sorted booleans": lambda rng: np.arange(ROW_COUNT) > 1234,
     "rare booleans": lambda rng: rng.random(ROW_COUNT) < 0.01,
     "source code": lambda rng: inspect.getsource(argparse).splitlines(),
+    "English prose": lambda rng: "\n".join(pydoc_data.topics.topics.values()).splitlines(),
+    "log lines": lambda rng: [
+        f"{time} INFO worker {worker} finished the task without errors in {time % 97} ms"
+        for time, worker in rng.integers(10**6, size=(5000, 2)) // [1, 10**4]
+    ],
     "hex tokens": lambda rng: generate_tokens(rng, ROW_COUNT),
     "repeated tokens": lambda rng: generate_tokens(rng, 9000).take(
         rng.integers(9000, size=ROW_COUNT)
@@ -75,6 +82,12 @@ def test_sensor_events_shrink_with_each_effort():
     assert sum(map(len, blocks)) / 131_072 < 25
     for effort, max_row_bytes in enumerate([23, 17.2, 15.8, 14.3], start=1):
         assert measure_wire_bytes(blocks, effort) / 131_072 < max_row_bytes
+
+
+def test_words_take_less_than_zstd_matches():
+    rng = np.random.default_rng(0)
+    batch = pa.record_batch({"text": generate_sentences(rng, rng.integers(0, 40, 5000))})
+    assert measure_wire_bytes(encoding.encode_batch(batch), 2) < 0.8 * len(write_ipc(batch))
 
 
 def test_column_that_depends_on_an_earlier_one_is_nearly_free():

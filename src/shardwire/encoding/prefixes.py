@@ -20,10 +20,18 @@ from shardwire.encoding.bits import (
     unsigned,
     view_unaligned,
 )
-from shardwire.encoding.jit import Bytes, Words, expanded_subroutine, inline_subroutine, subroutine
+from shardwire.encoding.jit import (
+    Bytes,
+    Indices,
+    Words,
+    expanded_subroutine,
+    inline_subroutine,
+    subroutine,
+)
 
 # Crafted hash collisions cost duplicate entries rather than quadratic time.
 _MAX_PROBE_COUNT = 256
+_BATCH_SIZE = 128
 _EVERY_BYTE = 0x0101010101010101
 _HIGH_BITS = 0x8080808080808080 - 2**64
 # The first bytes of a span are hashed and compared without branching on its length.
@@ -73,6 +81,20 @@ def _find_digit(source: Words, start: int, stop: int) -> int:
     return stop
 
 
+@inline_subroutine
+def _find_slots(
+    source: Words, starts: Words, lengths: Words, first: int, slots: Indices, output: Words
+) -> None:
+    """Write the first slots of a batch of spans, and load them so that cache misses overlap."""
+    shift, combined = 65 - get_bit_length(len(slots)), 0
+    for offset in range(min(len(starts) - first, _BATCH_SIZE)):
+        index = unsigned(first + offset)
+        output[offset] = shift_right(_hash_span(source, starts[index], lengths[index]), shift)
+    for offset in range(min(len(starts) - first, _BATCH_SIZE)):
+        combined |= slots[unsigned(output[offset])]
+    output[_BATCH_SIZE] = combined
+
+
 @subroutine
 def intern_spans(
     text: Bytes, starts: Words, lengths: Words, max_count: int, codes: Words
@@ -83,13 +105,14 @@ def intern_spans(
     """
     source = view_unaligned(text)
     slot_bits = get_bit_length(min(max_count, len(starts))) + 1
-    slots = allocate_words(1 << slot_bits)
+    slots = np.empty(1 << slot_bits, np.int32)
     fill_elements(slots, -1)
     entry_starts, entry_lengths = allocate_words(max_count + 1), allocate_words(max_count + 1)
-    count = 0
+    first_slots, count = allocate_words(_BATCH_SIZE + 1), 0
     for index in range(len(starts)):
-        start, length = starts[index], lengths[index]
-        slot = shift_right(_hash_span(source, start, length), 64 - slot_bits)
+        if index % _BATCH_SIZE == 0:
+            _find_slots(source, starts, lengths, index, slots, first_slots)
+        start, length, slot = starts[index], lengths[index], first_slots[index % _BATCH_SIZE]
         code = -1
         for _ in range(_MAX_PROBE_COUNT):
             entry = slots[unsigned(slot)]

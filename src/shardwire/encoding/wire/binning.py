@@ -28,12 +28,10 @@ from shardwire.encoding.bits import (
 from shardwire.encoding.jit import Bytes, Words, subroutine
 from shardwire.encoding.packing import append_bits, load_bits, pack_values, unpack_values
 from shardwire.encoding.wire.entropy import (
-    MAX_SYMBOL_BITS,
-    Symbols,
-    allocate_symbols,
     read_symbols,
     write_symbols,
 )
+from shardwire.encoding.wire.symbols import MAX_SYMBOL_BITS, Symbols, allocate_symbols
 from shardwire.encoding.wire.varint import FAILED, read_bounded, read_varint, write_varint
 
 _LOGARITHMIC = -1
@@ -82,25 +80,30 @@ def _get_bin_width(symbol: int, shift: int) -> int:
 def estimate_bits(sample: Words, count: int, origin: int, shift: int, alphabet_size: int) -> float:
     """Estimate the coded size of count values that are distributed like sample."""
     symbols, counts = _assign_bins(sample, origin, shift), allocate_symbols(alphabet_size)
+    # Element n is the number of values whose symbol occurs n times. They share one logarithm.
+    weights = allocate_symbols(len(sample) + 1)
     fill_elements(counts, 0)
-    used = allocate_words(len(sample))
-    used_count = singleton_count = low_bits = 0
+    fill_elements(weights, 0)
+    low_bits = used_count = max_seen = 0
     for index in range(len(sample)):
-        symbol = signed(symbols[index])
-        seen = counts[unsigned(symbol)]
-        counts[unsigned(symbol)] = seen + 1
-        used[unsigned(used_count)] = symbol
-        used_count += seen == 0
-        singleton_count += (seen == 0) - (seen == 1)
-        low_bits += _get_bin_width(symbol, shift)
+        low_bits += _get_bin_width(signed(symbols[index]), shift)
+    for index in range(len(sample)):
+        counts[unsigned(symbols[index])] += 1
+    for index in range(len(sample)):
+        seen = signed(counts[unsigned(symbols[index])])
+        weights[unsigned(seen)] += 1
+        max_seen = max(max_seen, seen)
     # Leave-one-out probabilities, because the plain entropy of a sample favours large alphabets.
+    singleton_count = signed(weights[1])
     unseen = (singleton_count + 0.5) / (len(sample) + 1)
     bits = float(low_bits)
-    for index in range(used_count):
-        seen = counts[unsigned(used[index])]
-        bits -= seen * math.log2((1 - unseen) * (seen - 1) / len(sample) + unseen / alphabet_size)
+    for seen in range(1, max_seen + 1):
+        if weights[seen]:
+            probability = (1 - unseen) * (seen - 1) / len(sample) + unseen / alphabet_size
+            bits -= weights[seen] * math.log2(probability)
+            used_count += weights[seen] // seen
     table_bits = _TABLE_BITS_PER_SYMBOL * (used_count + singleton_count)
-    return bits * count / len(sample) + table_bits + _HEADER_BITS
+    return float(bits * count / len(sample) + table_bits + _HEADER_BITS)
 
 
 @subroutine
@@ -156,7 +159,9 @@ def plan_values(values: Words) -> Plan:
 
 
 @subroutine
-def write_values(output: Bytes, position: int, values: Words, plan: Plan) -> int:
+def write_values(
+    output: Bytes, position: int, values: Words, plan: Plan, max_loss_bits: float
+) -> int:
     """Write values as plan_values chose. values is overwritten."""
     _, is_delta, origin, shift, alphabet_size = plan
     for field in (is_delta, origin, shift, alphabet_size):
@@ -167,7 +172,7 @@ def write_values(output: Bytes, position: int, values: Words, plan: Plan) -> int
             values[index] = values[index + 1] - values[index]
         values = values[:-1]
     symbols = _assign_bins(values, origin, shift)
-    position = write_symbols(output, position, symbols, alphabet_size)
+    position = write_symbols(output, position, symbols, alphabet_size, max_loss_bits)
 
     if 0 <= shift <= MAX_PACKED_WIDTH:
         pack_values(values, shift, origin, 0, output[position:])

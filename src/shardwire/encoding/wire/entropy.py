@@ -1,153 +1,68 @@
-"""An order-0 entropy coder: tabled asymmetric numeral systems (tANS), as in zstd's FSE.
+"""Order-0 entropy coding: a prefix code if that is nearly as small, and otherwise tANS."""
 
-Unlike Huffman codes, it spends less than a bit on a dominant symbol. Four interleaved states
-share one bit stream, which the encoder writes forward and the decoder reads backward.
-"""
+import math
 
 import numpy as np
-import numpy.typing as npt
 
-from shardwire.encoding.bits import (
-    allocate_words,
-    fill_elements,
-    get_bit_length,
-    make_mask,
-    signed,
-    unsigned,
-    view_unaligned,
-)
+from shardwire.encoding.bits import allocate_words, fill_elements, unsigned
 from shardwire.encoding.jit import Bytes, Words, subroutine
-from shardwire.encoding.packing import append_bits
-from shardwire.encoding.wire.varint import FAILED, read_bounded, write_varint
+from shardwire.encoding.wire.ans import read_ans, write_ans
+from shardwire.encoding.wire.prefix_code import choose_lengths, read_prefix_code, write_prefix_code
+from shardwire.encoding.wire.symbols import ROUND_SIZE, Symbols
+from shardwire.encoding.wire.varint import read_bounded, write_varint
 
-Symbols = npt.NDArray[np.int16]
-
-MAX_SYMBOL_BITS = 12
-_MIN_TABLE_BITS = 5
-_STATE_COUNT = 4
-_BIT_COUNT_BYTES = 4
-
-
-@subroutine
-def allocate_symbols(count: int) -> Symbols:
-    """Return count symbols, followed in memory by room for a last, incomplete round of states."""
-    return np.empty(count + _STATE_COUNT, np.int16)[:count]
+_ANS, _PREFIX_CODE = range(2)
+_COUNTER_COUNT = 4
+# How much larger a symbol's entry is in a tANS table than in a table of code lengths.
+_EXTRA_ANS_TABLE_BITS = 8
 
 
 @subroutine
-def _count_symbols(symbols: Symbols, round_count: int, alphabet_size: int) -> tuple[Words, Words]:
-    """Return the symbols that occur, and how often."""
-    # One counter per state avoids a store-to-load dependency on a dominant symbol.
-    counters = np.empty(_STATE_COUNT * alphabet_size, np.int32)
+def _count_symbols(symbols: Symbols, alphabet_size: int) -> tuple[Words, Words]:
+    """Return the symbols that occur, and how often. May count a few of the padding."""
+    # Separate counters avoid a store-to-load dependency on a dominant symbol.
+    counters = np.empty(_COUNTER_COUNT * alphabet_size, np.int32)
     fill_elements(counters, 0)
-    for round_index in range(round_count):
-        for lane in range(_STATE_COUNT):
-            symbol = symbols[unsigned(_STATE_COUNT * round_index + lane)]
-            counters[unsigned(_STATE_COUNT * symbol + lane)] += 1
+    for start in range(0, len(symbols), _COUNTER_COUNT):
+        for lane in range(_COUNTER_COUNT):
+            counters[unsigned(lane * alphabet_size + symbols[unsigned(start + lane)])] += 1
     used, counts = allocate_words(alphabet_size), allocate_words(alphabet_size)
     used_count = 0
     for symbol in range(alphabet_size):
         count = 0
-        for lane in range(_STATE_COUNT):
-            count += counters[unsigned(_STATE_COUNT * symbol + lane)]
-        if count:
-            used[used_count], counts[used_count] = symbol, count
-            used_count += 1
+        for lane in range(_COUNTER_COUNT):
+            count += counters[unsigned(lane * alphabet_size + symbol)]
+        used[unsigned(used_count)], counts[unsigned(used_count)] = symbol, count
+        used_count += count > 0
     return used[:used_count], counts[:used_count]
 
 
 @subroutine
-def _spread_symbols(frequencies: Words, table_size: int) -> Symbols:
-    """Return, for each state, an index into frequencies, which sum to table_size."""
-    owners = allocate_symbols(table_size)
-    state, stride = 0, (table_size >> 1) + (table_size >> 3) + 3
-    for owner in range(len(frequencies)):
-        for _ in range(frequencies[owner]):
-            owners[unsigned(state)] = owner
-            state = (state + stride) & (table_size - 1)
-    return owners
+def write_symbols(
+    output: Bytes, position: int, symbols: Symbols, alphabet_size: int, max_loss_bits: float
+) -> int:
+    """Write a table and the coded symbols, which come from allocate_symbols.
 
-
-@subroutine
-def _encode_step(state: int, rule: int, transitions: Symbols) -> tuple[int, int, int]:
-    """Return the next state, and the field to write with its width."""
-    width = ((state + rule) >> 16) & 15
-    next_state = signed(transitions[unsigned((state >> width) + (rule >> 32))])
-    return next_state, state & ((1 << width) - 1), width
-
-
-@subroutine
-def write_symbols(output: Bytes, position: int, symbols: Symbols, alphabet_size: int) -> int:
-    """Write a frequency table and the coded symbols, which come from allocate_symbols."""
+    max_loss_bits is the size per symbol that the twice as fast prefix code may add.
+    """
     if len(symbols) == 0:
         return position
-    round_count = (len(symbols) + _STATE_COUNT - 1) // _STATE_COUNT
-    total = _STATE_COUNT * round_count
-    for index in range(len(symbols), total):
+    for index in range(len(symbols), len(symbols) + ROUND_SIZE):
         symbols[index] = symbols[0]
-    used, frequencies = _count_symbols(symbols, round_count, alphabet_size)
+    used, counts = _count_symbols(symbols, alphabet_size)
     position = write_varint(output, position, len(used))
     if len(used) == 1:
         return write_varint(output, position, used[0])
-
-    used_bits = get_bit_length(len(used))
-    table_bits = min(get_bit_length(total) - 2, max(used_bits + 4, MAX_SYMBOL_BITS - 1))
-    table_bits = min(max(table_bits, max(used_bits + 2, _MIN_TABLE_BITS)), MAX_SYMBOL_BITS)
-    table_size = 1 << table_bits
-    position = write_varint(output, position, table_bits)
-    # Symbols too rare for a state get one each, and the others share the rest in proportion.
-    shared_states, shared_total = table_size - len(used), 0
+    total = (len(symbols) + _COUNTER_COUNT - 1) & -_COUNTER_COUNT
+    lengths = choose_lengths(counts, total)
+    loss_bits = -float(_EXTRA_ANS_TABLE_BITS * len(used))
     for owner in range(len(used)):
-        frequencies[owner] = max(frequencies[owner] * table_size - total, 1)
-        shared_total += frequencies[owner]
-    rules, cursors = allocate_words(alphabet_size), allocate_words(len(used))
-    cumulative_count = start = 0
-    for owner in range(len(used)):
-        cumulative_count += frequencies[owner]
-        stop = owner + 1 + (cumulative_count * shared_states + shared_total // 2) // shared_total
-        frequency = frequencies[owner] = stop - start
-        position = write_varint(output, position, used[owner] - (used[owner - 1] if owner else 0))
-        position = write_varint(output, position, frequency)
-        max_width = table_bits + 1 - get_bit_length(frequency)
-        width_rule = (max_width << 16) - (frequency << max_width)
-        rules[used[owner]], cursors[owner] = ((start - frequency) << 32) + width_rule, start
-        start = stop
-    owners, transitions = _spread_symbols(frequencies, table_size), allocate_symbols(table_size)
-    for state in range(table_size):
-        owner = unsigned(owners[state])
-        transitions[unsigned(cursors[owner])] = table_size + state
-        cursors[owner] += 1
-
-    target = view_unaligned(output[position + _BIT_COUNT_BYTES :])
-    state0 = state1 = state2 = state3 = table_size
-    bit_count = pending = 0
-    for round_index in range(round_count):
-        index = _STATE_COUNT * round_index
-        rule0 = rules[unsigned(symbols[unsigned(index)])]
-        rule1 = rules[unsigned(symbols[unsigned(index + 1)])]
-        rule2 = rules[unsigned(symbols[unsigned(index + 2)])]
-        rule3 = rules[unsigned(symbols[unsigned(index + 3)])]
-        state0, field0, width0 = _encode_step(state0, rule0, transitions)
-        state1, field1, width1 = _encode_step(state1, rule1, transitions)
-        state2, field2, width2 = _encode_step(state2, rule2, transitions)
-        state3, field3, width3 = _encode_step(state3, rule3, transitions)
-        field = field0 | (field1 << width0) | ((field2 | (field3 << width2)) << (width0 + width1))
-        width = width0 + width1 + width2 + width3
-        bit_count, pending = append_bits(target, bit_count, pending, field, width)
-    for index in range(_BIT_COUNT_BYTES):
-        output[position + index] = (bit_count >> (8 * index)) & 0xFF
-    position += _BIT_COUNT_BYTES + ((bit_count + 7) >> 3)
-    for state in (state0, state1, state2, state3):
-        position = write_varint(output, position, state - table_size)
-    return position
-
-
-@subroutine
-def _decode_step(rule: int, word: int, available: int) -> tuple[int, int]:
-    """Return the previous state, and how many low bits of word are still unread."""
-    width = rule & 15
-    available -= width
-    return (rule >> 16) + ((word >> (available & 63)) & ((1 << width) - 1)), available
+        loss_bits += counts[owner] * (lengths[owner] + math.log2(counts[owner] / total))
+    if loss_bits > max_loss_bits * total:
+        position = write_varint(output, position, _ANS)
+        return write_ans(output, position, symbols, used, counts, total)
+    position = write_varint(output, position, _PREFIX_CODE)
+    return write_prefix_code(output, position, symbols, used, lengths)
 
 
 @subroutine
@@ -160,47 +75,7 @@ def read_symbols(payload: Bytes, position: int, symbols: Symbols, alphabet_size:
         symbol, position = read_bounded(payload, position, 0, alphabet_size - 1)
         fill_elements(symbols, symbol)
         return position
-    table_bits, position = read_bounded(payload, position, _MIN_TABLE_BITS, MAX_SYMBOL_BITS)
-    table_size = 1 << table_bits
-    used, frequencies = allocate_words(used_count), allocate_words(used_count)
-    symbol = total = 0
-    for owner in range(used_count):
-        gap, position = read_bounded(payload, position, 0, alphabet_size - 1 - symbol)
-        frequencies[owner], position = read_bounded(payload, position, 1, table_size)
-        symbol = used[owner] = symbol + gap
-        total += frequencies[owner]
-    if position == FAILED or total != table_size:
-        return FAILED
-
-    owners, rules = _spread_symbols(frequencies, table_size), np.empty(table_size, np.int32)
-    for state in range(table_size):
-        owner = unsigned(owners[state])
-        rank = frequencies[owner]
-        frequencies[owner] += 1
-        width = table_bits + 1 - get_bit_length(rank)
-        rules[state] = (((rank << width) - table_size) << 16) | (used[owner] << 4) | width
-
-    bit_count = view_unaligned(payload)[position] & make_mask(8 * _BIT_COUNT_BYTES)
-    source = view_unaligned(payload[position + _BIT_COUNT_BYTES :])
-    position += _BIT_COUNT_BYTES + ((bit_count + 7) >> 3)
-    state0, position = read_bounded(payload, position, 0, table_size - 1)
-    state1, position = read_bounded(payload, position, 0, table_size - 1)
-    state2, position = read_bounded(payload, position, 0, table_size - 1)
-    state3, position = read_bounded(payload, position, 0, table_size - 1)
-    index = (len(symbols) - 1) & -_STATE_COUNT if position != FAILED else -1
-    while index >= 0:
-        first_byte = max((bit_count >> 3) - 7, 0)
-        word, available = source[unsigned(first_byte)], bit_count - 8 * first_byte
-        rule0, rule1 = signed(rules[unsigned(state0)]), signed(rules[unsigned(state1)])
-        rule2, rule3 = signed(rules[unsigned(state2)]), signed(rules[unsigned(state3)])
-        symbols[unsigned(index)] = (rule0 >> 4) & 0xFFF
-        symbols[unsigned(index + 1)] = (rule1 >> 4) & 0xFFF
-        symbols[unsigned(index + 2)] = (rule2 >> 4) & 0xFFF
-        symbols[unsigned(index + 3)] = (rule3 >> 4) & 0xFFF
-        state3, available = _decode_step(rule3, word, available)
-        state2, available = _decode_step(rule2, word, available)
-        state1, available = _decode_step(rule1, word, available)
-        state0, available = _decode_step(rule0, word, available)
-        bit_count = 8 * first_byte + available
-        index -= _STATE_COUNT
-    return position if bit_count == 0 else FAILED
+    coder, position = read_bounded(payload, position, _ANS, _PREFIX_CODE)
+    if coder == _ANS:
+        return read_ans(payload, position, symbols, used_count, alphabet_size)
+    return read_prefix_code(payload, position, symbols, used_count, alphabet_size)

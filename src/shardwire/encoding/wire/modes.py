@@ -10,13 +10,18 @@ FRAME = 1
 BYTES = 2
 # Text as entropy-coded planes, by position in the strings of the preceding offsets stream.
 PLANES = 3
+# Text as a vocabulary and references to it, for the strings of the preceding offsets stream.
+TOKENS = 4
 # In the modes below, a factor and a remainder that all values share precede the sequences.
 # The values as one binned sequence.
-BINNED = 4
+BINNED = 5
 # The distinct values, then references to them.
-REPEATS = 5
+REPEATS = 6
 # The index of a key column, the first value of each of its groups, then the residuals.
-KEYED = 6
+KEYED = 7
+
+# Longer text is RAW or a FRAME, which bounds the coders' temporary memory.
+MAX_CODED_TEXT_BYTES = 32 << 20
 
 
 @subroutine

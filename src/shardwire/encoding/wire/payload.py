@@ -17,10 +17,10 @@ from shardwire.errors import CorruptDataError
 
 # The settings and the zstd level of each effort. docs/block-format.md has their sizes and costs.
 _EFFORTS = {
-    1: (Settings(5.7, 1 << 10, 0.4, uses_planes=False, uses_keys=False), 1),
-    2: (Settings(2.0, 1 << 11, 0.03, uses_planes=False, uses_keys=False), 1),
-    3: (Settings(0.05, 1 << 13, 0.02, uses_planes=True, uses_keys=False), 3),
-    4: (Settings(0.02, 1 << 15, 0.02, uses_planes=True, uses_keys=True), 6),
+    1: (Settings(5.7, 0.25, 1 << 10, 0.4, uses_planes=False, uses_keys=False), 1),
+    2: (Settings(2.0, 0.15, 1 << 11, 0.03, uses_planes=False, uses_keys=False), 1),
+    3: (Settings(0.05, 0.1, 1 << 13, 0.02, uses_planes=True, uses_keys=False), 3),
+    4: (Settings(0.02, 0.02, 1 << 15, 0.02, uses_planes=True, uses_keys=True), 6),
 }
 MAX_EFFORT = max(_EFFORTS)
 # A frame widens 2-bit fields to bytes at most.

@@ -39,17 +39,21 @@ from shardwire.encoding.validation import (
     starts_with_stream,
 )
 from shardwire.encoding.wire.binning import read_values
-from shardwire.encoding.wire.entropy import allocate_symbols, read_symbols
+from shardwire.encoding.wire.entropy import read_symbols
 from shardwire.encoding.wire.modes import (
     BINNED,
     BYTES,
     FRAME,
     KEYED,
+    MAX_CODED_TEXT_BYTES,
     PLANES,
     RAW,
     REPEATS,
+    TOKENS,
     get_frame_width,
 )
+from shardwire.encoding.wire.symbols import allocate_symbols
+from shardwire.encoding.wire.tokens import decode_tokens
 from shardwire.encoding.wire.transforms import (
     assign_groups,
     decode_by_key,
@@ -83,18 +87,41 @@ def _read_bytes(payload: Bytes, position: int, data: Bytes) -> int:
 
 
 @expanded_subroutine
-def _read_planes(payload: Bytes, position: int, block: Words, stream_index: int) -> int:
+def _read_planes(payload: Bytes, position: int, offsets: Words, text: Bytes) -> int:
+    bounds, planes = measure_planes(offsets), allocate_padded(offsets[-1])
+    for plane in range(len(bounds) - 1):
+        position = _read_bytes(payload, position, planes[bounds[plane] : bounds[plane + 1]])
+    transpose_text(text, planes, offsets, bounds, False)
+    return position
+
+
+@expanded_subroutine
+def _read_tokens(payload: Bytes, position: int, offsets: Words, text: Bytes) -> int:
+    # Each token has at least one byte of text, and adds at most a space to it in the vocabulary.
+    vocabulary_bytes, position = read_bounded(payload, position, 0, 2 * offsets[-1])
+    token_count, position = read_bounded(payload, position, 0, offsets[-1])
+    vocabulary, references = (
+        allocate_padded(vocabulary_bytes)[:vocabulary_bytes],
+        allocate_words(token_count),
+    )
+    position = read_values(payload, _read_bytes(payload, position, vocabulary), references)
+    if position == FAILED or not decode_tokens(references, vocabulary, offsets, text):
+        return FAILED
+    return position
+
+
+@expanded_subroutine
+def _read_strings(payload: Bytes, position: int, block: Words, stream_index: int, mode: int) -> int:
+    """Read a text stream whose record depends on the preceding offsets."""
     if not is_text_stream(block, stream_index):
         return FAILED
     stream, offset_stream = get_stream(block, stream_index), get_stream(block, stream_index - 1)
-    if not are_valid_offsets(offset_stream, stream[COUNT]):
+    if stream[COUNT] > MAX_CODED_TEXT_BYTES or not are_valid_offsets(offset_stream, stream[COUNT]):
         return FAILED
     offsets = read_stream(offset_stream)
-    bounds, planes = measure_planes(offsets), allocate_padded(stream[COUNT])
-    for plane in range(len(bounds) - 1):
-        position = _read_bytes(payload, position, planes[bounds[plane] : bounds[plane + 1]])
-    transpose_text(get_data(stream), planes, offsets, bounds, False)
-    return position
+    if mode == PLANES:
+        return _read_planes(payload, position, offsets, get_data(stream))
+    return _read_tokens(payload, position, offsets, get_data(stream))
 
 
 @expanded_subroutine
@@ -169,8 +196,8 @@ def read_records(records: Bytes, frames: BufferList, outputs: BufferList) -> int
                 position = _read_bytes(
                     payload, position, get_data(stream)[: count_data_bytes(stream)]
                 )
-            elif mode == PLANES:
-                position = _read_planes(payload, position, block, stream_index)
+            elif mode <= TOKENS:
+                position = _read_strings(payload, position, block, stream_index, mode)
             else:
                 position = _read_integers(payload, position, stream, mode, groups, group_count)
             if position > len(payload):

@@ -84,8 +84,10 @@ def encode_repeats(groups: Words) -> Words:
     count = 0
     for index in range(len(groups)):
         group = groups[index]
-        references[index] = (group + 1) * (group != count)
-        count = max(count, group + 1)
+        # LLVM would compile a comparison to an unpredictable branch.
+        repeat_mask = subtract_wrapping(group, count) >> 63
+        references[index] = (group + 1) & repeat_mask
+        count += 1 + repeat_mask
     return references
 
 

@@ -5,6 +5,7 @@ from typing import NamedTuple
 from shardwire.encoding.bits import (
     allocate_padded,
     allocate_words,
+    borrow_words,
     copy_elements,
     fill_elements,
     get_bit_length,
@@ -35,16 +36,20 @@ from shardwire.encoding.streams import (
     read_stream,
 )
 from shardwire.encoding.wire.binning import estimate_bits, plan_values, write_values
-from shardwire.encoding.wire.entropy import allocate_symbols, write_symbols
+from shardwire.encoding.wire.entropy import write_symbols
 from shardwire.encoding.wire.modes import (
     BINNED,
     BYTES,
     KEYED,
+    MAX_CODED_TEXT_BYTES,
     PLANES,
     RAW,
     REPEATS,
+    TOKENS,
     get_frame_width,
 )
+from shardwire.encoding.wire.symbols import allocate_symbols
+from shardwire.encoding.wire.tokens import encode_tokens
 from shardwire.encoding.wire.transforms import (
     assign_groups,
     encode_by_key,
@@ -60,16 +65,20 @@ _MIN_CODED_BYTES = 64
 _MIN_FRAME_BYTES = 128
 # Larger raw streams are sent from the block itself, without a copy.
 _MIN_ATTACHED_BYTES = 64 << 10
-_MAX_CODED_TEXT_BYTES = 32 << 20
 _MIN_GROUPED_COUNT = 256
 # Room for the frequency tables of a record that is then discarded for being too large.
 _TABLE_BYTES = 1 << 17
 _KEY_COUNT = 4
+# Unless tokens save this share of the size of single bytes, the text is not natural language.
+_MIN_TOKEN_GAIN = 0.1
+_MIN_SEQUENCE_REPETITION = 0.1
 
 
 class Settings(NamedTuple):
     # The bits that a pass over a stream must save per value to be worth its CPU time.
     min_gain_bits: float
+    # The bits per symbol that the faster entropy coder may add.
+    max_loss_bits: float
     # How many leading values of a stream are searched for repeated sequences.
     match_window: int
     # The fraction of them that must repeat for the stream to be offered to zstd.
@@ -94,10 +103,31 @@ def _write_raw(output: Bytes, position: int, data: Bytes) -> int:
 
 
 @subroutine
-def _write_bytes(output: Bytes, position: int, data: Bytes) -> int:
+def _write_bytes(output: Bytes, position: int, data: Bytes, settings: Settings) -> int:
     symbols = allocate_symbols(len(data))
     copy_elements(data, symbols)
-    return write_symbols(output, position, symbols, 256)
+    return write_symbols(output, position, symbols, 256, settings.max_loss_bits)
+
+
+@expanded_subroutine
+def _write_token_record(
+    output: Bytes, start: int, text: Bytes, offsets: Words, settings: Settings
+) -> tuple[int, bool]:
+    """Returns the end, FAILED if text has no repeated words, and whether to try zstd."""
+    numbers, vocabulary = encode_tokens(text, offsets)
+    if len(vocabulary) == 0:
+        return FAILED, True
+    references = encode_repeats(numbers)
+    plan = plan_values(references)
+    repetition = measure_repetition(
+        numbers, plan.bit_count / len(numbers), 4 * settings.match_window
+    )
+    output[start] = TOKENS
+    position = write_varint(output, start + 1, len(vocabulary))
+    position = write_varint(output, position, len(references))
+    position = _write_bytes(output, position, vocabulary, settings)
+    position = write_values(output, position, references, plan, settings.max_loss_bits)
+    return position, repetition > _MIN_SEQUENCE_REPETITION
 
 
 @expanded_subroutine
@@ -107,27 +137,35 @@ def _write_byte_record(
     """Write text or a bitmap. Returns the end, FAILED if raw is better, and whether to try zstd."""
     stream = get_stream(block, stream_index)
     data = get_data(stream)[: count_data_bytes(stream)]
-    if len(data) > _MAX_CODED_TEXT_BYTES:
+    if len(data) > MAX_CODED_TEXT_BYTES:
         return FAILED, True
     bits_per_byte = estimate_bits(take_sample(data, 2048), len(data), 0, 0, 256) / len(data)
     repetition = measure_repetition(data, bits_per_byte, 4 * settings.match_window)
     is_repetitive = repetition > settings.min_repetition
+    is_text = is_text_stream(block, stream_index)
+    has_offsets = is_text and (is_repetitive or settings.uses_planes)
+    offsets = read_stream(get_stream(block, stream_index - 1)) if has_offsets else block[:0]
+    if is_text and is_repetitive:
+        end, repeats_phrases = _write_token_record(output, start, data, offsets, settings)
+        if end - start < (1 - _MIN_TOKEN_GAIN) * bits_per_byte * len(data) / 8:
+            return end, repeats_phrases
     # zstd has its own entropy stage, which makes this one redundant on clearly repetitive data.
     if 8 - bits_per_byte < settings.min_gain_bits or (
         is_repetitive and repetition > 0.25 and bits_per_byte > 2
     ):
         return FAILED, is_repetitive
-    if settings.uses_planes and is_text_stream(block, stream_index):
-        offsets = read_stream(get_stream(block, stream_index - 1))
+    if is_text and settings.uses_planes:
         bounds, planes = measure_planes(offsets), allocate_padded(len(data))
         transpose_text(data, planes, offsets, bounds, True)
         output[start], position = PLANES, start + 1
         for plane in range(len(bounds) - 1):
-            position = _write_bytes(output, position, planes[bounds[plane] : bounds[plane + 1]])
+            position = _write_bytes(
+                output, position, planes[bounds[plane] : bounds[plane + 1]], settings
+            )
         if 8 * (position - start) < bits_per_byte * len(data):
             return position, is_repetitive
     output[start] = BYTES
-    return _write_bytes(output, start + 1, data), is_repetitive
+    return _write_bytes(output, start + 1, data, settings), is_repetitive
 
 
 @subroutine
@@ -219,7 +257,7 @@ def _write_integer_record(
                 bit_count = first_plan.bit_count + second_plan.bit_count
 
     repetition = measure_repetition(values, bit_count / count, settings.match_window)
-    is_repetitive = repetition > max(settings.min_repetition, 0.1)
+    is_repetitive = repetition > max(settings.min_repetition, _MIN_SEQUENCE_REPETITION)
     if bit_count + pass_bits > count * stream[WIDTH]:
         return FAILED, is_repetitive
     output[position] = mode
@@ -230,8 +268,8 @@ def _write_integer_record(
     position = write_varint(output, position, remainder)
     if mode != BINNED:
         position = write_varint(output, position, len(heads))
-        position = write_values(output, position, heads, head_plan)
-    return write_values(output, position, main, main_plan), is_repetitive
+        position = write_values(output, position, heads, head_plan, settings.max_loss_bits)
+    return write_values(output, position, main, main_plan, settings.max_loss_bits), is_repetitive
 
 
 @expanded_subroutine
@@ -255,7 +293,7 @@ def write_records(
     """
     capacity = stream_count = max_record_bytes = 0
     for column in range(len(blocks)):
-        block = view_words(blocks[column])
+        block = borrow_words(blocks, column)
         # A header word takes at most 10 bytes as a varint.
         capacity += 10 * len(block)
         stream_count += count_streams(block)
@@ -275,7 +313,7 @@ def write_records(
 
     position = bound_count = 0
     for column in range(len(blocks)):
-        block = view_words(blocks[column])
+        block = borrow_words(blocks, column)
         position = write_varints(output, position, block[:HEADER_WORDS])
         for stream_index in range(count_streams(block)):
             stream = get_stream(block, stream_index)
