@@ -88,6 +88,27 @@ def test_totals_are_exact(data_type):
         assert_aggregates(actual, list(chain(*map(select_values, arrays, selections))), seed)
 
 
+@pytest.mark.parametrize("data_type", ALL_TYPES, ids=str)
+def test_grouped_aggregates_are_exact(data_type):
+    sql = f"SELECT a, b, {format_aggregates(data_type)} FROM t GROUP BY a, b"
+    key_types = [key_type for key_type in ALL_TYPES if not pa.types.is_floating(key_type)]
+    for seed in range(10):
+        rng = np.random.default_rng([seed, ALL_TYPES.index(data_type)])
+        row_count = rng.choice([1, 9, 300])
+        first_key = generate_values(rng, key_types[rng.integers(len(key_types))], row_count)
+        second_key = pa.array(rng.integers(-2, 2, row_count), mask=rng.random(row_count) < 0.1)
+        columns = [first_key, second_key, generate_values(rng, data_type, row_count)]
+        expected = {}
+        for *key, value in zip(*map(list_values, columns), strict=True):
+            expected.setdefault(tuple(key), []).append(value)
+
+        rows = run_plan(sql, [pa.record_batch(columns, names=["a", "b", "x"])], [None])
+
+        assert len(rows) == len(expected), f"{seed=}"
+        for row in rows:
+            assert_aggregates(row[2:], expected[row[:2]], seed)
+
+
 def test_extreme_string_is_found_among_prefixes_that_extend_each_other():
     for seed in range(10):
         rng = np.random.default_rng(seed)
@@ -106,3 +127,18 @@ def test_block_of_another_type_is_not_reduced():
 
     with pytest.raises(CorruptDataError, match="cannot hold int64"):
         plan.compute_state(blocks.__getitem__, 1, None, 0)
+
+
+@pytest.mark.parametrize(
+    ("clauses", "expected"),
+    [
+        ("count(*), avg(x) + 1 FROM t", True),
+        ("sum(x + 1) FROM t", False),
+        ("max(x) FROM t GROUP BY x", False),
+        ("x FROM t", False),
+    ],
+)
+def test_only_totals_of_bare_columns_reduce_blocks(clauses, expected):
+    plan = compile_query(f"SELECT {clauses}", serialize_schema(pa.schema({"x": pa.int64()})))
+
+    assert plan.reduces_blocks == expected

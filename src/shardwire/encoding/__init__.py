@@ -1,6 +1,7 @@
 """Column blocks: the stored form of Arrow arrays, and its compression for the wire."""
 
 from shardwire.encoding.arrow import encode_batch, encode_column
+from shardwire.encoding.grouping import aggregate_groups
 from shardwire.encoding.jit import Indices, warm_up
 from shardwire.encoding.layout import (
     Block,
@@ -31,6 +32,7 @@ __all__ = [
     "Reduction",
     "Statistics",
     "Value",
+    "aggregate_groups",
     "compress_blocks",
     "decode_batch",
     "decode_batches",

@@ -1,5 +1,7 @@
 """Conversion between Arrow arrays and whole blocks."""
 
+import os
+import threading
 from collections.abc import Sequence
 from itertools import pairwise
 
@@ -8,7 +10,7 @@ import pyarrow as pa
 
 from shardwire.encoding.bits import view_words
 from shardwire.encoding.buffers import BUFFER_COUNT, decode_columns, encode_columns
-from shardwire.encoding.jit import Bytes, Words, build_buffer_list
+from shardwire.encoding.jit import BufferList, Bytes, Words, build_buffer_list
 from shardwire.encoding.layout import (
     FLAGS,
     FLOAT,
@@ -46,6 +48,14 @@ _BITMAP_OFFSET = 8 * (HEADER_WORDS + STREAM_HEADER_WORDS)
 _EMPTY_BUFFER = np.empty(0, np.uint8)
 _ZERO_OFFSET = np.zeros(8, np.uint8)
 _formats: dict[int, tuple[int, int]] = {}
+# Array.from_buffers releases the GIL. Threads that call it at once hand the GIL over for each
+# column, which takes longer than waiting for this lock.
+_array_lock = threading.Lock()
+os.register_at_fork(
+    before=_array_lock.acquire,
+    after_in_parent=_array_lock.release,
+    after_in_child=_array_lock.release,
+)
 
 
 class TypeOverflowError(InvalidRequestError):
@@ -98,7 +108,8 @@ def _list_buffers(array: pa.Array, kind: int, value_bits: int) -> list[Bytes]:
     return [validity if has_nulls else _EMPTY_BUFFER, values, text]
 
 
-def _encode_plain_arrays(arrays: Sequence[pa.Array], row_count: int) -> list[Block]:
+def flatten_arrays(arrays: Sequence[pa.Array]) -> tuple[BufferList, Words]:
+    """Return the buffers and formats from which read_column reads the arrays."""
     buffers, formats = [], []
     for array in arrays:
         kind, value_bits = get_format(array.type)
@@ -107,10 +118,12 @@ def _encode_plain_arrays(arrays: Sequence[pa.Array], row_count: int) -> list[Blo
             plain = array.cast(pa.large_binary()) if _is_view_type(array.type) else array
             value_bits = _get_offset_bits(plain.type)
         buffers += _list_buffers(plain, kind, value_bits)
-        formats += [kind, value_bits, plain.offset if row_count else 0]
-    output, offsets = encode_columns(
-        build_buffer_list(buffers), np.array(formats, np.int64), row_count
-    )
+        formats += [kind, value_bits, plain.offset if len(plain) else 0]
+    return build_buffer_list(buffers), np.array(formats, np.int64)
+
+
+def _encode_plain_arrays(arrays: Sequence[pa.Array], row_count: int) -> list[Block]:
+    output, offsets = encode_columns(*flatten_arrays(arrays), row_count)
     if len(offsets) <= len(arrays):
         raise _build_offsets_error()
     return [output[start:stop] for start, stop in pairwise(offsets.tolist())]
@@ -195,12 +208,6 @@ def _check_text_size(data_type: pa.DataType, text_bytes: int) -> None:
         raise TypeOverflowError(f"{text_bytes} bytes do not fit in one {data_type} array")
 
 
-def _build_strings(data_type: pa.DataType, row_count: int, buffers: list[pa.Buffer]) -> pa.Array:
-    if not _is_view_type(data_type):
-        return pa.Array.from_buffers(data_type, row_count, buffers)
-    return _build_strings(pa.binary(), row_count, buffers).cast(pa.binary_view()).view(data_type)
-
-
 def _count_indices(data_type: pa.DictionaryType) -> int:
     index_type = data_type.index_type
     return 1 << int(index_type.bit_width - pa.types.is_signed_integer(index_type))
@@ -209,10 +216,16 @@ def _count_indices(data_type: pa.DictionaryType) -> int:
 def _choose_plain_type(block: Block, data_type: pa.DataType) -> pa.DataType:
     """Return the type that the kernel decodes to: for a dictionary, its indices or values."""
     if not isinstance(data_type, pa.DictionaryType):
-        return data_type
+        return pa.binary() if _is_view_type(data_type) else data_type
     entry_count = int(get_stream(view_words(block), PREFIX_OFFSETS)[COUNT]) - 1
     has_indices = has_dictionary(block) and entry_count <= _count_indices(data_type)
     return data_type.index_type if has_indices else pa.large_binary()
+
+
+def _convert_plain_array(block: Block, plain: pa.Array, data_type: pa.DataType) -> pa.Array:
+    if isinstance(data_type, pa.DictionaryType):
+        return _build_dictionary(block, plain, data_type)
+    return plain.cast(pa.binary_view()).view(data_type) if _is_view_type(data_type) else plain
 
 
 def _build_dictionary(block: Block, plain: pa.Array, data_type: pa.DataType) -> pa.Array:
@@ -230,7 +243,10 @@ def _build_dictionary(block: Block, plain: pa.Array, data_type: pa.DataType) -> 
     _check_text_size(value_type, int(offsets[-1]))
     offset_buffer = pa.py_buffer(offsets.astype(f"int{_get_offset_bits(value_type)}"))
     buffers = [None, offset_buffer, pa.py_buffer(text[: offsets[-1]])]
-    dictionary = _build_strings(value_type, len(offsets) - 1, buffers)
+    entries = pa.Array.from_buffers(
+        _choose_plain_type(block, value_type), len(offsets) - 1, buffers
+    )
+    dictionary = _convert_plain_array(block, entries, value_type)
     return pa.DictionaryArray.from_arrays(
         indices, dictionary, ordered=data_type.ordered, safe=False
     )
@@ -267,7 +283,7 @@ def decode_blocks(blocks: Sequence[Block], data_types: Sequence[pa.DataType]) ->
             _check_text_size(plain_type, header[TEXT_BYTES])
             spans.append(reserve_span(header[TEXT_BYTES]))
         layouts += [value_bits, spans[0][0], spans[1][0] if has_text else -1]
-        columns.append((block, data_type, header, plain_type, spans))
+        columns.append((plain_type, header, _decode_validity(block, header), spans))
     # Arrow's pool recycles pages that malloc would return to the kernel.
     output = pa.allocate_buffer(size)
     decode_columns(
@@ -275,15 +291,10 @@ def decode_blocks(blocks: Sequence[Block], data_types: Sequence[pa.DataType]) ->
     )
 
     arrays = []
-    for block, data_type, header, plain_type, spans in columns:
-        buffers = [_decode_validity(block, header), *(output.slice(*span) for span in spans)]
-        if len(spans) > 1:
-            array = _build_strings(plain_type, header[ROW_COUNT], buffers)
-        else:
-            array = pa.Array.from_buffers(
-                plain_type, header[ROW_COUNT], buffers, header[NULL_COUNT]
+    with _array_lock:
+        for plain_type, header, validity, spans in columns:
+            buffers = [validity, *(output.slice(*span) for span in spans)]
+            arrays.append(
+                pa.Array.from_buffers(plain_type, header[ROW_COUNT], buffers, header[NULL_COUNT])
             )
-        arrays.append(
-            array if plain_type is data_type else _build_dictionary(block, array, data_type)
-        )
-    return arrays
+    return list(map(_convert_plain_array, blocks, arrays, data_types))

@@ -35,6 +35,20 @@ def _read_buffer(data: Bytes, value_bits: int, start: int, count: int, is_signed
     return values[skipped_count:]
 
 
+@subroutine
+def read_column(
+    buffers: BufferList, formats: Words, column: int, row_count: int
+) -> tuple[Words, Words]:
+    """Return a column's values or string offsets, and its validity, which is empty without nulls.
+
+    formats has each column's kind, bits per value or offset, and first row in its buffers.
+    """
+    bitmap, data = buffers[BUFFER_COUNT * column], buffers[BUFFER_COUNT * column + 1]
+    kind, value_bits, start = formats[3 * column], formats[3 * column + 1], formats[3 * column + 2]
+    rows = _read_buffer(data, value_bits, start, row_count + (kind == STRING), kind != UNSIGNED)
+    return rows, _read_buffer(bitmap, 1, start, row_count if len(bitmap) else 0, False)
+
+
 @expanded_subroutine
 def _are_valid_offsets(offsets: Words, text_bytes: int) -> bool:
     is_valid = bool(offsets[0] >= 0 and offsets[-1] <= text_bytes)
@@ -47,8 +61,7 @@ def _are_valid_offsets(offsets: Words, text_bytes: int) -> bool:
 def encode_columns(buffers: BufferList, formats: Words, row_count: int) -> tuple[Bytes, Words]:
     """Return one block per column, concatenated, and their byte offsets.
 
-    formats has each column's kind, bits per value or offset, and first row in its buffers. The
-    byte offsets end before the first column whose string offsets are invalid.
+    The byte offsets end before the first column whose string offsets are invalid.
     """
     column_count = len(buffers) // BUFFER_COUNT
     # The output grows only for text. A number block reserves a word per value.
@@ -61,15 +74,9 @@ def encode_columns(buffers: BufferList, formats: Words, row_count: int) -> tuple
     )
     block_offsets[0] = size = 0
     for column in range(column_count):
-        first = BUFFER_COUNT * column
-        bitmap, data, text = buffers[first], buffers[first + 1], buffers[first + 2]
-        kind, value_bits, start = (
-            formats[3 * column],
-            formats[3 * column + 1],
-            formats[3 * column + 2],
-        )
-        validity = _read_buffer(bitmap, 1, start, row_count if len(bitmap) else 0, False)
-        rows = _read_buffer(data, value_bits, start, row_count + (kind == STRING), kind != UNSIGNED)
+        rows, validity = read_column(buffers, formats, column, row_count)
+        kind, value_bits = formats[3 * column], formats[3 * column + 1]
+        text = buffers[BUFFER_COUNT * column + 2]
         if kind != STRING:
             output, size = encode_numbers(output, size, rows, validity, kind, value_bits)
         elif _are_valid_offsets(rows, len(text)):

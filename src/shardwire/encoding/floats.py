@@ -17,7 +17,7 @@ from shardwire.encoding.bits import (
     take_sample,
     unsigned,
 )
-from shardwire.encoding.jit import Words, subroutine
+from shardwire.encoding.jit import Words, expanded_subroutine, subroutine
 from shardwire.encoding.layout import (
     EXCEPTION_BASE,
     EXPONENT,
@@ -97,7 +97,7 @@ def rebase_exceptions(scaled: Words) -> int:
     return base
 
 
-@subroutine
+@expanded_subroutine
 def choose_exponent(floats: Words, value_bits: int) -> int:
     """Return the exponent that makes a sample of floats smallest, or -1 if none helps."""
     sample = take_sample(floats, _SAMPLE_SIZE)

@@ -6,6 +6,7 @@ allocations when it raises.
 
 import fcntl
 import functools
+import gc
 import inspect
 import os
 import subprocess
@@ -21,7 +22,7 @@ from typing import Any, TypeVar, cast
 import numba
 import numpy as np
 import numpy.typing as npt
-from numba.extending import register_jitable
+from numba.core.registry import CPUDispatcher
 from numba.typed import List
 
 from shardwire.checksum import compute_checksum
@@ -50,6 +51,9 @@ _NUMBA_TYPES = {
 }
 _MAX_COMPILER_COUNT = 6
 _OPTIONS = {"error_model": "numpy", "no_cfunc_wrapper": True}
+_SUBROUTINE_OPTIONS = {**_OPTIONS, "nopython": True, "no_cpython_wrapper": True}
+# Compilation spends a tenth of its time in garbage collection at the default threshold.
+_COLLECTION_THRESHOLD = 100_000
 
 
 def _convert_annotation(annotation: Any) -> Any:
@@ -99,7 +103,8 @@ class _Kernel:
 
     def load(self, lock_operation: int) -> None:
         """Load or compile under a file lock, so that a machine compiles each kernel once."""
-        directory = _find_cache_directory()
+        with _CONFIG_LOCK:
+            directory = _find_cache_directory()
         with open(directory / f"{self._function.__name__}.lock", "w") as lock_file:
             fcntl.flock(lock_file, lock_operation)
             if self._entry_point is not None:
@@ -118,6 +123,19 @@ class _Kernel:
             )
 
 
+class _Subroutine(CPUDispatcher):  # type: ignore[misc]
+    """Compiles once per argument types.
+
+    njit would compile again for each constant argument, and register_jitable per kind of caller.
+    """
+
+    def __call__(self, *arguments: Any) -> Any:
+        return self.py_func(*arguments)
+
+    def get_call_template(self, args: Any, kws: Any) -> Any:
+        return super().get_call_template(tuple(map(numba.types.unliteral, args)), kws)
+
+
 _KERNELS: list[_Kernel] = []
 _CONFIG_LOCK = threading.Lock()
 
@@ -134,9 +152,7 @@ def short_kernel(function: _Function) -> _Function:
 
 def subroutine(function: _Function) -> _Function:
     """Make function callable from kernels. Python callers still run it uncompiled."""
-    # Numba compiles a callee once per distinct set of caller options, so these equal a kernel's.
-    decorate = register_jitable(nogil=True, no_cpython_wrapper=False, **_OPTIONS)
-    return cast(_Function, decorate(function))
+    return cast(_Function, _Subroutine(function, targetoptions=_SUBROUTINE_OPTIONS))
 
 
 def expanded_subroutine(function: _Function) -> _Function:
@@ -149,7 +165,9 @@ def expanded_subroutine(function: _Function) -> _Function:
 
 def inline_subroutine(function: _Function) -> _Function:
     """Like subroutine, for a function whose result holds constants that callers must see."""
-    return cast(_Function, register_jitable(forceinline=True, **_OPTIONS)(function))
+    return cast(
+        _Function, _Subroutine(function, targetoptions={**_SUBROUTINE_OPTIONS, "forceinline": True})
+    )
 
 
 def _view_memory(array: _Array) -> _Array:
@@ -162,16 +180,19 @@ def _view_memory(array: _Array) -> _Array:
 
 # Returns a view whose slices need no atomic reference counting. It does not keep the memory alive,
 # so array must be an argument of a kernel or a subroutine, and the view must not outlive the call.
-borrow_array = numba.njit(locals={"pointer": numba.types.voidptr}, forceinline=True, **_OPTIONS)(
-    _view_memory
-)
+borrow_array = _Subroutine(_view_memory, {"pointer": numba.types.voidptr}, _SUBROUTINE_OPTIONS)
 
 
 def _load_kernels(lock_operation: int = fcntl.LOCK_EX | fcntl.LOCK_NB) -> None:
-    # The kernels that are defined last take longest to compile.
-    for entry in reversed(_KERNELS):
-        with suppress(BlockingIOError):
-            entry.load(lock_operation)
+    thresholds = gc.get_threshold()
+    gc.set_threshold(_COLLECTION_THRESHOLD)
+    try:
+        # The kernels that are defined last take longest to compile.
+        for entry in reversed(_KERNELS):
+            with suppress(BlockingIOError):
+                entry.load(lock_operation)
+    finally:
+        gc.set_threshold(*thresholds)
 
 
 def warm_up() -> None:

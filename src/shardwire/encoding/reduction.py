@@ -59,8 +59,13 @@ from shardwire.encoding.streams import COUNT, get_data, read_stream, read_tiles
 # A physical value: decimals and times are integers in their type's unit. None stands for NULL.
 Value = int | float | bytes | None
 
-_COUNT, _SUM, _MIN, _MAX = range(4)
-_FUNCTION_CODES = {"count": _COUNT, "sum": _SUM, "min": _MIN, "max": _MAX}
+COUNT_FUNCTION, SUM_FUNCTION, MIN_FUNCTION, MAX_FUNCTION = range(4)
+FUNCTION_CODES = {
+    "count": COUNT_FUNCTION,
+    "sum": SUM_FUNCTION,
+    "min": MIN_FUNCTION,
+    "max": MAX_FUNCTION,
+}
 # A result is a tag and two words. An integer is (first << 32) + second, a float has its bits in
 # first, and a string is the span [first, second) of the returned text.
 _INTEGER, _FLOAT, _STRING, _NULL, _UNSUPPORTED = range(5)
@@ -187,21 +192,25 @@ def _reduce_block(block: Words, function: int) -> tuple[int, int, int]:
     """Return a result. The caller computes that of a string."""
     kind, value_count = block[KIND], block[ROW_COUNT] - block[NULL_COUNT]
     has_range = block[FLAGS] & HAS_RANGE != 0
-    bound = block[MINIMUM if function == _MIN else MAXIMUM]
+    bound = block[MINIMUM if function == MIN_FUNCTION else MAXIMUM]
     tag, first, second = _UNSUPPORTED, 0, 0
-    if function == _COUNT:
+    if function == COUNT_FUNCTION:
         tag, second = _INTEGER, value_count
     elif value_count == 0:
         tag = _NULL
     elif kind == STRING:
         tag = _STRING
     elif (kind == FLOAT) | (kind == SCALED_FLOAT):
-        number = _sum_floats(block) if function == _SUM else convert_bits(bound, block[VALUE_BITS])
-        if function == _SUM or has_range:
+        number = (
+            _sum_floats(block)
+            if function == SUM_FUNCTION
+            else convert_bits(bound, block[VALUE_BITS])
+        )
+        if function == SUM_FUNCTION or has_range:
             tag, first = _FLOAT, signed(np.float64(number).view(np.int64))
     elif has_range:
         high_mask = _LOW_MASK if kind == UNSIGNED else -1
-        if function == _SUM:
+        if function == SUM_FUNCTION:
             tag = _INTEGER
             first, second = _sum_integers(get_stream(block, VALUES), high_mask)
         # The bounds of unsigned values on both sides of 2**63 are not exact.
@@ -222,7 +231,7 @@ def _reduce_blocks(blocks: BufferList, requests: Words) -> tuple[Words, Bytes]:
         if kind == requests[4 * index + 2] and block[VALUE_BITS] == requests[4 * index + 3]:
             tag, first, second = _reduce_block(block, function)
         if tag == _STRING:
-            string = _find_extreme_string(block, 1 if function == _MAX else -1)
+            string = _find_extreme_string(block, 1 if function == MAX_FUNCTION else -1)
             text = reserve_words(text, size, (len(string) + 7) >> 3)
             copy_elements(string, view_bytes(text[size:]))
             first, second = 8 * size, 8 * size + len(string)
@@ -239,7 +248,7 @@ class BlockReducer:
         requests = []
         for function, column_index, data_type in reductions:
             position = positions.setdefault(column_index, len(positions))
-            requests += [position, _FUNCTION_CODES[function], *get_format(data_type)]
+            requests += [position, FUNCTION_CODES[function], *get_format(data_type)]
         self._requests = np.array(requests, np.int64)
         self.column_indices = list(positions)
 

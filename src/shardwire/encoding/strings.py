@@ -84,8 +84,7 @@ def copy_spans(text: Bytes, starts: Words, offsets: Words, output: Bytes) -> Non
     for first in range(0, len(starts), _BATCH_SIZE):
         last = min(first + _BATCH_SIZE, len(starts)) - 1
         accessed_words = words[starts[first] >> 3 : starts[last] >> 3]
-        line_count = last - first + ((offsets[last] - offsets[first]) >> 6)
-        output[offsets[first]] = prefetch_words(accessed_words, line_count)
+        output[offsets[first]] = prefetch_words(accessed_words, last - first)
         for index in range(first, last + 1):
             position = offsets[unsigned(index)]
             length = offsets[unsigned(index + 1)] - position

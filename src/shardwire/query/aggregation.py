@@ -7,8 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from sqlglot import exp
 
-from shardwire.expressions.arithmetic import build_arithmetic
-from shardwire.expressions.casts import build_cast
+from shardwire.expressions.casts import build_cast, convert_array
 from shardwire.expressions.compiler import Compiler
 from shardwire.expressions.data_types import (
     MAX_DECIMAL128_PRECISION,
@@ -16,7 +15,7 @@ from shardwire.expressions.data_types import (
     Kind,
     OperandError,
 )
-from shardwire.expressions.expression import Expression, build_column, require_kind
+from shardwire.expressions.expression import Expression, build_call, build_column, require_kind
 from shardwire.expressions.parsing import check_arguments
 from shardwire.expressions.rows import Rows
 
@@ -79,7 +78,7 @@ class Aggregation(Compiler):
             return self._add_column("count_all", None)
         if isinstance(node, exp.Avg):
             total, count = self._add_column("sum", argument), self._add_column("count", argument)
-            return build_arithmetic("/", total, count)
+            return build_call(_compute_means, pa.float64(), total, count)
         return self._add_column(node.key, argument)
 
     def _add_column(self, function: str | None, node: exp.Expr | None) -> Expression:
@@ -111,6 +110,12 @@ def normalize_key(values: pa.Array) -> pa.Array:
         return values
     nan, zero = pa.scalar(math.nan, values.type), pa.scalar(0.0, values.type)
     return pc.if_else(pc.is_nan(values), nan, pc.add(values, zero))
+
+
+def _compute_means(totals: pa.Array, counts: pa.Array) -> pa.Array:
+    return pc.divide(
+        totals if totals.type == pa.float64() else convert_array(totals, pa.float64()), counts
+    )
 
 
 def _plan_sum(argument: Expression) -> tuple[Expression, pa.DataType]:

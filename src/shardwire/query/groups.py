@@ -1,4 +1,4 @@
-"""States of grouped aggregates, computed by Acero.
+"""States of grouped aggregates.
 
 A state table has the group keys, one column per count(DISTINCT) argument, and the accumulators.
 A row carries either accumulator values or one distinct value, and is null elsewhere. Merging is
@@ -10,6 +10,7 @@ from collections.abc import Sequence
 import pyarrow as pa
 import pyarrow.acero  # Table.group_by would import this during the first query.
 
+from shardwire.encoding import aggregate_groups
 from shardwire.expressions.rows import Rows
 from shardwire.query.aggregation import MERGE_FUNCTIONS, StateColumn, prepare_input
 
@@ -39,7 +40,8 @@ class Groups:
         table = pa.table(inputs)
         parts = [self._group_rows(table, [name], {}) for name in self._distinct_names]
         if self._aggregates or not parts:
-            parts.append(self._group_rows(table, [], self._aggregates))
+            state = self._aggregate_small_keys(inputs, rows.row_count)
+            parts.append(self._group_rows(table, [], self._aggregates) if state is None else state)
         return pa.concat_tables(parts)
 
     def merge_states(self, states: pa.Table) -> pa.Table:
@@ -60,11 +62,30 @@ class Groups:
 
         return Rows(groups.num_rows, load_column)
 
+    def _aggregate_small_keys(self, inputs: dict[str, pa.Array], row_count: int) -> pa.Table | None:
+        """Return a state if the keys are dictionary codes or integers of a small range."""
+        keys = [inputs[name] for name in self._key_names]
+        codes = [key.indices if isinstance(key, pa.DictionaryArray) else key for key in keys]
+        aggregates = [
+            (function, inputs[name]) if name in inputs else ("count", pa.repeat(True, row_count))
+            for name, (_, function) in self._aggregates.items()
+        ]
+        if (groups := aggregate_groups(codes, aggregates)) is None:
+            return None
+        columns = {name: inputs[name].take(groups[0]) for name in self._key_names}
+        for name, values in zip(self._aggregates, groups[1], strict=True):
+            # Arrow casts only 32-bit integers to date32.
+            is_date32 = self.schema.field(name).type == pa.date32()
+            columns[name] = values.cast(pa.int32()) if is_date32 else values
+        return self._build_state(pa.table(columns))
+
     def _group_rows(
         self, table: pa.Table, distinct_names: list[str], aggregates: _Aggregates
     ) -> pa.Table:
         """Group by the keys and `distinct_names`, and return a state table."""
-        groups = _run_group_by(table, self._key_names + distinct_names, aggregates)
+        return self._build_state(_run_group_by(table, self._key_names + distinct_names, aggregates))
+
+    def _build_state(self, groups: pa.Table) -> pa.Table:
         names = set(groups.column_names)
         columns = {}
         for column in self._columns:

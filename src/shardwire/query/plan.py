@@ -1,7 +1,7 @@
 """Query plans: each extent yields a state table, and merged states yield the result."""
 
 from abc import ABC, abstractmethod
-from functools import lru_cache
+from functools import cached_property, lru_cache
 
 import numpy as np
 import pyarrow as pa
@@ -40,6 +40,8 @@ class QueryPlan(ABC):
     state_schema: pa.Schema
     # If set, the result depends only on this many matching rows at the start of the array.
     prefix_row_count: int | None = None
+    # If set, compute_state builds no value per row, so splitting an extent would save no memory.
+    reduces_blocks = False
 
     def __init__(self, statement: Statement, compiler: Compiler) -> None:
         self.filter = Filter(statement.where, compiler.schema) if statement.where else None
@@ -73,6 +75,11 @@ class QueryPlan(ABC):
     def compute_result(self, states: pa.Table) -> pa.Table:
         """Return the query's result, given the concatenated states of all extents."""
 
+    @cached_property
+    def _column_names(self) -> list[str]:
+        """Only a coordinator needs these, and formatting them takes as long as parsing."""
+        return self._statement.list_column_names()
+
     def _evaluate_expressions(self, rows: Rows) -> dict[str, pa.Array]:
         return {name: expression.evaluate(rows) for name, expression in self._expressions.items()}
 
@@ -91,7 +98,7 @@ class QueryPlan(ABC):
                 if stored_type != column.type and not pa.types.is_dictionary(stored_type):
                     column = column.cast(stored_type)
             columns.append(column)
-        return pa.table(columns, names=self._statement.list_column_names())
+        return pa.table(columns, names=self._column_names)
 
 
 class _RowPlan(QueryPlan):
@@ -165,6 +172,9 @@ class _GroupPlan(QueryPlan):
         is_single_row = all(column.function in MERGE_FUNCTIONS for column in columns)
         self._states = Totals(columns, schema) if is_single_row else Groups(columns)
         self.state_schema = self._states.schema
+        self.reduces_blocks = is_single_row and all(
+            column.argument is None or column.column_index is not None for column in columns
+        )
 
     def compute_state(
         self, get_block: GetBlock, row_count: int, indices: Indices | None, start_row: int
