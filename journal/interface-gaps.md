@@ -37,6 +37,7 @@ The earlier test of parallel row groups failed because that cost hid every other
 | One gzip member per batch | 14 MB/s in total | The same work on up to 12 threads; not timed | Yes |
 | `load` sizes its first extents from a low estimate of the files' size | 209 extents | Not measured by itself | Yes |
 | Kernel sources hashed by one thread instead of all 16: first encoded extent | 0.84 s, 22,000 switches | 0.36 s, 850 switches | Yes |
+| One thread at a time builds Arrow arrays, which releases the GIL per column: `read` of 150 MB in 202 columns | 0.86, 1.07 s | 0.49, 0.52 s | Yes |
 | No import of `pyarrow.compute` or tqdm, and no garbage collection during imports | 57 + 20 + 39 ms in `-X importtime` | 0 | Yes |
 | Cached kernels loaded without Numba's registries (`experiments/load_kernels_without_registries.py`) | 0.24, 0.28, 0.30 CPU s | 0.14, 0.13, 0.14 | No: it needs private names |
 | CSV formatted by compute kernels (`experiments/csv_with_compute_kernels.py`), CPU s for 35 MB: events; nulls; text | 0.79; 0.08; 0.02 | 0.28; 0.13; 0.04 | No: only UTC timestamps gain |

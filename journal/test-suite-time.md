@@ -23,9 +23,10 @@ The test runs up to three seeds, until it has seen all four defects, within one 
 | None | 57, 56 | |
 | Three seeds at once | 83, 84, 85 | 1 of 3 |
 | 16 busy loops | 85, 85, 75 | 0 of 3 |
+| Two 88-node tests and the 2 GiB test, in loops | 86, 81 | 0 of 2 |
 
 Of each seed, 21 to 29 s are the final reads of lost rows, which are retried for 10 s on each cluster.
 No call hung; the longest took 18 s. Overload both lengthens a seed and cuts its calls, so that it
 can miss a defect. With the busy loops, the three seeds and their interpreters took 299 s in sequence.
-That explains a timeout, although none was reproduced in the test itself. `scripts/test` runs the
-test alone, where it needs one seed, so it is unchanged.
+That is the probable cause, but no timeout was reproduced: the first seed always found every defect.
+`scripts/test` runs the test alone, where it needs one seed, so it is unchanged.
