@@ -35,6 +35,7 @@ from shardwire.transfer.records import (
     RECORD_PREFIX,
     TransferRecord,
     decode_entry,
+    is_record_current,
     list_transfer_ids,
     load_record,
     load_records,
@@ -99,6 +100,8 @@ class TransferService:
             # Any other state may be stale, because another epoch may have taken over.
             if status.state == "committed" and status.has_reached(request.milestone):
                 return status
+            if await is_record_current(self._context.catalog, coordinator.attempt.record):
+                return coordinator.get_status()
         record = await self._require_record(request.transfer_id, caller)
         if coordinator is not None and coordinator.attempt.record.revision == record.revision:
             return coordinator.get_status()

@@ -53,7 +53,7 @@ class Delivery:
         self._context = attempt.context
         self._statuses: dict[Part, PartStatus] = {}
         self._report_times: dict[Part, float] = {}
-        self._reported_row_count = 0
+        self._part_count = self._reported_row_count = 0
         # The snapshot behind the ReceiveRequest that each part's receiver has.
         self._sent_snapshots: dict[Part, Snapshot] = {}
         # The slice index at which each source shard starts, by Snapshot.layout.
@@ -90,6 +90,7 @@ class Delivery:
     async def deliver_parts(self) -> None:
         for part in self._statuses.keys() - set(self._attempt.record.parts):
             self._discard_report(part)
+        self._part_count = len(self._list_parts())
         await gather_results(map(self._deliver_part, self._list_parts()))
         self.nearly_delivered.set()
 
@@ -178,15 +179,17 @@ class Delivery:
         progress.record_progress(0.0 if is_untimed else status.idle_seconds)
         if added_row_count <= 0 and status.fault and not status.shard:
             progress.fault = f"destination node {part.node}: {status.fault}"
-        if self._is_nearly_complete(status.row_count, part.stop - part.start):
-            # In a short transfer most parts have not reported yet, but are just as far.
-            row_count = self._reported_row_count * len(self._list_parts()) // len(self._statuses)
-            if self._is_nearly_complete(row_count, self._attempt.record.status.row_count):
-                self.nearly_delivered.set()
+        if not self.nearly_delivered.is_set() and self._is_nearly_delivered(status):
+            self.nearly_delivered.set()
 
-    def _is_nearly_complete(self, row_count: int, expected_row_count: int) -> bool:
+    def _is_nearly_delivered(self, latest: PartStatus) -> bool:
+        if latest.shard is None and len(self._statuses) < self._part_count:
+            return False
+        # In a short transfer most parts have not reported yet, but are just as far.
+        row_count = self._reported_row_count * max(1, self._part_count / len(self._statuses))
+        remaining_row_count = self._attempt.record.status.row_count - row_count
         seconds = self._attempt.progress.get_elapsed_seconds()
-        return seconds * (expected_row_count - row_count) < _NEARLY_DELIVERED_SECONDS * row_count
+        return seconds * remaining_row_count < _NEARLY_DELIVERED_SECONDS * row_count
 
     def _discard_report(self, part: Part) -> None:
         if report := self._statuses.pop(part, None):

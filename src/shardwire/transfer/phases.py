@@ -32,6 +32,8 @@ from shardwire.transfer.relay import fetch_relayed_chunks
 from shardwire.transfer.tasks import gather_results, run_until_first
 
 _ARRAY_POLL_SECONDS = 0.5
+# More count calls than this would delay the reply that accepts the transfer.
+_MAX_EARLY_SHARD_COUNT = 16
 # Below this size a catalog write takes longer than the rows do.
 _SMALL_TRANSFER_BYTES = 256 << 10
 
@@ -50,16 +52,18 @@ async def accept_transfer(attempt: Attempt) -> None:
 async def plan_transfer(attempt: Attempt) -> None:
     """Count the slice, partition it and reserve memory. It may run beside accept_transfer."""
     snapshot = await attempt.get_snapshot()
+    if sum(bool(shard.shard.row_count) for shard in snapshot.shards) > _MAX_EARLY_SHARD_COUNT:
+        await attempt.wait_for_acceptance()
     try:
         shard_runs = await attempt.counter.count_shards(snapshot)
-        attempt.progress.finish_phase("count")
-        runs = list(chain.from_iterable(shard_runs))
-        parts, free_bytes = await _reserve_parts(attempt, snapshot, runs)
     except ShardwireError:
         # The error would cancel the write that accepts the transfer.
         await attempt.wait_for_acceptance()
         raise
     await attempt.wait_for_acceptance()
+    attempt.progress.finish_phase("count")
+    runs = list(chain.from_iterable(shard_runs))
+    parts, free_bytes = await _reserve_parts(attempt, snapshot, runs)
     total = sum_sizes(runs)
     record = attempt.record.update_status(
         state="streaming", row_count=total.row_count, logical_bytes=total.logical_bytes

@@ -115,6 +115,13 @@ async def load_record(catalog: Catalog, transfer_id: str) -> TransferRecord | No
     return next(iter(await load_records(catalog, [transfer_id])), None)
 
 
+async def is_record_current(catalog: Catalog, record: TransferRecord) -> bool:
+    """Compare revisions only. A record grows with the cluster, and this check is frequent."""
+    keys = KeyRange(RECORD_PREFIX + record.status.id, keys_only=True)
+    (entries,) = (await catalog.read([keys])).ranges
+    return any(entry.revision == record.revision for entry in entries)
+
+
 async def list_transfer_ids(
     catalog: Catalog, limit: int, latest_time: int = _MAX_TIME
 ) -> list[str]:

@@ -5,7 +5,7 @@ import logging
 import time
 from contextlib import suppress
 from functools import cache, partial
-from itertools import islice
+from itertools import compress, islice
 
 from shardwire.catalog import Entry
 from shardwire.context import ControlContext
@@ -72,9 +72,13 @@ class Supervisor:
 
         A node without a catalog can neither commit nor abort. It raises, and so is replaced.
         """
-        fences = {key: value.attempt.record.fence for key, value in self.coordinators.items()}
-        stored = await records.load_records(self._context.catalog, list(fences))
-        return {record.status.id for record in stored if record.fence == fences[record.status.id]}
+        catalog = self._context.catalog
+        local = {key: value.attempt.record for key, value in self.coordinators.items()}
+        checks = await gather_results(records.is_record_current(catalog, r) for r in local.values())
+        current = set(compress(local, checks))
+        # The coordinator itself may have written the others since.
+        stored = await records.load_records(catalog, list(local.keys() - current))
+        return current | {r.status.id for r in stored if r.fence == local[r.status.id].fence}
 
     async def resume_own_transfers(self) -> None:
         """Take back the transfers of this node's previous process, without waiting for watchers."""
