@@ -9,7 +9,7 @@ from shardwire.scan.pieces import sum_sizes
 from shardwire.transfer.assignment import assign_parts, compute_reservations
 from shardwire.transfer.messages import PlannedOverlap, PlannedReceiver, PullPlan, SliceSpec
 from shardwire.transfer.progress import Progress, Timers
-from shardwire.transfer.receivers import get_free_bytes
+from shardwire.transfer.receivers import connect_in_background, get_free_bytes
 from shardwire.transfer.source_client import SliceCounter, SourceClient
 
 _PIN_TTL_SECONDS = 120.0
@@ -21,7 +21,8 @@ async def compute_plan(
     pin_key = f"dry-run-{generate_id()}"
     snapshot = await source.pin_snapshot(pin_key, pin_key, spec, None, None, _PIN_TTL_SECONDS)
     try:
-        shard_runs = await SliceCounter(context, Progress({}, Timers())).count_shards(snapshot)
+        with connect_in_background(context):
+            shard_runs = await SliceCounter(context, Progress({}, Timers())).count_shards(snapshot)
     finally:
         await source.release_pin(pin_key)
     runs = list(chain.from_iterable(shard_runs))

@@ -26,7 +26,7 @@ from shardwire.transfer.assignment import assign_parts, compute_reservations, ex
 from shardwire.transfer.attempt import Attempt
 from shardwire.transfer.delivery import Delivery
 from shardwire.transfer.messages import Part, SliceSpec, Snapshot
-from shardwire.transfer.receivers import reserve_atomically
+from shardwire.transfer.receivers import connect_in_background, reserve_atomically
 from shardwire.transfer.records import TransferRecord
 from shardwire.transfer.relay import fetch_relayed_chunks
 from shardwire.transfer.tasks import gather_results, run_until_first
@@ -55,7 +55,8 @@ async def plan_transfer(attempt: Attempt) -> None:
     if sum(bool(shard.shard.row_count) for shard in snapshot.shards) > _MAX_EARLY_SHARD_COUNT:
         await attempt.wait_for_acceptance()
     try:
-        shard_runs = await attempt.counter.count_shards(snapshot)
+        with connect_in_background(attempt.context):
+            shard_runs = await attempt.counter.count_shards(snapshot)
     except ShardwireError:
         # The error would cancel the write that accepts the transfer.
         await attempt.wait_for_acceptance()

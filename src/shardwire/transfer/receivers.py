@@ -2,7 +2,8 @@
 
 import asyncio
 import random
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, ShardwireError
@@ -18,6 +19,7 @@ from shardwire.transfer.messages import (
 from shardwire.transfer.tasks import gather_results
 
 _CALL_TIMEOUT_SECONDS = 2.0
+_CONNECT_DELAY_SECONDS = 0.1
 _RESERVE_TRY_COUNT = 5
 _MAX_BACKOFF_SECONDS = 0.1
 
@@ -47,6 +49,25 @@ async def _call_nodes(
 async def get_free_bytes(context: ControlContext, nodes: Iterable[int]) -> dict[int, int]:
     """Return the unused and unreserved budget of those nodes that answer."""
     return _select_free_bytes(await _call_nodes(context, nodes, GET_CAPACITY, lambda _: Empty()))
+
+
+@contextmanager
+def connect_in_background(context: ControlContext) -> Iterator[None]:
+    """If the block is slow, use its time for the TLS handshakes that the reservations need."""
+
+    async def call_receivers() -> None:
+        await asyncio.sleep(_CONNECT_DELAY_SECONDS)
+        await get_free_bytes(context, _list_live_nodes(context))
+
+    task = context.start_task(call_receivers())
+    try:
+        yield
+    finally:
+        task.cancel()
+
+
+def _list_live_nodes(context: ControlContext) -> list[int]:
+    return [member.node for member in context.membership.list_members() if member.is_alive]
 
 
 def _select_free_bytes(results: Mapping[int, Capacity | ShardwireError]) -> dict[int, int]:
@@ -110,7 +131,7 @@ async def release_reservations(context: ControlContext, fence: Fence, nodes: Ite
 
 async def finish_attempt(context: ControlContext, fence: Fence, is_committed: bool) -> None:
     """Free the attempt's spare memory now. Collection frees it on nodes that miss the call."""
-    nodes = [member.node for member in context.membership.list_members() if member.is_alive]
+    nodes = _list_live_nodes(context)
     if is_committed:
         await release_reservations(context, fence, nodes)
     else:
