@@ -8,7 +8,13 @@ import pytest
 
 from shardwire.rpc.sockets import get_delivery_rate, has_queued_packets
 from shardwire.scan import admission
-from shardwire.scan.admission import FairGate, SenderBusyError, Slot
+from shardwire.scan.admission import (
+    BandwidthLimiter,
+    FairGate,
+    SenderBusyError,
+    Slot,
+    ThrottledError,
+)
 from tests.polling import wait_until
 
 
@@ -57,7 +63,7 @@ def test_stalled_receivers_and_fast_links_are_not_congestion(link, has_queue, st
 
 
 def test_the_destination_with_the_fewest_bytes_goes_first(link, monkeypatch):
-    monkeypatch.setattr(admission, "_MAX_LINK_WAIT_SECONDS", 60)
+    monkeypatch.setattr(admission, "DEFERRAL_SECONDS", 60)
     gate, order = FairGate(2), []
     payloads = start_payloads(gate, link, 3)
 
@@ -71,6 +77,16 @@ def test_the_destination_with_the_fewest_bytes_goes_first(link, monkeypatch):
         executor.submit(send_chunk, "new")
         wait_until(lambda: gate.get_load() == 5)
     assert order == ["new", "bulk"]
+
+
+def test_a_long_wait_for_the_bandwidth_cap_is_deferred_without_a_charge(monkeypatch):
+    monkeypatch.setattr(admission, "time", SimpleNamespace(monotonic=lambda: 0, sleep=bool))
+    limiter = BandwidthLimiter()
+    assert limiter.wait_for_budget("a", 1000, 1000, can_defer=True) == 0
+    with pytest.raises(ThrottledError):
+        limiter.wait_for_budget("a", 1000, 1000, can_defer=True)
+    assert limiter.wait_for_budget("a", 1000, 1000, can_defer=False) == 1
+    assert limiter.wait_for_budget("b", 1000, 1000, can_defer=True) == 0
 
 
 def test_an_idle_connection_has_a_delivery_rate_and_no_queue():

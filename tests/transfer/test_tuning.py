@@ -64,6 +64,14 @@ def test_window_covers_the_round_trip_without_filling_queues():
     assert create_tuner(1e8, round_trip=0.04).window_bytes > 1e8 * 0.04
 
 
+def test_a_longer_route_is_detected_by_the_next_pull():
+    tuner = create_tuner(1e8)
+    tuner.start_probe()
+    receive_chunk(tuner, 1e6, round_trip=0.04)
+    assert tuner.stream_factor == 4
+    assert tuner.window_bytes >= 1e6
+
+
 def test_a_slow_link_has_few_unsealed_bytes():
     tuner = create_tuner(1.25e6)
     assert tuner.stream_limit * tuner.chunk_bytes <= 2 * 1.26e6

@@ -141,6 +141,7 @@ class Copier:
         context = self._context
         # The wire codecs apply only to column blocks.
         effort = 0 if copy.is_manifest else self._tuner.effort
+        self._tuner.record_request()
         start_time = time.monotonic()
         with ExitStack() as resources:
             call = resources.enter_context(

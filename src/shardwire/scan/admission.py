@@ -21,7 +21,7 @@ _CONGESTED_SLOT_COUNT = 3
 _CONGESTION_MEMORY_SECONDS = 0.25
 _POLL_SECONDS = 0.01
 # Below a receiver's hedging threshold, so that a deferral also proves that the sender is alive.
-_MAX_LINK_WAIT_SECONDS = 0.2
+DEFERRAL_SECONDS = 0.2
 # A destination is charged this much at admission, until the size of its payload is known.
 _NOMINAL_PAYLOAD_BYTES = 1 << 20
 # How far a destination can catch up after a time without requests.
@@ -30,6 +30,10 @@ _MAX_CREDIT_BYTES = 4 << 20
 
 class SenderBusyError(OverloadedError):
     """The sender is healthy, but its link serves other requests. The receiver asks again."""
+
+
+class ThrottledError(SenderBusyError):
+    """The request has waited DEFERRAL_SECONDS for the destination's bandwidth cap."""
 
 
 @dataclass(eq=False, slots=True)
@@ -44,7 +48,7 @@ class Slot:
     # An interactive reply does not wait for a congested link.
     is_interactive: bool = False
     # Defer the request at once if more than this many precede it on a congested link. None
-    # never defers it: after _MAX_LINK_WAIT_SECONDS, it is admitted in spite of congestion.
+    # never defers it: after DEFERRAL_SECONDS, it is admitted in spite of congestion.
     max_load: float | None = None
     is_admitted: bool = False
     is_deferred: bool = False
@@ -103,11 +107,11 @@ class FairGate:
         start_time = time.monotonic()
         while not (slot.is_admitted or slot.is_deferred):
             # No event reports that the egress queue has drained, so the first waiter polls.
-            timeout = _POLL_SECONDS if slot is self._waiting[0] else _MAX_LINK_WAIT_SECONDS
+            timeout = _POLL_SECONDS if slot is self._waiting[0] else DEFERRAL_SECONDS
             if not slot.changed.wait(timeout):
                 self._admit_waiters()
             wait_seconds = time.monotonic() - start_time
-            if slot.is_admitted or slot.is_deferred or wait_seconds < _MAX_LINK_WAIT_SECONDS:
+            if slot.is_admitted or slot.is_deferred or wait_seconds < DEFERRAL_SECONDS:
                 continue
             if slot.max_load is not None:
                 slot.is_deferred = True
@@ -198,15 +202,23 @@ class BandwidthLimiter:
         self._lock = threading.Lock()
         self._next_send_times: dict[str, float] = {}
 
-    def wait_for_budget(self, destination: str, byte_count: int, bytes_per_second: float) -> float:
-        """Return the seconds waited."""
+    def wait_for_budget(
+        self, destination: str, byte_count: int, bytes_per_second: float | None, can_defer: bool
+    ) -> float:
+        """Return the seconds waited. A byte_count of 0 only checks that the wait would be short."""
+        if bytes_per_second is None:
+            return 0.0
         with self._lock:
             now = time.monotonic()
             delay = max(0.0, self._next_send_times.get(destination, now) - now)
-            if delay > _MAX_WAIT_SECONDS:
-                raise OverloadedError(
-                    f"{destination!r} is at its cap of {bytes_per_second=}; retry"
-                )
-            self._next_send_times[destination] = now + delay + byte_count / bytes_per_second
-        time.sleep(delay)
-        return delay
+            is_within_limit = delay <= (DEFERRAL_SECONDS if can_defer else _MAX_WAIT_SECONDS)
+            if is_within_limit:
+                self._next_send_times[destination] = now + delay + byte_count / bytes_per_second
+        if is_within_limit:
+            time.sleep(delay if byte_count else 0)
+            return delay
+        message = f"{destination!r} is at its cap of {bytes_per_second=}; retry"
+        if not can_defer:
+            raise OverloadedError(message)
+        time.sleep(DEFERRAL_SECONDS)
+        raise ThrottledError(message)

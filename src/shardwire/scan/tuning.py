@@ -24,9 +24,12 @@ _WINDOW_ROUND_TRIP_COUNT = 4
 _SHARING_STREAM_COUNT = 6
 # Bytes per second that the window always permits, so that a distant link ramps up at once.
 _MIN_WINDOW_RATE = 25e6
+_RAMP_SAMPLE_COUNT = 32
 _INITIAL_WINDOW_BYTES = 64 << 10
 # Fixed costs dominate a smaller chunk, so it says nothing about the link.
 _MIN_SAMPLE_BYTES = 128 << 10
+# A rate limiter passes a smaller first burst at full speed.
+_MIN_PROBE_BYTES = 192 << 10
 _SAMPLE_WEIGHT = 0.3
 # Waits for a core also lower a rate sample, so the estimate falls only over this much link time.
 _RATE_DECAY_SECONDS = 0.05
@@ -40,9 +43,9 @@ _WIRE_SHARES = (1.0, 0.9, 0.69, 0.63, 0.58)
 _COMPUTE_BUDGET_PER_CORE = 0.75
 _MAX_COMPUTE_BUDGET = 4.0
 _MAX_COMPRESSED_LINK_RATE = 600e6
-# After a chunk with a larger share, this many are requested without compression.
+# After a chunk with a larger share, only one request in this many is compressed.
 _INCOMPRESSIBLE_WIRE_SHARE = 0.99
-_UNCOMPRESSED_CHUNK_COUNT = 16
+_COMPRESSION_RETRY_INTERVAL = 16
 # A stream idles for a round trip per chunk and moves one socket buffer per round trip, so each
 # multiple of this round trip time adds the base number of streams.
 _ROUND_TRIP_SECONDS_PER_FACTOR = 0.012
@@ -101,7 +104,6 @@ class LinkTuner:
         self._compute_budget = min(_COMPUTE_BUDGET_PER_CORE * core_count, _MAX_COMPUTE_BUDGET)
         # With many cores, the GIL handoffs of each chunk limit a receiver before its kernels do.
         self._min_chunk_bytes = min(max(1, core_count // 2), 4) * _MIN_CHUNK_BYTES
-        self.effort = MAX_EFFORT
         # The bytes that each stream may have in flight.
         self.window_bytes = _INITIAL_WINDOW_BYTES
         self.stream_factor = 1
@@ -110,15 +112,23 @@ class LinkTuner:
         # The stored size of the next chunk.
         self.chunk_bytes = self._regular_chunk_bytes = _PROBE_CHUNK_BYTES
         self._lock = threading.Lock()
+        self._affordable_effort = MAX_EFFORT
+        self._request_count = 0
         self._link_rate = _INITIAL_LINK_RATE
         self._round_trip_seconds = math.inf
         self._is_probing = True
         self._reset_samples()
 
     @property
+    def effort(self) -> int:
+        is_useless = self._affordable_effort <= self._useless_effort
+        is_skipped = is_useless and self._request_count % _COMPRESSION_RETRY_INTERVAL
+        return 0 if is_skipped else self._affordable_effort
+
+    @property
     def keeps_extents(self) -> bool:
         """Whether large pieces should stay whole, so that senders can send them as stored."""
-        return self._is_cpu_bound and self.stream_factor == 1
+        return not (self._is_probing or self._affordable_effort) and self.stream_factor == 1
 
     def start_probe(self) -> None:
         """Treat the estimates as guesses, because the link, the load or the data may differ now."""
@@ -131,30 +141,42 @@ class LinkTuner:
                 self.stream_limit = min(self.stream_limit, 2 if self.effort > 1 else 1)
 
     def record_request(self) -> None:
-        """Only one chunk is a probe, so that streams do not finish and idle at the same time."""
-        self.chunk_bytes = self._regular_chunk_bytes
+        """Call this after using `chunk_bytes` and `effort` for a request."""
+        with self._lock:
+            # Only one chunk is a probe, so that streams do not finish and idle at the same time.
+            self.chunk_bytes = self._regular_chunk_bytes
+            self._request_count += 1
 
     def record_chunk(self, sample: ChunkSample, link_share: float) -> None:
         """link_share is 1/n if n payloads arrived at the same time."""
         with self._lock:
-            # The minimum excludes queueing, which would enlarge the window that caused it.
-            self._round_trip_seconds = min(self._round_trip_seconds, sample.round_trip_seconds)
-            self.stream_factor = compute_stream_factor(self._round_trip_seconds)
-            if sample.stored_bytes < _MIN_SAMPLE_BYTES:
+            self._update_round_trip(sample.round_trip_seconds)
+            self._sample_count += 1
+            self._sampled_bytes += sample.wire_bytes
+            if sample.stored_bytes < _MIN_SAMPLE_BYTES or self._sampled_bytes < _MIN_PROBE_BYTES:
                 # A part that has only small chunks is bound by latency.
                 self.stream_limit += self._is_probing
                 return
             self._update_link_rate(sample, link_share)
-            self._adjust_sizes(sample)
+            self._adjust_streams(sample)
+            self._adjust_chunk_size(sample)
             self._adjust_effort(sample)
             self._is_probing = False
 
     def _reset_samples(self) -> None:
-        self._is_cpu_bound = False
-        self._uncompressed_count = 0
+        # The highest effort that recently saved nothing.
+        self._useless_effort: int = 0
+        self._sample_count: int = 0
+        self._sampled_bytes: int = 0
         self._wire_rate, self._stored_rate = _MovingRatio(), _MovingRatio()
         self._total_rate = _MovingRatio()
         self._slowdown, self._inflation = _MovingRatio(), _MovingRatio()
+
+    def _update_round_trip(self, seconds: float) -> None:
+        """The minimum excludes queueing, which would enlarge the window that caused it."""
+        has_moved = not self._sample_count and compute_stream_factor(seconds) > self.stream_factor
+        self._round_trip_seconds = seconds if has_moved else min(self._round_trip_seconds, seconds)
+        self.stream_factor = compute_stream_factor(self._round_trip_seconds)
 
     def _update_link_rate(self, sample: ChunkSample, link_share: float) -> None:
         rate = self._total_rate.add_sample(sample.wire_bytes, link_share * sample.link_seconds)
@@ -162,9 +184,8 @@ class LinkTuner:
         old_weight = math.exp(-sample.link_seconds / decay_seconds)
         self._link_rate = rate * max(1.0, self._link_rate / rate) ** old_weight
 
-    def _adjust_sizes(self, sample: ChunkSample) -> None:
+    def _adjust_streams(self, sample: ChunkSample) -> None:
         wire_rate = self._wire_rate.add_sample(sample.wire_bytes, sample.link_seconds)
-        stored_rate = self._stored_rate.add_sample(sample.stored_bytes, sample.link_seconds)
         round_trip = self._round_trip_seconds
         path_seconds = _WINDOW_ROUND_TRIP_COUNT * round_trip
         # A long path holds the bytes in flight, and a throttled request has none.
@@ -176,14 +197,14 @@ class LinkTuner:
         # A stream that was measured alone will share the link.
         shared_rate = self._link_rate / min(self.stream_limit, _SHARING_STREAM_COUNT)
         queue_bytes = min(wire_rate, shared_rate) * _TARGET_QUEUE_SECONDS
-        self.window_bytes = math.ceil(
-            max(
-                queue_bytes + wire_rate * path_seconds,
-                _MIN_WINDOW_RATE * round_trip,
-                min_window_bytes,
-            )
-        )
-        chunk_seconds = _TARGET_CHUNK_SECONDS + _CHUNK_ROUND_TRIP_COUNT * round_trip
+        window_bytes = max(queue_bytes + wire_rate * path_seconds, min_window_bytes)
+        is_ramping_up = self._sample_count <= _RAMP_SAMPLE_COUNT
+        min_rate = _MIN_WINDOW_RATE / (1 if is_ramping_up else self.stream_factor)
+        self.window_bytes = math.ceil(max(window_bytes, min_rate * round_trip))
+
+    def _adjust_chunk_size(self, sample: ChunkSample) -> None:
+        stored_rate = self._stored_rate.add_sample(sample.stored_bytes, sample.link_seconds)
+        chunk_seconds = _TARGET_CHUNK_SECONDS + _CHUNK_ROUND_TRIP_COUNT * self._round_trip_seconds
         chunk_bytes = max(stored_rate * chunk_seconds, self._min_chunk_bytes)
         max_bytes = max(self._link_rate * _MAX_CHUNK_SECONDS, _PROBE_CHUNK_BYTES)
         self._regular_chunk_bytes = self.chunk_bytes = int(
@@ -202,11 +223,8 @@ class LinkTuner:
         effort = 0 if self._link_rate > _MAX_COMPRESSED_LINK_RATE else MAX_EFFORT
         while effort and _SECONDS_PER_BYTE[effort] / _WIRE_SHARES[effort] > max_cost:
             effort -= 1
-        self._is_cpu_bound = not effort
-        if not sample.effort:
-            self._uncompressed_count -= 1
-        elif sample.wire_bytes > _INCOMPRESSIBLE_WIRE_SHARE * sample.stored_bytes:
-            self._uncompressed_count = _UNCOMPRESSED_CHUNK_COUNT * (sample.effort >= effort)
+        self._affordable_effort = effort
+        if sample.wire_bytes > _INCOMPRESSIBLE_WIRE_SHARE * sample.stored_bytes:
+            self._useless_effort = max(self._useless_effort, sample.effort)
         else:
-            self._uncompressed_count = 0
-        self.effort = 0 if self._uncompressed_count > 0 else effort
+            self._useless_effort = 0

@@ -14,7 +14,13 @@ from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.rpc.sockets import get_round_trip_seconds
 from shardwire.scan import messages
-from shardwire.scan.admission import BandwidthLimiter, SenderBusyError, Slot
+from shardwire.scan.admission import (
+    DEFERRAL_SECONDS,
+    BandwidthLimiter,
+    SenderBusyError,
+    Slot,
+    ThrottledError,
+)
 from shardwire.scan.batches import send_batch
 from shardwire.scan.count import ShardCounter
 from shardwire.scan.fetch import compute_chunk_checksum
@@ -57,6 +63,16 @@ class Sender:
         return messages.CountExtentsResponse(tuple(map(selection.count_extent, request.extent_ids)))
 
     def send_chunk(self, request: messages.ChunkRequest, call: DataCall) -> messages.ChunkHeader:
+        try:
+            return self._build_reply(request, call)
+        except SenderBusyError as error:
+            call.reply_payload = []
+            delay = DEFERRAL_SECONDS if isinstance(error, ThrottledError) else 0.0
+            return messages.ChunkHeader(
+                (), 0, 0, delay, 0.0, self._gate.get_load(), is_deferred=True
+            )
+
+    def _build_reply(self, request: messages.ChunkRequest, call: DataCall) -> messages.ChunkHeader:
         selection = self._get_selection(request.ticket, call.caller)
         ticket = selection.ticket
         if not 1 <= len(request.ranges) <= messages.MAX_CHUNK_RANGE_COUNT:
@@ -81,10 +97,14 @@ class Sender:
         share = 1 / compute_stream_factor(get_round_trip_seconds(call.stream))
         is_interactive = is_small or call.caller.kind is Access.USER
         slot = Slot(ticket.holder, ticket.id, call.stream, share, is_interactive, request.max_load)
-        try:
-            call.resources.enter_context(self._gate.acquire_slot(slot))
-        except SenderBusyError:
-            return messages.ChunkHeader((), 0, 0, 0.0, 0.0, self._gate.get_load(), is_deferred=True)
+        wait_for_budget = partial(
+            self._limiter.wait_for_budget,
+            ticket.holder,
+            bytes_per_second=ticket.bytes_per_second,
+            can_defer=request.max_load is not None,
+        )
+        wait_for_budget(0)
+        call.resources.enter_context(self._gate.acquire_slot(slot))
         admission_time = time.monotonic()
         if is_interactive:
             block_sizes, checksum, effort = build_chunk()
@@ -93,8 +113,7 @@ class Sender:
         compute_seconds = time.monotonic() - admission_time
         wire_bytes = sum(map(len, call.reply_payload))
         self._gate.record_payload(slot, wire_bytes)
-        rate = ticket.bytes_per_second
-        delay = self._limiter.wait_for_budget(ticket.holder, wire_bytes, rate) if rate else 0.0
+        delay = wait_for_budget(wire_bytes)
         load = self._gate.get_load()
         return messages.ChunkHeader(block_sizes, checksum, effort, delay, compute_seconds, load)
 

@@ -42,6 +42,7 @@ _MAX_LISTING_THREAD_COUNT = 16
 class _Stream:
     handle: CallHandle
     activity: Activity
+    effort: int
     # The link clock's time when the header arrived.
     header_time: float | None = None
 
@@ -71,7 +72,7 @@ class PartJob:
         self._streaming_ended = threading.Event()
         # Slow start: if all streams began together, the link would idle while they all compress.
         self._stream_limit = max(1, context.config.core_count // 2)
-        self._is_stopped = False
+        self._is_stopped = self._has_failed_since_seal = False
         self._shard: Shard | None = None
         self._fault: str | None = None
         self._progress_time: float | None = None
@@ -123,9 +124,9 @@ class PartJob:
         fetch = self._scheduler.start_fetch(now, self.tuner.chunk_bytes, self.tuner.keeps_extents)
         if fetch is None:
             return None
-        self.tuner.record_request()
         handle = CallHandle(receive_window_bytes=self.tuner.window_bytes)
-        stream = self._streams[fetch] = _Stream(handle, Activity(now, now))
+        stream = self._streams[fetch] = _Stream(handle, Activity(now, now), self.tuner.effort)
+        self.tuner.record_request()
         self._peak_stream_count = max(self._peak_stream_count, len(self._streams))
         return partial(self._run_fetch, self._scheduler, fetch, stream)
 
@@ -235,6 +236,7 @@ class PartJob:
                     self._fault = self._fault or f"{_describe_fetch(fetch)}: {error}"
                 else:
                     scheduler.fail_fetch(fetch, time.monotonic())
+                    self._has_failed_since_seal = True
                     self._record_fault(error, f"{_describe_fetch(fetch)}: ")
         with self._pool.lock:
             del self._streams[fetch]
@@ -247,19 +249,9 @@ class PartJob:
         if fetch.holder not in self._addresses:
             raise DataUnavailableError(f"node {fetch.holder} has no known address")
         ranges = tuple(task.piece.rows for task in fetch.tasks)
-        request = ChunkRequest(self.request.ticket, ranges, self.tuner.effort, fetch.max_load)
+        request = ChunkRequest(self.request.ticket, ranges, stream.effort, fetch.max_load)
         # Each fetch has its own allocation, so late bytes never touch sealed rows.
         allocations: list[Allocation] = []
-
-        def record_header(header: ChunkHeader) -> None:
-            with self._pool.lock:
-                now = time.monotonic()
-                stream.header_time = self._pool.clock.add_payloads(1, now)
-                scheduler.record_load(fetch, header.load, now)
-                self._stream_limit += 1
-                if header.load or self._stream_limit <= len(self._streams) + 1:
-                    self._pool.start_streams()
-
         with ExitStack() as resources:
 
             def allocate(block_sizes: Sequence[int]) -> Sequence[Block]:
@@ -274,7 +266,7 @@ class PartJob:
                 timeout=_FETCH_TIMEOUT_SECONDS,
                 allocate=allocate,
                 handle=stream.handle,
-                record_header=record_header,
+                record_header=partial(self._record_header, scheduler, fetch),
             )
             entry = LedgerEntry(
                 self.request.part.id,
@@ -296,6 +288,18 @@ class PartJob:
                     self._record_entry(entry, fetch)
                     self._record_sample(chunk.sample, stream)
 
+    def _record_header(self, scheduler: ChunkScheduler, fetch: Fetch, header: ChunkHeader) -> None:
+        with self._pool.lock:
+            now = time.monotonic()
+            self._streams[fetch].header_time = self._pool.clock.add_payloads(1, now)
+            scheduler.record_load(fetch, header.load, now)
+            if (header.load or header.throttle_seconds) and not self._has_failed_since_seal:
+                # A wait behind other chunks, for the link or the operator's cap, is no stall.
+                self._progress_time = now
+            self._stream_limit += 1
+            if header.load or self._stream_limit <= len(self._streams) + 1:
+                self._pool.start_streams()
+
     def _record_sample(self, sample: ChunkSample, stream: _Stream) -> None:
         assert stream.header_time is not None
         own_seconds = self._pool.clock.add_payloads(0, time.monotonic()) - stream.header_time
@@ -304,6 +308,7 @@ class PartJob:
         self._hedge_policy.record_completion(sample.wire_bytes, sample.total_seconds)
 
     def _record_entry(self, entry: LedgerEntry, winner: Fetch) -> None:
+        self._has_failed_since_seal = False
         self._entries.append(entry)
         self._row_count += entry.stop - entry.start
         self._sealed_wire_bytes += entry.wire_bytes
