@@ -61,3 +61,14 @@ What remains: start-up takes about 0.9 s, of which 0.57 s imports Numba and load
 load spends 0.3 s moving extents, and a stream of unknown size takes 1.35 s where a table takes 0.4.
 Sending extents to a predicted owner would avoid the move. It needs a way to make a temporary
 extent final in place; otherwise a wrong prediction doubles the memory that the write needs.
+
+All changes together, with the benchmark's method on 32 otherwise idle cores. The 0.1.0 figures are
+its published ones, from a shared machine, and were not alternated with these.
+
+| Operation | 0.1.0, ms | Now, ms | Peer, ms |
+|---|---|---|---|
+| `write` | 953 | 334 (324-363) | 62 |
+| `read` | 497 | 224 (202-224) | 53 |
+| `load`, Parquet | 5,227 | 1,694 (1,408-1,756) | 620 |
+| `export`, Parquet | 5,901 | 1,597 (1,550-1,606) | 2,175 |
+| Gateway | 1,325 | 624 (566-665) | 332 |
