@@ -30,9 +30,8 @@ infer that each wakes an idle virtual CPU. Seconds for 1.06 GB, three runs, effo
 
 We expected larger segments to remove the limit. They did not. Fewer streams help, but a range slice
 needs six or more to use its holders, so the maximum went from 16 to 8. One stream costs 0.35 CPU
-seconds per logical GB on each side, so 12 GB/s needs more than four cores without contention. That
-takes several receiving processes per node, with the allocator and the ledger shared among them.
-It has not been built.
+seconds per logical GB on each side. We concluded that 12 GB/s takes several receiving processes.
+That was wrong: see [the cost of a chunk](cost-per-chunk.md).
 
 ## A 100-row pull
 
