@@ -106,6 +106,13 @@ def test_a_standby_holder_relieves_a_congested_owner_only_at_a_far_lower_load():
     assert fetches[1].max_load < 6
 
 
+def test_owners_keep_their_own_rows_if_the_plan_is_even():
+    pieces = [build_piece(i, 100, (0, 1) if i < 6 else (1, 0)) for i in range(8)]
+    scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0, is_sender_bound=False)
+    fetches = [scheduler.start_fetch(0, 1000) for _ in pieces]
+    assert all(fetch.holder == fetch.tasks[0].piece.holders[0] for fetch in fetches)
+
+
 def test_an_owner_first_sends_the_rows_of_the_busiest_other_holder():
     pieces = [build_piece(index, 100, (0, node)) for index, node in enumerate([1, 1, 2, 2, 2])]
     scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)

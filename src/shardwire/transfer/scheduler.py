@@ -24,7 +24,7 @@ _LOAD_HALF_LIFE_SECONDS = 0.5
 # A request waits at a holder unless its load exceeds the next best holder's by more than this.
 _LOAD_TOLERANCE = 2
 _LOOKAHEAD_TASK_COUNT = 32
-_RELIEF_LOAD_SHARE = 0.3
+_RELIEF_LOAD_SHARE = 0.15
 # Only the owner holds consecutive extents, so only it can coalesce pieces smaller than this.
 _SMALL_PIECE_BYTES = 32 << 10
 # A split repeats the extent's dictionaries, so a small excess is kept whole.
@@ -80,7 +80,7 @@ class _Holder:
     duplicates: deque[Task] = field(default_factory=deque)
     backlog_bytes: int = 0
     fetch_count: int = 0
-    # A standby holder is asked only for rows that no other healthy holder can send.
+    # A standby holder is asked for a second copy only if no other healthy holder can send it.
     is_standby: bool = False
     # Whether a standby holder may also replace a congested one, while its own load is far lower.
     can_relieve: bool = False
@@ -89,6 +89,9 @@ class _Holder:
     # The requests of all receivers that compete for the holder's link, when it last replied.
     reported_load: int = 0
     report_time: float = 0.0
+
+    def is_standby_for(self, task: Task, node: int) -> bool:
+        return self.is_standby and task.piece.holders[0] != node
 
     def estimate_load(self, now: float) -> int:
         """An old report decays, so that a holder that has become idle is asked again."""
@@ -151,9 +154,11 @@ class ChunkScheduler:
         is_scattered = len(self._holders.keys() - owners) > 1
         self._busy_owners = owners if is_sender_bound and is_scattered else set()
         if not is_sender_bound:
-            for node in self._holders.keys() - owners:
-                holder = self._holders[node]
-                holder.is_standby = holder.backlog_bytes < _MIN_OPTIONAL_HOLDER_BYTES
+            for node, holder in self._holders.items():
+                copies = [task for task in holder.queue if task.piece.holders[0] != node]
+                if sum(task.piece.stored_bytes for task in copies) < _MIN_OPTIONAL_HOLDER_BYTES:
+                    owned = [task for task in holder.queue if task.piece.holders[0] == node]
+                    holder.is_standby, holder.queue = True, deque(owned + copies)
         for node in self._holders.keys() & suspects:
             self._holders[node].suspect_until = now + _SUSPICION_SECONDS
 
@@ -172,9 +177,9 @@ class ChunkScheduler:
         has_alternative = len(ranks) > 1 and ranks[1][0] == tier
         max_load = ranks[1][1] + _LOAD_TOLERANCE if has_alternative else math.inf
         holder = self._holders[node]
-        if holder.is_standby and not tier:
-            max_load *= _RELIEF_LOAD_SHARE
         first = self._choose_task(node, now)
+        if holder.is_standby_for(first, node) and not tier:
+            max_load *= _RELIEF_LOAD_SHARE
         max_piece_bytes = _LARGE_PIECE_BYTES if keeps_extents else chunk_bytes
         is_too_large = first.piece.stored_bytes > chunk_bytes * _SPLIT_FACTOR
         if is_too_large and not first.fetches and not keeps_extents:
@@ -198,7 +203,7 @@ class ChunkScheduler:
         """Forget a fetch whose holder is busy. Its standby holders are now worth a connection."""
         holder = self._holders[fetch.holder]
         holder.suspect_until = float("-inf")
-        if holder.is_standby and fetch.max_load < math.inf:
+        if holder.is_standby_for(fetch.tasks[0], fetch.holder) and fetch.max_load < math.inf:
             holder.retry_time = now + _RETRY_SECONDS
         for task in fetch.tasks:
             if fetch.is_contended and task.piece.stored_bytes > _SMALL_PIECE_BYTES:
@@ -259,7 +264,7 @@ class ChunkScheduler:
                 load += holder.estimate_load(now)
             if is_tail and node in self._busy_owners:
                 load += _BUSY_OWNER_LOAD * (task.piece.stored_bytes > _SMALL_PIECE_BYTES)
-            is_standby = holder.is_standby and not holder.can_relieve
+            is_standby = not holder.can_relieve and holder.is_standby_for(task, node)
             tier = 4 * is_suspect + 2 * bool(task.fetches) + is_standby
             ranks.append((tier, load, -holder.backlog_bytes, node))
         ranks.sort()
@@ -272,6 +277,8 @@ class ChunkScheduler:
             return (holder.queue or holder.duplicates).popleft()
 
         def get_alternative_load(task: Task) -> float:
+            if holder.is_standby_for(task, node):
+                return -1
             others = (self._holders[other] for other in task.piece.holders if other != node)
             return min((other.estimate_load(now) for other in others), default=math.inf)
 
@@ -284,7 +291,11 @@ class ChunkScheduler:
     def _enqueue_task(self, task: Task) -> None:
         self._add_backlog(task, 1)
         for node in task.piece.holders:
-            self._holders[node].queue.appendleft(task)
+            holder = self._holders[node]
+            if holder.is_standby_for(task, node):
+                holder.queue.append(task)
+            else:
+                holder.queue.appendleft(task)
 
     def _add_backlog(self, task: Task, sign: int) -> None:
         self._pending_bytes += sign * task.piece.stored_bytes
