@@ -113,6 +113,13 @@ def test_owners_keep_their_own_rows_if_the_plan_is_even():
     assert all(fetch.holder == fetch.tasks[0].piece.holders[0] for fetch in fetches)
 
 
+@pytest.mark.parametrize(("run_length", "expected_holders"), [(1, {0}), (16, {0, 1, 2})])
+def test_an_even_plan_uses_only_long_runs_of_second_copies(run_length, expected_holders):
+    pieces = [build_piece(i, 100_000, (0, 1 + i // run_length % 2)) for i in range(200)]
+    scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0, is_sender_bound=False)
+    assert {scheduler.start_fetch(0, 8 << 20).holder for _ in range(6)} == expected_holders
+
+
 def test_an_owner_first_sends_the_rows_of_the_busiest_other_holder():
     pieces = [build_piece(index, 100, (0, node)) for index, node in enumerate([1, 1, 2, 2, 2])]
     scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)

@@ -27,7 +27,7 @@ def receive_chunk(tuner, link_rate, *, slowdown=1, round_trip=0.0001, shares=WIR
 
 
 def create_tuner(link_rate, core_count=2, **conditions):
-    tuner = LinkTuner(core_count)
+    tuner = LinkTuner(core_count, 8)
     for _ in range(10):
         receive_chunk(tuner, link_rate, **conditions)
     return tuner
@@ -53,7 +53,7 @@ def test_one_small_probe_detects_a_changed_link(old_rate, new_rate, expected):
 
 
 def test_incompressible_data_is_only_sampled():
-    tuner = LinkTuner(2)
+    tuner = LinkTuner(2, 8)
     efforts = [receive_chunk(tuner, 6e6, shares=[1] * 5) for _ in range(100)]
     assert 90 <= efforts.count(0) < 99
     assert [receive_chunk(tuner, 6e6) for _ in range(20)][-1] == 4
@@ -62,6 +62,12 @@ def test_incompressible_data_is_only_sampled():
 def test_window_covers_the_round_trip_without_filling_queues():
     assert create_tuner(25e6).window_bytes < 25e6 * 0.005
     assert create_tuner(1e8, round_trip=0.04).window_bytes > 1e8 * 0.04
+
+
+def test_a_long_path_gets_more_streams_and_a_minimum_window_only_if_it_is_fast():
+    fast, slow = (create_tuner(rate, round_trip=0.002) for rate in (50e6, 6e6))
+    assert (fast.stream_factor, slow.stream_factor) == (2, 1)
+    assert slow.window_bytes < 100e3 < 500e3 < fast.window_bytes
 
 
 def test_a_longer_route_is_detected_by_the_next_pull():

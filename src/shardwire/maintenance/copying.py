@@ -44,10 +44,10 @@ class Copier:
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
         # Bounds the node's incoming bytes in flight to this many objects.
-        self.slot_count = min(_MAX_SLOT_COUNT, max(2, context.config.core_count))
+        self.slot_count = min(_MAX_SLOT_COUNT, max(2, 2 * context.config.core_count - 2))
         self._slots = threading.Semaphore(self.slot_count)
         self._throttle_lock = threading.Lock()
-        self._tuner = LinkTuner(self.slot_count // 2)
+        self._tuner = LinkTuner(self.slot_count // 2, self.slot_count)
         self.has_outbound_transfers = False
 
     def send_object(self, request: ReadObjectRequest, call: DataCall) -> ObjectHeader:

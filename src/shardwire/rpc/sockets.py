@@ -9,10 +9,12 @@ from shardwire.errors import InvalidRequestError
 _LISTEN_BACKLOG = 4096
 _DEFAULT_WINDOW_BYTES = 64 << 10
 _BUFFER_WINDOW_COUNT = 8
+_JUMBO_SEGMENT_BYTES = 9216
 _MAX_WINDOW_BYTES = 1 << 29
 _SO_BUF_LOCK = 72  # Linux 5.14 and later.
 _SO_MEMINFO = 55
 _MEMINFO_WMEM_ALLOC = struct.Struct("8xI")
+_TCP_INFO_ADVERTISED_MSS = struct.Struct("84xI")
 _TCP_INFO_BYTES_RECEIVED = struct.Struct("128xQ")
 _TCP_INFO_MIN_RTT = struct.Struct("148xI")
 _TCP_INFO_DELIVERY_RATE = struct.Struct("160xQ")
@@ -55,8 +57,10 @@ def create_socket(host: str, window_bytes: int | None = None) -> socket.socket:
 
 def set_receive_window(stream: socket.socket, byte_count: int | None) -> None:
     """Limit the TCP window. None leaves it to the kernel."""
-    # A single segment in flight would wait for a delayed acknowledgement.
-    minimum = 2 * stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+    # A single segment in flight would wait for a delayed acknowledgement. Only virtual links,
+    # which are fast, have segments above the jumbo size.
+    segment_bytes = _get_tcp_info(stream, _TCP_INFO_ADVERTISED_MSS)
+    minimum = segment_bytes * (2 if segment_bytes <= _JUMBO_SEGMENT_BYTES else 4)
     window = min(max(byte_count or _MAX_WINDOW_BYTES, minimum), _MAX_WINDOW_BYTES)
     # A buffer above the window keeps the link busy while the reader waits for a core. However,
     # the first full segments of a connection reset the clamp to the buffer size.

@@ -91,9 +91,10 @@ class FairGate:
             yield
         finally:
             with self._lock:
-                self._active.remove(slot)
                 if (now := time.monotonic()) > slot.send_time:
-                    self._probe_stream(slot, now)
+                    for active in self._active:
+                        self._probe_stream(active, now)
+                self._active.remove(slot)
                 self._admit_waiters()
 
     def record_payload(self, slot: Slot, byte_count: int) -> None:

@@ -8,6 +8,7 @@ from shardwire.encoding import MAX_EFFORT
 
 # Each chunk carries its own dictionaries and entropy tables, so smaller ones compress worse.
 _MIN_CHUNK_BYTES = 2 << 20
+_MIN_CPU_BOUND_CHUNK_BYTES = 4 << 20
 _MAX_CHUNK_BYTES = 16 << 20
 _TARGET_CHUNK_SECONDS = 0.05
 _CHUNK_ROUND_TRIP_COUNT = 6
@@ -50,6 +51,11 @@ _COMPRESSION_RETRY_INTERVAL = 16
 # multiple of this round trip time adds the base number of streams.
 _ROUND_TRIP_SECONDS_PER_FACTOR = 0.012
 MAX_STREAM_FACTOR = 4
+# A fast path with a longer round trip is typically a virtual network. Its delay under load is
+# several times the minimum, so it gets twice the streams, and these bytes in flight at least.
+_LONG_PATH_SECONDS = 0.0015
+_LONG_PATH_MIN_RATE = 30e6
+_LONG_PATH_BYTES = 4 << 20
 
 
 def compute_stream_factor(round_trip_seconds: float) -> int:
@@ -100,7 +106,9 @@ class _MovingRatio:
 class LinkTuner:
     """One receiver's view of the path from one cluster."""
 
-    def __init__(self, core_count: int = 1) -> None:
+    def __init__(self, core_count: int, stream_count: int) -> None:
+        """stream_count is the caller's number of concurrent requests on a long path."""
+        self._long_path_window_bytes = _LONG_PATH_BYTES // stream_count
         self._compute_budget = min(_COMPUTE_BUDGET_PER_CORE * core_count, _MAX_COMPUTE_BUDGET)
         # With many cores, the GIL handoffs of each chunk limit a receiver before its kernels do.
         self._min_chunk_bytes = min(max(1, core_count // 2), 4) * _MIN_CHUNK_BYTES
@@ -128,14 +136,14 @@ class LinkTuner:
     @property
     def keeps_extents(self) -> bool:
         """Whether large pieces should stay whole, so that senders can send them as stored."""
-        return not (self._is_probing or self._affordable_effort) and self.stream_factor == 1
+        return not (self._is_probing or self._affordable_effort or self._is_distant())
 
     def start_probe(self) -> None:
         """Treat the estimates as guesses, because the link, the load or the data may differ now."""
         with self._lock:
             self._is_probing = True
             self._reset_samples()
-            if self.stream_factor == 1:
+            if not self._is_distant():
                 self.chunk_bytes = _PROBE_CHUNK_BYTES
                 # A second request hides compression time, but wastes bytes if the effort is low.
                 self.stream_limit = min(self.stream_limit, 2 if self.effort > 1 else 1)
@@ -159,9 +167,12 @@ class LinkTuner:
                 return
             self._update_link_rate(sample, link_share)
             self._adjust_streams(sample)
-            self._adjust_chunk_size(sample)
             self._adjust_effort(sample)
+            self._adjust_chunk_size(sample)
             self._is_probing = False
+
+    def _is_distant(self) -> bool:
+        return _ROUND_TRIP_SECONDS_PER_FACTOR <= self._round_trip_seconds < math.inf
 
     def _reset_samples(self) -> None:
         # The highest effort that recently saved nothing.
@@ -176,7 +187,9 @@ class LinkTuner:
         """The minimum excludes queueing, which would enlarge the window that caused it."""
         has_moved = not self._sample_count and compute_stream_factor(seconds) > self.stream_factor
         self._round_trip_seconds = seconds if has_moved else min(self._round_trip_seconds, seconds)
-        self.stream_factor = compute_stream_factor(self._round_trip_seconds)
+        is_long = self._round_trip_seconds >= _LONG_PATH_SECONDS
+        min_factor = 2 if is_long and self._link_rate >= _LONG_PATH_MIN_RATE else 1
+        self.stream_factor = max(compute_stream_factor(self._round_trip_seconds), min_factor)
 
     def _update_link_rate(self, sample: ChunkSample, link_share: float) -> None:
         rate = self._total_rate.add_sample(sample.wire_bytes, link_share * sample.link_seconds)
@@ -198,6 +211,8 @@ class LinkTuner:
         shared_rate = self._link_rate / min(self.stream_limit, _SHARING_STREAM_COUNT)
         queue_bytes = min(wire_rate, shared_rate) * _TARGET_QUEUE_SECONDS
         window_bytes = max(queue_bytes + wire_rate * path_seconds, min_window_bytes)
+        if self.stream_factor > 1:
+            window_bytes = max(window_bytes, self._long_path_window_bytes)
         is_ramping_up = self._sample_count <= _RAMP_SAMPLE_COUNT
         min_rate = _MIN_WINDOW_RATE / (1 if is_ramping_up else self.stream_factor)
         self.window_bytes = math.ceil(max(window_bytes, min_rate * round_trip))
@@ -206,6 +221,8 @@ class LinkTuner:
         stored_rate = self._stored_rate.add_sample(sample.stored_bytes, sample.link_seconds)
         chunk_seconds = _TARGET_CHUNK_SECONDS + _CHUNK_ROUND_TRIP_COUNT * self._round_trip_seconds
         chunk_bytes = max(stored_rate * chunk_seconds, self._min_chunk_bytes)
+        if self._affordable_effort <= 1:
+            chunk_bytes = max(chunk_bytes, _MIN_CPU_BOUND_CHUNK_BYTES)
         max_bytes = max(self._link_rate * _MAX_CHUNK_SECONDS, _PROBE_CHUNK_BYTES)
         self._regular_chunk_bytes = self.chunk_bytes = int(
             min(chunk_bytes, max_bytes, _MAX_CHUNK_BYTES)
@@ -219,8 +236,10 @@ class LinkTuner:
         compute_seconds = max(sample.compute_seconds, 0 if sample.effort else nominal_seconds)
         slowdown = self._slowdown.add_sample(compute_seconds, nominal_seconds)
         inflation = self._inflation.add_sample(sample.wire_bytes, nominal_bytes)
-        max_cost = self._compute_budget * inflation / (self._link_rate * slowdown)
-        effort = 0 if self._link_rate > _MAX_COMPRESSED_LINK_RATE else MAX_EFFORT
+        # With more streams, more of them can be in kernels.
+        rate = self._link_rate / min(self.stream_factor, 2)
+        max_cost = self._compute_budget * inflation / (rate * slowdown)
+        effort = 0 if rate > _MAX_COMPRESSED_LINK_RATE else MAX_EFFORT
         while effort and _SECONDS_PER_BYTE[effort] / _WIRE_SHARES[effort] > max_cost:
             effort -= 1
         self._affordable_effort = effort

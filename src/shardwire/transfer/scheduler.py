@@ -8,7 +8,7 @@ import math
 from collections import deque
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import islice, pairwise
 
 from shardwire.scan.messages import MAX_CHUNK_LOGICAL_BYTES, MAX_CHUNK_RANGE_COUNT, Piece
 from shardwire.scan.pieces import get_piece_row_count, slice_piece
@@ -33,6 +33,7 @@ _SPLIT_FACTOR = 1.5
 _LARGE_PIECE_BYTES = 3 << 19
 # Sending this much costs about ten times the CPU of the TLS handshake that a new holder needs.
 _MIN_OPTIONAL_HOLDER_BYTES = 64 << 20
+_MIN_OPTIONAL_RUN_BYTES = 6 << 20
 
 
 @dataclass(eq=False)
@@ -156,7 +157,7 @@ class ChunkScheduler:
         if not is_sender_bound:
             for node, holder in self._holders.items():
                 copies = [task for task in holder.queue if task.piece.holders[0] != node]
-                if sum(task.piece.stored_bytes for task in copies) < _MIN_OPTIONAL_HOLDER_BYTES:
+                if not _are_worth_requests(copies):
                     owned = [task for task in holder.queue if task.piece.holders[0] == node]
                     holder.is_standby, holder.queue = True, deque(owned + copies)
         for node in self._holders.keys() & suspects:
@@ -316,6 +317,13 @@ class ChunkScheduler:
         self._enqueue_task(task.successor)
 
 
+def _are_worth_requests(copies: Sequence[Task]) -> bool:
+    """Short runs of second copies would make small chunks, and cut the owner's chunks too."""
+    stored_bytes = sum(task.piece.stored_bytes for task in copies)
+    run_count = 1 + sum(task.successor is not other for task, other in pairwise(copies))
+    return stored_bytes >= max(_MIN_OPTIONAL_HOLDER_BYTES, run_count * _MIN_OPTIONAL_RUN_BYTES)
+
+
 def _can_take(task: Task, node: int) -> bool:
     return (
         task.is_pending
@@ -333,7 +341,7 @@ def _coalesce_tasks(first: Task, node: int, chunk_bytes: int, max_piece_bytes: i
         stored_bytes += task.piece.stored_bytes
         logical_bytes += task.piece.logical_bytes
         # The margin below the sender's limit covers the error of the estimates.
-        is_full = stored_bytes > chunk_bytes or logical_bytes > MAX_CHUNK_LOGICAL_BYTES // 16
+        is_full = stored_bytes > chunk_bytes or logical_bytes > MAX_CHUNK_LOGICAL_BYTES // 6
         if is_full or not _can_take(task, node) or (task.fetches and not first.fetches):
             break
         tasks.append(task)

@@ -62,7 +62,8 @@ class StreamPool:
         self._tuners: dict[str, LinkTuner] = {}
 
     def get_tuner(self, source_cluster: str) -> LinkTuner:
-        return self._tuners.setdefault(source_cluster, LinkTuner(self._core_count))
+        tuner = LinkTuner(self._core_count, 2 * self._stream_count)
+        return self._tuners.setdefault(source_cluster, tuner)
 
     @contextmanager
     def attach_job(self, job: StreamSource) -> Iterator[None]:
