@@ -120,6 +120,13 @@ def test_an_even_plan_uses_only_long_runs_of_second_copies(run_length, expected_
     assert {scheduler.start_fetch(0, 8 << 20).holder for _ in range(6)} == expected_holders
 
 
+def test_standby_holders_take_the_next_rows_of_a_lagging_owner():
+    pieces = [build_piece(index, 10_000, (0, 1 + index)) for index in range(3)]
+    scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0, is_sender_bound=False)
+    scheduler.relieve_holder(scheduler.start_fetch(0, 100_000))
+    assert {scheduler.start_fetch(0, 100_000).holder for _ in range(2)} == {2, 3}
+
+
 def test_an_owner_first_sends_the_rows_of_the_busiest_other_holder():
     pieces = [build_piece(index, 100, (0, node)) for index, node in enumerate([1, 1, 2, 2, 2])]
     scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)

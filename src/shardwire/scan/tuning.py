@@ -8,7 +8,6 @@ from shardwire.encoding import MAX_EFFORT
 
 # Each chunk carries its own dictionaries and entropy tables, so smaller ones compress worse.
 _MIN_CHUNK_BYTES = 2 << 20
-_MIN_CPU_BOUND_CHUNK_BYTES = 4 << 20
 _MAX_CHUNK_BYTES = 16 << 20
 _TARGET_CHUNK_SECONDS = 0.05
 _CHUNK_ROUND_TRIP_COUNT = 6
@@ -221,8 +220,6 @@ class LinkTuner:
         stored_rate = self._stored_rate.add_sample(sample.stored_bytes, sample.link_seconds)
         chunk_seconds = _TARGET_CHUNK_SECONDS + _CHUNK_ROUND_TRIP_COUNT * self._round_trip_seconds
         chunk_bytes = max(stored_rate * chunk_seconds, self._min_chunk_bytes)
-        if self._affordable_effort <= 1:
-            chunk_bytes = max(chunk_bytes, _MIN_CPU_BOUND_CHUNK_BYTES)
         max_bytes = max(self._link_rate * _MAX_CHUNK_SECONDS, _PROBE_CHUNK_BYTES)
         self._regular_chunk_bytes = self.chunk_bytes = int(
             min(chunk_bytes, max_bytes, _MAX_CHUNK_BYTES)

@@ -2,10 +2,12 @@
 
 from collections import deque
 from dataclasses import dataclass
+from statistics import median_high
 
 _MIN_SILENCE_SECONDS = 0.5
 _SILENCE_FACTOR = 2
 _GAP_HALF_LIFE_SECONDS = 5.0
+_MIN_LAG_SECONDS = 0.4
 _MIN_SLOW_SECONDS = 2.0
 _SLOWDOWN_FACTOR = 4
 _RATE_SAMPLE_COUNT = 8
@@ -36,11 +38,17 @@ class HedgePolicy:
             self._gap_time = activity.arrival_time = now
             activity.received_bytes = received_bytes
 
+    def is_lagging(self, activity: Activity, now: float, seconds: float = _MIN_LAG_SECONDS) -> bool:
+        """Return whether a request older than `seconds` is far slower than the recent ones."""
+        elapsed_seconds = now - activity.start_time
+        if elapsed_seconds <= seconds or not self._rates:
+            return False
+        rate = activity.received_bytes / elapsed_seconds
+        return rate < median_high(self._rates) / _SLOWDOWN_FACTOR
+
     def should_hedge(self, activity: Activity, now: float) -> bool:
         silence_limit = max(_MIN_SILENCE_SECONDS, _SILENCE_FACTOR * self._get_gap_seconds(now))
-        elapsed_seconds = now - activity.start_time
-        expected_bytes = elapsed_seconds * min(self._rates, default=0) / _SLOWDOWN_FACTOR
-        is_slow = elapsed_seconds > _MIN_SLOW_SECONDS and activity.received_bytes < expected_bytes
+        is_slow = self.is_lagging(activity, now, _MIN_SLOW_SECONDS)
         return is_slow or now - activity.arrival_time > silence_limit
 
     def _get_gap_seconds(self, now: float) -> float:

@@ -222,6 +222,8 @@ class PartJob:
             if not fetch.is_hedged and self._hedge_policy.should_hedge(stream.activity, now):
                 scheduler.hedge_fetch(fetch, now)
                 self._fault = f"{_describe_fetch(fetch)}: node {fetch.holder} does not respond"
+            elif self._hedge_policy.is_lagging(stream.activity, now):
+                scheduler.relieve_holder(fetch)
 
     def _run_fetch(self, scheduler: ChunkScheduler, fetch: Fetch, stream: _Stream) -> None:
         try:

@@ -25,6 +25,7 @@ _LOAD_HALF_LIFE_SECONDS = 0.5
 _LOAD_TOLERANCE = 2
 _LOOKAHEAD_TASK_COUNT = 32
 _RELIEF_LOAD_SHARE = 0.15
+_RELIEF_TASK_COUNT = 4
 # Only the owner holds consecutive extents, so only it can coalesce pieces smaller than this.
 _SMALL_PIECE_BYTES = 32 << 10
 # A split repeats the extent's dictionaries, so a small excess is kept whole.
@@ -201,16 +202,23 @@ class ChunkScheduler:
         self._has_contention |= fetch.is_contended
 
     def defer_fetch(self, fetch: Fetch, now: float) -> None:
-        """Forget a fetch whose holder is busy. Its standby holders are now worth a connection."""
+        """Forget a fetch whose holder is healthy but busy."""
         holder = self._holders[fetch.holder]
         holder.suspect_until = float("-inf")
         if holder.is_standby_for(fetch.tasks[0], fetch.holder) and fetch.max_load < math.inf:
             holder.retry_time = now + _RETRY_SECONDS
-        for task in fetch.tasks:
-            if fetch.is_contended and task.piece.stored_bytes > _SMALL_PIECE_BYTES:
+        if fetch.is_contended:
+            self.relieve_holder(fetch)
+        self.discard_fetch(fetch)
+
+    def relieve_holder(self, fetch: Fetch) -> None:
+        """The fetch's holder is congested or slow, so standby holders are now worth connections."""
+        fetch.is_contended = True
+        upcoming = islice(self._holders[fetch.holder].queue, _RELIEF_TASK_COUNT)
+        for task in (*fetch.tasks, *upcoming):
+            if task.piece.stored_bytes > _SMALL_PIECE_BYTES:
                 for node in task.piece.holders:
                     self._holders[node].can_relieve = True
-        self.discard_fetch(fetch)
 
     def complete_fetch(self, fetch: Fetch) -> None:
         """Record that the fetch's rows are sealed."""
