@@ -16,7 +16,7 @@ from chaos.tables import SCHEMA
 from chaos.transfer_checks import TransferHistory, group_transfers
 
 _MUTATIONS = ("create", "append", "replace", "update", "delete", "drop")
-_OBSERVATIONS = ("read", "select", "query", "describe")
+_OBSERVATIONS = ("read", "select", "query", "totals", "describe")
 
 
 def check_arrays(history: History) -> Iterator[Violation]:
@@ -84,6 +84,8 @@ def _is_response_possible(operation: Operation, state: Contents | None) -> bool:
     selected = model.select_rows(state, request.selection)
     if request.kind in ("read", "select"):
         return response.contents == selected
+    if request.kind == "totals":
+        return response.totals == model.compute_totals(selected)
     if request.kind == "query":
         return response.contents == tuple(sorted(selected, key=lambda batch: batch.id))
     return response.row_count in (None, model.count_rows(selected))

@@ -81,12 +81,13 @@ def main() -> None:
     client = name if is_probe else f"{name}_{start_count}"
     address_offset = zlib.crc32(f"{config.seed}/{client}".encode())
     recorder = Recorder(client, directory, config.profiles, address_offset)
-    run_workload = Workload.run_probes if is_probe else Workload.run_requests
+    request_loops = [*[Workload.run_requests] * config.thread_count, Workload.run_small_requests]
+    loops = [Workload.run_probes] if is_probe else request_loops
     stop = threading.Event()
-    with ThreadPoolExecutor(config.thread_count) as pool:
+    with ThreadPoolExecutor(len(loops)) as pool:
         futures = [
-            pool.submit(run_workload, Workload(config, recorder, index, stop))
-            for index in range(1 if is_probe else config.thread_count)
+            pool.submit(run_loop, Workload(config, recorder, index, stop))
+            for index, run_loop in enumerate(loops)
         ]
         try:
             print("ready", flush=True)

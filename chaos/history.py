@@ -7,7 +7,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from chaos.model import Contents, Selection
+from chaos.model import Contents, Selection, Totals
 
 Side = Literal["source", "destination"]
 SIDES: tuple[Side, ...] = ("source", "destination")
@@ -48,8 +48,11 @@ class Response(Struct, frozen=True, omit_defaults=True):
     contents: Contents | None = None
     columns: tuple[str, ...] | None = None
     row_count: int | None = None
+    totals: Totals | None = None
     names: frozenset[str] | None = None
     status: TransferStatus | None = None
+    # A committed transfer with rows and no stream was relayed by its coordinator.
+    peak_stream_count: int = 0
     # The exception's class and its base classes, most specific first.
     error_types: tuple[str, ...] = ()
     error: str = ""

@@ -29,6 +29,8 @@ class Batch(NamedTuple):
 
 
 Contents = tuple[Batch, ...]
+Totals = tuple[int | None, ...]
+TOTALS_SQL = "count(*), sum(row_index), sum(counter), max(counter), min(batch_id), max(row_index)"
 
 
 class Selection(Struct, frozen=True, omit_defaults=True):
@@ -62,6 +64,26 @@ def build_opaque_contents(row_count: int) -> Contents:
 
 def count_rows(contents: Contents) -> int:
     return sum(b.rows_per_group * (GROUP_COUNT - b.counters.count(None)) for b in contents)
+
+
+def compute_totals(contents: Contents) -> Totals:
+    """Return the result of TOTALS_SQL."""
+    groups = [
+        (batch, range(group, batch.rows_per_group * GROUP_COUNT, GROUP_COUNT), counter)
+        for batch in contents
+        for group, counter in enumerate(batch.counters)
+        if counter is not None
+    ]
+    if not groups:
+        return 0, None, None, None, None, None
+    return (
+        count_rows(contents),
+        sum(len(indices) * (indices[0] + indices[-1]) // 2 for _, indices, _ in groups),
+        sum(len(indices) * counter for _, indices, counter in groups),
+        max(counter for _, _, counter in groups),
+        min(batch.id for batch, _, _ in groups),
+        max(indices[-1] for _, indices, _ in groups),
+    )
 
 
 def select_rows(contents: Contents, selection: Selection) -> Contents:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 import shardwire
 from chaos import tables
 from chaos.history import Operation, Request, Response, Side, TransferStatus, append_record
-from chaos.model import format_assignments
+from chaos.model import TOTALS_SQL, format_assignments
 
 _CLIENT_TIMEOUT = 20.0
 _WAIT_TIMEOUT = 0.7
@@ -83,6 +83,10 @@ def _call_client(client: shardwire.Client, request: Request, source_cluster: str
         case "query":
             result = client.query(tables.format_query(name, where))
             return Response(contents=tables.summarize_aggregates(result))
+        case "totals":
+            result = client.query(f"SELECT {TOTALS_SQL} FROM {name} WHERE {where or 'TRUE'}")
+            [row] = result.to_pylist()
+            return Response(totals=tuple(row.values()))
         case "describe":
             return Response(row_count=client.describe(name).row_count)
         case "list":
@@ -112,4 +116,4 @@ def _call_client(client: shardwire.Client, request: Request, source_cluster: str
         case _:
             raise ValueError(f"unknown request kind {request.kind!r}")
     status = msgspec.convert(transfer.last_status, TransferStatus, from_attributes=True)
-    return Response(status=status)
+    return Response(status=status, peak_stream_count=transfer.last_status.peak_stream_count)

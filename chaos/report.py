@@ -35,6 +35,12 @@ def _print_coverage(histories: list[History]) -> None:
     _print_counts("successful calls", (o.request.kind for o in operations if o.is_successful))
     _print_counts("errors", (name for o in operations for name in o.response.error_types[:1]))
     _print_counts("transfers", (t.reports[-1].response.status.state for t in transfers))
+    results = (transfer.reports[-1].response for transfer in transfers)
+    deliveries = (r for r in results if r.status.state == "committed" and r.status.row_count)
+    _print_counts(
+        "committed with rows",
+        ("streamed" if r.peak_stream_count else "relayed" for r in deliveries),
+    )
     for side in SIDES:
         latencies = sorted(value for h in histories for value in list_probe_latencies(h, side))
         if latencies:

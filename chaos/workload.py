@@ -27,6 +27,9 @@ _PROBE_INTERVAL = 0.15
 _PROBE_THREAD_COUNT = 64
 _SMALL_ROW_COUNT = 100
 _MUTATION_WEIGHTS = {"append": 8, "update": 7, "delete": 3, "replace": 2, "create": 1, "drop": 1}
+_BURST_WEIGHTS = {"append": 5, "update": 4, "delete": 1}
+_BURST_SIZE = 4
+_MAX_BURST_DELAY = 1.0
 
 
 class WorkloadConfig(Struct, frozen=True, kw_only=True):
@@ -102,6 +105,30 @@ class Workload:
                 side = self._random.choice(SIDES)
                 pool.submit(self._execute, Request(kind, side, name, contents=(batch,)))
 
+    def run_small_requests(self) -> None:
+        """Cover group commits and relayed pulls, which requests on large arrays rarely reach."""
+        with ThreadPoolExecutor(_BURST_SIZE) as pool:
+            while not self._stop.wait(self._random.uniform(0, _MAX_BURST_DELAY)):
+                name = self._generate_name()
+                self._execute(self._generate_small_mutation("create", name))
+                for observation in ("read", "totals", "select"):
+                    kinds = [self._choose_weighted(_BURST_WEIGHTS) for _ in range(_BURST_SIZE)]
+                    requests = [self._generate_small_mutation(kind, name) for kind in kinds]
+                    operations = list(pool.map(self._execute, requests))
+                    operations.append(self._execute(Request(observation, "source", name)))
+                    # The orders of unobserved bursts multiply in the linearizability search.
+                    if not all(operation.is_successful for operation in operations):
+                        break
+                self._complete_transfer(replace(self._generate_pull(), source_array=name))
+                shared_name = self._choose_source_array()
+                self._execute(Request("totals", "source", shared_name, self._choose_selection()))
+
+    def _generate_small_mutation(self, kind: str, name: str) -> Request:
+        if kind in ("update", "delete"):
+            return self._generate_row_mutation(kind, "source", name)
+        batch = generate_batch(self._random, self._random.randrange(_SMALL_ROW_COUNT))
+        return Request(kind, "source", name, contents=(batch,))
+
     def _mutate_source(self) -> None:
         name = self._choose_source_array()
         if self._mutate_array("source", name).has_error("ArrayNotFoundError"):
@@ -123,7 +150,9 @@ class Workload:
                     self._execute(Request("drop", side, name))
 
     def _run_transfer(self) -> None:
-        pull = self._generate_pull()
+        self._complete_transfer(self._generate_pull())
+
+    def _complete_transfer(self, pull: Request) -> None:
         if pull.replace:
             self._write_array("create", "destination", pull.array)
         self._pulls.append(pull)
@@ -207,11 +236,14 @@ class Workload:
         kind = self._choose_weighted(_MUTATION_WEIGHTS)
         if kind in ("create", "append", "replace"):
             return self._write_array(kind, side, name)
+        return self._execute(self._generate_row_mutation(kind, side, name))
+
+    def _generate_row_mutation(self, kind: str, side: Side, name: str) -> Request:
         selection = self._choose_selection()
         if kind == "delete":
             selection = replace(selection, batch_residue=self._random.randrange(BATCH_MODULUS))
         operand = self._random.randrange(1, 1_000_000)
-        return self._execute(Request(kind, side, name, selection, operand=operand))
+        return Request(kind, side, name, selection, operand=operand)
 
     def _write_array(self, mode: str, side: Side, name: str) -> Operation:
         scale = self._random.choice([0.001, 0.02, 0.3]) if mode == "append" else 1

@@ -70,6 +70,7 @@ CREATE = build_call("create", 0, 1, written=OLD)
 UNKNOWN_APPEND = build_call("append", 2, 3, written=NEW, raised="OutcomeUnknownError")
 PERMITTED_HISTORIES = {
     "transfer": build_transfer(),
+    "totals": [CREATE, build_call("totals", 2, 3, totals=(8, 28, 0, 0, OLD[0].id, 7))],
     "concurrent read sees the old version": [
         CREATE,
         build_call("append", 2, 4, written=NEW),
@@ -91,6 +92,11 @@ VIOLATING_HISTORIES = {
         CREATE,
         build_call("append", 2, 3, written=NEW),
         build_call("query", 4, 5, contents=OLD),
+    ],
+    "P1 totals omit an update": [
+        CREATE,
+        build_call("update", 2, 3, row_count=8),
+        build_call("totals", 4, 5, totals=model.compute_totals(OLD)),
     ],
     "P1 unknown write is rolled back": [
         CREATE,
