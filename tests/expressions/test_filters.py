@@ -50,6 +50,8 @@ def select_rows(where, values):
         ("x = 0.1", pa.array([0.1, 0.2], pa.float32()), [0]),
         ("x * 3 = 0.3", pa.array([Decimal("0.1"), Decimal("0.2")], pa.decimal32(5, 2)), [0]),
         ("x * x > 2", pa.array([Decimal(1), Decimal(2)], pa.decimal128(38, 10)), [1]),
+        ("x > 5", build_physical_array([-3, 12], pa.decimal128(5, -2)), [1]),
+        ("x <> 1200", build_physical_array([-3, 12], pa.decimal256(50, -2)), [0]),
         (f"x > {10**60}", pa.array([10**60, 10**60 + 1], pa.decimal256(76, 0)), [1]),
         ("x = '1970-01-01 00:00:00.000000001'", pa.array([0, 1], pa.timestamp("ns")), [1]),
         ("x < TIMESTAMP '1970-01-01 00:00:00.000000001'", pa.array([0, 1], pa.timestamp("s")), [0]),

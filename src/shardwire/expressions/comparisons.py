@@ -14,6 +14,8 @@ import pyarrow.compute as pc
 
 from shardwire.expressions.casts import build_cast, interpret_string_literal, unify_operands
 from shardwire.expressions.data_types import (
+    MAX_DECIMAL128_PRECISION,
+    MAX_DECIMAL_PRECISION,
     Kind,
     OperandError,
     build_decimal_type,
@@ -52,6 +54,11 @@ _MIRRORED_NAMES = {
     "less_equal": "greater_equal",
     "greater": "less",
     "greater_equal": "less_equal",
+}
+# By byte width. Arrow compares no decimals with a negative scale.
+_UNSCALED_TYPES = {
+    16: pa.decimal128(MAX_DECIMAL128_PRECISION),
+    32: pa.decimal256(MAX_DECIMAL_PRECISION),
 }
 _NUMERIC_KINDS = (Kind.NUMBER, Kind.TIME, Kind.INTERVAL)
 # Up to this many vectorized comparisons are cheaper than one hash lookup per row.
@@ -170,7 +177,10 @@ def _compare_with_constant(
 
     def compare_values(values: pa.Array) -> pa.Array:
         if pa.types.is_decimal(values.type):
-            return pc.call_function(name, [values, build_physical_array([bound], values.type)[0]])
+            integers = values.view(_UNSCALED_TYPES[values.type.byte_width])
+            return pc.call_function(
+                name, [integers, build_physical_array([bound], integers.type)[0]]
+            )
         return pack_mask(compare(view_physical_values(values), bound), values)
 
     def predict_range(minimum: float, maximum: float) -> set[bool]:
