@@ -112,10 +112,21 @@ def normalize_key(values: pa.Array) -> pa.Array:
     return pc.if_else(pc.is_nan(values), nan, pc.add(values, zero))
 
 
+def narrow_integer_sums(sums: pa.Array) -> pa.Array:
+    """Return the sums as int64, or as exact decimals if one of them does not fit."""
+    try:
+        return sums.cast(pa.int64())
+    except pa.ArrowInvalid:
+        return sums
+
+
 def _compute_means(totals: pa.Array, counts: pa.Array) -> pa.Array:
-    return pc.divide(
-        totals if totals.type == pa.float64() else convert_array(totals, pa.float64()), counts
-    )
+    if totals.type == _INTEGER_SUM_TYPE:
+        # An exact conversion from decimal to float goes through text.
+        totals = narrow_integer_sums(totals)
+    if totals.type != pa.float64():
+        totals = convert_array(totals, pa.float64())
+    return pc.divide(totals, counts)
 
 
 def _plan_sum(argument: Expression) -> tuple[Expression, pa.DataType]:

@@ -16,7 +16,12 @@ from shardwire.expressions.data_types import view_physical_values
 from shardwire.expressions.masks import find_true_rows, pack_mask
 from shardwire.expressions.parsing import quote_sql
 from shardwire.expressions.rows import BlockRows, GetBlock, Rows
-from shardwire.query.aggregation import MERGE_FUNCTIONS, Aggregation, normalize_key
+from shardwire.query.aggregation import (
+    MERGE_FUNCTIONS,
+    Aggregation,
+    narrow_integer_sums,
+    normalize_key,
+)
 from shardwire.query.groups import Groups
 from shardwire.query.statement import Statement, parse_select, resolve_statement
 from shardwire.query.totals import Totals
@@ -191,16 +196,8 @@ class _GroupPlan(QueryPlan):
         columns = self._evaluate_expressions(groups)
         for name, expression in self._expressions.items():
             if self._aggregation.is_integer_sum(expression):
-                columns[name] = _narrow_integer_sums(columns[name])
+                columns[name] = narrow_integer_sums(columns[name])
         if not self._statement.is_distinct or self._statement.group_keys is None:
             return self._select_outputs(pa.table(columns))
         table = pa.table({name: normalize_key(values) for name, values in columns.items()})
         return self._select_outputs(table.group_by(list(columns), use_threads=False).aggregate([]))
-
-
-def _narrow_integer_sums(sums: pa.Array) -> pa.Array:
-    """Return the sums as int64, or as exact decimals if one of them does not fit."""
-    try:
-        return sums.cast(pa.int64())
-    except pa.ArrowInvalid:
-        return sums
