@@ -1,4 +1,4 @@
-"""Bytes per row and single-core CPU cost of each stage between an Arrow batch and the wire.
+"""Bytes per row and single-core CPU cost of each stage from an Arrow batch to a first scan.
 
 Run with `python -m benchmarks.codecs`. Every round trip is checked.
 """
@@ -10,9 +10,13 @@ from functools import partial
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
+from benchmarks.scan import format_scan_query, is_numeric, scan_table
 from benchmarks.tables import TABLES
 from shardwire import encoding
+from shardwire.query.plan import compile_query
+from shardwire.schema import serialize_schema
 
 EXTENT_ROW_COUNT = 131_072
 EXTENT_BYTES = 12 << 20
@@ -47,6 +51,35 @@ def write_ipc(batch: pa.RecordBatch) -> pa.Buffer:
 
 def read_ipc(buffer: pa.Buffer) -> pa.Table:
     return pa.ipc.open_stream(buffer, options=pa.ipc.IpcReadOptions(use_threads=False)).read_all()
+
+
+def run_query(sql: str, schema: pa.Schema, extents: list[list[encoding.Block]]) -> pa.Table:
+    plan, states = compile_query(sql, serialize_schema(schema)), []
+    for blocks in extents:
+        row_count = encoding.get_row_count(blocks[0])
+        indices = plan.filter.select_rows(blocks.__getitem__, row_count) if plan.filter else None
+        states.append(plan.compute_state(blocks.__getitem__, row_count, indices, 0))
+    return plan.compute_result(pa.concat_tables(states))
+
+
+def list_scans(schema: pa.Schema, key: str, median: int) -> dict[str, tuple[str, Callable]]:
+    """Return each scan as SQL and as a function of a pyarrow table."""
+    totals = format_scan_query("t", schema)
+    numbers = [field.name for field in schema if is_numeric(field.type) and field.name != key]
+    means = ", ".join(f'avg("{name}")' for name in numbers)
+    return {
+        "scan": (totals, scan_table),
+        "scan half": (
+            f"{totals} WHERE {key} <= {median}",
+            lambda table: scan_table(table.filter(pc.less_equal(table[key], median))),
+        ),
+        "GROUP BY": (
+            f"SELECT {key}, {means} FROM t GROUP BY {key}",
+            lambda table: table.group_by(key, use_threads=False).aggregate(
+                [(name, "mean") for name in numbers]
+            ),
+        ),
+    }
 
 
 def benchmark_table(table: str, selectivity: float, arguments: argparse.Namespace) -> None:
@@ -113,6 +146,10 @@ def benchmark_table(table: str, selectivity: float, arguments: argparse.Namespac
     report_stage("decode", receiver=seconds)
     streams, seconds = measure(write_ipc, expected)
     report_stage("IPC zstd(1)", sum(map(len, streams)), seconds, measure(read_ipc, streams)[1])
+
+    for name, (sql, scan) in list_scans(schema, definition.scatter_column, limit // 2).items():
+        report_stage(name, receiver=measure(partial(run_query, sql, schema), [chunks])[1])
+        report_stage("  in pyarrow", receiver=measure(scan, [pa.Table.from_batches(expected)])[1])
 
 
 def main() -> None:
