@@ -3,6 +3,7 @@
 import math
 import sys
 import tracemalloc
+import weakref
 from itertools import pairwise
 
 import numpy as np
@@ -154,3 +155,12 @@ def test_kernels_leak_no_memory_and_no_references():
         tracemalloc.stop()
     assert last_counts == first_counts
     assert last_bytes - first_bytes < 64 << 10
+
+
+def test_payload_keeps_the_blocks_that_it_aliases_alive():
+    values = np.random.default_rng(0).integers(-(2**63), 2**63, 20_000)
+    block = encoding.encode_column(pa.array(values))
+    buffers, reference = encoding.compress_blocks([block], 1), weakref.ref(block)
+    assert any(np.shares_memory(buffer, reference()) for buffer in buffers)
+    del block
+    assert reference() is not None

@@ -313,7 +313,8 @@ def write_records(
 
     position = bound_count = 0
     for column in range(len(blocks)):
-        block = borrow_words(blocks, column)
+        # Not borrowed, because attachments must keep the block alive after this call.
+        block = view_words(blocks[column])
         position = write_varints(output, position, block[:HEADER_WORDS])
         for stream_index in range(count_streams(block)):
             stream = get_stream(block, stream_index)
