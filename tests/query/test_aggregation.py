@@ -11,6 +11,7 @@ import pytest
 
 from shardwire.encoding import encode_batch
 from shardwire.errors import CorruptDataError
+from shardwire.expressions.literals import build_physical_array
 from shardwire.query.plan import compile_query
 from shardwire.schema import is_string_type, serialize_schema
 from tests.encoding.columns import ALL_TYPES, ROW_COUNTS, generate_column, generate_indices
@@ -142,3 +143,20 @@ def test_only_totals_of_bare_columns_reduce_blocks(clauses, expected):
     plan = compile_query(f"SELECT {clauses}", serialize_schema(pa.schema({"x": pa.int64()})))
 
     assert plan.reduces_blocks == expected
+
+
+def test_coalesce_keeps_a_negative_scale():
+    batch = pa.record_batch({"x": build_physical_array([99, 1], pa.decimal128(20, -3))})
+    sql = "SELECT max(coalesce(x, x)), sum(coalesce(x, x) > 5000) FROM t"
+
+    assert run_plan(sql, [batch], [None]) == [(99_000, 1)]
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.float64])
+@pytest.mark.parametrize("clauses", ["min(coalesce(x, x)) FROM t", "min(x) FROM t GROUP BY key"])
+def test_extremes_skip_a_signalling_nan(dtype, clauses):
+    values = np.array([-5, np.inf, 1], dtype)
+    values.view(f"u{values.itemsize}")[1] += 1
+    batch = pa.record_batch({"x": values, "key": [0.5] * 3})
+
+    assert run_plan(f"SELECT {clauses}", [batch], [None]) == [(-5,)]

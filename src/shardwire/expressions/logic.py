@@ -125,6 +125,9 @@ def build_case(conditions: Sequence[Expression], results: Sequence[Expression]) 
 
 def build_coalesce(*operands: Expression) -> Expression:
     values = unify_operands(operands)
-    return Expression(
-        values[0].type, lambda rows: reduce(pc.coalesce, (each.evaluate(rows) for each in values))
-    )
+
+    def evaluate(rows: Rows) -> pa.Array:
+        # Arrow changes a negative decimal scale to zero.
+        return reduce(pc.coalesce, (each.evaluate(rows) for each in values)).cast(values[0].type)
+
+    return Expression(values[0].type, evaluate)

@@ -155,6 +155,9 @@ def prepare_input(function: str | None, argument: Expression, rows: Rows) -> pa.
         return values.view(pa.int64())
     if is_key:
         return normalize_key(values)
+    if function in ("min", "max") and pa.types.is_floating(values.type):
+        # This makes signalling NaNs quiet. Arrow would discard the values before each one.
+        return pc.multiply(values, pa.scalar(1.0, values.type))
     if function == "sum" and values.type in (pa.int64(), pa.uint64()):
         magnitude = max(abs(bound or 0) for bound in pc.min_max(values).as_py().values())
         if magnitude * len(values) >= 2**63:

@@ -73,7 +73,8 @@ def _reduce_values(column: StateColumn, rows: Rows) -> Value:
     if column.argument is None:
         return rows.row_count
     values = prepare_input(column.function, column.argument, rows)
-    return get_physical_value(pc.call_function(column.function, [values]))
+    total = pc.call_function(column.function, [values])
+    return get_physical_value(total if total.type == column.type else total.cast(column.type))
 
 
 def _merge_values(function: str | None, packed_values: list[Any]) -> Any:
