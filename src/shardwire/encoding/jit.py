@@ -50,6 +50,7 @@ _NUMBA_TYPES = {
     _BufferGroup: numba.types.UniTuple(_BYTES_TYPE, _GROUP_SIZE),
 }
 _MAX_COMPILER_COUNT = 6
+_LARGEST_REUSED_BYTES = 31 << 20
 _OPTIONS = {"error_model": "numpy", "no_cfunc_wrapper": True}
 _SUBROUTINE_OPTIONS = {**_OPTIONS, "nopython": True, "no_cpython_wrapper": True}
 # Compilation spends a tenth of its time in garbage collection at the default threshold.
@@ -68,10 +69,14 @@ def _convert_annotation(annotation: Any) -> Any:
 def _find_cache_directory() -> Path:
     """Return a writable directory that is specific to the current kernel sources.
 
-    Numba's own invalidation ignores changes to a callee in another file.
+    Numba's own invalidation ignores changes to a callee in another file. It does reject files with
+    a new path or modification time, so those need an empty directory too, which warm_up detects.
     """
     package = Path(__file__).parent
-    sources = b"".join(path.read_bytes() for path in sorted(package.rglob("*.py")))
+    sources = b"".join(
+        f"{path!r}{path.stat().st_mtime}".encode() + path.read_bytes()
+        for path in sorted(package.rglob("*.py"))
+    )
     name = f"shardwire-kernels-{os.getuid()}-{compute_checksum(sources):016x}"
     parents = [
         os.environ.get("NUMBA_CACHE_DIR") or package / "__pycache__",
@@ -138,6 +143,10 @@ class _Subroutine(CPUDispatcher):  # type: ignore[misc]
 
 _KERNELS: list[_Kernel] = []
 _CONFIG_LOCK = threading.Lock()
+
+# glibc keeps up to twice the largest freed allocation. Without this one, whose pages are never
+# touched, each kernel call would fault in its temporary arrays again.
+np.empty(_LARGEST_REUSED_BYTES, np.uint8)
 
 
 def kernel(function: _Function) -> _Function:
