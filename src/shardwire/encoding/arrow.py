@@ -155,9 +155,7 @@ def _encode_dictionary(array: pa.DictionaryArray) -> Block:
         is_null = np.asarray(dictionary.is_null())
         indices = pa.array(np.cumsum(~is_null) - 1, mask=is_null).take(array.indices)
         entries = dictionary.cast(pa.large_binary()).drop_null()
-        return _encode_dictionary(
-            pa.DictionaryArray.from_arrays(indices, entries.view(pa.large_string()))
-        )
+        return _encode_dictionary(pa.DictionaryArray.from_arrays(indices, entries))
     is_kept = dictionary.nbytes <= MAX_KEPT_DICTIONARY_BYTES
     if not is_kept:
         used_codes, codes = np.unique(codes, return_inverse=True)

@@ -43,10 +43,16 @@ def read_column(
 
     formats has each column's kind, bits per value or offset, and first row in its buffers.
     """
-    bitmap, data = buffers[BUFFER_COUNT * column], buffers[BUFFER_COUNT * column + 1]
+    data = buffers[BUFFER_COUNT * column + 1]
     kind, value_bits, start = formats[3 * column], formats[3 * column + 1], formats[3 * column + 2]
     rows = _read_buffer(data, value_bits, start, row_count + (kind == STRING), kind != UNSIGNED)
-    return rows, _read_buffer(bitmap, 1, start, row_count if len(bitmap) else 0, False)
+    return rows, read_validity(buffers, formats, column, row_count)
+
+
+@subroutine
+def read_validity(buffers: BufferList, formats: Words, column: int, row_count: int) -> Words:
+    bitmap, start = buffers[BUFFER_COUNT * column], formats[3 * column + 2]
+    return _read_buffer(bitmap, 1, start, row_count if len(bitmap) else 0, False)
 
 
 @expanded_subroutine

@@ -16,7 +16,7 @@ from shardwire.encoding.bits import (
     subtract_wrapping,
     unsigned,
 )
-from shardwire.encoding.buffers import read_column
+from shardwire.encoding.buffers import read_column, read_validity
 from shardwire.encoding.floats import convert_bits
 from shardwire.encoding.jit import BufferList, Words, expanded_subroutine, kernel, subroutine
 from shardwire.encoding.layout import FLOAT, SIGNED, UNSIGNED
@@ -117,7 +117,10 @@ def _accumulate_groups(
     for index in range(len(functions)):
         column, function = key_count + index, functions[index]
         kind, value_bits = formats[3 * column], formats[3 * column + 1]
-        values, validity = read_column(buffers, formats, column, row_count)
+        if function == COUNT_FUNCTION:
+            values = validity = read_validity(buffers, formats, column, row_count)
+        else:
+            values, validity = read_column(buffers, formats, column, row_count)
         # Null rows go to an extra slot.
         value_slots = allocate_words(row_count) if len(validity) else slots
         totals = null_counts = _allocate_filled(slot_count, 0)
@@ -158,16 +161,17 @@ def aggregate_groups(
     )
     if len(rows) == 0:
         return None
+    counts, totals = results.reshape(-1, 2, len(rows)).swapaxes(0, 1)
+    validity = np.packbits(counts > 0, axis=1, bitorder="little")
     arrays = []
-    for function, kind, (counts, totals) in zip(
-        functions, kinds, results.reshape(-1, 2, len(rows)), strict=True
-    ):
-        result_type, result_buffers = pa.int64(), [None, pa.py_buffer(counts)]
-        if function != COUNT_FUNCTION:
-            validity = np.packbits(counts > 0, bitorder="little")
+    for index, null_count in enumerate((counts == 0).sum(axis=1).tolist()):
+        if functions[index] == COUNT_FUNCTION:
+            result_type, result_buffers = pa.int64(), [None, pa.py_buffer(counts[index])]
+        else:
+            bitmap = pa.py_buffer(validity[index]) if null_count else None
             result_type, result_buffers = (
-                _RESULT_TYPES[kind],
-                [pa.py_buffer(validity), pa.py_buffer(totals)],
+                _RESULT_TYPES[kinds[index]],
+                [bitmap, pa.py_buffer(totals[index])],
             )
         arrays.append(pa.Array.from_buffers(result_type, len(rows), result_buffers))
     return rows, arrays
