@@ -9,7 +9,7 @@ import pytest
 from shardwire.catalog import Catalog, Entry
 from shardwire.catalog.factory import create_backend
 from shardwire.config import CatalogConfig
-from shardwire.errors import TransferFailedError
+from shardwire.errors import CatalogUnavailableError, TransferFailedError
 from shardwire.transfer import records
 from shardwire.transfer.attempt import Attempt
 from shardwire.transfer.coordinator import Coordinator
@@ -33,10 +33,14 @@ def build_record(stall_timeout=600.0):
     )
 
 
+async def open_catalog(directory):
+    backend = create_backend(CatalogConfig(sqlite_path=str(directory / "catalog")), "test")
+    return await Catalog.open(backend, directory)
+
+
 async def take_over_stalled_attempt(directory, idle_seconds, has_recovered):
     """Return the successor's timers. The attempt is 1,000 s old."""
-    backend = create_backend(CatalogConfig(sqlite_path=str(directory / "catalog")), "test")
-    catalog = await Catalog.open(backend, directory)
+    catalog = await open_catalog(directory)
     context = SimpleNamespace(catalog=catalog, config=SimpleNamespace(node=0))
     record = await records.save_record(catalog, build_record(), Timers())
     attempt = Attempt(context, None, record, Timers(1000))
@@ -97,3 +101,30 @@ def test_progress_that_is_reported_after_the_stall_timeout_counts(monkeypatch):
     with pytest.raises(TransferFailedError, match=r"stall_timeout=600\.0 s while accepting"):
         asyncio.run(Coordinator(attempt)._watch_progress())
     assert delays == [0, 600, 0]
+
+
+def test_failed_write_keeps_an_unsaved_plan_and_the_stall_timer(tmp_path):
+    observations = []
+
+    async def run_coordinator():
+        catalog = await open_catalog(tmp_path)
+        record = build_record().update_status(state="counting")
+        record = await records.save_record(catalog, record, Timers())
+        attempt = Attempt(SimpleNamespace(catalog=catalog), None, record, Timers())
+        attempt.set_record(record.update_status(state="streaming"))
+        attempt.progress.progress_time -= 601
+        coordinator = Coordinator(attempt)
+
+        async def run_stage():
+            is_overdue = attempt.progress.get_idle_seconds() > 600
+            observations.append((attempt.record.status.state, is_overdue))
+            if len(observations) == 1:
+                raise CatalogUnavailableError("the test failed the abort's write")
+            coordinator.rejection = Exception()
+
+        coordinator._run_stage = run_stage
+        await coordinator.run()
+        await catalog.close()
+
+    asyncio.run(run_coordinator())
+    assert observations == [("streaming", True)] * 2

@@ -61,9 +61,11 @@ async def _serve(
     async with AsyncExitStack() as resources:
         context = await _create_context(config, resources)
         # A node must start without a catalog, so that an operator can recover the catalog from it.
-        with suppress(CatalogUnavailableError):
+        try:
             await context.membership.refresh()
             await context.authorizer.registry.replicator.poll_catalog()
+        except CatalogUnavailableError as error:
+            logger.warning("starting without a catalog: %s", error)
         await supervisor.wait_until_ready()
         for register_control in CONTROL_SERVICES:
             register_control(context)

@@ -73,7 +73,9 @@ class Coordinator:
                         )
                         if record is None or record.fence != fence:
                             return
-                        attempt.set_record(record)
+                        # The local copy of an unchanged record may also have an unsaved plan.
+                        if record.revision != attempt.record.revision:
+                            attempt.set_record(record)
                     await self._run_stage()
                     failure_count = 0
                 except Exception as error:
