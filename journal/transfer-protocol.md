@@ -49,3 +49,4 @@ The probe therefore reads the catalog. With its 0.8 s timeout and a 0.4 s timeou
 status calls, a 64 → 24 transfer at 10 Mbit/s then reported no progress until it committed. The
 timeouts are now 3 s and 1.5 s, and a node that is marked dead is not probed. We did not isolate
 which of the two mattered. A restarted coordinator still adds 6.5 s there, against 5 s allowed.
+[Takeover timers](takeover-timers.md) and [pull latency](pull-latency.md) continue from here.
