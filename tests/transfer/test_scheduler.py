@@ -123,7 +123,7 @@ def test_an_even_plan_uses_only_long_runs_of_second_copies(run_length, expected_
 def test_standby_holders_take_the_next_rows_of_a_lagging_owner():
     pieces = [build_piece(index, 10_000, (0, 1 + index)) for index in range(3)]
     scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0, is_sender_bound=False)
-    scheduler.relieve_holder(scheduler.start_fetch(0, 100_000))
+    scheduler.relieve_holder(scheduler.start_fetch(0, 100_000), 0)
     assert {scheduler.start_fetch(0, 100_000).holder for _ in range(2)} == {2, 3}
 
 

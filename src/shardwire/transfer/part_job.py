@@ -223,7 +223,7 @@ class PartJob:
                 scheduler.hedge_fetch(fetch, now)
                 self._fault = f"{_describe_fetch(fetch)}: node {fetch.holder} does not respond"
             elif self._hedge_policy.is_lagging(stream.activity, now):
-                scheduler.relieve_holder(fetch)
+                scheduler.relieve_holder(fetch, now)
 
     def _run_fetch(self, scheduler: ChunkScheduler, fetch: Fetch, stream: _Stream) -> None:
         try:

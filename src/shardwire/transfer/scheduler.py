@@ -26,6 +26,7 @@ _LOAD_TOLERANCE = 2
 _LOOKAHEAD_TASK_COUNT = 32
 _RELIEF_LOAD_SHARE = 0.15
 _RELIEF_TASK_COUNT = 4
+_RELIEF_SECONDS = 2.0
 # Only the owner holds consecutive extents, so only it can coalesce pieces smaller than this.
 _SMALL_PIECE_BYTES = 32 << 10
 # A split repeats the extent's dictionaries, so a small excess is kept whole.
@@ -84,8 +85,8 @@ class _Holder:
     fetch_count: int = 0
     # A standby holder is asked for a second copy only if no other healthy holder can send it.
     is_standby: bool = False
-    # Whether a standby holder may also replace a congested one, while its own load is far lower.
-    can_relieve: bool = False
+    # Until then, a standby holder also replaces a busy one, if its own load is far lower.
+    relief_until: float = float("-inf")
     suspect_until: float = float("-inf")
     retry_time: float = float("-inf")
     # The requests of all receivers that compete for the holder's link, when it last replied.
@@ -208,17 +209,17 @@ class ChunkScheduler:
         if holder.is_standby_for(fetch.tasks[0], fetch.holder) and fetch.max_load < math.inf:
             holder.retry_time = now + _RETRY_SECONDS
         if fetch.is_contended:
-            self.relieve_holder(fetch)
+            self.relieve_holder(fetch, now)
         self.discard_fetch(fetch)
 
-    def relieve_holder(self, fetch: Fetch) -> None:
+    def relieve_holder(self, fetch: Fetch, now: float) -> None:
         """The fetch's holder is congested or slow, so standby holders are now worth connections."""
         fetch.is_contended = True
         upcoming = islice(self._holders[fetch.holder].queue, _RELIEF_TASK_COUNT)
         for task in (*fetch.tasks, *upcoming):
             if task.piece.stored_bytes > _SMALL_PIECE_BYTES:
                 for node in task.piece.holders:
-                    self._holders[node].can_relieve = True
+                    self._holders[node].relief_until = now + _RELIEF_SECONDS
 
     def complete_fetch(self, fetch: Fetch) -> None:
         """Record that the fetch's rows are sealed."""
@@ -273,7 +274,7 @@ class ChunkScheduler:
                 load += holder.estimate_load(now)
             if is_tail and node in self._busy_owners:
                 load += _BUSY_OWNER_LOAD * (task.piece.stored_bytes > _SMALL_PIECE_BYTES)
-            is_standby = not holder.can_relieve and holder.is_standby_for(task, node)
+            is_standby = now > holder.relief_until and holder.is_standby_for(task, node)
             tier = 4 * is_suspect + 2 * bool(task.fetches) + is_standby
             ranks.append((tier, load, -holder.backlog_bytes, node))
         ranks.sort()
