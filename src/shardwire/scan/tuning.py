@@ -39,9 +39,9 @@ _INITIAL_LINK_RATE = 5e6
 # stored bytes that is sent. Measurements scale both.
 _SECONDS_PER_BYTE = (1.5e-9, 2.9e-9, 4.4e-9, 7.5e-9, 9.0e-9)
 _WIRE_SHARES = (1.0, 0.9, 0.69, 0.63, 0.58)
-# The mean number of a receiver's requests that may be in kernels while its link is full.
-_COMPUTE_BUDGET_PER_CORE = 0.75
-_MAX_COMPUTE_BUDGET = 4.0
+# The mean number of a receiver's requests that may be in kernels while its link is full is one
+# per core, up to this.
+_MAX_COMPUTE_BUDGET = 4
 _MAX_COMPRESSED_LINK_RATE = 600e6
 # After a chunk with a larger share, only one request in this many is compressed.
 _INCOMPRESSIBLE_WIRE_SHARE = 0.99
@@ -108,7 +108,7 @@ class LinkTuner:
     def __init__(self, core_count: int, stream_count: int) -> None:
         """stream_count is the caller's number of concurrent requests on a long path."""
         self._long_path_window_bytes = _LONG_PATH_BYTES // stream_count
-        self._compute_budget = min(_COMPUTE_BUDGET_PER_CORE * core_count, _MAX_COMPUTE_BUDGET)
+        self._compute_budget = min(core_count, _MAX_COMPUTE_BUDGET)
         # With many cores, the GIL handoffs of each chunk limit a receiver before its kernels do.
         self._min_chunk_bytes = min(max(1, core_count // 2), 4) * _MIN_CHUNK_BYTES
         # The bytes that each stream may have in flight.
@@ -218,6 +218,9 @@ class LinkTuner:
 
     def _adjust_chunk_size(self, sample: ChunkSample) -> None:
         stored_rate = self._stored_rate.add_sample(sample.stored_bytes, sample.link_seconds)
+        # Large chunks in a short pull would not overlap compression with transmission.
+        shared_rate = self._link_rate / _SHARING_STREAM_COUNT
+        stored_rate = min(stored_rate, shared_rate / _WIRE_SHARES[MAX_EFFORT])
         chunk_seconds = _TARGET_CHUNK_SECONDS + _CHUNK_ROUND_TRIP_COUNT * self._round_trip_seconds
         chunk_bytes = max(stored_rate * chunk_seconds, self._min_chunk_bytes)
         max_bytes = max(self._link_rate * _MAX_CHUNK_SECONDS, _PROBE_CHUNK_BYTES)
