@@ -38,8 +38,15 @@ network ran heavier loads during the last.
 BBR on the senders, which the plain sockets use, gave 441 and 411 MB/s against CUBIC's 557 and 564,
 on a 3.7 GB slice with 64 slots and no compression.
 
+## A cold start
+
+A new receiver requested several full chunks through 64 kB windows before it knew the round trip. It
+now starts with one 512 KiB chunk, and compresses only one incompressible chunk in 16. On one shared
+machine, with a 40 ms delay in a TUN device, 1.2 GB over 600 Mbit/s links went from 69% to 82% of the
+link bound when cold, and from 91% to 92% when warm (one run each).
+
 ## What remains
 
-Accepting and counting take 0.25 to 0.5 s. The tuner raises the effort to its maximum although
-nothing compresses. The socket figure is a sum over receivers (234 to 345 MB/s each), whereas a pull
+Accepting and counting take 0.25 to 0.5 s.
+The socket figure is a sum over receivers (234 to 345 MB/s each), whereas a pull
 gives each an equal share and waits for the slowest.

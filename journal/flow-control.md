@@ -44,6 +44,25 @@ Requests accumulate at the bottleneck, so the tuner compares link time with kern
 At effort 0 kernel time is near zero, so any link looked slow, and a 1 → 1 transfer oscillated
 between 0 and 1. The tuner now adds the nominal cost of effort 1.
 
+## Effort from a link rate
+
+Those ratios needed three chunks for each step and kept their state between pulls. A first pull ran
+at effort 2 throughout (5 → 17: 74.1 MB instead of 62.5), and a range slice after an unshaped pull
+sent 20% more bytes. The tuner now estimates the link rate and the kernels' slowdown, and computes
+the effort from them. Each pull starts with one 512 KiB chunk. The first pull sends 62.7 MB, and the
+range slice 8% more. [Link queues](link-queues.md) has the method. These are 16 → 6 on 8 cores.
+
+| Change | Case | Seconds |
+|---|---|---|
+| Six streams, started at once, to four | 1.5 GB, scattered 30%, 200 Mbit/s | 0.66–0.68 to 0.57–0.59 |
+| 0.6, 1.5 or 3 requests in kernels (kept: 2) | 2.5 GB, 400 Mbit/s | 0.74–0.77, 0.56–0.64, 0.57–0.66 |
+| The same | 1 Gbit/s | 0.36–0.46, 0.39–0.47, 0.36–0.38 |
+| First chunks of about 3 MB instead of 7 | 1 Gbit/s | 0.35–0.42 to 0.32–0.35 |
+| A minimum of 4 or 8 MB at low effort (rejected) | 1 Gbit/s and unshaped | No difference |
+
+A first chunk that fits in the token bucket's burst suggested a fast link and cost 3% more bytes, so
+the estimate waits for 192 KiB.
+
 ## Choice of holder
 
 A new connection cost 7–16 ms of CPU. Connecting 24 receivers to about 30 holders each would cost
