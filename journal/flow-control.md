@@ -58,6 +58,7 @@ range slice 8% more. [Link queues](link-queues.md) has the method. These are 16 
 | 0.6, 1.5 or 3 requests in kernels (kept: 2) | 2.5 GB, 400 Mbit/s | 0.74–0.77, 0.56–0.64, 0.57–0.66 |
 | The same | 1 Gbit/s | 0.36–0.46, 0.39–0.47, 0.36–0.38 |
 | First chunks of about 3 MB instead of 7 | 1 Gbit/s | 0.35–0.42 to 0.32–0.35 |
+| No compression, that with 7 ms windows, or 1 MiB chunks (each rejected) | 1 Gbit/s | 0.34–0.36, 0.34–0.37, 0.37–0.40, against 0.32–0.42 |
 | A minimum of 4 or 8 MB at low effort (rejected) | 1 Gbit/s and unshaped | No difference |
 
 A first chunk that fits in the token bucket's burst suggested a fast link and cost 3% more bytes, so

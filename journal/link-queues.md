@@ -7,7 +7,7 @@ of unsealed chunks.
 
 A script pulled the sensor table and pinged every node. Delays are ping p50 / p90 / p99 in ms. It ran
 no commands and did not compare rows with the oracle. Runs with 48 or 64 senders had the 32-core
-machine to themselves unless stated. Smaller ones had 3 to 8 dedicated cores while the others were
+machine to themselves. Smaller ones had 3 to 8 dedicated cores while the others were
 busy. Each figure is one run. The codecs and the payload path became faster over the same period, so
 only link-bound cases compare cleanly with "before".
 
@@ -36,6 +36,9 @@ and the [new tuner](flow-control.md#effort-from-a-link-rate). They were measured
 | Twelve pulls, 64 → 112, senders | | 3.55, 3.52 | 2.49 | | 0 / 11 / 18 |
 | The same, receivers | | | | | 0 / 7 / 23 |
 | 5 → 17, senders | 2.25, 2.26 | 2.20, 2.15, 2.17 | 2.00 | 83 / 108 / 145 | 8 / 12 / 17 |
+
+48 → 24 takes 2.11 and 2.10 s, and 2.10 s twice with 128 KiB queues. In the same run 5 → 17 takes 2.19
+and 2.08 s, and 2.07 and 2.18 s.
 
 Equal pulls onto 17 and 6 nodes finish 2.4%, 0.5% and 0.5% apart. At 10 Mbit/s, 16 → 6 takes 17.4 s;
 17.5 s as a first pull; 17.4 s with a sender cut off at 60%; and 20.2 s with a receiver down for 2 s.

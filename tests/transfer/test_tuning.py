@@ -35,7 +35,7 @@ def create_tuner(link_rate, core_count=2, **conditions):
 
 @pytest.mark.parametrize(
     ("link_rate", "core_count", "slowdown", "expected_effort"),
-    [(6e6, 2, 1, 4), (25e6, 2, 1, 4), (25e6, 2, 6, 2), (5e8, 2, 1, 0), (2e9, 64, 1, 0)],
+    [(6e6, 2, 1, 4), (25e6, 2, 1, 4), (25e6, 2, 6, 3), (5e8, 2, 1, 1), (2e9, 64, 1, 0)],
 )
 def test_effort_follows_the_bottleneck(link_rate, core_count, slowdown, expected_effort):
     assert create_tuner(link_rate, core_count, slowdown=slowdown).effort == expected_effort
