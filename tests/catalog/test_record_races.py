@@ -249,3 +249,18 @@ async def test_array_loads_after_relocations_of_its_current_and_retired_versions
 
         expected = await records.load_version(catalog, "events", "current")
         assert (state.version, state.version_revision) == expected
+
+
+async def test_only_changes_that_remove_or_replace_rows_announce_garbage(catalog):
+    first, second, updated = (Shard(0, 10, manifest_id=name) for name in "abc")
+    state = records.ArrayState("events", replace(build_version("v1"), shards=(first, second)))
+
+    def is_announced(*shards):
+        transaction = records.build_publish(state, replace(build_version("v2"), shards=shards))
+        return records.GARBAGE_KEY in transaction.puts
+
+    assert not is_announced(first, second, updated)
+    assert not is_announced(first, updated)
+    assert is_announced(first, replace(updated, row_count=9))
+    assert is_announced(replace(updated, row_count=30))
+    assert records.GARBAGE_KEY in records.build_drop(state).puts

@@ -10,9 +10,12 @@ from shardwire.errors import (
     NodeUnreachableError,
     OutcomeUnknownError,
     OverloadedError,
+    PermissionDeniedError,
 )
 from shardwire.rpc.async_client import AsyncClient
 from shardwire.rpc.control_connection import ControlConnection
+from shardwire.rpc.control_server import Prediction
+from shardwire.rpc.endpoint import Access, Caller
 from shardwire.rpc.protocol import HEARTBEAT_HEADER
 from tests.rpc.servers import ECHO, TIMEOUT, Servers, Text, declare_endpoint
 
@@ -128,3 +131,20 @@ def test_late_response_does_not_reach_the_next_async_call(servers):
             return await client.call_data(servers.address, ECHO, Text("next"), timeout=TIMEOUT)
 
     assert asyncio.run(run_calls()) == Text("next")
+
+
+def test_speculative_result_needs_a_valid_token_and_an_unchanged_record(servers, control_client):
+    async def get_caller_name(request, caller):
+        return Text(caller.name)
+
+    servers.control.register(CUSTOM, get_caller_name, may_speculate=True)
+    prediction = Prediction(Caller(Access.USER, "predicted"), lambda: is_current)
+    servers.control._predict_caller = lambda token: prediction
+
+    is_current = False
+    assert control_client.call(CUSTOM, Text()) == Text("admin")
+    is_current = True
+    assert control_client.call(CUSTOM, Text()) == Text("predicted")
+    servers.valid_tokens.clear()
+    with pytest.raises(PermissionDeniedError):
+        control_client.call(CUSTOM, Text())

@@ -11,12 +11,12 @@ from shardwire.context import ControlContext
 
 def register_control(context: ControlContext) -> None:
     reads, writes, server = ReadService(context), WriteService(context), context.server
-    server.register(messages.LIST_ARRAYS, reads.list_arrays)
-    server.register(messages.DESCRIBE_ARRAY, reads.describe_array)
-    server.register(messages.OPEN_READ, reads.open_read)
+    server.register(messages.LIST_ARRAYS, reads.list_arrays, may_speculate=True)
+    server.register(messages.DESCRIBE_ARRAY, reads.describe_array, may_speculate=True)
+    server.register(messages.OPEN_READ, reads.open_read, may_speculate=True)
     server.register(messages.PIN_READ, reads.pin_read)
     server.register(messages.CLOSE_READ, reads.close_read)
-    server.register(messages.OPEN_INTENT, writes.open_intent)
+    server.register(messages.OPEN_INTENT, writes.open_intent, may_speculate=True)
     server.register(messages.OPEN_WRITE, writes.open_write)
     server.register(messages.RENEW_INTENT, writes.renew_intent)
     server.register(messages.ABORT_INTENT, writes.abort_intent)

@@ -28,7 +28,9 @@ _MAX_LISTED_ADDRESS_COUNT = 32
 
 def register_control(context: ControlContext) -> None:
     server = context.server
-    server.register(messages.GET_STATUS, lambda request, _: collect_status(context))
+    server.register(
+        messages.GET_STATUS, lambda request, _: collect_status(context), may_speculate=True
+    )
     server.register(messages.COLLECT_USAGE, lambda request, _: report_usage(context, request))
     server.register(messages.REFRESH_NODE, lambda request, _: refresh_node(context, request))
     server.register(messages.DRAIN_NODE, partial(drain_node, context))

@@ -97,7 +97,10 @@ async def _create_context(config: NodeConfig, resources: AsyncExitStack) -> Cont
         audit=audit,
         signer=signer,
         server=ControlServer(
-            credentials, authorizer.authenticate_token, catalog.backend.check_responsive
+            credentials,
+            authorizer.authenticate_token,
+            catalog.backend.check_responsive,
+            authorizer.predict_caller,
         ),
     )
     resources.push_async_callback(context.rpc.close)

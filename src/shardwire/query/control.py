@@ -182,6 +182,6 @@ def _pin_if_slow(context: ControlContext, version: Version, holder: str) -> Iter
 
 
 def register_control(context: ControlContext) -> None:
-    context.server.register(messages.QUERY, partial(_run_query, context))
+    context.server.register(messages.QUERY, partial(_run_query, context), may_speculate=True)
     register_mutation(context, messages.UPDATE, partial(_run_mutation, context, False))
     register_mutation(context, messages.DELETE, partial(_run_mutation, context, True))

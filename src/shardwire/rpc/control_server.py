@@ -7,7 +7,7 @@ import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import msgspec
 from aiohttp import web
@@ -38,6 +38,14 @@ class TokenAuthenticator(Protocol):
     async def __call__(self, token: str, *, needs_catalog: bool) -> Caller: ...
 
 
+class Prediction(NamedTuple):
+    """The caller of a token according to a record that is too old to authenticate it."""
+
+    caller: Caller
+    # Returns whether the record, with its grants, is still the latest that the node knows.
+    is_current: Callable[[], bool]
+
+
 @dataclass(frozen=True)
 class Route:
     name: str
@@ -46,6 +54,7 @@ class Route:
     needs_catalog: bool
     content_type: str
     respond: Callable[[bytes, Caller], Awaitable[bytes]]
+    may_speculate: bool = False
 
 
 class ControlServer:
@@ -54,6 +63,7 @@ class ControlServer:
         credentials: NodeCredentials,
         authenticate_token: TokenAuthenticator,
         check_catalog: Callable[[], None] = lambda: None,
+        predict_caller: Callable[[str], Prediction | None] = lambda token: None,
     ) -> None:
         # Called after each request with the endpoint name, the seconds and the error's name.
         self.observers: list[Callable[[str, float, str | None], None]] = []
@@ -61,6 +71,7 @@ class ControlServer:
         self._credentials = credentials
         self._authenticate_token = authenticate_token
         self._check_catalog = check_catalog
+        self._predict_caller = predict_caller
         self._table = ConnectionTable()
         self._rate_limiter = RateLimiter()
 
@@ -70,15 +81,29 @@ class ControlServer:
         handler: Callable[[Request, Caller], Awaitable[Response]],
         *,
         needs_catalog: bool = True,
+        may_speculate: bool = False,
     ) -> None:
-        """With needs_catalog=False, a node without a catalog accepts its last known tokens."""
+        """Serve `endpoint`.
+
+        Args:
+            needs_catalog: If False, a node without a catalog accepts its last known tokens.
+            may_speculate: The handler changes no array, so it may start while the node reloads
+                the user's record. Both then wait for the catalog at the same time. Its result is
+                discarded unless the record is unchanged.
+        """
 
         async def respond(body: bytes, caller: Caller) -> bytes:
             request = protocol.decode_json(body, endpoint.request_type)
             return msgspec.json.encode(await handler(request, caller))
 
         route = Route(
-            endpoint.name, "POST", endpoint.access, needs_catalog, "application/json", respond
+            endpoint.name,
+            "POST",
+            endpoint.access,
+            needs_catalog,
+            "application/json",
+            respond,
+            may_speculate,
         )
         self._add_route(protocol.get_endpoint_path(endpoint.name), route)
 
@@ -124,6 +149,30 @@ class ControlServer:
     ) -> web.Response:
         if protocol.CATALOG_FAILURE_HEADER in request.headers:
             self._check_catalog()
+        prediction = self._predict_request(request, route)
+        if route is None or prediction is None:
+            route, caller = await self._admit_request(request, stream, route)
+            result = await route.respond(await _read_body(request), caller)
+        else:
+            body = await _read_body(request)
+            speculation = asyncio.ensure_future(route.respond(body, prediction.caller))
+            try:
+                _, caller = await self._admit_request(request, stream, route)
+                result = await (
+                    speculation if prediction.is_current() else route.respond(body, caller)
+                )
+            finally:
+                speculation.cancel()
+        return web.Response(body=result, headers={"Content-Type": route.content_type})
+
+    def _predict_request(self, request: web.BaseRequest, route: Route | None) -> Prediction | None:
+        if route and route.may_speculate and request.content.is_eof() and request.content_length:
+            return self._predict_caller(_get_token(request))
+        return None
+
+    async def _admit_request(
+        self, request: web.BaseRequest, stream: socket.socket, route: Route | None
+    ) -> tuple[Route, Caller]:
         caller = await self._authenticate(request, route is None or route.needs_catalog)
         self._table.assign_caller(stream, caller)
         if caller.kind is Access.USER:
@@ -137,8 +186,7 @@ class ControlServer:
         protocol.check_access(request.path, route.access, caller)
         if request.method != route.method:
             raise InvalidRequestError(f"{request.path} takes {route.method}, not {request.method}")
-        body = await route.respond(await _read_body(request), caller)
-        return web.Response(body=body, headers={"Content-Type": route.content_type})
+        return route, caller
 
     async def _authenticate(self, request: web.BaseRequest, needs_catalog: bool) -> Caller:
         if token := _get_token(request):
@@ -175,6 +223,8 @@ async def _read_body(request: web.BaseRequest) -> bytes:
     if size is None:
         raise InvalidRequestError("a request with a body needs a Content-Length header")
     check_limit("request size in bytes", size, MAX_REQUEST_BYTES)
+    if request.content.is_eof() and not request.content.exception():
+        return request.content.read_nowait()
     try:
         async with asyncio.timeout(protocol.SERVER_INACTIVITY_TIMEOUT):
             return await request.content.readexactly(size)

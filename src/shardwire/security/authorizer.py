@@ -13,6 +13,7 @@ from shardwire.errors import (
     OverloadedError,
     PermissionDeniedError,
 )
+from shardwire.rpc.control_server import Prediction
 from shardwire.rpc.endpoint import Access, Caller
 from shardwire.rpc.protocol import describe_caller
 from shardwire.security.audit import AuditLog, get_principal_kind
@@ -59,6 +60,18 @@ class Authorizer:
         if not is_valid:
             raise PermissionDeniedError("the token is invalid or was revoked")
         return Caller(Access.USER, user)
+
+    def predict_caller(self, token: str) -> Prediction | None:
+        """Return None unless `token` was valid when last checked, and needs a catalog read now."""
+        key: _Key = ("user", get_token_user(token))
+        if key in self._lookups:
+            return None
+        known = self.registry.get_last_known(*key)
+        if not _has_token(known, token):
+            return None
+        return Prediction(
+            Caller(Access.USER, known.name), lambda: self.registry.get_last_known(*key) == known
+        )
 
     async def is_allowed(self, caller: Caller, permission: Permission, array: str) -> bool:
         if caller.kind is Access.NODE:
