@@ -121,3 +121,17 @@ def test_query_past_its_memory_limit_fails_and_releases_its_memory(cluster):
             client.query("SELECT * FROM numbers")
 
     assert client.query("SELECT * FROM numbers WHERE value = 0").num_rows == ROW_COUNT // 10
+
+
+def test_second_holder_has_the_result_of_a_replayed_update_and_delete(cluster):
+    client = cluster.connect("main")
+    ids, values = write_rows(client)
+    stored_bytes = get_used_bytes(client)
+
+    assert client.update("numbers", {"value": "value + 1000"}, where="id = 7") == 1
+    # A copy of the extent's noise column would exceed this.
+    assert get_used_bytes(client) - stored_bytes < 1 << 20
+    assert client.delete("numbers", where="id = 299999") == 1
+    cluster.get_node("main", 0).kill(wipe=True)
+
+    assert query_totals(client) == [len(ids) - 1, ids @ values + 7 * 1000 - 299_999 * 9]

@@ -86,10 +86,7 @@ class MutationService:
             with self._lock:
                 rewrite = self._rewrites.get(key)
             if rewrite is None:
-                blocks = plan.rewrite_blocks(match.get_block, match.extent.row_count, match.indices)
-                extents, incarnations = (
-                    writer.write_extents(match, blocks) if blocks else ([], set())
-                )
+                extents, incarnations = writer.write_extents(match, plan)
                 rewrite = _Rewrite(match.row_count, extents, incarnations, start_time)
                 with self._lock:
                     self._rewrites[key] = rewrite

@@ -1,6 +1,7 @@
 """A worker's two roles in a query: scanning its own extents, and merging all nodes' states."""
 
 import asyncio
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -43,7 +44,9 @@ class QueryService:
     ) -> messages.QueryTaskResponse:
         task, plan = request.task, compile_query(request.sql, request.schema)
         # A row's intermediate values grow with the statement's constants and expressions.
-        batch_row_count = _MAX_BATCH_BYTES // len(request.sql)
+        batch_row_count = (
+            sys.maxsize if plan.reduces_blocks else _MAX_BATCH_BYTES // len(request.sql)
+        )
 
         def add_match(match: Match) -> bool:
             for indices in match.split_indices(batch_row_count):

@@ -2,7 +2,9 @@
 
 import math
 from collections.abc import Mapping
-from itertools import accumulate, pairwise
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from itertools import accumulate, count, pairwise
 
 import numpy as np
 
@@ -17,17 +19,28 @@ from shardwire.errors import CorruptDataError, DataUnavailableError
 from shardwire.model import Extent, generate_id
 from shardwire.query.messages import (
     DERIVE_EXTENT,
+    REPLAY_MUTATION,
     DeriveExtentRequest,
     DeriveExtentResponse,
     MutationTaskRequest,
+    ReplayMutationRequest,
 )
+from shardwire.query.rewrite import MutationPlan, compile_mutation
 from shardwire.query.tasks import Match
 from shardwire.rpc.data_server import DataCall
 from shardwire.schema import deserialize_schema
 
 _DERIVE_TIMEOUT = 0.5
+# On a busy link, sending changed blocks takes longer than rewriting them. So the other holders
+# repeat a small mutation. A large one sends its blocks, because repetition doubles its CPU time.
+_MAX_REPLAYED_EXTENT_COUNT = 2
+_MAX_REPLAYED_ROW_SHARE = 1 / 256
+_MIN_REPLAY_BYTES_PER_SECOND = 50e6
+_replay_threads = ThreadPoolExecutor(64, "replay")
 # An extent may grow to this size before it is split, because a split shares no blocks.
 _SPLIT_THRESHOLD_BYTES = 2 * MAX_EXTENT_BYTES
+
+_Reply = tuple[DeriveExtentResponse, memoryview]
 
 
 class ReplacementWriter:
@@ -35,39 +48,70 @@ class ReplacementWriter:
         self._context = context
         self._ticket = request.job.ticket
         self._task = request.task
+        self._job = request.job
+        self._extent_counter = count()
 
     def write_extents(
-        self, match: Match, changed_blocks: Mapping[int, Block]
+        self, match: Match, plan: MutationPlan
     ) -> tuple[list[Extent], set[tuple[int, str]]]:
         """Return the new extents, and the store incarnation of each of their holders."""
+        base, extent_id = match.extent, generate_id()
+        keeps_holders = self._has_usable_holders(base)
+        replays = self._start_replays(match, extent_id) if keeps_holders else {}
+        changed_blocks = plan.rewrite_blocks(match.get_block, base.row_count, match.indices)
+        if not changed_blocks:
+            return [], set()
         blocks = [
             changed_blocks[index] if index in changed_blocks else match.get_block(index)
             for index in range(len(deserialize_schema(self._ticket.schema)))
         ]
         pieces = _split_blocks(blocks)
-        if len(pieces) == 1:
+        if keeps_holders and len(pieces) == 1:
             extent = Extent(
-                generate_id(),
+                extent_id,
                 get_row_count(blocks[0]),
                 sum(map(get_logical_bytes, blocks)),
                 sum(map(len, blocks)),
-                match.extent.holders,
+                base.holders,
             )
-            if incarnations := self._derive_on_holders(match.extent, extent.id, changed_blocks):
-                return [extent], incarnations
+            with suppress(DataUnavailableError):
+                return [extent], self._derive_on_holders(base, extent_id, changed_blocks, replays)
         return self._upload_pieces(pieces, match.extent_index)
 
+    def _has_usable_holders(self, base: Extent) -> bool:
+        directory, suspects = self._context.directory, self._context.rpc.suspects
+        return len(base.holders) >= self._ticket.replicas and all(
+            member and is_writable(member) and member.address not in suspects
+            for member in map(directory.get_member, base.holders)
+        )
+
+    def _start_replays(self, match: Match, extent_id: str) -> dict[int, Future[_Reply]]:
+        context, base = self._context, match.extent
+        if (
+            next(self._extent_counter) >= _MAX_REPLAYED_EXTENT_COUNT
+            or match.indices is None
+            or len(match.indices) > _MAX_REPLAYED_ROW_SHARE * base.row_count
+        ):
+            return {}
+        request = ReplayMutationRequest(self._job, extent_id, base, match.indices.tolist())
+        timeout = _DERIVE_TIMEOUT + base.logical_bytes / _MIN_REPLAY_BYTES_PER_SECOND
+
+        def call_holder(node: int) -> _Reply:
+            address = context.directory.get_address(node)
+            return context.rpc.call(address, REPLAY_MUTATION, request, timeout=timeout)
+
+        others = [node for node in base.holders if node != context.config.node]
+        return {node: _replay_threads.submit(call_holder, node) for node in others}
+
     def _derive_on_holders(
-        self, base: Extent, extent_id: str, changed_blocks: Mapping[int, Block]
-    ) -> set[tuple[int, str]] | None:
-        """Send only the changed blocks. Returns None unless all of the base's holders take them."""
+        self,
+        base: Extent,
+        extent_id: str,
+        changed_blocks: Mapping[int, Block],
+        replays: Mapping[int, Future[_Reply]],
+    ) -> set[tuple[int, str]]:
+        """Store only the changed blocks, or raise DataUnavailableError if any holder fails."""
         context, intent_id = self._context, self._ticket.intent_id
-        writable = {
-            member.node for member in context.directory.list_members() if is_writable(member)
-        }
-        writable -= context.directory.list_unresponsive_nodes(context.rpc.suspects)
-        if len(base.holders) < self._ticket.replicas or not writable.issuperset(base.holders):
-            return None
         blocks = list(changed_blocks.values())
         sizes, checksums = list(map(len, blocks)), list(map(compute_checksum, blocks))
         request = DeriveExtentRequest(
@@ -75,18 +119,19 @@ class ReplacementWriter:
         )
         incarnations = set()
         for node in base.holders:
-            try:
-                if node == context.config.node:
-                    context.store.derive(intent_id, extent_id, base.id, changed_blocks)
-                    incarnations.add((node, context.store.incarnation))
-                    continue
+            if node == context.config.node:
+                context.store.derive(intent_id, extent_id, base.id, changed_blocks)
+                response = DeriveExtentResponse(context.store.incarnation, checksums)
+            elif node in replays:
+                response, _ = replays[node].result()
+            else:
                 address = context.directory.get_address(node)
                 response, _ = context.rpc.call(
                     address, DERIVE_EXTENT, request, timeout=_DERIVE_TIMEOUT, payload=blocks
                 )
-                incarnations.add((node, response.incarnation))
-            except DataUnavailableError:
-                return None
+            if response.checksums != checksums:
+                raise CorruptDataError(f"node {node} computed other blocks for extent {extent_id}")
+            incarnations.add((node, response.incarnation))
         return incarnations
 
     def _upload_pieces(
@@ -116,7 +161,20 @@ def derive_extent(
         raise CorruptDataError(f"the blocks of extent {request.extent_id} fail their checksums")
     changed_blocks = dict(zip(request.column_indices, blocks, strict=True))
     context.store.derive(request.intent_id, request.extent_id, request.base_id, changed_blocks)
-    return DeriveExtentResponse(context.store.incarnation)
+    return DeriveExtentResponse(context.store.incarnation, request.checksums)
+
+
+def replay_mutation(
+    context: WorkerContext, request: ReplayMutationRequest, call: DataCall
+) -> DeriveExtentResponse:
+    ticket, base = request.job.ticket, request.base
+    plan = compile_mutation(request.job.mutation, ticket.schema)
+    with context.store.open(base.id) as stored:
+        indices = np.array(request.row_indices, np.int32)
+        blocks = plan.rewrite_blocks(stored.get_block, base.row_count, indices)
+        context.store.derive(ticket.intent_id, request.extent_id, base.id, blocks)
+        checksums = list(map(compute_checksum, blocks.values()))
+    return DeriveExtentResponse(context.store.incarnation, checksums)
 
 
 def _split_blocks(blocks: list[Block]) -> list[list[Block]]:
