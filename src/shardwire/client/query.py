@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
+from shardwire.client.arguments import Timeout, convert_argument
 from shardwire.client.session import Session
 from shardwire.errors import DataUnavailableError, InvalidRequestError
 from shardwire.query import messages
@@ -68,6 +69,7 @@ class QueryCommands:
         return self._session.commit_intent(endpoint, request).row_count
 
     def _resolve_timeout(self, timeout: float | None) -> float:
+        timeout = convert_argument("timeout", timeout, Timeout | None)
         return min(
             self._session.timeout if timeout is None else timeout, messages.MAX_TIMEOUT_SECONDS
         )

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from shardwire.arrays.compatibility import check_schemas_match
 from shardwire.arrays.messages import MAX_STAGED_SHARD_COUNT, StagedShard, WriteMode, WritePlan
+from shardwire.client.arguments import require_instance
 from shardwire.client.lease import start_renewal
 from shardwire.client.session import Session
 from shardwire.client.sources import open_source
@@ -53,7 +54,11 @@ class StagedWrite:
 
     def commit(self, results: Iterable[ShardResult]) -> None:
         """Publish the shards in index order. Of several results for an index, the last is used."""
-        shards = {result.index: result.shard for result in results}
+        require_instance("results", results, Iterable)
+        shards = {}
+        for result in results:
+            require_instance("results", result, ShardResult)
+            shards[result.index] = result.shard
         indices = range(self.handle.shard_count)
         if missing := [index for index in indices if index not in shards]:
             raise InvalidRequestError(
