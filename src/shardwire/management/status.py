@@ -46,11 +46,16 @@ _Usage = dict[int, NodeUsage]
 
 
 async def collect_status(context: ControlContext) -> ClusterStatus:
-    _, snapshot = await asyncio.gather(
-        context.membership.refresh(), get_snapshot_reader(context.catalog).read_snapshot()
+    membership = context.membership
+    revision = membership.revision
+    _, snapshot, usage = await asyncio.gather(
+        membership.refresh(),
+        get_snapshot_reader(context.catalog).read_snapshot(),
+        _collect_usage(context),
     )
-    members = context.membership.list_members()
-    usage = await _collect_usage(context, [member.address for member in members if member.is_alive])
+    members = membership.list_members()
+    if membership.revision != revision:
+        usage = await _collect_usage(context)
     # A node that has not checked its store may have restarted empty, so it counts as absent.
     missing_bytes = {
         node: node_usage.missing_bytes
@@ -101,10 +106,11 @@ async def _fetch_report(
     return await context.rpc.call_data(address, GET_WORKER_USAGE, Empty(), timeout=timeout)
 
 
-async def _collect_usage(context: ControlContext, addresses: Sequence[NodeAddress]) -> _Usage:
+async def _collect_usage(context: ControlContext) -> _Usage:
     view_revision = context.membership.get_view_revision()
-    member_count = len(context.membership.list_members())
-    relay_count = min(math.ceil(member_count / _NODES_PER_RELAY), _MAX_RELAY_COUNT)
+    members = context.membership.list_members()
+    relay_count = min(math.ceil(len(members) / _NODES_PER_RELAY), _MAX_RELAY_COUNT)
+    addresses = [member.address for member in members if member.is_alive]
     groups = defaultdict(list)
     for address in addresses:
         groups[address.node % relay_count].append(address)
