@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import time
 from collections.abc import Coroutine
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -29,6 +31,8 @@ if TYPE_CHECKING:
 logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
+
+_REPORT_INTERVAL_SECONDS = 0.5
 
 
 @dataclass(eq=False, kw_only=True)
@@ -77,3 +81,11 @@ class WorkerContext:
     running_scans: set[object] = field(default_factory=set)
     # The size of the copies that the store has lost, or None while that is unknown.
     missing_bytes: int | None = None
+    _next_report_time: float = field(default=0.0, init=False)
+
+    def report_command(self) -> None:
+        """Tell the control processes that bulk threads should yield to queries and writes."""
+        if (now := time.monotonic()) >= self._next_report_time:
+            self._next_report_time = now + _REPORT_INTERVAL_SECONDS
+            with suppress(OSError):
+                self.config.get_activity_path().touch()

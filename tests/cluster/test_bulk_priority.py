@@ -1,15 +1,33 @@
 import os
 
+import pytest
+
 from shardwire import threads
-from shardwire.management.bulk_priority import compute_spare_share, set_worker_class
+from shardwire.management.bulk_priority import ClassPolicy, Sample, set_worker_class
 
 
-def test_only_idle_and_low_priority_time_is_spare():
-    previous_ticks = [100] * 7
+@pytest.mark.parametrize(
+    ("has_commands", "user", "nice", "idle", "expected"),
+    [
+        pytest.param(True, 40, 50, 10, True, id="contended"),
+        pytest.param(True, 20, 0, 80, True, id="no bulk work"),
+        pytest.param(False, 40, 50, 10, False, id="no commands"),
+        pytest.param(True, 10, 20, 70, False, id="free cores"),
+        pytest.param(True, 95, 3, 2, False, id="starvation"),
+        pytest.param(True, 0, 0, 0, False, id="no statistics"),
+    ],
+)
+def test_idle_class_needs_commands_that_compete_with_bulk_work(
+    has_commands, user, nice, idle, expected
+):
+    def build_sample(second):
+        ticks = [second * count for count in (user, nice, 0, idle, 0, 0, 0)]
+        return Sample(second, ticks, second, second * has_commands)
 
-    assert compute_spare_share(previous_ticks, [150, 110, 120, 105, 105, 105, 105]) == 0.2
-    assert compute_spare_share(previous_ticks, previous_ticks) == 0
-    assert compute_spare_share([], []) == 0
+    policy = ClassPolicy(build_sample(0))
+    choices = [policy.choose_idle_class(build_sample(second)) for second in range(1, 5)]
+
+    assert choices == [False, False, expected, expected]
 
 
 def test_idle_class_reaches_running_and_later_bulk_threads_only(tmp_path, monkeypatch):

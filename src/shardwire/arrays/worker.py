@@ -147,6 +147,7 @@ class ExtentWriter:
             return uploader.upload_extent(blocks, request.owner, index, skips_full_nodes=True)
 
         if request.rows:
+            context.report_command()
             pieces = [_validate_inline_rows(rows, ticket) for rows in request.rows]
             staged = upload_pieces(pieces, len(extents), _INLINE_TIMEOUT_SECONDS)
             extents.append(staged.extent)
