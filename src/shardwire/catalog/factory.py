@@ -1,5 +1,6 @@
 """Opens the catalog that a node's configuration names."""
 
+import logging
 import ssl
 from pathlib import Path
 
@@ -10,6 +11,8 @@ from shardwire.catalog.sqlite import SqliteBackend
 from shardwire.config import CatalogConfig, NodeConfig
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
 from shardwire.rpc.credentials import select_key_exchange
+
+logger = logging.getLogger(__name__)
 
 # For an etcd cluster that starts together with the nodes. Each attempt waits at least 0.5 s.
 _OPEN_RETRY_COUNT = 100
@@ -28,9 +31,10 @@ def create_backend(config: CatalogConfig, writer_name: str) -> Backend:
 async def open_catalog(config: NodeConfig) -> Catalog:
     backend = create_backend(config.catalog, writer_name=str(config.node))
     state_directory = Path(config.state_directory)
-    for _ in range(_OPEN_RETRY_COUNT):
+    for attempt_index in range(_OPEN_RETRY_COUNT):
         try:
             return await Catalog.open(backend, state_directory)
-        except (CatalogUnavailableError, OutcomeUnknownError):
-            continue
+        except (CatalogUnavailableError, OutcomeUnknownError) as error:
+            if attempt_index == 0:
+                logger.warning("the first start is waiting for the catalog: %s", error)
     return await Catalog.open(backend, state_directory)
