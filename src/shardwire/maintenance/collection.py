@@ -114,6 +114,9 @@ class CollectionLoop:
                 self._completed_request = None
             await asyncio.sleep(_MIN_INTERVAL_SECONDS)
             interval = _INTERVAL_SECONDS * self._interval_scale * random.uniform(0.7, 1.0)
+            if self._process_id is None:
+                # A node that restarted empty restores nothing until its first pass.
+                interval = _MIN_INTERVAL_SECONDS * self._interval_scale
             with suppress(TimeoutError):
                 async with asyncio.timeout(interval if self._has_pending_work() else None):
                     await self._hint.wait()
