@@ -10,6 +10,7 @@ import pyarrow as pa
 from shardwire.encoding import (
     Block,
     Indices,
+    decode_batch,
     decode_column,
     decode_dictionary,
     gather_blocks,
@@ -76,15 +77,24 @@ class BlockRows(Rows):
     ) -> None:
         def load_column(index: int) -> pa.Array:
             stored_type = schema.field(index).type
-            compute_type = get_compute_type(stored_type)
-            if pa.types.is_decimal(stored_type):
-                return decode_column(get_block(index), stored_type, indices).cast(compute_type)
-            return decode_column(get_block(index), compute_type, indices)
+            values = decode_column(get_block(index), _get_decoded_type(stored_type), indices)
+            return _widen_decimals(values)
 
         super().__init__(row_count if indices is None else len(indices), load_column)
         self._schema = schema
         self._get_block = get_block
         self._indices = indices
+
+    def load_columns(self, column_indices: Sequence[int]) -> None:
+        """Decode columns with one kernel call, which is cheaper than loading each on first use."""
+        if len(column_indices) > 1:
+            fields = [
+                ("", _get_decoded_type(self._schema.field(index).type)) for index in column_indices
+            ]
+            batch = decode_batch(self.gather_columns(column_indices), pa.schema(fields))
+            self._arrays.update(
+                zip(column_indices, map(_widen_decimals, batch.columns), strict=True)
+            )
 
     def get_dictionary(self, index: int) -> pa.DictionaryArray | None:
         stored_type = self._schema.field(index).type
@@ -107,3 +117,13 @@ class BlockRows(Rows):
     def gather_columns(self, column_indices: Sequence[int]) -> list[Block]:
         """Return blocks that hold only these rows."""
         return gather_blocks([(list(map(self._get_block, column_indices)), self._indices)])
+
+
+def _get_decoded_type(stored_type: pa.DataType) -> pa.DataType:
+    return stored_type if pa.types.is_decimal(stored_type) else get_compute_type(stored_type)
+
+
+def _widen_decimals(values: pa.Array) -> pa.Array:
+    return (
+        values.cast(get_compute_type(values.type)) if pa.types.is_decimal(values.type) else values
+    )

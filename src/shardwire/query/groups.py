@@ -11,11 +11,13 @@ import pyarrow as pa
 import pyarrow.acero  # Table.group_by would import this during the first query.
 
 from shardwire.encoding import aggregate_groups
-from shardwire.expressions.rows import Rows
+from shardwire.expressions.rows import BlockRows, Rows
 from shardwire.query.aggregation import MERGE_FUNCTIONS, StateColumn, prepare_input
 
 # The input column and Acero function of each output column.
 _Aggregates = dict[str, tuple[str | list[str], str]]
+# The kernel saves the hashing but costs more per aggregate than Acero, which wins beyond this.
+_MAX_KERNEL_AGGREGATE_COUNT = 12
 
 
 class Groups:
@@ -24,6 +26,8 @@ class Groups:
         self._columns = columns
         self._key_names = [column.name for column in columns if column.function is None]
         self._distinct_names = [each.name for each in columns if each.function == "count_distinct"]
+        indices = {column.column_index for column in columns if column.function in MERGE_FUNCTIONS}
+        self._value_indices = [index for index in indices if index is not None]
         self._aggregates: _Aggregates = {}
         self._merge_aggregates: _Aggregates = {}
         for column in columns:
@@ -32,7 +36,8 @@ class Groups:
                 self._aggregates[name] = (name if column.argument else [], column.function)
                 self._merge_aggregates[name] = (name, MERGE_FUNCTIONS[column.function])
 
-    def compute_state(self, rows: Rows) -> pa.Table:
+    def compute_state(self, rows: BlockRows) -> pa.Table:
+        rows.load_columns(self._value_indices)
         inputs = {}
         for column in self._columns:
             if column.argument is not None:
@@ -64,6 +69,8 @@ class Groups:
 
     def _aggregate_small_keys(self, inputs: dict[str, pa.Array], row_count: int) -> pa.Table | None:
         """Return a state if the keys are dictionary codes or integers of a small range."""
+        if len(self._aggregates) > _MAX_KERNEL_AGGREGATE_COUNT:
+            return None
         keys = [inputs[name] for name in self._key_names]
         codes = [key.indices if isinstance(key, pa.DictionaryArray) else key for key in keys]
         aggregates = [

@@ -115,6 +115,8 @@ class _RowPlan(QueryPlan):
         self.state_schema = pa.schema({**types, _ROW_INDEX: pa.int64()})
         self.prefix_row_count = None if statement.sort_keys else self._stop
         self._sort_keys.append((_ROW_INDEX, "ascending", "at_end"))
+        indices = {expression.column_index for expression in self._expressions.values()}
+        self._column_indices = [index for index in indices if index is not None]
 
     def compute_state(
         self, get_block: GetBlock, row_count: int, indices: Indices | None, start_row: int
@@ -125,6 +127,7 @@ class _RowPlan(QueryPlan):
         if (candidates := self._find_candidates(rows)) is not None:
             indices = indices[candidates]
             rows = BlockRows(self._schema, get_block, row_count, indices)
+        rows.load_columns(self._column_indices)
         row_indices = indices.astype(np.int64) + start_row
         return self.merge_states(
             pa.table({**self._evaluate_expressions(rows), _ROW_INDEX: row_indices})
