@@ -54,8 +54,9 @@ receiver asks for, and shares one iterator among its threads. Other cores were b
 | | New | 0.24 | 0.11, 0.10 | 0.067 |
 | 64 nodes on 16 cores | New | 1.12 | 0.48, 0.55 | |
 | | New, connecting to the receivers during the count | 0.70 | 0.48, 0.53 | 0.148 |
+| | The same, on a later commit | 0.84 | 0.27, 0.70 | |
 
-The last two rows are one run each and differ by other commits too. The coordinator's 24 handshakes
+The last three rows are one run each and differ by other commits too. The coordinator's 24 handshakes
 explain only about 0.1 s. The earlier 3.4 s came from a shared machine and was not reproduced.
 
 ## Rejected without a trial
