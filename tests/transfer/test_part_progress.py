@@ -1,4 +1,4 @@
-"""What a receiver reports as progress, which resets the transfer's stall timer."""
+"""How a receiver retries, and what it reports as progress, which resets the stall timer."""
 
 from queue import Queue
 from types import SimpleNamespace
@@ -20,8 +20,8 @@ def receiver(monkeypatch):
     """A job with one piece, whose requests the test answers."""
     requests, errors = Queue(), Queue()
 
-    def fetch_chunk(*arguments, **options):
-        requests.put(SimpleNamespace(**options))
+    def fetch_chunk(client, address, request, **options):
+        requests.put(SimpleNamespace(effort=request.effort, **options))
         raise errors.get()
 
     def fail_request(error):
@@ -56,6 +56,14 @@ def test_only_waiting_behind_other_chunks_is_progress(
     receiver.request.record_header(ChunkHeader((), 0, 0, throttle_seconds, 0, load, True))
     receiver.fail_request(SenderBusyError())
     assert (receiver.job.get_status().idle_seconds is not None) == is_progress
+
+
+def test_rows_that_failed_verification_are_retried_without_compression(receiver, caplog):
+    receiver.fail_request(SenderBusyError())
+    assert receiver.request.effort > 0
+    receiver.fail_request(CorruptDataError("wrong checksum"))
+    assert receiver.request.effort == 0
+    assert "wrong checksum" in caplog.text
 
 
 def test_bytes_of_an_unsealed_chunk_are_progress(receiver):

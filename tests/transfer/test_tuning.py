@@ -7,7 +7,9 @@ SECONDS_PER_BYTE = (0.2e-9, 3e-9, 5e-9, 8e-9, 10e-9)
 WIRE_SHARES = (1, 0.9, 0.7, 0.65, 0.6)
 
 
-def receive_chunk(tuner, link_rate, *, slowdown=1, round_trip=0.0001, shares=WIRE_SHARES):
+def receive_chunk(
+    tuner, link_rate, *, slowdown=1, round_trip=0.0001, shares=WIRE_SHARES, is_contended=False
+):
     stored_bytes, effort = tuner.chunk_bytes, tuner.effort
     tuner.record_request()
     wire_bytes = int(stored_bytes * shares[effort])
@@ -22,7 +24,7 @@ def receive_chunk(tuner, link_rate, *, slowdown=1, round_trip=0.0001, shares=WIR
         receive_seconds=2 * wire_bytes / link_rate,
         decode_seconds=0,
     )
-    tuner.record_chunk(sample, link_share=0.5)
+    tuner.record_chunk(sample, link_share=0.5, is_contended=is_contended)
     return effort
 
 
@@ -68,6 +70,12 @@ def test_a_long_path_gets_more_streams_and_a_minimum_window_only_if_it_is_fast()
     fast, slow = (create_tuner(rate, round_trip=0.002) for rate in (50e6, 6e6))
     assert (fast.stream_factor, slow.stream_factor) == (2, 1)
     assert slow.window_bytes < 100e3 < 500e3 < fast.window_bytes
+
+
+def test_a_congested_sender_is_not_mistaken_for_a_distant_one():
+    tuner = create_tuner(1e6, round_trip=0.04, is_contended=True)
+    assert tuner.stream_factor == 1
+    assert tuner.window_bytes < 20_000
 
 
 def test_a_longer_route_is_detected_by_the_next_pull():

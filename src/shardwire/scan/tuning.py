@@ -122,7 +122,8 @@ class LinkTuner:
         self._affordable_effort = MAX_EFFORT
         self._request_count = 0
         self._link_rate = _INITIAL_LINK_RATE
-        self._round_trip_seconds = math.inf
+        self._round_trip_seconds = 0.0
+        self._is_round_trip_known = False
         self._is_probing = True
         self._reset_samples()
 
@@ -154,10 +155,14 @@ class LinkTuner:
             self.chunk_bytes = self._regular_chunk_bytes
             self._request_count += 1
 
-    def record_chunk(self, sample: ChunkSample, link_share: float) -> None:
+    def record_chunk(
+        self, sample: ChunkSample, link_share: float, is_contended: bool = False
+    ) -> None:
         """link_share is 1/n if n payloads arrived at the same time."""
         with self._lock:
-            self._update_round_trip(sample.round_trip_seconds)
+            # A congested sender's queue would look like distance.
+            if not is_contended:
+                self._update_round_trip(sample.round_trip_seconds)
             self._sample_count += 1
             self._sampled_bytes += sample.wire_bytes
             if sample.stored_bytes < _MIN_SAMPLE_BYTES or self._sampled_bytes < _MIN_PROBE_BYTES:
@@ -171,7 +176,7 @@ class LinkTuner:
             self._is_probing = False
 
     def _is_distant(self) -> bool:
-        return _ROUND_TRIP_SECONDS_PER_FACTOR <= self._round_trip_seconds < math.inf
+        return self._round_trip_seconds >= _ROUND_TRIP_SECONDS_PER_FACTOR
 
     def _reset_samples(self) -> None:
         # The highest effort that recently saved nothing.
@@ -185,7 +190,8 @@ class LinkTuner:
     def _update_round_trip(self, seconds: float) -> None:
         """The minimum excludes queueing, which would enlarge the window that caused it."""
         has_moved = not self._sample_count and compute_stream_factor(seconds) > self.stream_factor
-        self._round_trip_seconds = seconds if has_moved else min(self._round_trip_seconds, seconds)
+        if has_moved or not self._is_round_trip_known or seconds < self._round_trip_seconds:
+            self._round_trip_seconds, self._is_round_trip_known = seconds, True
         is_long = self._round_trip_seconds >= _LONG_PATH_SECONDS
         min_factor = 2 if is_long and self._link_rate >= _LONG_PATH_MIN_RATE else 1
         self.stream_factor = max(compute_stream_factor(self._round_trip_seconds), min_factor)

@@ -125,7 +125,10 @@ class PartJob:
         if fetch is None:
             return None
         handle = CallHandle(receive_window_bytes=self.tuner.window_bytes)
-        stream = self._streams[fetch] = _Stream(handle, Activity(now, now), self.tuner.effort)
+        # The retry bypasses the wire codecs, so that a defect in them costs only time.
+        is_retry = any(task.has_failed_verification for task in fetch.tasks)
+        effort = 0 if is_retry else self.tuner.effort
+        stream = self._streams[fetch] = _Stream(handle, Activity(now, now), effort)
         self.tuner.record_request()
         self._peak_stream_count = max(self._peak_stream_count, len(self._streams))
         return partial(self._run_fetch, self._scheduler, fetch, stream)
@@ -238,8 +241,7 @@ class PartJob:
                     self._fault = self._fault or f"{_describe_fetch(fetch)}: {error}"
                 else:
                     scheduler.fail_fetch(fetch, time.monotonic())
-                    self._has_failed_since_seal = True
-                    self._record_fault(error, f"{_describe_fetch(fetch)}: ")
+                    self._record_failed_fetch(fetch, error)
         with self._pool.lock:
             del self._streams[fetch]
             if stream.header_time is not None:
@@ -288,7 +290,7 @@ class PartJob:
                 with self._pool.lock:
                     scheduler.complete_fetch(fetch)
                     self._record_entry(entry, fetch)
-                    self._record_sample(chunk.sample, stream)
+                    self._record_sample(chunk.sample, fetch, stream)
 
     def _record_header(self, scheduler: ChunkScheduler, fetch: Fetch, header: ChunkHeader) -> None:
         with self._pool.lock:
@@ -302,11 +304,11 @@ class PartJob:
             if header.load or self._stream_limit <= len(self._streams) + 1:
                 self._pool.start_streams()
 
-    def _record_sample(self, sample: ChunkSample, stream: _Stream) -> None:
+    def _record_sample(self, sample: ChunkSample, fetch: Fetch, stream: _Stream) -> None:
         assert stream.header_time is not None
         own_seconds = self._pool.clock.add_payloads(0, time.monotonic()) - stream.header_time
         link_share = own_seconds / (sample.receive_seconds + sample.decode_seconds)
-        self.tuner.record_chunk(sample, min(link_share, 1.0))
+        self.tuner.record_chunk(sample, min(link_share, 1.0), fetch.is_contended)
         self._hedge_policy.record_completion(sample.wire_bytes, sample.total_seconds)
 
     def _record_entry(self, entry: LedgerEntry, winner: Fetch) -> None:
@@ -319,6 +321,15 @@ class PartJob:
         for fetch, stream in self._streams.items():
             if fetch is not winner and fetch.is_obsolete:
                 stream.handle.abort()
+
+    def _record_failed_fetch(self, fetch: Fetch, error: Exception) -> None:
+        self._has_failed_since_seal = True
+        self._record_fault(error, f"{_describe_fetch(fetch)}: ")
+        if isinstance(error, CorruptDataError):
+            extra = {"transfer_id": self.request.transfer_id}
+            logger.warning("a chunk failed verification: %s", self._fault, extra=extra)
+            for task in fetch.tasks:
+                task.has_failed_verification = True
 
     def _record_fault(self, error: Exception, prefix: str = "") -> None:
         self._fault = f"{prefix}{error}"

@@ -46,6 +46,7 @@ class Task:
     piece: Piece
     successor: "Task | None" = None
     is_sealed: bool = False
+    has_failed_verification: bool = False
     fetches: list["Fetch"] = field(default_factory=list)
 
     @property
@@ -321,6 +322,7 @@ class ChunkScheduler:
         self._add_backlog(task, -1)
         tail = slice_piece(task.piece, head_count, row_count)
         task.successor = Task(task.start + head_count, tail, task.successor)
+        task.successor.has_failed_verification = task.has_failed_verification
         task.piece = slice_piece(task.piece, 0, head_count)
         self._add_backlog(task, 1)
         self._enqueue_task(task.successor)
