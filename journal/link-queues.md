@@ -6,7 +6,7 @@ streams also overflowed a 128 KiB switch queue, and at 10 Mbit/s a killed receiv
 of unsealed chunks.
 
 A script pulled the sensor table and pinged every node. Delays are ping p50 / p90 / p99 in ms. It ran
-no commands and did not compare rows with the oracle. Runs with 48 or 64 senders had the 32-core
+no commands and did not compare rows with the oracle. Its runs with 48 or 64 senders had the 32-core
 machine to themselves. Smaller ones had 3 to 8 dedicated cores while the others were
 busy. Each figure is one run. The codecs and the payload path became faster over the same period, so
 only link-bound cases compare cleanly with "before".
@@ -42,6 +42,10 @@ and 2.08 s, and 2.07 and 2.18 s.
 
 Equal pulls onto 17 and 6 nodes finish 2.4%, 0.5% and 0.5% apart. At 10 Mbit/s, 16 → 6 takes 17.4 s;
 17.5 s as a first pull; 17.4 s with a sender cut off at 60%; and 20.2 s with a receiver down for 2 s.
+
+`benchmarks.faults --progress 0.6` on 8 shared cores took 34.6 s as a first pull, 33.3 s with a sender
+cut off and 34.6 s with the coordinator restarted. That build had a codec defect, which resent 1.0% of
+the first pull and 0.3% of the others.
 
 ## Three surprises in TCP
 
@@ -83,3 +87,7 @@ holders, and lag is relative to the median rate instead of the minimum: 3.3 and 
 
 The gate does not see a queue in a hypervisor or a switch; only the windows bound that. Clients'
 bulk reads and writes have no window limit.
+
+At 10 Mbit/s, three minimum windows already queue for 43 ms, which a new connection cannot tell from
+distance. Receivers ignore the round trip of a sender that reports congestion. Twelve pulls at that
+rate still delay senders by 136 to 205 ms at p90, and resend 0.5 to 2% through hedges.
