@@ -39,3 +39,6 @@ on decoded strings and 3.5 ns on the dictionary. `message LIKE '%battery%'` take
   Caching every such operand for the whole block fixed the time but kept all of them in memory. They
   are now bound only while their consumer runs.
 - Arrow's `match_like` treats a backslash as an escape, and SQL does not. Patterns are translated here.
+- Arrow compares no decimals with a negative scale, and its `coalesce` changes such a scale to zero.
+  Comparisons now view the values with another scale, and `coalesce` converts its result back. Two
+  columns whose values need more than 76 digits in their common scale still raise an error.

@@ -26,7 +26,8 @@ The first full scan (14 accumulators over the sensor table) took 14.0 ms per 131
 per 15,000 rows and 1.3 ms per 100 rows, which was 1.9, 3.0 and 8.5 times pyarrow on decoded arrays in
 the same run. Scalar kernels instead of an Acero plan, together with dictionary codes for strings, gave
 8.0, 0.84 and 0.25 ms, or 2.0, 1.9 and 2.9 times. So only the fixed cost clearly fell. The largest
-remaining part is decoding and comparing `message` (3.0 ms).
+remaining part is decoding and comparing `message` (3.0 ms). [First scan](first-scan.md) replaces this
+path.
 
 ## Fan-out
 

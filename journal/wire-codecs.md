@@ -72,3 +72,35 @@ shrinking list of strings, with no branch on their lengths, takes 7.4.
 Fuzzing found one defect: an integer block with a nonzero exponent passed validation, and then
 failed in a gather. A run with 60 seeds (121,500 mutated blocks and 266,400 mutated payloads, each
 next to a guard page) found no others.
+
+## Second round: words and a prefix code
+
+Free text tied with Flight: zstd level 6 saved 10% of the bytes for 20 to 25 CPU s/GB. At effort 2,
+tANS and its symbol counts took 44% of compression and 63% of decompression of the sensor table.
+
+Both versions ran in one process and alternated chunk by chunk, while other cores were busy. Cells
+are 0.1.0 → now, for 30% slices. CPU is seconds per logical GB.
+
+| Table, effort | Bytes a row | Compress | Decompress |
+|---|---|---|---|
+| events, 1 | 22.60 → 22.61 | 0.35 → 0.30 | 0.12 → 0.12 |
+| events, 2 | 17.05 → 17.09 | 0.65 → 0.50 | 0.34 → 0.28 |
+| events, 3 | 15.70 → 15.63 | 1.14 → 0.99 | 0.64 → 0.59 |
+| events, 4 | 14.39 → 14.35 | 1.66 → 1.54 | 0.69 → 0.66 |
+| text, 2 | 128.8 → 89.8 | 6.1 → 7.2 | 1.2 → 1.6 |
+| text, 4 | 119.8 → 89.9 | 24.4 → 7.0 | 1.2 → 1.3 |
+| skewed, 4 | 19.9 → 15.3 | 14.3 → 4.3 | 1.5 → 1.4 |
+| nulls, 4 | 10.4 → 9.7 | 2.6 → 1.2 | 0.25 → 0.30 |
+
+- **Tokens** account for the last four rows. zstd is tried as well only if sequences of tokens
+  repeat, as in logs. The generated text has independent words, which is this mode's best case. Real
+  prose, source code and log lines were only checked to stay within the size test's bound.
+- Interning the tokens first took 69% of their time, in cache misses. Hashing 128 at a time, loading
+  their slots together and using 32-bit slots took effort 4 from 9.1 to 6.0 s/GB on 5,400-row chunks.
+- **The prefix code** encodes a symbol in 8 instructions, against 19 for tANS. On the high-entropy
+  table, effort 2 went from 0.99 to 0.68 s/GB. Decoding was expected to be twice as fast too, and is
+  not: other runs showed no gain at all. Both decoders wait for one dependent table load per symbol.
+- **One logarithm per distinct count** in the size estimate, instead of one per symbol: the
+  incompressible table, which is estimated but never coded, went from 0.37 to 0.27 s/GB.
+
+A fuzz run with 30 seeds found no defect in the new decoders.
