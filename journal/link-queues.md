@@ -57,7 +57,10 @@ the first pull and 0.3% of the others.
 
 On separate machines (2 to 3 ms, 60,000-byte MTU), replication was window-bound at 30 to 120 MB/s,
 because the loaded round trip was 8 to 29 ms. Such paths now get at least 4 MiB in flight and twice
-the streams.
+the streams. A first threshold of 1.5 ms never applied, because the minimum there is 0.8 to 1.1 ms. At
+0.5 ms, a scattered 7 GB slice (8 → 3) went from 3.62 and 3.33 s to 2.51 and 2.39 s. With 12 MiB in
+flight it took 2.62 and 2.19 s, and with a doubled compute budget too, 2.14 to 2.68 s. I kept the
+budget but not the 12 MiB, with which appends had a p99 of 300 ms, against 198 ms on an earlier build.
 
 ## Balance among holders
 

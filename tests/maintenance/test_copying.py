@@ -1,8 +1,10 @@
 from itertools import count
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
+from shardwire.errors import CorruptDataError, DataUnavailableError
 from shardwire.maintenance import copying
 from shardwire.maintenance.messages import Copy
 
@@ -21,3 +23,15 @@ def test_pause_after_a_background_copy_is_bounded_by_its_size(
         assert pauses == []
 
     assert pauses == [expected_seconds]
+
+
+def test_a_corrupt_copy_is_repeated_without_compression():
+    context = Mock(config=Mock(core_count=2))
+    context.rpc.open_call.side_effect = CorruptDataError()
+    copier = copying.Copier(context)
+    for _ in range(2):
+        with pytest.raises(DataUnavailableError):
+            copier.fetch_object(Copy("object", 1000, (1,)), "intent", {})
+
+    first, second = (call.args[2].effort for call in context.rpc.open_call.call_args_list)
+    assert first > second == 0

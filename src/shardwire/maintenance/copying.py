@@ -2,8 +2,10 @@
 
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, MutableMapping
 from contextlib import ExitStack, contextmanager
+
+from cachetools import LRUCache
 
 from shardwire.context import WorkerContext
 from shardwire.encoding import compress_blocks
@@ -48,6 +50,9 @@ class Copier:
         self._slots = threading.Semaphore(self.slot_count)
         self._throttle_lock = threading.Lock()
         self._tuner = LinkTuner(self.slot_count // 2, self.slot_count)
+        # Their next copy bypasses the wire codecs, so that a defect in those costs only time.
+        self._corrupt_objects: MutableMapping[str, bool] = LRUCache(4096)
+        self._corrupt_lock = threading.Lock()
         self.has_outbound_transfers = False
 
     def send_object(self, request: ReadObjectRequest, call: DataCall) -> ObjectHeader:
@@ -135,12 +140,16 @@ class Copier:
                 causes.append(str(error))
             except DataUnavailableError as error:
                 causes.append(f"node {source}: {error}")
+                if isinstance(error, CorruptDataError):
+                    with self._corrupt_lock:
+                        self._corrupt_objects[copy.object_id] = True
         raise DataUnavailableError("; ".join(causes) or "it has no other holder")
 
     def _fetch_from(self, source: int, copy: Copy, intent_id: str) -> None:
         context = self._context
         # The wire codecs apply only to column blocks.
-        effort = 0 if copy.is_manifest else self._tuner.effort
+        is_uncompressed = copy.is_manifest or copy.object_id in self._corrupt_objects
+        effort = 0 if is_uncompressed else self._tuner.effort
         self._tuner.record_request()
         start_time = time.monotonic()
         with ExitStack() as resources:

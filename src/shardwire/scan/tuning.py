@@ -52,7 +52,7 @@ _ROUND_TRIP_SECONDS_PER_FACTOR = 0.012
 MAX_STREAM_FACTOR = 4
 # A fast path with a longer round trip is typically a virtual network. Its delay under load is
 # several times the minimum, so it gets twice the streams, and these bytes in flight at least.
-_LONG_PATH_SECONDS = 0.0015
+_LONG_PATH_SECONDS = 0.0005
 _LONG_PATH_MIN_RATE = 30e6
 _LONG_PATH_BYTES = 4 << 20
 
@@ -242,10 +242,10 @@ class LinkTuner:
         compute_seconds = max(sample.compute_seconds, 0 if sample.effort else nominal_seconds)
         slowdown = self._slowdown.add_sample(compute_seconds, nominal_seconds)
         inflation = self._inflation.add_sample(sample.wire_bytes, nominal_bytes)
-        # With more streams, more of them can be in kernels.
-        rate = self._link_rate / min(self.stream_factor, 2)
-        max_cost = self._compute_budget * inflation / (rate * slowdown)
-        effort = 0 if rate > _MAX_COMPRESSED_LINK_RATE else MAX_EFFORT
+        # A long path has twice the streams, and gains from twice the budget for each of them.
+        factor = min(self.stream_factor, 2)
+        max_cost = factor**2 * self._compute_budget * inflation / (self._link_rate * slowdown)
+        effort = 0 if self._link_rate > factor * _MAX_COMPRESSED_LINK_RATE else MAX_EFFORT
         while effort and _SECONDS_PER_BYTE[effort] / _WIRE_SHARES[effort] > max_cost:
             effort -= 1
         self._affordable_effort = effort
