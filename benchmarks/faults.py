@@ -120,6 +120,8 @@ def wait_for_targets(
             sent_bytes[flow.sender] += flow.wire_bytes
         with suppress(TimeoutError):
             transfer.wait(STATUS_INTERVAL_SECONDS)
+    if status.state == "committed" and progress <= 1:
+        raise RuntimeError(f"the transfer committed before the fault at {progress=}")
     # A node that an earlier fault emptied sends little, so its loss would prove nothing.
     median_bytes = statistics.median(sent_bytes.values())
     owners = [node for node, count in sent_bytes.items() if count > 0.8 * median_bytes]
