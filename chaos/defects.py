@@ -1,6 +1,7 @@
 """Deliberately broken builds, which prove that the checker detects a violation of each promise."""
 
 import asyncio
+import random
 import time
 from collections.abc import Callable
 from typing import NamedTuple
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from shardwire.arrays import placement
 from shardwire.model import Shard
+from shardwire.scan import worker
 from shardwire.transfer import control, phases
 from shardwire.transfer.coordinator import Coordinator
 from shardwire.transfer.source_client import SourceClient
@@ -72,6 +74,12 @@ def _store_one_copy() -> None:
     placement.DEFAULT_REPLICAS -= 1
 
 
+def _corrupt_some_chunks() -> None:
+    @wrap_attribute(worker, "compute_chunk_checksum")
+    def compute_wrong_checksum(compute_checksum, *arguments):
+        return compute_checksum(*arguments) ^ (random.random() < 0.05)
+
+
 class Defect(NamedTuple):
     promise: str
     install: Callable[[], None]
@@ -84,4 +92,5 @@ DEFECTS = {
     "pin_leak": Defect("P4", _leak_pins),
     "ignored_conflict": Defect("P5", _ignore_request_conflicts),
     "single_copy": Defect("P6", _store_one_copy),
+    "corrupt_sender": Defect("error", _corrupt_some_chunks),
 }

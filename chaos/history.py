@@ -14,6 +14,7 @@ SIDES: tuple[Side, ...] = ("source", "destination")
 # The client that measures latency, and the one that runs after the last fault.
 PROBE_CLIENT = "probe"
 FINAL_CLIENT = "final"
+CORRUPTION_MARKER = "corruption that no fault caused"
 FINAL_STATES = ("committed", "cancelled", "failed")
 
 

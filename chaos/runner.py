@@ -15,12 +15,21 @@ import shardwire
 from chaos import final_phase
 from chaos.client_process import CONFIG_FILE, ClientProcess
 from chaos.defects import DEFECTS_VARIABLE
-from chaos.history import FINAL_CLIENT, PROBE_CLIENT, SIDES, Side, Violation, append_record
+from chaos.history import (
+    CORRUPTION_MARKER,
+    FINAL_CLIENT,
+    PROBE_CLIENT,
+    SIDES,
+    Side,
+    Violation,
+    append_record,
+)
 from chaos.injector import Injector
 from chaos.recorder import Recorder
 from chaos.schedule import FAULT_KINDS, NETWORK_KINDS
 from chaos.workload import WorkloadConfig
 
+_ERROR_MARKERS = ("Traceback (most recent call last)", "Fatal Python error", CORRUPTION_MARKER)
 _LINK_MBIT = 1000
 _NODE_MEMORY_BYTES = 1 << 30
 # At this rate for each sender, a transfer of a few megabytes lasts long enough to meet a fault.
@@ -112,7 +121,7 @@ def _save_node_logs(platform: shardwire.LocalPlatform, directory: Path) -> None:
         for node in platform.list_nodes(side):
             path = shutil.copy(node.log_path, directory / f"{side}-{node.config.node}.log")
             log = node.read_log()
-            for marker in ("Traceback (most recent call last)", "Fatal Python error"):
+            for marker in _ERROR_MARKERS:
                 if marker in log:
                     violation = Violation("error", f"{path} contains {marker!r}")
                     append_record(directory, "runner", violation)
