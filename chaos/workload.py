@@ -110,7 +110,7 @@ class Workload:
         with ThreadPoolExecutor(_BURST_SIZE) as pool:
             while not self._stop.wait(self._random.uniform(0, _MAX_BURST_DELAY)):
                 name = self._generate_name()
-                self._execute(self._generate_small_mutation("create", name))
+                self._create_small_array(name)
                 for observation in ("read", "totals", "select"):
                     kinds = [self._choose_weighted(_BURST_WEIGHTS) for _ in range(_BURST_SIZE)]
                     requests = [self._generate_small_mutation(kind, name) for kind in kinds]
@@ -123,8 +123,14 @@ class Workload:
                 shared_name = self._choose_source_array()
                 self._execute(Request("totals", "source", shared_name, self._choose_selection()))
 
+    def _create_small_array(self, name: str) -> None:
+        """Behind a long batch, a short one is a small enough share of its extent for a replay."""
+        row_counts = self._choose_weighted({(_SMALL_ROW_COUNT,): 3, (6000, *[GROUP_COUNT] * 2): 2})
+        contents = tuple(generate_batch(self._random, row_count) for row_count in row_counts)
+        self._execute(Request("create", "source", name, contents=contents))
+
     def _generate_small_mutation(self, kind: str, name: str) -> Request:
-        if kind in ("update", "delete"):
+        if kind != "append":
             return self._generate_row_mutation(kind, "source", name)
         batch = generate_batch(self._random, self._random.randrange(_SMALL_ROW_COUNT))
         return Request(kind, "source", name, contents=(batch,))
