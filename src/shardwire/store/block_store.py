@@ -67,7 +67,7 @@ class BlockStore:
 
         # Readers take only `_lock`, so they never wait for the index file.
         self._index_lock = threading.Lock()
-        self._lock = threading.Condition(threading.Lock())
+        self._lock = threading.Lock()
         self._budget = Budget(budget_bytes, sum(stop - start for start, stop in used_ranges))
         self._objects = {record.id: ObjectState(record) for record in records}
         self._ids_by_intent: defaultdict[str, dict[str, None]] = defaultdict(dict)
@@ -94,13 +94,6 @@ class BlockStore:
         """Return a counter of the seals, retags and reservations made by this process."""
         with self._lock:
             return self._sequence
-
-    def wait_for_contents(self, timeout: float) -> bool:
-        """Return whether the store has an object or a reservation, waiting up to `timeout`."""
-        with self._lock:
-            return self._lock.wait_for(
-                lambda: bool(self._objects or self._reservation_sequences), timeout
-            )
 
     def reserve(self, intent_id: str, byte_count: int) -> None:
         """Set the intent's remaining reservation, or raise InsufficientMemoryError."""
@@ -363,7 +356,6 @@ class BlockStore:
 
     def _advance_sequence(self) -> int:
         self._sequence += 1
-        self._lock.notify_all()
         return self._sequence
 
     def _release(self, state: ObjectState) -> None:
