@@ -19,7 +19,8 @@ from shardwire.errors import (
 from shardwire.transfer.messages import Part, RelayedChunk, Snapshot
 from shardwire.transfer.progress import Progress, Timers
 from shardwire.transfer.records import TransferRecord, build_save_timers, save_record
-from shardwire.transfer.source_client import SliceCounter, SourceClient
+from shardwire.transfer.slice_counter import SliceCounter
+from shardwire.transfer.source_client import SourceClient
 
 logger = logging.getLogger(__name__)
 

@@ -10,7 +10,8 @@ from shardwire.transfer.assignment import assign_parts, compute_reservations
 from shardwire.transfer.messages import PlannedOverlap, PlannedReceiver, PullPlan, SliceSpec
 from shardwire.transfer.progress import Progress, Timers
 from shardwire.transfer.receivers import connect_in_background, get_free_bytes
-from shardwire.transfer.source_client import SliceCounter, SourceClient
+from shardwire.transfer.slice_counter import SliceCounter
+from shardwire.transfer.source_client import SourceClient
 
 _PIN_TTL_SECONDS = 120.0
 

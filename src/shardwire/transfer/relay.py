@@ -29,7 +29,7 @@ from shardwire.scan.pieces import get_piece_row_count, select_pieces
 from shardwire.store import BlockStore
 from shardwire.transfer.ledger import LedgerEntry, encode_entry, load_ledger
 from shardwire.transfer.messages import Part, ReceiveRequest, RelayedChunk, Snapshot
-from shardwire.transfer.source_client import SliceCounter
+from shardwire.transfer.slice_counter import SliceCounter
 from shardwire.transfer.tasks import gather_results
 
 _MAX_STORED_BYTES = 64 << 10
