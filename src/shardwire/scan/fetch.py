@@ -24,6 +24,7 @@ from shardwire.scan.messages import (
     Piece,
     SignedShard,
 )
+from shardwire.scan.pieces import count_rows
 from shardwire.scan.tuning import ChunkSample
 
 _MAX_CHUNK_STORED_BYTES = 4 << 30
@@ -41,6 +42,19 @@ class Chunk:
 def compute_chunk_checksum(request: ChunkRequest, block_checksums: Sequence[int]) -> int:
     identity = (request.ticket, request.ranges, block_checksums)
     return compute_checksum(msgspec.msgpack.encode(identity))
+
+
+def verify_chunk(
+    request: ChunkRequest,
+    blocks: Sequence[Block],
+    block_checksums: Sequence[int],
+    expected_checksum: int,
+    sender: str,
+) -> None:
+    """Raise CorruptDataError unless `blocks` are valid, and are the reply to `request`."""
+    if compute_chunk_checksum(request, block_checksums) != expected_checksum:
+        raise CorruptDataError(f"a chunk from {sender} failed its checksum")
+    validate_blocks(blocks, count_rows(request.ranges))
 
 
 def allocate_blocks(block_sizes: Sequence[int]) -> Sequence[Block]:
@@ -88,10 +102,7 @@ def fetch_chunk(
         blocks = allocate(header.block_sizes)
         checksums, receive_time = receive_blocks(call, header.effort, blocks)
         round_trip_seconds = call.get_round_trip_seconds()
-    if compute_chunk_checksum(request, checksums) != header.checksum:
-        raise CorruptDataError(f"a chunk from {sender} failed its checksum")
-    row_count = sum(rows.stop - rows.start for rows in request.ranges)
-    validate_blocks(blocks, row_count)
+    verify_chunk(request, blocks, checksums, header.checksum, sender)
     sample = ChunkSample(
         effort=header.effort,
         wire_bytes=wire_bytes,

@@ -11,6 +11,10 @@ def get_piece_row_count(piece: Piece) -> int:
     return piece.rows.stop - piece.rows.start
 
 
+def count_rows(ranges: Sequence[RowRange]) -> int:
+    return sum([rows.stop - rows.start for rows in ranges])
+
+
 def slice_piece(piece: Piece, start: int, stop: int) -> Piece:
     """Return rows [start, stop) of piece, with proportional byte estimates."""
     rows, row_count = piece.rows, get_piece_row_count(piece)

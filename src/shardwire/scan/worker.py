@@ -24,6 +24,7 @@ from shardwire.scan.admission import (
 from shardwire.scan.batches import send_batch
 from shardwire.scan.count import ShardCounter
 from shardwire.scan.fetch import compute_chunk_checksum
+from shardwire.scan.pieces import count_rows
 from shardwire.scan.selection import Selection
 from shardwire.scan.tickets import verify_object_tag
 from shardwire.scan.tuning import compute_stream_factor
@@ -82,7 +83,7 @@ class Sender:
             )
         for rows in request.ranges:
             verify_object_tag(self._context.signer, ticket.id, rows.extent_id, rows.tag)
-        row_count = sum(rows.stop - rows.start for rows in request.ranges)
+        row_count = count_rows(request.ranges)
         is_small = row_count * len(ticket.column_indices) <= _SMALL_CHUNK_VALUE_COUNT
 
         def build_chunk() -> tuple[tuple[int, ...], int, int]:

@@ -13,10 +13,10 @@ import numpy as np
 
 from shardwire.checksum import compute_checksum
 from shardwire.context import ControlContext
-from shardwire.encoding import get_logical_bytes, validate_blocks
-from shardwire.errors import CorruptDataError, ShardwireError
+from shardwire.encoding import get_logical_bytes
+from shardwire.errors import ShardwireError
 from shardwire.model import generate_id
-from shardwire.scan.fetch import compute_chunk_checksum
+from shardwire.scan.fetch import verify_chunk
 from shardwire.scan.messages import (
     FETCH_BATCH,
     MAX_BATCH_ROW_COUNT,
@@ -25,7 +25,7 @@ from shardwire.scan.messages import (
     Piece,
     RowRange,
 )
-from shardwire.scan.pieces import get_piece_row_count, select_pieces
+from shardwire.scan.pieces import count_rows, get_piece_row_count, select_pieces
 from shardwire.store import BlockStore
 from shardwire.transfer.ledger import LedgerEntry, encode_entry, load_ledger
 from shardwire.transfer.messages import Part, ReceiveRequest, RelayedChunk, Snapshot
@@ -61,7 +61,7 @@ async def fetch_relayed_chunks(
             ranges = tuple(piece.rows for piece in group)
             if node is not None:
                 batches[node].append((part, start, ranges))
-            start += _count_rows(ranges)
+            start += count_rows(ranges)
     chunks = defaultdict[Part, list[RelayedChunk]](list)
 
     async def fetch_batch(node: int) -> None:
@@ -86,16 +86,14 @@ def seal_relayed_chunks(store: BlockStore, request: ReceiveRequest) -> None:
 
 
 def _seal_chunk(store: BlockStore, request: ReceiveRequest, chunk: RelayedChunk) -> None:
-    sizes, row_count = list(map(len, chunk.content.blocks)), _count_rows(chunk.ranges)
+    sizes, row_count = list(map(len, chunk.content.blocks)), count_rows(chunk.ranges)
     with store.allocate(request.fence.intent_id, sizes) as allocation:
         blocks = allocation.blocks
         for block, content in zip(blocks, chunk.content.blocks, strict=True):
             block[:] = np.frombuffer(content, np.uint8)
         checksums = [compute_checksum(block) for block in blocks]
-        checksum = compute_chunk_checksum(ChunkRequest(request.ticket, chunk.ranges), checksums)
-        if checksum != chunk.content.checksum:
-            raise CorruptDataError(f"the relayed chunk at row {chunk.start} failed its checksum")
-        validate_blocks(blocks, row_count)
+        chunk_request = ChunkRequest(request.ticket, chunk.ranges)
+        verify_chunk(chunk_request, blocks, checksums, chunk.content.checksum, "the coordinator")
         entry = LedgerEntry(
             part_id=request.part.id,
             start=chunk.start,
@@ -106,7 +104,3 @@ def _seal_chunk(store: BlockStore, request: ReceiveRequest, chunk: RelayedChunk)
             wire_bytes=sum(sizes),
         )
         store.seal(allocation, entry.extent_id, checksums, encode_entry(entry))
-
-
-def _count_rows(ranges: Sequence[RowRange]) -> int:
-    return sum(rows.stop - rows.start for rows in ranges)
