@@ -13,7 +13,6 @@ from shardwire.arrays.manifests import load_manifest
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError
 from shardwire.model import Extent
-from shardwire.planning import intersect_range
 from shardwire.scan.fetch import get_count_timeout
 from shardwire.scan.messages import (
     COUNT_EXTENTS,
@@ -25,7 +24,7 @@ from shardwire.scan.messages import (
     RowRange,
     Size,
 )
-from shardwire.scan.pieces import merge_runs, slice_piece
+from shardwire.scan.pieces import merge_runs, slice_pieces
 from shardwire.scan.selection import Selection
 from shardwire.scan.tickets import compute_object_tag
 
@@ -76,17 +75,10 @@ class ShardCounter:
                     self._failure_count += 1
             raise error
         limit = request.max_piece_count
-        is_listed = limit is None or self._piece_count <= limit
-        pieces = self._list_pieces(request.start, request.stop) if is_listed else ()
+        pieces: tuple[Piece, ...] = ()
+        if limit is None or self._piece_count <= limit:
+            pieces = slice_pieces(self._offsets, self._build_piece, request.start, request.stop)
         return CountResponse(True, self._scanned_count, self._runs, pieces, idle_seconds)
-
-    def _list_pieces(self, start: int, stop: int | None) -> tuple[Piece, ...]:
-        offsets = self._offsets
-        stop = offsets[-1] if stop is None else min(stop, offsets[-1])
-        return tuple(
-            slice_piece(self._build_piece(index), first - offsets[index], last - offsets[index])
-            for index, first, last in intersect_range(offsets, max(start, 0), stop)
-        )
 
     def _build_piece(self, index: int) -> Piece:
         extent, size = self._extents[index], self._sizes[index]
@@ -132,17 +124,17 @@ class ShardCounter:
         # The threads share this iterator.
         indices = iter(self._list_uncounted())
         thread_count = min(core_count, length_hint(indices) // _MIN_THREAD_EXTENT_COUNT)
-        helpers = [pool.submit(self._count_time_slice, indices) for _ in range(thread_count - 1)]
+        futures = [pool.submit(self._count_time_slice, indices) for _ in range(thread_count - 1)]
         # A small count must not queue behind bulk work, so this thread takes the first batch.
         first_batch = islice(indices, _BATCH_EXTENT_COUNT)
         try:
             while self._count_time_slice(first_batch):
                 pass
         finally:
-            wait([helper for helper in helpers if not helper.cancel()])
-        for helper in helpers:
-            if not helper.cancelled():
-                helper.result()
+            wait([future for future in futures if not future.cancel()])
+        for future in futures:
+            if not future.cancelled():
+                future.result()
         while length_hint(indices):
             list(pool.map(self._count_time_slice, [indices] * core_count))
 

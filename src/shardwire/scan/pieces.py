@@ -1,6 +1,6 @@
 """Pure arithmetic on pieces and run sizes."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import accumulate
 
 from shardwire.planning import intersect_range
@@ -29,9 +29,16 @@ def slice_piece(piece: Piece, start: int, stop: int) -> Piece:
 def select_pieces(pieces: Sequence[Piece], start: int, stop: int | None) -> tuple[Piece, ...]:
     """Return rows [start, stop) of consecutive pieces. None means the end."""
     offsets = [0, *accumulate(map(get_piece_row_count, pieces))]
+    return slice_pieces(offsets, pieces.__getitem__, start, stop)
+
+
+def slice_pieces(
+    offsets: Sequence[int], get_piece: Callable[[int], Piece], start: int, stop: int | None
+) -> tuple[Piece, ...]:
+    """Like select_pieces, given the pieces' row offsets. It gets only the overlapping pieces."""
     stop = offsets[-1] if stop is None else min(stop, offsets[-1])
     return tuple(
-        slice_piece(pieces[index], first - offsets[index], last - offsets[index])
+        slice_piece(get_piece(index), first - offsets[index], last - offsets[index])
         for index, first, last in intersect_range(offsets, max(start, 0), stop)
     )
 
