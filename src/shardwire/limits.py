@@ -2,7 +2,7 @@
 
 import difflib
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from shardwire.errors import InvalidRequestError
 
@@ -46,6 +46,11 @@ def validate_name(kind: str, name: str) -> None:
 def check_limit(quantity: str, value: int, limit: int) -> None:
     if value > limit:
         raise InvalidRequestError(f"{quantity} is {value:,}, above the limit of {limit:,}")
+
+
+def check_slice_limits(columns: Sequence[str] | None, where: str | None) -> None:
+    check_limit("filter length", len(where or ""), MAX_FILTER_LENGTH)
+    check_limit("column count", len(columns or ()), MAX_COLUMN_COUNT)
 
 
 def suggest_name(name: str, candidates: Iterable[str]) -> str:

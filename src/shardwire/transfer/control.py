@@ -21,7 +21,10 @@ from shardwire.errors import (
     StaleEpochError,
     TransferConflictError,
 )
-from shardwire.limits import MAX_COLUMN_COUNT, MAX_FILTER_LENGTH, check_limit, validate_name
+from shardwire.limits import (
+    check_slice_limits,
+    validate_name,
+)
 from shardwire.model import generate_id
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.transfer import messages
@@ -154,8 +157,7 @@ class TransferService:
         if spec.source_cluster == context.config.cluster:
             await context.authorizer.require(caller, "read", spec.source_array)
         context.config.get_peer_addresses(spec.source_cluster)
-        check_limit("filter length", len(spec.where or ""), MAX_FILTER_LENGTH)
-        check_limit("column count", len(spec.columns or ()), MAX_COLUMN_COUNT)
+        check_slice_limits(spec.columns, spec.where)
 
     def _resolve_placement(self, spec: SliceSpec) -> int:
         """Validate the partition, and return the number of copies."""

@@ -15,7 +15,11 @@ from shardwire.checksum import compute_checksum
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError, TransferLimitError
 from shardwire.expressions import Filter, compile_filter, resolve_columns
-from shardwire.limits import MAX_COLUMN_COUNT, MAX_FILTER_LENGTH, check_limit, validate_name
+from shardwire.limits import (
+    check_limit,
+    check_slice_limits,
+    validate_name,
+)
 from shardwire.model import Shard, Version
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.scan.messages import REVOKE_TICKET, RevokeRequest, ScanTicket
@@ -53,8 +57,7 @@ def _get_pin_id(caller: Caller, pin_key: str) -> str:
 def _build_pin(request: PinRequest, caller: Caller) -> Pin:
     validate_name("array", request.array)
     validate_name("transfer", request.transfer_id)
-    check_limit("filter length", len(request.where or ""), MAX_FILTER_LENGTH)
-    check_limit("column count", len(request.columns or ()), MAX_COLUMN_COUNT)
+    check_slice_limits(request.columns, request.where)
     return Pin(
         id=_get_pin_id(caller, request.pin_key),
         array=request.array,
