@@ -10,14 +10,10 @@ from contextlib import suppress
 from pathlib import Path
 
 import shardwire
+from benchmarks.processes import read_cpu_seconds
 from shardwire.catalog import Catalog
 from shardwire.catalog.factory import create_backend
 from shardwire.cluster.directory import Directory
-
-
-def read_cpu_seconds(pids):
-    paths = (path for pid in pids for path in Path(f"/proc/{pid}/task").glob("*/schedstat"))
-    return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
 
 
 def read_memory_mib(pid):

@@ -23,12 +23,7 @@ from benchmarks.report import format_case, format_conditions, format_setup, form
 from benchmarks.runner import Settings, run_cases
 from benchmarks.slices import SLICES
 from benchmarks.tables import TABLES
-
-
-def parse_positive_integer(text: str) -> int:
-    if not text.isdigit() or int(text) == 0:
-        raise argparse.ArgumentTypeError(f"expected a positive integer, got {text!r}")
-    return int(text)
+from shardwire.cli.command import parse_positive_integer
 
 
 def parse_node_counts(text: str) -> tuple[int, ...]:
