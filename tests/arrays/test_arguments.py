@@ -42,6 +42,11 @@ def test_connect_names_the_invalid_argument(platform, parameter):
         shardwire.connect(**{"profile": platform.get_profile_path("lab"), parameter: [5]})
 
 
+def test_write_of_a_single_column_names_the_remedy(lab):
+    with pytest.raises(shardwire.InvalidRequestError, match=r"single column.*'column_name': data"):
+        lab.write("name", TABLE["id"])
+
+
 def test_numpy_values_and_iterators_are_accepted(lab, array_name):
     lab.write_shards(array_name, [TABLE] * 3, replicas=np.int8(1))
     for columns in (np.array(["id"]), iter(["id"]), {"id": 0}.keys()):

@@ -4,6 +4,7 @@ import signal
 import subprocess
 import sys
 import time
+from importlib.metadata import version
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -57,6 +58,30 @@ def test_load_describe_query_export_and_drop(run_command, array_name, tmp_path):
     assert pq.read_table(paths[0]) == ALARMS
     run_command("mother", "drop", array_name)
     assert array_name not in run_command("mother", "ls", "--json")
+
+
+def test_describe_shows_the_stored_size_and_replicas(run_command, mother, events):
+    result = run_command("mother", "describe", events, "--json")
+    assert (result["stored_bytes"], result["replicas"]) == (mother.describe(events).stored_bytes, 2)
+    assert "stored per copy" in run_command("mother", "describe", events)
+
+
+def test_load_warns_about_csv_options_for_parquet(run_command, array_name, tmp_path, caplog):
+    path = tmp_path / "events.parquet"
+    pq.write_table(EVENTS[:10], path)
+    arguments = ("load", array_name, path, "--mode", "replace")
+    run_command("mother", *arguments)
+    assert "CSV options" not in caplog.text
+    run_command("mother", *arguments, "--type", "value=string")
+    assert "CSV options do not apply" in caplog.text
+
+
+def test_cancelling_an_unknown_pin_fails(run_command):
+    assert "PIN column" in run_command("mother", "outbound", "cancel", "absent", expected_code=2)
+
+
+def test_version_option_prints_the_installed_release():
+    assert run_process("--version").stdout == f"shardwire {version('shardwire')}\n"
 
 
 def test_load_that_fails_midway_creates_no_array(run_command, mother, array_name, tmp_path):

@@ -130,6 +130,8 @@ def test_statistics_decide_blocks_without_decoding(monkeypatch, where, expected_
     ("where", "message"),
     [
         ("valeu > 1", "unknown column 'valeu'; did you mean 'value'"),
+        ('site = "JFK"', "unknown column 'JFK'; a string literal needs single quotes"),
+        ("(value > 1) & is_alarm", "operator & .use AND"),
         ("site > 5", "cannot compare string with int64, in `site > 5`"),
         ("value IN (1, 'a')", "cannot compare double with string"),
         ("value + 1", "expected a boolean, got double"),

@@ -83,6 +83,11 @@ def test_failed_export_keeps_the_previous_file(tmp_path):
     assert list(tmp_path.iterdir()) == [path]
 
 
+def test_export_names_a_missing_directory(tmp_path):
+    with pytest.raises(InvalidRequestError, match="absent is not a directory"):
+        write_table(pa.table({"number": [1]}), tmp_path / "absent" / "numbers.csv")
+
+
 def test_inference_does_not_alter_identifiers(read_csv):
     assert read_csv("zip,serial,country,time,count\n01234,12345678901234567890,NA,12:30,0\n") == {
         "zip": ["01234"],
@@ -120,6 +125,7 @@ def test_options_read_a_regional_spreadsheet_export(read_csv):
         ("a,b\nKöln,2\n".encode("cp1252"), {}, "--encoding"),
         ("price\n1\n", {"column_types": {"prize": "int8"}}, "did you mean 'price'"),
         ("price\n1\n", {"column_types": {"price": "money"}}, "unknown type 'money'"),
+        (b"PK\x03\x04\x14\x00", {}, "archive.*extract"),
         ("", {}, "Empty CSV"),
     ],
 )
@@ -248,6 +254,7 @@ def test_pandas_index_and_trailing_delimiter_get_a_column_name(read_csv):
     [
         ("price\n1.5\nn/a\n2\n", {}, "because of 'n/a'; see --null"),
         ("day\n01/02/2024\n", {}, "because of '01/02/2024'; see --timestamp-format"),
+        ("day\nJan 1 2000\n2-Feb-2000\n", {}, "because of 'Jan 1 2000'; see --timestamp-format"),
         ("id, city\n1, Oslo\n", {}, "spaces around its name"),
         ("price\n1.5\nn/a\n2\n", {"column_types": {"price": "string"}}, None),
         ("zip,city\n01234,Oslo\n12345,Bonn\n", {}, None),

@@ -12,7 +12,7 @@ from shardwire.cli.output import (
     print_result,
 )
 
-_SHARD_FIELDS = ("node", "start", "stop", "logical_bytes")
+_SHARD_FIELDS = ("node", "start", "stop", "logical_bytes", "stored_bytes")
 
 
 def register_commands(commands: Commands) -> None:
@@ -35,12 +35,13 @@ def describe_array(arguments: argparse.Namespace) -> None:
     with open_client(arguments) as client:
         description = client.describe(arguments.name)
     shards = description.shards
-    logical_bytes = sum(shard.logical_bytes for shard in shards)
     result = {
         "name": arguments.name,
         "version": description.version,
         "row_count": description.row_count,
-        "logical_bytes": logical_bytes,
+        "logical_bytes": description.logical_bytes,
+        "stored_bytes": description.stored_bytes,
+        "replicas": description.replicas,
         "schema": [
             {"name": field.name, "type": str(field.type), "nullable": field.nullable}
             for field in description.schema
@@ -48,8 +49,10 @@ def describe_array(arguments: argparse.Namespace) -> None:
         "shards": [{name: getattr(shard, name) for name in _SHARD_FIELDS} for shard in shards],
     }
     sections = [
-        f"{arguments.name}: {description.row_count:,} rows, {format_bytes(logical_bytes)}, "
-        f"version {description.version}",
+        f"{arguments.name}: {description.row_count:,} rows, "
+        f"{format_bytes(description.logical_bytes)} "
+        f"({format_bytes(description.stored_bytes)} stored per copy), "
+        f"replicas {description.replicas}, version {description.version}",
         format_schema(description.schema),
         format_table(
             ["NODE", "START", "STOP", "SIZE"],

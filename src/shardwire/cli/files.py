@@ -65,9 +65,9 @@ def load_files(arguments: argparse.Namespace) -> None:
         skip_rows=arguments.skip_rows,
         column_names=arguments.column_names,
         column_types=dict(arguments.type),
-        null_values=arguments.null,
+        null_values=tuple(arguments.null),
         decimal_point=arguments.decimal_point,
-        timestamp_formats=arguments.timestamp_format,
+        timestamp_formats=tuple(arguments.timestamp_format),
     )
     source = open_files(arguments.paths, arguments.format, options)
     row_count, estimated_bytes = measure_files(arguments.paths, arguments.format)

@@ -4,6 +4,7 @@ import argparse
 
 from shardwire.cli.command import Commands, add_command, add_command_group, open_client
 from shardwire.cli.output import format_table, print_result
+from shardwire.errors import InvalidRequestError
 
 
 def register_commands(commands: Commands) -> None:
@@ -29,6 +30,12 @@ def list_pins(arguments: argparse.Namespace) -> None:
 
 def release_pin(arguments: argparse.Namespace) -> None:
     with open_client(arguments) as client:
+        # The request is idempotent, so it would report success for a mistyped ID.
+        if all(pin.pin_id != arguments.pin_id for pin in client.list_outbound()):
+            raise InvalidRequestError(
+                f"pin {arguments.pin_id!r} does not exist on {client.cluster!r}: "
+                "pass a value from the PIN column of `shardwire outbound list`"
+            )
         client.cancel_outbound(arguments.pin_id)
     print_result(arguments, {"released": arguments.pin_id}, f"Released {arguments.pin_id}")
 

@@ -89,6 +89,10 @@ def _convert_data(data: Any) -> Source:
             reader = data if is_reader else pa.RecordBatchReader.from_stream(data)
             return Source(reader.schema, iter(reader))
     except _CONVERSION_ERRORS as error:
+        if "non-struct type" in str(error):
+            raise InvalidRequestError(
+                f"data is a single column ({type(data).__name__}): pass {{'column_name': data}}"
+            ) from error
         raise InvalidRequestError(f"data cannot be converted to an Arrow table: {error}") from error
     return _convert_iterable(data)
 

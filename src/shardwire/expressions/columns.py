@@ -23,10 +23,11 @@ class ColumnResolver:
                 self._indices_by_folded_name.setdefault(candidate.casefold(), []).append(index)
         return self._indices_by_folded_name.get(name.casefold(), [])
 
-    def get_index(self, name: str) -> int:
+    def get_index(self, name: str, hint: str = "") -> int:
+        """`hint` ends the error message if no column has a similar name."""
         matches = self.list_matches(name)
         if not matches:
-            suggestion = suggest_name(name, self._schema.names)
+            suggestion = suggest_name(name, self._schema.names) or hint
             raise InvalidRequestError(f"unknown column {name[:256]!r}{suggestion}")
         if len(matches) > 1:
             candidates = [self._schema.field(index).name for index in matches]

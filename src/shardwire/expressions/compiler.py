@@ -146,7 +146,8 @@ class Compiler:
         raise build_unsupported_error(node)
 
     def _build_column(self, node: exp.Column) -> Expression:
-        index = self._resolver.get_index(".".join(part.name for part in node.parts))
+        name = ".".join(part.name for part in node.parts)
+        index = self._resolver.get_index(name, hint="; a string literal needs single quotes")
         self.column_indices.add(index)
         return build_column(index, get_compute_type(self.schema.field(index).type))
 

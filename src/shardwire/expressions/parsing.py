@@ -16,6 +16,12 @@ _MAX_EXCERPT_LENGTH = 80
 _MAX_BACKTRACKED_NODE_COUNT = 4096
 _PARSER_FRAMES_PER_LEVEL = 40
 _LEVEL_FREE_NODES = (exp.Paren, exp.Column, exp.Identifier, exp.Literal, exp.Boolean)
+_FEATURE_NAMES: dict[type[exp.Expr], str] = {
+    exp.BitwiseAnd: "operator & (use AND for conditions)",
+    exp.BitwiseOr: "operator | (use OR for conditions)",
+    exp.BitwiseNot: "operator ~ (use NOT for conditions)",
+    exp.Var: "keyword",
+}
 
 # The parser is recursive, and the default limit ends it well before MAX_FILTER_DEPTH.
 sys.setrecursionlimit(
@@ -67,7 +73,7 @@ def build_unsupported_error(node: exp.Expr) -> InvalidRequestError:
         name = format_sql(node).partition("(")[0]
         feature = f"function {(name if name.isidentifier() else node.sql_name()).lower()}"
     else:
-        feature = node.key.upper()
+        feature = _FEATURE_NAMES.get(type(node), node.key.upper())
     return InvalidRequestError(f"{feature} is not supported: {quote_sql(node)}")
 
 
@@ -75,7 +81,8 @@ def check_arguments(node: exp.Expr, *supported: str) -> None:
     """Refuse a node with a modifier outside `supported`, which would otherwise be ignored."""
     for name, value in node.args.items():
         if value and name not in supported:
-            raise InvalidRequestError(f"{name.upper()} is not supported in {quote_sql(node)}")
+            modifier = name.rstrip("_").upper()
+            raise InvalidRequestError(f"{modifier} is not supported in {quote_sql(node)}")
 
 
 def _check_nesting(tokens: list[Token], kind: str) -> None:

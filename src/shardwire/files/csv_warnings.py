@@ -9,7 +9,11 @@ import pyarrow.compute as pc
 logger = logging.getLogger(__name__)
 
 _NUMBER_PATTERN = r"^\s*[+-]?[0-9]*\.?[0-9]+([eE][+-]?[0-9]+)?\s*$"
-_DATE_PATTERN = r"^\s*([0-9]{1,2}[-/.][0-9]{1,2}[-/.][0-9]{4}|[0-9]{4}(/[0-9]{1,2}){2})\b"
+_DATE_PATTERN = (
+    r"(?i)^\s*([0-9]{1,2}[-/.][0-9]{1,2}[-/.][0-9]{4}|[0-9]{4}(/[0-9]{1,2}){2}"
+    r"|([0-9]{1,2}[- ])?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[- ]"
+    r"([0-9]{1,2},? )?[0-9]{4})\b"
+)
 
 
 def warn_about_column(path: Path, field: pa.Field, sample: pa.Array) -> None:

@@ -1,5 +1,6 @@
 """Files as one Arrow stream, read in bounded memory."""
 
+import logging
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
@@ -14,11 +15,15 @@ from shardwire.errors import InvalidRequestError
 from shardwire.files.formats import DELIMITERS, CsvOptions, FileFormat, infer_format
 from shardwire.files.parquet_reader import estimate_logical_bytes, open_parquet
 
+logger = logging.getLogger(__name__)
+
 # Consecutive rows of one file. An open part decodes a bounded number of batches in advance.
 _Part = Iterable[pa.RecordBatch]
 
 _MAX_OPEN_PART_COUNT = 3
 _ARROW_FILE_MAGIC = b"ARROW1"
+_ARCHIVE_MAGICS = (b"PK\x03\x04", b"\xfd7zXZ\x00")
+_MAX_MAGIC_BYTES = 6
 
 
 def open_files(
@@ -28,6 +33,10 @@ def open_files(
     for path in paths:
         if not path.is_file():
             raise InvalidRequestError(f"{path} does not exist or is not a regular file")
+        if _read_magic(path).startswith(_ARCHIVE_MAGICS):
+            raise InvalidRequestError(
+                f"{path} is a ZIP or XZ archive or an Excel workbook: extract or convert it first"
+            )
     with _convert_errors(paths[0]):
         first_file = _open_file(paths[0], file_format, csv_options)
     schema = first_file[0]
@@ -76,6 +85,8 @@ def _open_file(
     path: Path, file_format: FileFormat | None, csv_options: CsvOptions
 ) -> tuple[pa.Schema, Iterable[_Part]]:
     file_format = file_format or infer_format(path)
+    if file_format not in DELIMITERS and csv_options != CsvOptions():
+        logger.warning("warning: CSV options do not apply to the %s file %s", file_format, path)
     if file_format == FileFormat.PARQUET:
         return open_parquet(path)
     if file_format in DELIMITERS:
@@ -88,11 +99,14 @@ def _open_file(
     return reader.schema, [reader]
 
 
+def _read_magic(path: Path) -> bytes:
+    with _convert_errors(path), open(path, "rb") as file:
+        return file.read(_MAX_MAGIC_BYTES)
+
+
 def _open_arrow(path: Path) -> pa.RecordBatchReader:
     # The suffix .arrow is in use for both the file and the stream format.
-    with open(path, "rb") as file:
-        is_stream = file.read(len(_ARROW_FILE_MAGIC)) != _ARROW_FILE_MAGIC
-    if is_stream:
+    if not _read_magic(path).startswith(_ARROW_FILE_MAGIC):
         return pa.ipc.open_stream(pa.input_stream(path))
     reader = pa.ipc.open_file(pa.OSFile(str(path)))
     batches = map(reader.get_batch, range(reader.num_record_batches))

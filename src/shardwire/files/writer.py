@@ -164,6 +164,8 @@ def _open_output(path: Path | None, codec: str | None) -> Iterator[pa.NativeFile
             yield pa.PythonFile(file, mode="w")
         return
     target_path = path.resolve()
+    if not target_path.parent.is_dir():
+        raise InvalidRequestError(f"cannot write {path}: {target_path.parent} is not a directory")
     temporary_path = target_path.with_name(f".{target_path.name}.{os.getpid()}.partial")
     try:
         with pa.output_stream(temporary_path, codec) as sink:

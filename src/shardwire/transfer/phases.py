@@ -39,7 +39,7 @@ _SMALL_TRANSFER_BYTES = 256 << 10
 
 
 def build_exists_error(spec: SliceSpec) -> ArrayExistsError:
-    return ArrayExistsError(f"array {spec.name!r} already exists; pass replace=True to replace it")
+    return ArrayExistsError(f"array {spec.name!r} already exists; pass replace=True or --replace")
 
 
 async def accept_transfer(attempt: Attempt) -> None:
