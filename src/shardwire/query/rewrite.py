@@ -4,6 +4,9 @@ from collections.abc import Mapping, Sequence
 from functools import lru_cache
 
 import numpy as np
+
+# pyarrow imports it on first use, which would add 65 ms to each worker's first update.
+import numpy.ma
 import pyarrow as pa
 
 from shardwire.encoding import Block, Indices, encode_column, gather_blocks
