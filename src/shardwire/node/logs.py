@@ -2,6 +2,7 @@
 
 import json
 import logging
+import traceback
 from datetime import UTC, datetime
 
 from shardwire.config import NodeConfig
@@ -31,10 +32,13 @@ class JsonFormatter(logging.Formatter):
 
 
 def _is_reportable(record: logging.LogRecord) -> bool:
-    """Exclude uvloop's traceback for a TLS write after a TCP reset. The call fails by itself."""
-    error = record.exc_info[1] if record.exc_info else None
+    """Exclude uvloop's tracebacks for a TCP reset during TLS. The call fails by itself."""
+    error, message = record.exc_info[1] if record.exc_info else None, record.getMessage()
+    if isinstance(error, ConnectionResetError) and message.startswith("Future exception was never"):
+        frames = traceback.extract_tb(error.__traceback__)
+        return not any(frame.name.endswith("_on_handshake_complete") for frame in frames)
     is_reset = isinstance(error, RuntimeError) and "the handler is closed" in str(error)
-    return not (is_reset and record.getMessage().startswith("Fatal error on SSL"))
+    return not (is_reset and message.startswith("Fatal error on SSL"))
 
 
 def configure_logging(config: NodeConfig, process: str) -> None:
