@@ -48,7 +48,9 @@ The benchmark now weights the sessions and polls four times less often. With tha
 | Updates of the busy array queued | After a conflict, an update scanned again under the commit lock | It is rebased if bounds exclude the new shards (`query/rebase.py`) | Not separable from noise |
 | None; found by reading | A chunk's slot ended when the socket buffer took it | The slot ends when the last byte is sent | Clusters of 24 and 8 nodes finish 3% and 5% apart; not measured before |
 
-## What remains
+## What remained at release 0.1.0
+
+[Command costs](command-costs.md) and [link queues](link-queues.md) continue from here.
 
 The latency targets are missed. Commands and polls alone use about 12 cores, and the pulls bring
 the machine to 86%. At a quarter of the size, where CPUs are not saturated, a busy sender's egress
