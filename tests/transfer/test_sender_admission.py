@@ -7,14 +7,9 @@ from types import SimpleNamespace
 import pytest
 
 from shardwire.rpc.sockets import get_delivery_rate, has_queued_packets
-from shardwire.scan import admission
-from shardwire.scan.admission import (
-    BandwidthLimiter,
-    FairGate,
-    SenderBusyError,
-    Slot,
-    ThrottledError,
-)
+from shardwire.scan import admission, bandwidth
+from shardwire.scan.admission import FairGate, SenderBusyError, Slot
+from shardwire.scan.bandwidth import BandwidthLimiter, ThrottledError
 from tests.polling import wait_until
 
 
@@ -80,7 +75,7 @@ def test_the_destination_with_the_fewest_bytes_goes_first(link, monkeypatch):
 
 
 def test_a_long_wait_for_the_bandwidth_cap_is_deferred_without_a_charge(monkeypatch):
-    monkeypatch.setattr(admission, "time", SimpleNamespace(monotonic=lambda: 0, sleep=bool))
+    monkeypatch.setattr(bandwidth, "time", SimpleNamespace(monotonic=lambda: 0, sleep=bool))
     limiter = BandwidthLimiter()
     assert limiter.wait_for_budget("a", 1000, 1000, can_defer=True) == 0
     with pytest.raises(ThrottledError):

@@ -13,7 +13,7 @@ from shardwire.errors import OverloadedError
 from shardwire.rpc.sockets import get_delivery_rate, has_queued_packets
 from shardwire.scan.tuning import MIN_STREAM_BYTES_PER_SECOND
 
-_MAX_WAIT_SECONDS = 2.0
+MAX_WAIT_SECONDS = 2.0
 _OVERCOMMIT_FACTOR = 4
 # Each stream keeps its TCP window in the queue of a congested link. Two fill the link while the
 # third chunk is built.
@@ -30,10 +30,6 @@ _MAX_CREDIT_BYTES = 4 << 20
 
 class SenderBusyError(OverloadedError):
     """The sender is healthy, but its link serves other requests. The receiver asks again."""
-
-
-class ThrottledError(SenderBusyError):
-    """The request has waited DEFERRAL_SECONDS for the destination's bandwidth cap."""
 
 
 @dataclass(eq=False, slots=True)
@@ -117,7 +113,7 @@ class FairGate:
             if slot.max_load is not None:
                 slot.is_deferred = True
                 self._remove_waiter(slot)
-            elif wait_seconds < _MAX_WAIT_SECONDS:
+            elif wait_seconds < MAX_WAIT_SECONDS:
                 slot.is_interactive = True
             else:
                 self._remove_waiter(slot)
@@ -194,32 +190,3 @@ class FairGate:
 
     def _is_congested(self, now: float) -> bool:
         return now - self._congestion_time < _CONGESTION_MEMORY_SECONDS
-
-
-class BandwidthLimiter:
-    """Paces each destination's chunks to the rate that the operator set."""
-
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._next_send_times: dict[str, float] = {}
-
-    def wait_for_budget(
-        self, destination: str, byte_count: int, bytes_per_second: float | None, can_defer: bool
-    ) -> float:
-        """Return the seconds waited. A byte_count of 0 only checks that the wait would be short."""
-        if bytes_per_second is None:
-            return 0.0
-        with self._lock:
-            now = time.monotonic()
-            delay = max(0.0, self._next_send_times.get(destination, now) - now)
-            is_within_limit = delay <= (DEFERRAL_SECONDS if can_defer else _MAX_WAIT_SECONDS)
-            if is_within_limit:
-                self._next_send_times[destination] = now + delay + byte_count / bytes_per_second
-        if is_within_limit:
-            time.sleep(delay if byte_count else 0)
-            return delay
-        message = f"{destination!r} is at its cap of {bytes_per_second=}; retry"
-        if not can_defer:
-            raise OverloadedError(message)
-        time.sleep(DEFERRAL_SECONDS)
-        raise ThrottledError(message)

@@ -14,13 +14,8 @@ from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.rpc.sockets import get_round_trip_seconds
 from shardwire.scan import messages
-from shardwire.scan.admission import (
-    DEFERRAL_SECONDS,
-    BandwidthLimiter,
-    SenderBusyError,
-    Slot,
-    ThrottledError,
-)
+from shardwire.scan.admission import DEFERRAL_SECONDS, SenderBusyError, Slot
+from shardwire.scan.bandwidth import BandwidthLimiter, ThrottledError
 from shardwire.scan.batches import send_batch
 from shardwire.scan.count import ShardCounter
 from shardwire.scan.fetch import compute_chunk_checksum
