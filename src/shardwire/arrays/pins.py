@@ -5,7 +5,6 @@ create the pin again.
 """
 
 import asyncio
-from collections.abc import Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -46,9 +45,6 @@ async def acquire_pin(
     version_id: str | None = None,
     ttl: float | None,
     holder: str,
-    transfer_id: str | None = None,
-    columns: Sequence[str] | None = None,
-    where: str | None = None,
 ) -> Version:
     """Pin `version_id` (default: the current version), or renew the pin if it exists.
 
@@ -57,8 +53,7 @@ async def acquire_pin(
     Raises:
         ArrayNotFoundError: The array or version is gone, or the pin was released or expired.
     """
-    column_names = None if columns is None else tuple(columns)
-    pin = Pin(pin_id, array, version_id or "", ttl, holder, transfer_id, column_names, where)
+    pin = Pin(pin_id, array, version_id or "", ttl, holder)
     state = None if version_id else await load_array(catalog, array)
     version, _ = await save_pin(catalog, pin, state)
     return version
