@@ -119,7 +119,7 @@ class LinkTuner:
         # The stored size of the next chunk.
         self.chunk_bytes = self._regular_chunk_bytes = _PROBE_CHUNK_BYTES
         self._lock = threading.Lock()
-        self._affordable_effort = MAX_EFFORT
+        self._effort_limit = MAX_EFFORT
         self._request_count = 0
         self._link_rate = _INITIAL_LINK_RATE
         self._round_trip_seconds = 0.0
@@ -129,14 +129,14 @@ class LinkTuner:
 
     @property
     def effort(self) -> int:
-        is_useless = self._affordable_effort <= self._useless_effort
-        is_skipped = is_useless and self._request_count % _COMPRESSION_RETRY_INTERVAL
-        return 0 if is_skipped else self._affordable_effort
+        is_ineffective = self._effort_limit <= self._ineffective_effort
+        is_skipped = is_ineffective and self._request_count % _COMPRESSION_RETRY_INTERVAL
+        return 0 if is_skipped else self._effort_limit
 
     @property
     def keeps_extents(self) -> bool:
         """Whether large pieces should stay whole, so that senders can send them as stored."""
-        return not (self._is_probing or self._affordable_effort or self._is_distant())
+        return not (self._is_probing or self._effort_limit or self._is_distant())
 
     def start_probe(self) -> None:
         """Treat the estimates as guesses, because the link, the load or the data may differ now."""
@@ -180,7 +180,7 @@ class LinkTuner:
 
     def _reset_samples(self) -> None:
         # The highest effort that recently saved nothing.
-        self._useless_effort: int = 0
+        self._ineffective_effort: int = 0
         self._sample_count: int = 0
         self._sampled_bytes: int = 0
         self._wire_rate, self._stored_rate = _MovingRatio(), _MovingRatio()
@@ -248,8 +248,8 @@ class LinkTuner:
         effort = 0 if self._link_rate > factor * _MAX_COMPRESSED_LINK_RATE else MAX_EFFORT
         while effort and _SECONDS_PER_BYTE[effort] / _WIRE_SHARES[effort] > max_cost:
             effort -= 1
-        self._affordable_effort = effort
+        self._effort_limit = effort
         if sample.wire_bytes > _INCOMPRESSIBLE_WIRE_SHARE * sample.stored_bytes:
-            self._useless_effort = max(self._useless_effort, sample.effort)
+            self._ineffective_effort = max(self._ineffective_effort, sample.effort)
         else:
-            self._useless_effort = 0
+            self._ineffective_effort = 0
