@@ -44,7 +44,7 @@ report and uses `replicas=1`, so that recovery after commit cannot hide the defe
 
 ## Probes on a saturated link
 
-A reviewer showed that a stale coordinator, or one without a catalog, still claimed its transfers.
+A stale coordinator, or one without a catalog, still claimed its transfers.
 The probe therefore reads the catalog. With its 0.8 s timeout and a 0.4 s timeout for forwarded
 status calls, a 64 → 24 transfer at 10 Mbit/s then reported no progress until it committed. The
 timeouts are now 3 s and 1.5 s, and a node that is marked dead is not probed. We did not isolate
