@@ -131,8 +131,13 @@ class _LocalScan:
                 index = self.pending.popleft()
             except IndexError:
                 return
+            extent_start_time = time.thread_time()
             try:
-                match_count += self._scan_extent(index)
+                if self._scan_extent(index):
+                    match_count += 1
+                    if is_interactive and match_count < _MIN_PROJECTED_MATCH_COUNT:
+                        # Else a small task would wait in the bulk pool only to skip extents.
+                        start_time += time.thread_time() - extent_start_time
             except _MissingCopyError:
                 extent = self._extents[index]
                 self._missing.append(
