@@ -73,6 +73,12 @@ def test_only_an_idle_job_restarts_for_new_holders(receiver, jobs):
     assert jobs[0].finished.is_set()
 
 
+def test_running_job_takes_a_new_ticket_without_a_restart(receiver, jobs):
+    receiver.receive_part(REQUEST, None)
+    receiver.receive_part(replace(REQUEST, ticket=b"new rate limit"), None)
+    assert [job.request.ticket for job in jobs] == [b"new rate limit"]
+
+
 def test_new_plan_stops_the_jobs_of_an_unrecorded_one(receiver, jobs):
     receiver.receive_part(REQUEST, None)
     request = messages.ReserveRequest(replace(FENCE, epoch=2), 100)

@@ -7,6 +7,7 @@ from collections.abc import Callable, MutableMapping
 from typing import NamedTuple
 
 from cachetools import LRUCache
+from msgspec.structs import replace
 
 from shardwire.context import WorkerContext
 from shardwire.errors import StaleEpochError
@@ -102,6 +103,9 @@ class Receiver:
             else:
                 job.stop()
             job = PartJob(self._context, self._pool, request, job)
+        elif request.ticket != job.request.ticket:
+            # The ticket carries the source's rate limit. Its ID, and so every tag, is unchanged.
+            job.request = replace(job.request, ticket=request.ticket)
         self._assignments[request.part.id] = _Assignment(job, request, time.monotonic())
         if not self._is_expiry_running:
             self._is_expiry_running = True
