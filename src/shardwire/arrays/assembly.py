@@ -19,7 +19,7 @@ from shardwire.errors import (
     InvalidRequestError,
     PermissionDeniedError,
 )
-from shardwire.maintenance.repair import relocate_shards
+from shardwire.maintenance.repair import repair_all_shards
 from shardwire.model import Shard, Version
 
 # The first check bypasses a paused holder quickly. Later ones wait for a holder that is busy.
@@ -72,16 +72,7 @@ async def _replace_lost_copies(
     )
     members = context.membership.list_members()
     usable_nodes = frozenset(member.node for member in members) - failed_nodes
-    results = await relocate_shards(
-        context, version, ticket.intent_id, usable_nodes, is_background=False
-    )
-    return tuple(_unwrap_shard(results.get(shard, shard)) for shard in shards)
-
-
-def _unwrap_shard(result: Shard | BaseException) -> Shard:
-    if isinstance(result, BaseException):
-        raise result
-    return result
+    return await repair_all_shards(context, version, ticket.intent_id, usable_nodes)
 
 
 def _verify_proof(context: ControlContext, ticket: WriteTicket, staged: StagedShard) -> ShardProof:

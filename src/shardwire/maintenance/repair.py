@@ -29,6 +29,13 @@ async def replicate_shards(
     members = context.membership.list_members()
     # A holder that is reported dead keeps its copy if it answers.
     usable_nodes = frozenset(member.node for member in members if not member.is_draining)
+    return await repair_all_shards(context, version, intent_id, usable_nodes)
+
+
+async def repair_all_shards(
+    context: ControlContext, version: Version, intent_id: str, usable_nodes: frozenset[int]
+) -> tuple[Shard, ...]:
+    """Return the version's shards with all copies on `usable_nodes`, or raise the first error."""
     results = await relocate_shards(context, version, intent_id, usable_nodes, is_background=False)
     shards = []
     for shard in version.shards:
