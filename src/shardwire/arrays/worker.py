@@ -4,16 +4,15 @@ import hashlib
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
-from itertools import accumulate, pairwise
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
 from shardwire.arrays import layout, messages
 from shardwire.arrays.bounds import measure_bounds, merge_bounds
 from shardwire.arrays.manifests import is_responsive, load_manifest, save_manifest
 from shardwire.arrays.messages import ExtentProof, StagedExtent, StagedShard, WriteTicket
+from shardwire.arrays.received_blocks import split_payload, validate_inline_rows, verify_checksums
 from shardwire.arrays.upload import Uploader
 from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
@@ -21,7 +20,6 @@ from shardwire.encoding import (
     Block,
     gather_blocks,
     get_logical_bytes,
-    get_statistics,
     validate_block,
 )
 from shardwire.errors import (
@@ -30,7 +28,6 @@ from shardwire.errors import (
     InsufficientMemoryError,
     InvalidRequestError,
     PermissionDeniedError,
-    VersionMismatchError,
 )
 from shardwire.maintenance.messages import READ_OBJECT, ReadObjectRequest
 from shardwire.model import Extent, Shard
@@ -57,7 +54,7 @@ class ExtentWriter:
                 f"an extent needs {len(schema)} blocks and 1 to {layout.MAX_EXTENT_ROWS} rows, "
                 f"got {len(sizes)} blocks and row_count={request.row_count}"
             )
-        return self._store_extent(ticket, request, _split_payload(call.payload, sizes))
+        return self._store_extent(ticket, request, split_payload(call.payload, sizes))
 
     def _store_extent(
         self, ticket: WriteTicket, request: messages.PutExtentRequest, received: Sequence[Block]
@@ -70,7 +67,7 @@ class ExtentWriter:
         with context.store.allocate(ticket.intent_id, sizes) as allocation:
             for block, source in zip(allocation.blocks, received, strict=True):
                 block[:] = source
-            _verify_checksums(allocation.blocks, request.checksums)
+            verify_checksums(allocation.blocks, request.checksums)
             for block, data_type in zip(allocation.blocks, schema.types, strict=True):
                 validate_block(block, request.row_count, data_type)
             logical_bytes = sum(map(get_logical_bytes, allocation.blocks))
@@ -148,7 +145,7 @@ class ExtentWriter:
 
         if request.rows:
             context.report_command()
-            pieces = [_validate_inline_rows(rows, ticket) for rows in request.rows]
+            pieces = [validate_inline_rows(rows, ticket) for rows in request.rows]
             staged = upload_pieces(pieces, len(extents), _INLINE_TIMEOUT_SECONDS)
             extents.append(staged.extent)
             bounds.append(context.signer.verify(staged.proofs[0], ExtentProof).bounds)
@@ -202,39 +199,9 @@ class ExtentWriter:
             ReadObjectRequest(extent.id, effort=0),
             timeout=_COMPACTION_TIMEOUT_SECONDS,
         )
-        blocks = _split_payload(payload, header.block_sizes)
-        _verify_checksums(blocks, header.checksums)
+        blocks = split_payload(payload, header.block_sizes)
+        verify_checksums(blocks, header.checksums)
         return blocks
-
-
-def _validate_inline_rows(rows: messages.InlineRows, ticket: WriteTicket) -> list[Block]:
-    """Return the blocks. They arrived inside TLS, so any defect is the request's."""
-    schema = deserialize_schema(ticket.schema)
-    blocks = [np.frombuffer(block, np.uint8) for block in rows.blocks]
-    if len(blocks) != len(schema):
-        raise InvalidRequestError(f"the rows have {len(blocks)} blocks, expected {len(schema)}")
-    for block, field in zip(blocks, schema, strict=True):
-        try:
-            validate_block(block, rows.row_count, field.type)
-        except (CorruptDataError, VersionMismatchError) as error:
-            raise InvalidRequestError(f"column {field.name!r} is invalid: {error}") from None
-        if not field.nullable and get_statistics(block).null_count:
-            raise InvalidRequestError(f"column {field.name!r} is not nullable but contains nulls")
-    if (logical_bytes := sum(map(get_logical_bytes, blocks))) != rows.logical_bytes:
-        raise InvalidRequestError(f"the blocks have {logical_bytes=}, not {rows.logical_bytes}")
-    return blocks
-
-
-def _split_payload(payload: memoryview, block_sizes: Sequence[int]) -> list[Block]:
-    if min(block_sizes) < 0 or sum(block_sizes) != len(payload):
-        raise InvalidRequestError(f"block_sizes do not tile the payload of {len(payload)} bytes")
-    data = np.frombuffer(payload, np.uint8)
-    return [data[start:stop] for start, stop in pairwise([0, *accumulate(block_sizes)])]
-
-
-def _verify_checksums(blocks: Sequence[Block], expected_checksums: Sequence[int | None]) -> None:
-    if [compute_checksum(block) for block in blocks] != expected_checksums:
-        raise CorruptDataError("an extent failed its checksum in transit")
 
 
 def _combine_proofs(

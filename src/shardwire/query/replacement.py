@@ -4,13 +4,14 @@ import math
 from collections.abc import Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
-from itertools import accumulate, count, pairwise
+from itertools import count
 
 import numpy as np
 
 from shardwire.arrays.layout import MAX_EXTENT_BYTES
 from shardwire.arrays.messages import ExtentProof
 from shardwire.arrays.placement import is_writable
+from shardwire.arrays.received_blocks import split_payload, verify_checksums
 from shardwire.arrays.upload import Uploader
 from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
@@ -154,11 +155,8 @@ class ReplacementWriter:
 def derive_extent(
     context: WorkerContext, request: DeriveExtentRequest, call: DataCall
 ) -> DeriveExtentResponse:
-    payload = np.frombuffer(call.payload, np.uint8)
-    offsets = accumulate(request.block_sizes, initial=0)
-    blocks = [payload[start:stop] for start, stop in pairwise(offsets)]
-    if list(map(compute_checksum, blocks)) != request.checksums:
-        raise CorruptDataError(f"the blocks of extent {request.extent_id} fail their checksums")
+    blocks = split_payload(call.payload, request.block_sizes)
+    verify_checksums(blocks, request.checksums)
     changed_blocks = dict(zip(request.column_indices, blocks, strict=True))
     context.store.derive(request.intent_id, request.extent_id, request.base_id, changed_blocks)
     return DeriveExtentResponse(context.store.incarnation, request.checksums)

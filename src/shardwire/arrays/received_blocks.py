@@ -1,0 +1,51 @@
+"""Extracts and checks the blocks that a message carries."""
+
+from collections.abc import Sequence
+from itertools import accumulate, pairwise
+
+import numpy as np
+
+from shardwire.arrays.messages import InlineRows, WriteTicket
+from shardwire.checksum import compute_checksum
+from shardwire.encoding import (
+    Block,
+    get_logical_bytes,
+    get_statistics,
+    validate_block,
+)
+from shardwire.errors import (
+    CorruptDataError,
+    InvalidRequestError,
+    VersionMismatchError,
+)
+from shardwire.schema import deserialize_schema
+
+
+def validate_inline_rows(rows: InlineRows, ticket: WriteTicket) -> list[Block]:
+    """Return the blocks. They arrived inside TLS, so any defect is the request's."""
+    schema = deserialize_schema(ticket.schema)
+    blocks = [np.frombuffer(block, np.uint8) for block in rows.blocks]
+    if len(blocks) != len(schema):
+        raise InvalidRequestError(f"the rows have {len(blocks)} blocks, expected {len(schema)}")
+    for block, field in zip(blocks, schema, strict=True):
+        try:
+            validate_block(block, rows.row_count, field.type)
+        except (CorruptDataError, VersionMismatchError) as error:
+            raise InvalidRequestError(f"column {field.name!r} is invalid: {error}") from None
+        if not field.nullable and get_statistics(block).null_count:
+            raise InvalidRequestError(f"column {field.name!r} is not nullable but contains nulls")
+    if (logical_bytes := sum(map(get_logical_bytes, blocks))) != rows.logical_bytes:
+        raise InvalidRequestError(f"the blocks have {logical_bytes=}, not {rows.logical_bytes}")
+    return blocks
+
+
+def split_payload(payload: memoryview, block_sizes: Sequence[int]) -> list[Block]:
+    if min(block_sizes) < 0 or sum(block_sizes) != len(payload):
+        raise InvalidRequestError(f"block_sizes do not tile the payload of {len(payload)} bytes")
+    data = np.frombuffer(payload, np.uint8)
+    return [data[start:stop] for start, stop in pairwise([0, *accumulate(block_sizes)])]
+
+
+def verify_checksums(blocks: Sequence[Block], expected_checksums: Sequence[int | None]) -> None:
+    if [compute_checksum(block) for block in blocks] != expected_checksums:
+        raise CorruptDataError("an extent failed its checksum in transit")
