@@ -1,0 +1,83 @@
+"""Builds the change of an update or a delete for the commit queue."""
+
+import time
+from collections.abc import Sequence
+from functools import partial
+
+from shardwire.arrays.assembly import verify_staged_shards
+from shardwire.arrays.commit_queue import Change, CommitConflictError
+from shardwire.arrays.mutations import build_node_ticket
+from shardwire.context import ControlContext
+from shardwire.model import Version
+from shardwire.query import messages
+from shardwire.query.dispatch import pin_if_slow, run_parser, scan_version
+from shardwire.query.rebase import rebase_shards
+from shardwire.query.rewrite import compile_mutation
+
+# A slow scan blocks the array's other writers only after it has lost this many races.
+_SLOW_SCAN_SECONDS = 0.1
+_MAX_CONCURRENT_SCAN_COUNT = 3
+# Copies that were sealed this recently need no check: a commit itself can take as long.
+_MAX_UNCHECKED_AGE_SECONDS = 1.0
+
+
+class MutationChange:
+    """Scans before it enters the commit queue, and again if a writer changes the same shards."""
+
+    def __init__(self, context: ControlContext, request: messages.MutateRequest) -> None:
+        self._context = context
+        self._request = request
+        self._latest_scan: tuple[Version, Change] | None = None
+        self._scan_count = 0
+        self._may_block_queue = False
+
+    async def prepare_change(self, version: Version) -> None:
+        if not self._may_block_queue and await self._rebase_change(version) is None:
+            await self._scan_for_change(version)
+
+    async def build_change(self, version: Version, _: Sequence[messages.MutateRequest]) -> Change:
+        if change := await self._rebase_change(version):
+            return change
+        if not self._may_block_queue:
+            raise CommitConflictError
+        return await self._scan_for_change(version)
+
+    async def _rebase_change(self, version: Version) -> Change | None:
+        if self._latest_scan is None:
+            return None
+        scanned, change = self._latest_scan
+        if scanned.schema != version.schema:
+            return None
+        if scanned.shards == version.shards:
+            return change
+        mutation = self._request.mutation
+        text_length = len(mutation.where or "") + sum(
+            len(text) for _, text in mutation.assignments or ()
+        )
+        plan = await run_parser(partial(compile_mutation, mutation, version.schema), text_length)
+        shards = rebase_shards(scanned.shards, change.shards, version.shards, plan.filter)
+        return None if shards is None else Change(shards, change.row_counts)
+
+    async def _scan_for_change(self, version: Version) -> Change:
+        context, request, start_time = self._context, self._request, time.monotonic()
+        ticket = build_node_ticket(context, version, request.intent_id)
+        job = messages.MutationJob(ticket, request.mutation)
+        message = messages.RunMutationRequest(job, request.timeout, version)
+        with pin_if_slow(context, version, holder=ticket.holder):
+            response = await scan_version(
+                context, version, messages.RUN_MUTATION, message, request.timeout
+            )
+        seconds = time.monotonic() - start_time
+        staged = response.changed_shards
+        is_recent = seconds + response.reused_age_seconds < _MAX_UNCHECKED_AGE_SECONDS
+        verified = await verify_staged_shards(
+            context, ticket, list(staged.values()), checks_holders=not is_recent
+        )
+        changed = dict(zip(staged, verified, strict=True))
+        shards = tuple(changed.get(index, shard) for index, shard in enumerate(version.shards))
+        self._scan_count += 1
+        self._may_block_queue |= (
+            seconds < _SLOW_SCAN_SECONDS or self._scan_count >= _MAX_CONCURRENT_SCAN_COUNT
+        )
+        self._latest_scan = version, Change(shards, [response.row_count])
+        return self._latest_scan[1]
