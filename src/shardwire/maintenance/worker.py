@@ -36,7 +36,7 @@ def register_worker(context: WorkerContext) -> None:
         """Return once the store has grown or has found a corrupt copy, or after the timeout."""
         store, deadline = context.store, time.monotonic() + request.timeout
         usage = store.get_usage()
-        free_bytes = max(0, usage.budget_bytes - usage.used_bytes - usage.reserved_bytes)
+        free_bytes = max(0, usage.free_bytes)
         max_bytes = usage.used_bytes + min(_MAX_GROWTH_BYTES, _MAX_GROWTH_SHARE * free_bytes)
         while time.monotonic() < deadline and store.get_usage().used_bytes <= max_bytes:
             time.sleep(_CHECK_INTERVAL_SECONDS)

@@ -10,6 +10,11 @@ class Usage(Struct, frozen=True):
     reserved_bytes: int
     budget_bytes: int
 
+    @property
+    def free_bytes(self) -> int:
+        """Negative if the budget is below the used and reserved bytes."""
+        return self.budget_bytes - self.used_bytes - self.reserved_bytes
+
 
 class Budget:
     """Not thread-safe."""
@@ -58,7 +63,7 @@ class Budget:
 
     def _require_free_bytes(self, requested_bytes: int) -> None:
         usage = self.get_usage()
-        available_bytes = max(0, usage.budget_bytes - usage.used_bytes - usage.reserved_bytes)
+        available_bytes = max(0, usage.free_bytes)
         if requested_bytes > available_bytes:
             raise InsufficientMemoryError(
                 f"memory budget exceeded: {requested_bytes=}, {available_bytes=}, "

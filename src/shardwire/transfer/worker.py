@@ -60,7 +60,7 @@ class Receiver:
 
     def get_capacity(self, request: Empty, call: DataCall) -> messages.Capacity:
         usage = self._context.store.get_usage()
-        return messages.Capacity(usage.budget_bytes - usage.used_bytes - usage.reserved_bytes)
+        return messages.Capacity(usage.free_bytes)
 
     def receive_part(self, request: ReceiveRequest, call: DataCall) -> messages.PartStatus:
         with self._lock:
