@@ -17,16 +17,6 @@ def platform():
 
 
 @pytest.fixture(scope="module")
-def mother(platform):
-    return platform.connect("mother")
-
-
-@pytest.fixture(scope="module")
-def lab(platform):
-    return platform.connect("lab")
-
-
-@pytest.fixture(scope="module")
 def get_credentials(platform):
     return lambda token: replace(platform.get_credentials("mother"), token=token)
 
