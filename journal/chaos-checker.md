@@ -81,3 +81,57 @@ repeated IDs, many of them after the last fault, so it understates the latency o
   silently. The final phase now requires repair to complete, and repeated skips end the run.
 - A killed worker's fault was recorded as over before the worker had restarted, so the next fault
   could take a second node and cause P3 misses. The fault now lasts until the data port listens.
+- A use-after-free in the compressor caused no violation, because a receiver retries a chunk that
+  fails its checksum. On even seeds decryption rejects every injected bit flip, so any other checksum
+  failure in a node is now a violation. `--defects corrupt_sender` shows that the check can fail.
+
+## The speed work after release 0.1.0
+
+### Defects
+
+| Method | Result |
+|---|---|
+| 15,252 generated aggregate queries, on 0.1.0 and on the new kernels | Two wrong answers, both fixed. `max(coalesce(x, x))` on a decimal with scale -3 had become 1,000 times too large. In 0.1.0 too, Arrow's `min` and `max` discarded the values before a signalling NaN. |
+| Reading the changes | A failed abort write restarted the stall timer of a transfer with an unsaved plan. Fixed. |
+| 87,520 mutated wire payloads before guard pages, 39,520 of them with `MALLOC_PERTURB_` | No fault. The first 48,000 missed the use-after-free, because the test kept the blocks alive. |
+
+### Coverage
+
+No query of the workload lacked a GROUP BY, and its arrays were too large for most new paths. Each
+client now has one more thread for small requests; the other threads are unchanged. Temporary
+counters in the nodes then showed:
+
+| Path | Seeds | Count |
+|---|---|---|
+| Commits of 2 to 4 changes | 101, 102 | 174 of 1,702 |
+| Chunk requests of pulls | 101, 102 | 1,488 uncompressed, 1,631 at efforts 1 to 4, 880 deferred |
+| Failed gRPC attempts | 101, 102 | 2,025 refused, 695 without a leader, 29 leader changes, 28 resets, 34 timeouts |
+| Replayed updates and deletes | 107, 108 | 30 |
+
+In each run 8 to 15% of the pulls with rows were relayed, and the others streamed. `corrupt` does
+not reach relayed chunks or inline appends, which travel inside TLS.
+
+### Runs
+
+Each run had its own cores, and other cores were busy. The code changed between runs.
+
+| Seeds | Cores per seed | Faults | Calls | P3 p99, source and destination | Violations |
+|---|---|---|---|---|---|
+| 101, 102 | 3 | 223 | 11,927 | 2.05 s, 1.77 s | P3 in seed 101: 2.59 s |
+| 101 on release 0.1.0, old workload | 4 | 113 | 5,120 | 0.84 s, 1.19 s | 0 |
+| 101 | 4 | 111 | 5,997 | 1.20 s, 1.51 s | 0 |
+| 103, 104 | 4 | 302 | 21,927 | 1.31 s, 1.02 s | 0 |
+| 107, 108 | 4 | 203 | 12,908 | 1.65 s, 1.01 s | 0 |
+| 109, 110 | 4 | 304 | 20,427 | 1.18 s, 1.52 s | 0 |
+| 111, 112 | 4 | 221 | 15,698 | 1.06 s, 1.41 s | 0 |
+
+The second and third rows diagnose the first. Both kept four cores 80% busy, so three are too few.
+Seven of the eight misses also came within 2 s of two node faults.
+
+Seed 3 missed P3 in another run: three queries failed as unavailable. Node 0 was killed 1.2 s after
+node 1 returned from a wipe, while node 1 was restoring and still lacked 270 objects. The queries
+succeeded once node 0 returned. So both holders were out, and no rows were lost. Seeds 107, 108 and
+110 have the same sequence. Restoration yields to transfers: under this workload, 21 to 355 objects
+took 0.4 to 13.7 s (36 cases), and on 0.1.0, 24 to 248 objects took 0.3 to 8.5 s (3 cases). The
+checker still counts these misses. A seed of 100 faults times about 350 commands on each side, so
+four misses fail it.

@@ -264,3 +264,20 @@ async def test_only_changes_that_remove_or_replace_rows_announce_garbage(catalog
     assert is_announced(first, replace(updated, row_count=9))
     assert is_announced(replace(updated, row_count=30))
     assert records.GARBAGE_KEY in records.build_drop(state).puts
+
+
+async def test_array_loads_although_a_writer_commits_after_a_relocation(catalog, expiry):
+    for version_id in ("retired", "current"):
+        await publish_version(catalog, version_id)
+    record = await records.load_version(catalog, "events", "retired")
+    await catalog.commit(records.build_relocate(*record))
+    version_ids, read = ["last", "intermediate"], catalog.read
+
+    async def read_before_commit(ranges):
+        snapshot = await read(ranges)
+        await publish_version(expiry.catalog, version_ids.pop())
+        return snapshot
+
+    catalog.read = read_before_commit
+
+    assert (await records.load_array(catalog, "events")).version.id == "intermediate"

@@ -2,11 +2,13 @@ import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
+from functools import partial
 
 import numpy as np
 import pytest
 
 from shardwire.errors import ArrayNotFoundError, NodeUnreachableError, ShardwireError
+from shardwire.rpc import data_listener
 from shardwire.rpc.data_client import CallHandle, DataClient
 from tests.rpc.servers import ECHO, TIMEOUT, Servers, Text, declare_endpoint, wait_until
 
@@ -114,3 +116,22 @@ def test_receive_window_can_be_limited_and_restored(servers, data_client):
     content = os.urandom(1 << 20)
     for byte_count in (16 << 10, 1 << 20, 16 << 10, None):
         assert call_echo(data_client, servers, content, CallHandle(byte_count)) == content
+
+
+def test_threads_of_a_burst_exit_once_idle(servers, data_client, monkeypatch):
+    def list_threads():
+        return {thread for thread in threading.enumerate() if thread.name == "connection"}
+
+    def wait_for_all_calls(request, call):
+        barrier.wait(TIMEOUT)
+        return request
+
+    monkeypatch.setattr(data_listener, "_THREAD_IDLE_TIMEOUT", 0.01)
+    barrier, earlier_threads = threading.Barrier(12), list_threads()
+    servers.data.register(CUSTOM, wait_for_all_calls)
+    call_server = partial(data_client.call, servers.address, CUSTOM, timeout=TIMEOUT)
+    with ThreadPoolExecutor(barrier.parties) as pool:
+        list(pool.map(call_server, [Text()] * barrier.parties))
+
+    wait_until(lambda: len(list_threads() - earlier_threads) <= 3)
+    assert call_echo(data_client, servers) == b"content"
