@@ -45,6 +45,9 @@ _MAX_PROBE_DELAY = 0.8
 _FIRST_PROBE_TIMEOUT = 0.25
 _MAX_PROBE_TIMEOUT = 4.0
 _CANCEL_TIMEOUT = 2.0
+# The calls of a wide scan delay each other, and each probe can add a TLS handshake.
+_NARROW_SCAN_NODE_COUNT = 16
+_MAX_PROBE_SCALE = 3
 
 
 @dataclass(frozen=True)
@@ -182,10 +185,14 @@ class Scatter:
     ) -> TaskResult | None:
         """Wait for as long as the node answers probes. None means that others should be asked."""
         scan.called_nodes.add(node)
-        call = asyncio.ensure_future(scan.send_task(self._directory.get_address(node), task))
-        delay = _FIRST_PROBE_DELAY
+        # The scan's other calls are counted meanwhile.
+        await asyncio.sleep(0)
+        scale = min(max(1, len(scan.called_nodes) / _NARROW_SCAN_NODE_COUNT), _MAX_PROBE_SCALE)
+        delay, probe_timeout = scale * _FIRST_PROBE_DELAY, scale * _FIRST_PROBE_TIMEOUT
         # In an overloaded cluster every holder looks silent, and work must not move back and forth.
-        probe_timeout = _MAX_PROBE_TIMEOUT if node in scan.abandoned_nodes else _FIRST_PROBE_TIMEOUT
+        if node in scan.abandoned_nodes:
+            probe_timeout = _MAX_PROBE_TIMEOUT
+        call = asyncio.ensure_future(scan.send_task(self._directory.get_address(node), task))
         try:
             while True:
                 await asyncio.wait([call], timeout=delay)
