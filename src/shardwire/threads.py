@@ -2,13 +2,18 @@
 
 import os
 import threading
+import weakref
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 _BULK_NICENESS = 10
 
 _idle_marker: Path | None = None
+_lock = threading.Lock()
+_bulk_threads = weakref.WeakSet[threading.Thread]()
+_command_count = 0
 
 
 def get_idle_marker_path(store_directory: str) -> Path:
@@ -21,13 +26,45 @@ def follow_idle_marker(path: Path) -> None:
     _idle_marker = path
 
 
+def has_idle_marker() -> bool:
+    """Return whether commands compete with this node's bulk work."""
+    return _idle_marker is not None and _idle_marker.exists()
+
+
 def lower_thread_priority() -> None:
     """Lower the priority of the calling thread, and of the threads that it starts."""
     thread_id = threading.get_native_id()
     niceness = max(_BULK_NICENESS, os.getpriority(os.PRIO_PROCESS, thread_id))
     os.setpriority(os.PRIO_PROCESS, thread_id, niceness)
     if _idle_marker is not None and _is_bulk_thread(os.getpid(), thread_id):
-        set_idle_class(thread_id, _idle_marker.exists())
+        is_idle_class = has_idle_marker()
+        with _lock:
+            _bulk_threads.add(threading.current_thread())
+        set_idle_class(thread_id, is_idle_class and not _command_count)
+
+
+@contextmanager
+def track_command(count: int = 1) -> Iterator[None]:
+    """Keep this process's bulk threads out of the idle class, because they may hold the GIL.
+
+    A `count` of -1 suspends that, for a command that waits for bulk work.
+    """
+    _add_commands(count)
+    try:
+        yield
+    finally:
+        _add_commands(-count)
+
+
+def _add_commands(count: int) -> None:
+    global _command_count
+    is_idle_class = count < 0 and has_idle_marker()
+    with _lock:
+        _command_count += count
+        if _command_count in (0, count):
+            for thread in _bulk_threads:
+                if thread.native_id and thread.is_alive():
+                    set_idle_class(thread.native_id, is_idle_class)
 
 
 def set_idle_class(thread_id: int, is_idle_class: bool) -> None:

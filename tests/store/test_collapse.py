@@ -13,3 +13,10 @@ def test_only_a_slow_request_suspends_later_ones():
     limiter.record_end(deadline, now=2)
     assert not limiter.is_allowed(now=10)
     assert limiter.is_allowed(now=60)
+
+
+def test_only_sustained_fast_allocation_needs_huge_pages():
+    limiter = CollapseLimiter()
+    assert not any(limiter.record_demand(4 << 20, now=step / 10) for step in range(100))
+    assert [limiter.record_demand(4 << 20, now=10 + step / 1000) for step in range(10)][-1]
+    assert not limiter.record_demand(4 << 20, now=11)

@@ -14,6 +14,7 @@ import numpy as np
 
 from shardwire.store.collapse import CollapseLimiter
 from shardwire.store.ranges import round_up
+from shardwire.threads import has_idle_marker
 
 PAGE_BYTES = mmap.PAGESIZE
 HUGE_PAGE_BYTES = 2 << 20
@@ -90,16 +91,19 @@ class Segment:
 
     def request_huge_pages(self, start: int, stop: int) -> None:
         """Try to back an aligned range with huge pages. Its contents are preserved."""
-        if not self._collapse_limiter.is_allowed(time.monotonic()):
+        limiter, now = self._collapse_limiter, time.monotonic()
+        # Commands wait for a collapse, so beside them it must be needed for throughput.
+        is_worthwhile = limiter.record_demand(stop - start, now) or not has_idle_marker()
+        if not (is_worthwhile and limiter.is_allowed(now)):
             return
         # The kernel refuses to collapse a huge page that has no small page.
         for offset in range(start, stop, HUGE_PAGE_BYTES):
             if not self.commit_pages(offset, offset + PAGE_BYTES):
                 return
         page_count = (stop - start) // HUGE_PAGE_BYTES
-        deadline = self._collapse_limiter.record_start(page_count, time.monotonic())
+        deadline = limiter.record_start(page_count, time.monotonic())
         _libc.madvise(self._address + start, stop - start, _MADV_COLLAPSE)
-        self._collapse_limiter.record_end(deadline, time.monotonic())
+        limiter.record_end(deadline, time.monotonic())
 
     def release_pages(self, start: int, stop: int) -> None:
         self._call_fallocate(_FALLOC_FL_KEEP_SIZE | _FALLOC_FL_PUNCH_HOLE, start, stop)
