@@ -1,4 +1,5 @@
 import os
+import threading
 
 import pytest
 
@@ -43,3 +44,23 @@ def test_idle_class_reaches_running_and_later_bulk_threads_only(tmp_path, monkey
     assert policies == [os.SCHED_IDLE] * 2
     assert os.sched_getscheduler(0) == os.SCHED_OTHER
     assert not marker.exists()
+
+
+def test_bulk_threads_leave_the_idle_class_during_a_local_command(tmp_path, monkeypatch):
+    marker = threads.get_idle_marker_path(str(tmp_path))
+    monkeypatch.setattr(threads, "_idle_marker", marker)
+    classes = {}
+    # Leaving the idle class needs a right that the test's user may lack.
+    monkeypatch.setattr(threads, "set_idle_class", classes.__setitem__)
+    marker.touch()
+    with threads.create_bulk_pool(1) as pool:
+        thread_id = pool.submit(threading.get_native_id).result()
+        assert classes[thread_id]
+        with threads.track_command():
+            with threads.track_command():
+                assert not classes[thread_id]
+            assert not classes[thread_id]
+            with threads.track_command(-1):
+                assert classes[thread_id]
+            assert not classes[thread_id]
+        assert classes[thread_id]

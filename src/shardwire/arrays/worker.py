@@ -34,6 +34,7 @@ from shardwire.model import Extent, Shard
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.schema import deserialize_schema
+from shardwire.threads import track_command
 
 _TEMPORARY_METADATA = b"temporary"
 _MOVE_TIMEOUT_SECONDS = 30.0
@@ -46,6 +47,7 @@ class ExtentWriter:
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
 
+    @track_command()
     def put_extent(self, request: messages.PutExtentRequest, call: DataCall) -> StagedExtent:
         ticket = self._verify_ticket(request.ticket, call.caller)
         schema, sizes = deserialize_schema(ticket.schema), request.block_sizes
@@ -127,6 +129,7 @@ class ExtentWriter:
             raise DataUnavailableError(f"node {self._context.config.node} has lost staged data")
         return Empty()
 
+    @track_command()
     def merge_shards(self, request: messages.MergeShardsRequest, call: DataCall) -> Shard:
         context = self._context
         ticket = self._verify_ticket(request.ticket, call.caller)

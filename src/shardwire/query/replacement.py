@@ -30,6 +30,7 @@ from shardwire.query.rewrite import MutationPlan, compile_mutation
 from shardwire.query.tasks import Match
 from shardwire.rpc.data_server import DataCall
 from shardwire.schema import deserialize_schema
+from shardwire.threads import track_command
 
 _DERIVE_TIMEOUT = 0.5
 # On a busy link, sending changed blocks takes longer than rewriting them. So the other holders
@@ -152,6 +153,7 @@ class ReplacementWriter:
         return [each.extent for each in staged], incarnations
 
 
+@track_command()
 def derive_extent(
     context: WorkerContext, request: DeriveExtentRequest, call: DataCall
 ) -> DeriveExtentResponse:
@@ -162,6 +164,7 @@ def derive_extent(
     return DeriveExtentResponse(context.store.incarnation, request.checksums)
 
 
+@track_command()
 def replay_mutation(
     context: WorkerContext, request: ReplayMutationRequest, call: DataCall
 ) -> DeriveExtentResponse:
