@@ -44,16 +44,23 @@ def lower_thread_priority() -> None:
 
 
 @contextmanager
-def track_command(count: int = 1) -> Iterator[None]:
-    """Keep this process's bulk threads out of the idle class, because they may hold the GIL.
-
-    A `count` of -1 suspends that, for a command that waits for bulk work.
-    """
-    _add_commands(count)
+def track_command() -> Iterator[None]:
+    """Keep this process's bulk threads out of the idle class, because they may hold the GIL."""
+    _add_commands(1)
     try:
         yield
     finally:
-        _add_commands(-count)
+        _add_commands(-1)
+
+
+@contextmanager
+def suspend_command_tracking() -> Iterator[None]:
+    """Undo the enclosing track_command while its command waits for bulk work."""
+    _add_commands(-1)
+    try:
+        yield
+    finally:
+        _add_commands(1)
 
 
 def _add_commands(count: int) -> None:
@@ -61,6 +68,7 @@ def _add_commands(count: int) -> None:
     is_idle_class = count < 0 and has_idle_marker()
     with _lock:
         _command_count += count
+        # The last command has ended, or the first has started.
         if _command_count in (0, count):
             for thread in _bulk_threads:
                 if thread.native_id and thread.is_alive():

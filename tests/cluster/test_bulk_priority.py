@@ -60,7 +60,7 @@ def test_bulk_threads_leave_the_idle_class_during_a_local_command(tmp_path, monk
             with threads.track_command():
                 assert not classes[thread_id]
             assert not classes[thread_id]
-            with threads.track_command(-1):
+            with threads.suspend_command_tracking():
                 assert classes[thread_id]
             assert not classes[thread_id]
         assert classes[thread_id]

@@ -21,7 +21,7 @@ from shardwire.expressions.rows import GetBlock
 from shardwire.model import Extent
 from shardwire.query.messages import RowSpan, Task, TaskReport
 from shardwire.query.statistics import merge_statistics
-from shardwire.threads import create_bulk_pool, track_command
+from shardwire.threads import create_bulk_pool, suspend_command_tracking
 
 # CPU time that a task may use on its connection's thread, and then per turn in the bulk pool.
 _TIME_SLICE_SECONDS = 0.03
@@ -98,7 +98,7 @@ class TaskRunner:
             if time.monotonic() > deadline:
                 raise build_timeout_error(task.timeout)
             thread_count = min(self._context.config.core_count, len(scan.pending))
-            with track_command(-1):
+            with suspend_command_tracking():
                 slices = [self._pool.submit(scan.run_time_slice) for _ in range(thread_count)]
                 for finished in wait(slices).done:
                     finished.result()
