@@ -210,7 +210,7 @@ class Scatter:
                     return None
                 if probe_timeout >= _MAX_PROBE_TIMEOUT:
                     raise NodeUnreachableError(f"it answered no probe within {probe_timeout} s")
-                probe_timeout *= 2
+                probe_timeout = min(2 * probe_timeout, _MAX_PROBE_TIMEOUT)
         finally:
             if call.cancel():
                 scan.abandoned_nodes.add(node)

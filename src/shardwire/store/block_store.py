@@ -250,11 +250,7 @@ class BlockStore:
         with self._lock:
             ids = self._objects if intent_id is None else self._ids_by_intent.get(intent_id, ())
             states = [self._objects[object_id] for object_id in ids]
-        return [
-            state.describe()
-            for state in states
-            if intent_id in (None, state.record.intent_id) and state not in self._corrupt
-        ]
+        return [state.describe() for state in states if state not in self._corrupt]
 
     def free(
         self, object_ids: Iterable[str], intent_id: str, max_sequence: float = math.inf
