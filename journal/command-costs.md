@@ -129,7 +129,7 @@ start. The benchmark was not repeated after that.
   At 50 Mbit/s, a round trip to a node took 4 to 17 ms at p90 during the pulls.
 - Updates beside full scans did not improve, and exceed 2 s. The likely cause is the remaining
   priority inversion: a preempted bulk thread that holds a GIL waits behind the bulk threads of all
-  176 nodes. This was not traced.
+  176 nodes. [A later trace](priority-inversion.md) supports that.
 - Chaos seed 3 missed P3 in both of its runs. In one, three queries failed because a holder was
   killed 1.3 s after a wiped one returned. In the other, p99 was 2.23 s, from replacing writes and
   queries, most of them during cuts and pauses. Seeds 1 and 4 passed, and no run had a wrong answer.

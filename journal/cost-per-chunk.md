@@ -43,3 +43,6 @@ noise was too large to measure that choice by itself.
 
 On an idle VM, alternating with 0.1.0, 3.9 GB took 0.31 to 0.38 s in six runs, against 1.05, 1.22 and
 1.06 s. CPU time fell from 0.76–0.88 to 0.48 s/GB.
+
+Alternating on 7.7 GB, twelve streams gave 9.8, 11.6, 12.5 and 10.6 GB/s, and eight gave 12.1, 12.4,
+12.1 and 12.5. The limit stays at eight.
