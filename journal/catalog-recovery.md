@@ -16,3 +16,11 @@ One run with 100,000 synthetic transfer records (200,000 keys, 80 MB of values) 
 a loaded machine: a checkpoint took 15 s, during which writes took 23 ms at the median and 225 ms
 at most. The restore took 37 s. Checkpoints are full copies, so their interval grows with their
 duration, up to 5 min.
+
+## A needless refusal
+
+One test run refused to recover two arrays without `force`, although every log was complete. Both had
+taken appends while etcd's leader failed. Such an append has an unknown outcome and names a version
+that no later commit mentions, so its key stayed uncertain after the pointer had moved on. The run's
+logs were gone, so this cause is inferred, and reproduced from constructed logs. Now only the pointer
+and the current version's record make an array unverified.

@@ -1,8 +1,12 @@
 """Array records after a recovery with gaps in the commit logs."""
 
+import pytest
+
 from shardwire.arrays.records import ArrayPointer
 from shardwire.catalog import encode_record
-from shardwire.catalog.restore import Replay
+from shardwire.catalog.checkpoint import Checkpoint
+from shardwire.catalog.commit_log import Proposal
+from shardwire.catalog.restore import Replay, replay_proposals
 from shardwire.management.recovery import reconcile_arrays
 
 POINTER = {"arrays/events": encode_record(ArrayPointer("v3"))}
@@ -29,3 +33,28 @@ def test_transaction_with_an_unknown_outcome_marks_only_its_array():
     _, report = reconcile_arrays(replay, missing_nodes=[])
 
     assert (report.arrays, report.unverified_arrays) == (["events"], ["other"])
+
+
+def build_publication(version_id):
+    pointer = encode_record(ArrayPointer(version_id))
+    return {"arrays/events": pointer, f"versions/events/{version_id}": b""}
+
+
+@pytest.mark.parametrize(
+    ("unknown", "expected_names"),
+    [
+        (Proposal("superseded write", 1, build_publication("v2"), []), []),
+        (Proposal("removal of a retired version", 5, {}, ["versions/events/v1"]), []),
+        (Proposal("later write", 5, build_publication("v4"), []), ["events"]),
+        (Proposal("relocation", 5, {"versions/events/v3": b"moved"}, []), ["events"]),
+    ],
+)
+def test_unknown_outcome_counts_only_if_it_can_change_the_current_version(unknown, expected_names):
+    commits = [
+        Proposal("first", 0, build_publication("v1"), [], revision=1),
+        Proposal("last", 1, build_publication("v3"), [], revision=5),
+    ]
+
+    _, report = reconcile_arrays(replay_proposals(Checkpoint(), [*commits, unknown]), [])
+
+    assert report.unverified_arrays == expected_names

@@ -140,7 +140,6 @@ def reconcile_arrays(
     """Repair the array records that a gap in the commit logs left inconsistent."""
     values = dict(replay.values)
     suspects = _list_array_names(values if missing_nodes else ())
-    suspects |= _list_array_names(replay.uncertain_keys)
     current_ids: dict[str, str] = {}
     for name in _list_array_names(values):
         if pointer := values.get(records.get_array_key(name)):
@@ -157,6 +156,13 @@ def reconcile_arrays(
             _, name, version_id = key.split("/", 2)
             if current_ids.get(name) != version_id:
                 values.update(records.build_mark_retired(name, version_id).puts)
+    # Another version's record matters only together with a change of the array's pointer.
+    current_keys = {records.get_version_key(*item) for item in current_ids.items()}
+    suspects |= _list_array_names(
+        key
+        for key in replay.uncertain_keys
+        if key.startswith(records.ARRAY_PREFIX) or key in current_keys
+    )
     report = RecoveryReport(
         arrays=sorted(current_ids), unverified_arrays=sorted(suspects), missing_nodes=missing_nodes
     )
