@@ -40,7 +40,8 @@ kept the first series' codec.
 ### Mistakes
 
 - I restarted the destination while the third uncapped distance run was being checked, and lost it.
-- The first results for 8 → 3, 16 → 6 and 32 → 12 were lost unread with the machines.
+- The first results for 8 → 3, 16 → 6 and 32 → 12 were lost unread with the machines. I repeated
+  them on 44 new ones, the two smallest at the same time on disjoint machines.
 
 ### Not solved
 

@@ -7,17 +7,15 @@ import numpy as np
 
 # Maps a series to {node count: (slice gigabytes, seconds of the three timed runs)}.
 SERIES = {
-    "One node per machine": {
-        11: (2.326, [1.148, 1.390, 1.275]),
-        22: (4.652, [1.817, 2.053, 1.771]),
-        44: (9.304, [1.603, 1.567, 1.473]),
-        88: (18.609, [1.855, 1.801, 1.646]),
+    "One node per machine, 0.29 GB per sender": {
+        11: (2.326, [1.249, 1.519, 1.631]),
+        22: (4.652, [1.506, 1.742, 1.390]),
+        44: (9.304, [1.197, 1.488, 1.804]),
+        88: (18.609, [1.482, 1.599, 1.321]),
     },
-    "Nodes share the 88 machines": {
-        250: (18.609, [1.382, 1.499, 1.586]),
-        1000: (18.607, [2.754, 1.599, 1.473]),
-    },
-    "Arrow Flight, zstd and dictionaries": {88: (18.609, [2.374, 2.409, 4.203])},
+    "Nodes share the 88 machines, 18.6 GB": {1000: (18.607, [1.533, 1.510, 1.756])},
+    "One node per machine, 58 GB": {88: (58.154, [4.422, 3.884, 4.013])},
+    "Arrow Flight, 58 GB": {88: (58.154, [12.135, 9.174, 6.457])},
 }
 
 figure, axes = plt.subplots(figsize=(7, 4), layout="constrained")
