@@ -10,15 +10,77 @@ At 200 Mbit/s, a scattered 30% of 3 GB took 1.19, 1.11 and 1.24 s, at 52–59% o
 measured commit with encoded blocks, took 0.71, 0.43 and 0.57 s at 8.1–8.4 CPU s/GB. Memory per
 logical GB, with both copies, fell from 2.00 to 0.56.
 
-`c434a3f` alternated with the baseline at 50 Mbit/s and was 1.8 to 2.2 times as fast. Those runs are
-in `docs/performance.md`, and the runs below are the source of its other single-machine figures.
+## Runs behind the 0.2.0 figures
+
+`docs/performance.md` has the times. Each commit ran on its own fresh VM with 32 AMD EPYC vCPUs.
+Except against the baseline, a case's warm-up and three runs share one start and one seed.
+
+| Commit | Cases (seed) |
+|---|---|
+| `0c7cfe0` | Range, range and scattered, scattered at 50 Mbit/s, 100 rows, `replicas=1` (315015); 200 Mbit/s (674072); CPU-bound (544901); one-to-one without TLS (743409) |
+| `683873b` | Incompressible (835441); one-to-one with TLS (621943); shapes (54299; 64 → 4 and 5 → 17: 642324); wide, text, high entropy (992169); nulls, skewed, nycflights (713539) |
+| `45771a2` | MPI (465063; unshaped: 222897); nycflights again (551313); 40 MB shards (709163, 497523); against the baseline (619791, 137862, 826283; the baseline: 657781, 557287, 149491) |
+
+Median seconds of each peer variant:
+
+| Case | Peer | plain | lz4 | zstd | zstd-dict |
+|---|---|---|---|---|---|
+| Scattered 7.5%, 1 Gbit/s | Flight | 0.861 | 0.760 | 0.903 | 0.726 |
+| Scattered 7.5%, unshaped | Flight | 0.663 | 0.649 | 0.794 | 0.659 |
+| Scattered 30%, 200 Mbit/s | Flight | | | 1.958 | 1.678 |
+| Scattered 30%, 1 Gbit/s | Flight | 2.530 | 2.161 | 2.488 | 2.049 |
+| Scattered 30%, unshaped | Flight | 1.755 | 1.816 | 2.199 | 1.866 |
+| Scattered 30%, unshaped, no TLS | MPI | 1.241 | 1.400 | 1.984 | 1.642 |
+| One-to-one, 4 GB, no TLS | Flight | 0.501 | 1.209 | | 1.807 |
+
+Two cases ran twice, and the docs show both results:
+
+- One-to-one with TLS first ran at `0c7cfe0` with all four Flight variants. Each run needs about 10 s
+  of untimed verification, so a 270 s timeout ended the case. The log's tail had Shardwire at 1.037
+  and 1.107 s, and Flight at 2.7 s (plain), 3.9–4.2 (lz4), 6.4–6.8 (zstd) and 5.8–5.9 (zstd-dict).
+  The repeat ran only `flight-plain` beside it, and Shardwire took 17% less time. The VM, the commit
+  and the peers all differed, and the cause was not isolated.
+- The process that ran nulls, skewed and nycflights had 1,102 s of vCPU wait in 179 s. No other had
+  more than 140 s. nycflights varied most, so it was repeated, against `flight-zstd-dict` only.
+
+In the shapes preset, source shards of 29, 30 and 5 MB take 0.63 to 0.64 GB per logical GB, against
+0.57 for 40 MB. Which column's encoding changes was not investigated.
+
+## Runs behind the 0.1.0 figures
+
+| Case | 0.1.0 | 0.2.0 |
+|---|---|---|
+| Range; range and scattered | 6.6x; 4.8x | 7.2x; 7.3x |
+| Scattered 30% at 50 and 200 Mbit/s | 1.58x, 1.04x | 1.62x, 1.49x |
+| Scattered 7.5% at 1 Gbit/s and unshaped | 1.20x, 1.38x | 1.85x, 1.90x |
+| Scattered 30% at 1 Gbit/s and unshaped | 1.63x, 1.81x | 2.10x, 2.24x |
+| Against MPI: range; scattered 30% unshaped | 3.7x; 0.79x | 6.8x; 1.45x |
+| One-to-one with and without TLS, GB/s | 2.7, 4.3 | 13.1, 13.3 |
+| 100 rows, ms | 106 | 44 |
+
+Most 0.2.0 cases use larger tables, and range and scattered uses slower links. Both reduce the share
+of fixed costs, so the table overstates what the code gained.
+
+`c434a3f` alternated with the baseline on 3 GB at 50 Mbit/s. The baseline's first run timed out.
+
+| Slice | Source copies | `c434a3f`, s | Baseline, s |
+|---|---|---|---|
+| Range | 2 | 0.35, 0.36, 0.37 | 0.82, 0.80 |
+| Range | 1 | 1.27, 1.28, 1.28 | 2.61, 2.61 |
+| Scattered 30% | 2 | 1.16, 1.15, 1.09 | 2.15, 2.09 |
+| Scattered 30% | 1 | 1.11, 1.11, 1.12 | 2.15, 2.67 |
+
+One-to-one on 1 GB took 0.36, 0.36 and 0.32 s with TLS (Flight 0.26, 0.26, 0.24), and 0.22, 0.22 and
+0.30 s without (Flight 0.16, 0.15, 0.14). 64 → 23 took 2.43, 2.33 and 2.36 s, and 2.66, 2.75 and
+2.86 s with 128 KiB queues. 64 → 4 took 2.31, 2.32 and 2.33 s, and 2.36, 2.55 and 2.44 s. The
+sections below have the other runs of 0.1.0.
 
 Hardware: one otherwise idle VM, 32 vCPUs (AMD EPYC), 126 GiB, Linux 6.18; all nodes in network namespaces; etcd.
 Each figure lists three runs. Each run is a fresh start with a random seed, one warm-up and one timed, verified transfer per system, alternating with the peers.
 Times in s; wire in MB; cpu in CPU s per logical GB; link = share of the link bound; imb = imbalance; rep = s until replicated. T = `python -m benchmarks.transfer --runs 1`.
 Where a section lists several commands, their cases ran in one process (as added presets), sharing a start and load where possible.
 
-## baseline ae0e64a, 64->24, TLS, 6.1 GB (its candidate b816bc0 crashed at start, so baseline did NOT alternate with 7ae486b, and ran in another VM)
+### baseline ae0e64a, 64->24, TLS, 6.1 GB (its candidate b816bc0 crashed at start, so baseline did NOT alternate with 7ae486b, and ran in another VM)
 `T --slice range range-scattered scattered-30 --link-mbit 50 --systems shardwire flight-zstd-dict`
 Seeds 684103 806552 813089; write .62 1.16 1.10 GB/s; memory 2.00 GB per logical GB.
 |case|system|seconds|wire|scan|cpu|link %|imb %|rep|
@@ -30,7 +92,7 @@ Seeds 684103 806552 813089; write .62 1.16 1.10 GB/s; memory 2.00 GB per logical
 |scattered-30 50|shardwire|4.433 4.434 4.531|584 585 585|.780 .689 .946|24.7 25.1 26.3|88 88 86|0|14.42 14.28 15.70|
 ||flight-zstd-dict|3.330 3.310 3.316|477|.059 .066 .065|10.6 9.0 10.1|95 96 96|
 
-## 7ae486b, 64->24, TLS, 6.1 GB (a single wire figure is the median)
+### 7ae486b, 64->24, TLS, 6.1 GB (a single wire figure is the median)
 `T --slice range range-scattered scattered-30 --link-mbit 50 --systems shardwire flight-zstd-dict`; `T --slice scattered-30 all --link-mbit 200 --systems shardwire flight-zstd-dict`
 Seeds 509094 414921 736785; write 1.13 1.80 1.65 GB/s; memory 0.55.
 |case|system|seconds|wire|scan|cpu|link %|imb %|rep|warm-up|
@@ -46,7 +108,7 @@ Seeds 509094 414921 736785; write 1.13 1.80 1.65 GB/s; memory 0.55.
 |all 200 (5884 MB)|shardwire|1.718 1.761 1.791|942.3|.639 .645 .602|4.6 4.5 4.4|91 90 88|0|4.91 5.17 5.04|1.76 1.79 1.84|
 ||flight-zstd-dict|2.770 2.774 2.751|1599.4|.125 .119 .130|7.7 6.9 6.7|
 
-## 7ae486b, 64->24, TLS, 10 GB
+### 7ae486b, 64->24, TLS, 10 GB
 `T --gigabytes 10 --slice scattered-7.5 scattered-30 --link-mbit 1000 0 --systems shardwire flight-plain flight-lz4 flight-zstd-dict`; `T --gigabytes 10 --preset latency`
 Seeds 609302 700184 342246; write 2.25 2.30 2.20 GB/s; memory 0.55.
 |case|system|seconds|wire|scan|cpu|link %|imb %|rep|
@@ -70,7 +132,7 @@ Seeds 609302 700184 342246; write 2.25 2.30 2.20 GB/s; memory 0.55.
 |100-rows 1000|shardwire|.116 .106 .104|.2|.049 .031 .037|||28 71 199|.18 .15 .16|
 ||flight-plain|.049 .045 .046|.1|.011 .010 .011|
 
-## e822710, tables, REDUCED to 16->6 and 0.4 GB, TLS, scattered-30, 50 Mbit/s (no baseline run)
+### e822710, tables, REDUCED to 16->6 and 0.4 GB, TLS, scattered-30, 50 Mbit/s (no baseline run)
 `T --preset tables --nodes 16:6 --gigabytes 0.4`. Seeds 37163 424098 935438. Slices are 120 MB (skewed: 141, 93, 91 MB by seed).
 |table|system|seconds|wire|scan|cpu|link %|imb %|rep|write GB/s|memory|
 |-|-|-|-|-|-|-|-|-|-|-|
@@ -93,7 +155,7 @@ Seeds 609302 700184 342246; write 2.25 2.30 2.20 GB/s; memory 0.55.
 ||flight-zstd|.703 .702 .705|25.8|.024 .024 .021|10.6 10.4 10.0|
 ||flight-zstd-dict|.481 .488 .484|17.7|.013 .014 .013|8.8 8.6 8.2|
 
-## e822710, 64->24: incompressible (TLS, 2.4 GB) and MPI (no TLS, 6.1 GB) (no baseline run)
+### e822710, 64->24: incompressible (TLS, 2.4 GB) and MPI (no TLS, 6.1 GB) (no baseline run)
 `T --preset incompressible`; `T --tls off --slice scattered-30 --link-mbit 0 --systems shardwire mpi-plain mpi-lz4 mpi-zstd-dict`; `T --tls off --slice range --link-mbit 50 --systems shardwire mpi-zstd-dict`
 Seeds 392188 172979 654108. Run 1 had host contention (158 s of vCPU wait) and hit a 135 s timeout during shutdown, after all cases were verified.
 Write: incompressible .67 .97 1.04 GB/s, memory 2.00; events 1.77 1.91 2.22 GB/s, memory .55.
@@ -108,7 +170,7 @@ Write: incompressible .67 .97 1.04 GB/s, memory 2.00; events 1.77 1.91 2.22 GB/s
 |range 50|shardwire|.915 1.109 1.110|80.4 88.6 85.8|.150 .243 .187|7.7 7.5 7.0|59 53 52|.1|1.94 2.15 1.99|
 ||mpi-zstd-dict|4.082 4.085 4.062|120.8|.022 .035 .031|12.9 12.6 11.7|
 
-## ef7f56d, TLS, 50 Mbit/s: range (64->24, 6.1 GB) and shapes (no baseline run)
+### ef7f56d, TLS, 50 Mbit/s: range (64->24, 6.1 GB) and shapes (no baseline run)
 `T --preset range`. Seeds 323104 527309 886405.
 `T --preset shapes --nodes 48:24 61:23 5:17 64:4 --warmups 0 --no-scan`, with one scattered-7.5 pull as each shape's warm-up. Seeds 229036 502486 689200.
 A 102 s timeout ended all three shapes runs, so 5->17 at 128 KiB and 64->4 are NOT measured. 64->23 was not attempted.
