@@ -135,3 +135,11 @@ succeeded once node 0 returned. So both holders were out, and no rows were lost.
 took 0.4 to 13.7 s (36 cases), and on 0.1.0, 24 to 248 objects took 0.3 to 8.5 s (3 cases). The
 checker still counts these misses. A seed of 100 faults times about 350 commands on each side, so
 four misses fail it.
+
+Seeds 1 to 5 then ran twice on 28 cores, because [a fix to recovery](catalog-recovery.md) followed
+the first run.
+
+| Commit | Faults | Calls | P3 p99, source and destination | Timed commands that missed | Violations |
+|---|---|---|---|---|---|
+| 45771a2 | 1,029 | 80,658 | 1.28 s, 1.03 s | 10 slow; 6 queries found no reachable holder | 0 |
+| 37b17b7 | 1,030 | 82,464 | 1.04 s, 1.18 s | 17 slow | 0 |
