@@ -101,7 +101,16 @@ PRESETS: Mapping[str, Options] = {
     },
     "latency": {"slice": ["100-rows"], "link_mbit": [1000], "systems": [SHARDWIRE, "*-plain"]},
     "tables": {
-        "table": ["wide", "text", "high-entropy", "nulls", "skewed", "nycflights"],
+        "table": [
+            "wide",
+            "text",
+            "high-entropy",
+            "nulls",
+            "skewed",
+            "nycflights",
+            "metrics",
+            "source-code",
+        ],
         "gigabytes": [3],
         "slice": ["scattered-30"],
         "link_mbit": [50],

@@ -1,10 +1,12 @@
 """Deterministic generators for the benchmark tables."""
 
 import importlib.metadata
+import sysconfig
 import zipfile
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cache, partial
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -137,6 +139,32 @@ def generate_flight_columns(_rng: np.random.Generator, rows: np.ndarray) -> Colu
     return dict(zip(batch.schema.names, batch.columns, strict=True))
 
 
+def generate_metric_columns(rng: np.random.Generator, rows: np.ndarray) -> Columns:
+    columns: Columns = {}
+    for index in range(40):
+        gauge = np.cumsum(rng.standard_normal(len(rows), dtype=np.float32))
+        milliseconds = rows * 1_000 + rng.integers(0, 1 + index**2, len(rows))
+        columns[f"gauge_{index}"] = gauge
+        columns[f"sample_time_{index}"] = pa.array(milliseconds, pa.timestamp("ms"))
+        columns[f"error_count_{index}"] = rng.poisson(index / 100, len(rows))
+    return columns
+
+
+@cache
+def load_source_lines() -> pa.Array:
+    """Return the lines of the standard library's top-level modules (Python Software Foundation)."""
+    paths = sorted(Path(sysconfig.get_path("stdlib")).glob("*.py"))
+    return pa.array([line for path in paths for line in path.read_text("utf-8").splitlines()])
+
+
+def generate_source_columns(rng: np.random.Generator, rows: np.ndarray) -> Columns:
+    lines, line_counts = load_source_lines(), rng.integers(1, 16, len(rows))
+    offsets = compute_offsets(line_counts)
+    starts = np.repeat(rng.integers(0, len(lines), len(rows)), line_counts)
+    selected = lines.take((starts + np.arange(offsets[-1])) % len(lines))
+    return {"excerpt": pc.binary_join(pa.ListArray.from_arrays(offsets, selected), "\n")}
+
+
 def generate_with_filter_columns(
     generate_columns: Callable[[np.random.Generator, np.ndarray], Columns],
     seed: int,
@@ -161,5 +189,7 @@ TABLES = {
         "nulls": generate_null_columns,
         "skewed": generate_skewed_columns,
         "nycflights": generate_flight_columns,
+        "metrics": generate_metric_columns,
+        "source-code": generate_source_columns,
     }.items()
 }
