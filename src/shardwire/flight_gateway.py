@@ -6,6 +6,7 @@ nothing, so any gateway of the cluster can serve it.
 
 import base64
 import dataclasses
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import lru_cache, partial
@@ -20,6 +21,7 @@ from shardwire import errors
 from shardwire.client.client import Client
 from shardwire.client.profiles import Profile
 from shardwire.expressions import compile_filter, resolve_columns
+from shardwire.statement_time import bind_time
 
 _MIDDLEWARE_KEY = "token"
 _MAX_CACHED_CLIENT_COUNT = 32
@@ -118,6 +120,7 @@ def _build_flight_info(client: Client, descriptor: flight.FlightDescriptor) -> f
         command = _decode_message(descriptor.command, ReadCommand)
     else:
         command = ReadCommand(name=b"/".join(descriptor.path or ()).decode(errors="replace"))
+    command = msgspec.structs.replace(command, where=bind_time(command.where, time.time()))
     description = client.describe(command.name)
     schema = description.schema
     if command.where is not None:

@@ -58,7 +58,9 @@ def assert_aggregates(actual, values, seed):
 
 def format_aggregates(data_type):
     has_sum = not is_string_type(data_type) and not pa.types.is_temporal(data_type)
-    return "count(*), count(x), min(x), max(x)" + ", sum(x)" * has_sum
+    is_ordered = pa.types.is_dictionary(data_type) and data_type.ordered
+    sortable = "x::VARCHAR" if is_ordered else "x"
+    return f"count(*), count(x), min({sortable}), max({sortable})" + ", sum(x)" * has_sum
 
 
 def generate_values(rng, data_type, row_count):

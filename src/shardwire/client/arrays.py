@@ -5,6 +5,7 @@ The modules that need pyarrow are imported on first use, so metadata commands st
 
 from __future__ import annotations
 
+import time
 from collections.abc import Iterable, Sequence
 from typing import TYPE_CHECKING, Any
 
@@ -15,6 +16,7 @@ from shardwire.client.session import Session
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import validate_name
 from shardwire.rpc.endpoint import Empty
+from shardwire.statement_time import bind_time
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -106,7 +108,8 @@ class ArrayCommands:
         request = OpenReadRequest(
             name,
             convert_argument("columns", names, list[str] | None),
-            convert_argument("where", where, str | None),
+            # A reader sends its request again after a failure, and must select the same rows.
+            bind_time(convert_argument("where", where, str | None), time.time()),
             convert_argument("version", version, str | None),
             convert_argument("shard", shard, int | None),
         )

@@ -11,7 +11,9 @@ from shardwire.expressions.data_types import (
     build_decimal_type,
     find_common_type,
     get_kind,
+    get_local_zone,
     get_unit,
+    get_zone,
     widen_to_decimal,
 )
 from shardwire.expressions.expression import (
@@ -44,6 +46,28 @@ def coerce_operand(operand: Expression, target: pa.DataType) -> Expression:
     operand = interpret_string_literal(operand, get_kind(target))
     require_kind(operand, get_kind(target))
     return build_cast(operand, target)
+
+
+def check_time_zones(operands: Sequence[Expression], zone: str | None = None) -> None:
+    """Refuse a time without an offset next to a column in a local zone, or assigned to `zone`.
+
+    It could mean UTC or local time, and a wrong guess would delete the wrong rows.
+    """
+    zones = (get_local_zone(operand.type) for operand in operands if operand.constant is None)
+    if not (zone := zone or next(filter(None, zones), None)):
+        return
+    for operand in operands:
+        has_offset = get_zone(operand.type) and not operand.assumes_utc
+        if get_kind(operand.type) is Kind.TIME and not has_offset and not operand.is_null:
+            example = "expression"
+            if operand.constant is not None:
+                text = operand.constant.cast(pa.string()).as_py()
+                example = repr(text.removesuffix("Z").removesuffix(".000000"))
+            raise OperandError(
+                f"a time without an offset is ambiguous next to a column in the time zone {zone}: "
+                f"write {example} AT TIME ZONE '{zone}' (or 'UTC'), or a literal with an offset "
+                "such as '2026-01-01 00:00+09:00'"
+            )
 
 
 def interpret_string_literal(operand: Expression, kind: Kind) -> Expression:

@@ -12,7 +12,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from shardwire.expressions.casts import build_cast, interpret_string_literal, unify_operands
+from shardwire.expressions.casts import (
+    build_cast,
+    check_time_zones,
+    interpret_string_literal,
+    unify_operands,
+)
 from shardwire.expressions.data_types import (
     MAX_DECIMAL128_PRECISION,
     MAX_DECIMAL_PRECISION,
@@ -70,7 +75,7 @@ def build_comparison(name: str, left: Expression, right: Expression) -> Expressi
     if left.constant is not None and right.constant is None:
         return build_comparison(_MIRRORED_NAMES.get(name, name), right, left)
     left = interpret_string_literal(left, get_kind(right.type))
-    right = _make_comparable(right, left.type)
+    right = _make_comparable(right, left)
     if left.is_null or right.is_null or pa.null() in (left.type, right.type):
         return build_null(pa.bool_())
     if right.constant is not None and get_kind(left.type) in _NUMERIC_KINDS:
@@ -121,7 +126,11 @@ def build_between(operand: Expression, low: Expression, high: Expression) -> Exp
 def build_not_distinct(left: Expression, right: Expression) -> Expression:
     def compare_with_left(right: Expression) -> Expression:
         both_null = build_and([build_is_null(left), build_is_null(right)])
-        return build_or([build_is_true(build_comparison("equal", left, right)), both_null])
+        is_equal = build_comparison("equal", left, right)
+        if pa.types.is_floating(left.type) and pa.types.is_floating(right.type):
+            are_nan = [build_call(pc.is_nan, pa.bool_(), each) for each in (left, right)]
+            is_equal = build_or([is_equal, build_and(are_nan)])
+        return build_or([build_is_true(is_equal), both_null])
 
     return reuse_operand(compare_with_left)(right)
 
@@ -134,7 +143,7 @@ def build_in(operand: Expression, candidates: Sequence[Expression]) -> Expressio
     others: list[Expression] = []
     for candidate in candidates:
         is_constant = candidate.constant is not None and not candidate.is_null
-        (constants if is_constant else others).append(_make_comparable(candidate, operand.type))
+        (constants if is_constant else others).append(_make_comparable(candidate, operand))
     kind = get_kind(operand.type)
     max_unrolled_length = _MAX_UNROLLED_LIST_LENGTH if kind in _NUMERIC_KINDS else 1
     if kind is Kind.NULL or len(constants) <= max_unrolled_length:
@@ -143,11 +152,12 @@ def build_in(operand: Expression, candidates: Sequence[Expression]) -> Expressio
     return build_or([_build_set_lookup(operand, constants), *comparisons])
 
 
-def _make_comparable(operand: Expression, other_type: pa.DataType) -> Expression:
-    other_kind = get_kind(other_type)
+def _make_comparable(operand: Expression, other: Expression) -> Expression:
+    other_kind = get_kind(other.type)
     operand = interpret_string_literal(operand, other_kind)
     if other_kind is not Kind.NULL and get_kind(operand.type) not in (other_kind, Kind.NULL):
-        raise OperandError(f"type mismatch: cannot compare {other_type} with {operand.type}")
+        raise OperandError(f"type mismatch: cannot compare {other.type} with {operand.type}")
+    check_time_zones([operand, other])
     return operand
 
 

@@ -1,6 +1,7 @@
 """Type-checks a syntax tree and turns it into an Expression. Unknown syntax is refused."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 
 import pyarrow as pa
@@ -23,6 +24,8 @@ from shardwire.expressions.data_types import (
     OperandError,
     build_decimal_type,
     get_compute_type,
+    get_unit,
+    get_zone,
 )
 from shardwire.expressions.expression import (
     Expression,
@@ -30,8 +33,21 @@ from shardwire.expressions.expression import (
     build_constant,
     reuse_operand,
 )
-from shardwire.expressions.parsing import build_unsupported_error, check_arguments, quote_sql
+from shardwire.expressions.parsing import (
+    BOUND_TIME_KEY,
+    build_unsupported_error,
+    check_arguments,
+    quote_sql,
+)
 
+AGGREGATES = (
+    *(exp.Count, exp.CountIf, exp.Sum, exp.Min, exp.Max, exp.Avg),
+    *(exp.Stddev, exp.StddevSamp, exp.StddevPop, exp.Variance, exp.VariancePop),
+)
+_ORDERING_OPERATORS = (
+    *(exp.LT, exp.LTE, exp.GT, exp.GTE, exp.Between),
+    *(exp.Min, exp.Max, exp.Least, exp.Greatest),
+)
 _BINARY_OPERATORS: dict[type[exp.Expr], Callable[[Expression, Expression], Expression]] = {
     exp.EQ: partial(build_comparison, "equal"),
     exp.NEQ: partial(build_comparison, "not_equal"),
@@ -88,11 +104,26 @@ class Compiler:
         """Compile `node` and convert it implicitly to `target`, if that is given."""
         while isinstance(node, exp.Paren):
             node = node.this
+        if isinstance(node, _ORDERING_OPERATORS):
+            for operand in node.iter_expressions():
+                self.check_sortable(operand)
         try:
             result = self._build_expression(node)
             return result if target is None else coerce_operand(result, target)
         except _OPERAND_ERRORS as error:
-            raise InvalidRequestError(f"{str(error)[:256]}, in {quote_sql(node)}") from None
+            raise InvalidRequestError(f"{str(error)[:384]}, in {quote_sql(node)}") from None
+
+    def check_sortable(self, node: exp.Expr) -> None:
+        """Refuse to order the values of an ordered dictionary, which are evaluated as text."""
+        node = node.unnest()
+        for index in self._resolver.list_matches(node.name) if isinstance(node, exp.Column) else ():
+            data_type = self.schema.field(index).type
+            if pa.types.is_dictionary(data_type) and data_type.ordered:
+                raise InvalidRequestError(
+                    f"column {node.name!r} is an ordered dictionary, and the order of its "
+                    "categories is not supported: select them with IN, rank them with CASE, or "
+                    "cast the column to VARCHAR for alphabetical order"
+                )
 
     def _build_expression(self, node: exp.Expr) -> Expression:
         compile_node = self.compile_node
@@ -141,7 +172,11 @@ class Compiler:
                 return functions.build_time_part(node.key, compile_node(node.this))
             case exp.TimestampTrunc() | exp.DateTrunc():
                 return functions.build_time_truncation(node.text("unit"), compile_node(node.this))
-            case exp.Count() | exp.Sum() | exp.Min() | exp.Max() | exp.Avg():
+            case exp.CurrentTimestamp() | exp.CurrentDate() if BOUND_TIME_KEY in node.meta:
+                check_arguments(node)
+                now = build_constant(literals.parse_time(node.meta[BOUND_TIME_KEY]))
+                return build_cast(now, pa.date32()) if isinstance(node, exp.CurrentDate) else now
+            case _ if isinstance(node, AGGREGATES):
                 raise OperandError("an aggregate function is not allowed here")
         raise build_unsupported_error(node)
 
@@ -200,12 +235,17 @@ class Compiler:
     def _build_cast(self, node: exp.Cast) -> Expression:
         check_arguments(node, "this", "to")
         operand, target = self.compile_node(node.this), _parse_type(node.to)
-        if node.this.is_string and pa.types.is_timestamp(target) and target.unit == "us":
-            # A literal keeps its nanoseconds, so that it compares exactly with any column.
-            operand = interpret_string_literal(operand, Kind.TIME)
-            if operand.type == pa.timestamp("ns"):
-                target = pa.timestamp("ns", target.tz)
-        return build_cast(operand, target)
+        if operand.constant is None or not pa.types.is_timestamp(target):
+            return build_cast(operand, target)
+        operand = interpret_string_literal(operand, Kind.TIME)
+        if node.this.is_string:
+            # A literal keeps its offset and its nanoseconds, so that it compares exactly.
+            has_nanoseconds = target.unit == "us" and get_unit(operand.type) == 1
+            unit = "ns" if has_nanoseconds else target.unit
+            target = pa.timestamp(unit, target.tz or get_zone(operand.type))
+        result = build_cast(operand, target)
+        assumes_utc = target.tz and not get_zone(operand.type)
+        return replace(result, assumes_utc=True) if assumes_utc else result
 
 
 def split_terms(node: exp.Expr, connective: type[exp.Expr]) -> list[exp.Expr]:

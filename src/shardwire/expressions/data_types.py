@@ -16,6 +16,7 @@ MAX_DECIMAL128_PRECISION = 38
 MAX_DECIMAL_PRECISION = 76
 NANOSECONDS_PER_UNIT = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 NANOSECONDS_PER_DAY = 86_400 * 10**9
+_UTC_NAMES = frozenset({"UTC", "ETC/UTC", "GMT", "ETC/GMT", "Z", "+00:00", "-00:00", "+0000"})
 
 
 class OperandError(Exception):
@@ -46,6 +47,16 @@ def get_kind(data_type: pa.DataType) -> Kind:
     if pa.types.is_duration(data_type):
         return Kind.INTERVAL
     return Kind.TIME if pa.types.is_temporal(data_type) else Kind.NUMBER
+
+
+def get_zone(data_type: pa.DataType) -> str | None:
+    return data_type.tz if pa.types.is_timestamp(data_type) else None
+
+
+def get_local_zone(data_type: pa.DataType) -> str | None:
+    """Return the type's time zone, unless it has none or is in UTC."""
+    zone = get_zone(data_type)
+    return None if zone is None or zone.upper() in _UTC_NAMES else zone
 
 
 def get_compute_type(stored_type: pa.DataType) -> pa.DataType:

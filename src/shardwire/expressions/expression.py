@@ -40,6 +40,8 @@ class Expression:
     predict_outcomes: Callable[[GetStatistics], Outcomes] = lambda _: ANY_OUTCOME
     # Set if the expression only tests whether a column is in this range.
     value_range: ValueRange | None = None
+    # Set for a TIMESTAMPTZ constant that was written without an offset.
+    assumes_utc: bool = False
 
     @property
     def is_null(self) -> bool:
@@ -78,7 +80,9 @@ def build_call(
     At least one argument of `function` is an array. The others may be scalars.
     """
     if all(operand.constant is not None for operand in operands):
-        return build_constant(function(*(pa.repeat(each.constant, 1) for each in operands))[0])
+        result = build_constant(function(*(pa.repeat(each.constant, 1) for each in operands))[0])
+        assumes_utc = any(operand.assumes_utc for operand in operands)
+        return replace(result, assumes_utc=True) if assumes_utc else result
 
     def evaluate(rows: Rows) -> pa.Array:
         return function(

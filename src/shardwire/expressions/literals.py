@@ -20,7 +20,7 @@ _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _TIME_PATTERN = re.compile(
     r"(?P<date>\d{4}-\d\d-\d\d)"
     r"(?:[ T](?P<minute>\d\d:\d\d)(?::(?P<second>\d\d)(?:\.(?P<fraction>\d{1,9}))?)?"
-    r" ?(?:Z|UTC|(?P<offset>[+-]\d\d(?::?\d\d)?))?)?"
+    r" ?(?P<zone>Z|UTC|(?P<offset>[+-]\d\d(?::?\d\d)?))?)?"
 )
 _BYTE_ESCAPE_PATTERN = re.compile(rb"\\x([0-9a-fA-F]{2})")
 _MICROSECONDS_PER_UNIT = {
@@ -46,7 +46,7 @@ def parse_number(text: str) -> pa.Scalar:
 
 
 def parse_time(text: str) -> pa.Scalar:
-    """Parse an ISO 8601 date or timestamp. A timestamp without an offset is in UTC."""
+    """Parse an ISO 8601 date or timestamp. Only a timestamp with an offset has a time zone."""
     match = _TIME_PATTERN.fullmatch(text.strip())
     try:
         if match is None:
@@ -60,9 +60,10 @@ def parse_time(text: str) -> pa.Scalar:
     nanoseconds = seconds * 10**9 + int((match["fraction"] or "").ljust(9, "0"))
     if match["minute"] is None:
         return pa.scalar(nanoseconds // NANOSECONDS_PER_DAY, pa.date32())
+    zone = "UTC" if match["zone"] else None
     if nanoseconds % 1000:
-        return pa.scalar(nanoseconds, pa.timestamp("ns"))
-    return pa.scalar(nanoseconds // 1000, pa.timestamp("us"))
+        return pa.scalar(nanoseconds, pa.timestamp("ns", zone))
+    return pa.scalar(nanoseconds // 1000, pa.timestamp("us", zone))
 
 
 def parse_binary(text: str) -> pa.Scalar:

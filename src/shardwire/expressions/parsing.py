@@ -5,11 +5,15 @@ import sys
 from sqlglot import exp
 from sqlglot.dialects.duckdb import DuckDB
 from sqlglot.errors import ParseError
+from sqlglot.parsers.duckdb import DuckDBParser
 from sqlglot.tokenizer_core import Token, TokenType
 
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import MAX_FILTER_DEPTH, check_limit
+from shardwire.statement_time import split_time
 
+# The key in a clock function's `meta` for the time that `bind_time` gave to the text.
+BOUND_TIME_KEY = "bound_time"
 _DIALECT = DuckDB()
 _MAX_EXCERPT_LENGTH = 80
 # The parser backtracks, which takes exponential time on some nested inputs.
@@ -29,13 +33,28 @@ sys.setrecursionlimit(
 )
 
 
+def _build_extract(arguments: list[exp.Expr]) -> exp.Expr:
+    if len(arguments) != 2 or not arguments[0].is_string:
+        raise ValueError("date_part needs a unit in single quotes and a time")
+    return exp.Extract(this=arguments[0], expression=arguments[1])
+
+
+class _Parser(DuckDBParser):
+    FUNCTIONS = DuckDBParser.FUNCTIONS | {
+        "NOW": exp.CurrentTimestamp.from_arg_list,
+        "DATE_PART": _build_extract,
+        "DATEPART": _build_extract,
+    }
+
+
 def parse_sql(text: str, kind: str, max_length: int) -> exp.Expr:
     """Parse one expression or statement. `kind` names it in errors, for example "filter"."""
+    text, bound_time = split_time(text)
     check_limit(f"{kind} length", len(text), max_length)
     try:
         tokens = _DIALECT.tokenize(text)
         _check_nesting(tokens, kind)
-        parser = _DIALECT.parser(max_nodes=_MAX_BACKTRACKED_NODE_COUNT + 2 * len(tokens))
+        parser = _Parser(dialect=_DIALECT, max_nodes=_MAX_BACKTRACKED_NODE_COUNT + 2 * len(tokens))
         statements = [node for node in parser.parse(tokens, text) if node is not None]
     except InvalidRequestError:
         raise
@@ -50,6 +69,9 @@ def parse_sql(text: str, kind: str, max_length: int) -> exp.Expr:
             f"{kind} {_truncate_text(text)!r} has {len(statements)} statements, expected 1"
         )
     _check_tree_depth(statements[0], kind)
+    if bound_time:
+        for node in statements[0].find_all(exp.CurrentDate, exp.CurrentTimestamp):
+            node.meta[BOUND_TIME_KEY] = bound_time
     return statements[0]
 
 

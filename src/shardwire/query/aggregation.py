@@ -2,13 +2,14 @@
 
 import math
 from dataclasses import dataclass
+from functools import partial
 
 import pyarrow as pa
 import pyarrow.compute as pc
 from sqlglot import exp
 
-from shardwire.expressions.casts import build_cast, convert_array
-from shardwire.expressions.compiler import Compiler
+from shardwire.expressions.casts import build_cast, coerce_operand, convert_array
+from shardwire.expressions.compiler import AGGREGATES, Compiler
 from shardwire.expressions.data_types import (
     MAX_DECIMAL128_PRECISION,
     MAX_DECIMAL_PRECISION,
@@ -18,11 +19,19 @@ from shardwire.expressions.data_types import (
 from shardwire.expressions.expression import Expression, build_call, build_column, require_kind
 from shardwire.expressions.parsing import check_arguments
 from shardwire.expressions.rows import Rows
+from shardwire.query.moments import MOMENTS_TYPE, build_moments, compute_dispersion
 
 # Arrow's sums wrap around, so a sum's type leaves this many digits for the row count.
 _ROW_COUNT_DIGITS = 14
 _INTEGER_SUM_TYPE = pa.decimal128(MAX_DECIMAL128_PRECISION, 0)
 MERGE_FUNCTIONS = {"count_all": "sum", "count": "sum", "sum": "sum", "min": "min", "max": "max"}
+_DISPERSIONS: dict[type[exp.Expr], partial[pa.Array]] = {
+    exp.Stddev: partial(compute_dispersion, ddof=1, exponent=0.5),
+    exp.StddevSamp: partial(compute_dispersion, ddof=1, exponent=0.5),
+    exp.StddevPop: partial(compute_dispersion, ddof=0, exponent=0.5),
+    exp.Variance: partial(compute_dispersion, ddof=1, exponent=1),
+    exp.VariancePop: partial(compute_dispersion, ddof=0, exponent=1),
+}
 
 
 @dataclass(frozen=True)
@@ -66,7 +75,7 @@ class Aggregation(Compiler):
             return self._add_column(None, node)
         if isinstance(node, exp.Column):
             raise OperandError("a column must be in GROUP BY or inside an aggregate function")
-        if not isinstance(node, exp.Count | exp.Sum | exp.Min | exp.Max | exp.Avg):
+        if not isinstance(node, AGGREGATES):
             return super()._build_expression(node)
         check_arguments(node, "this", "big_int")
         argument = node.this
@@ -76,6 +85,10 @@ class Aggregation(Compiler):
             return self._add_column("count_distinct", argument.expressions[0])
         if isinstance(node, exp.Count) and (argument is None or argument == exp.Star()):
             return self._add_column("count_all", None)
+        if argument is None:
+            raise OperandError("the aggregate function needs an argument")
+        if compute_result := _DISPERSIONS.get(type(node)):
+            return build_call(compute_result, pa.float64(), self._add_column("moments", argument))
         if isinstance(node, exp.Avg):
             total, count = self._add_column("sum", argument), self._add_column("count", argument)
             return build_call(_compute_means, pa.float64(), total, count)
@@ -90,6 +103,16 @@ class Aggregation(Compiler):
                 state_type = pa.int64()
             elif function == "sum":
                 argument, state_type = _plan_sum(argument)
+            elif function == "countif":
+                condition = coerce_operand(argument, pa.bool_())
+                argument = build_call(_replace_false_with_null, pa.bool_(), condition)
+                function, state_type, column_index = "count", pa.int64(), None
+            elif function == "moments":
+                argument = coerce_operand(argument, pa.float64())
+                state_type, column_index = MOMENTS_TYPE, None
+            elif function == "count_distinct" and argument.type == pa.null():
+                # Acero counts an untyped NULL as a value.
+                argument, state_type = build_cast(argument, pa.bool_()), pa.bool_()
             else:
                 # Arrow has no minimum or maximum of durations.
                 state_type = pa.int64() if pa.types.is_duration(argument.type) else argument.type
@@ -118,6 +141,10 @@ def narrow_integer_sums(sums: pa.Array) -> pa.Array:
         return sums.cast(pa.int64())
     except pa.ArrowInvalid:
         return sums
+
+
+def _replace_false_with_null(values: pa.Array) -> pa.Array:
+    return pc.if_else(values, values, None)
 
 
 def _compute_means(totals: pa.Array, counts: pa.Array) -> pa.Array:
@@ -151,6 +178,8 @@ def prepare_input(function: str | None, argument: Expression, rows: Rows) -> pa.
     if is_key and index is not None and (encoded := rows.get_dictionary(index)) is not None:
         return encoded
     values = argument.evaluate(rows)
+    if function == "moments":
+        return build_moments(values)
     if pa.types.is_duration(values.type):
         return values.view(pa.int64())
     if is_key:

@@ -7,12 +7,14 @@ therefore one GROUP BY, and several distinct counts take additive, not multiplic
 
 from collections.abc import Sequence
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.acero  # Table.group_by would import this during the first query.
 
 from shardwire.encoding import aggregate_groups
 from shardwire.expressions.rows import BlockRows, Rows
 from shardwire.query.aggregation import MERGE_FUNCTIONS, StateColumn, prepare_input
+from shardwire.query.moments import merge_moments
 
 # The input column and Acero function of each output column.
 _Aggregates = dict[str, tuple[str | list[str], str]]
@@ -30,11 +32,12 @@ class Groups:
         self._value_indices = [index for index in indices if index is not None]
         self._aggregates: _Aggregates = {}
         self._merge_aggregates: _Aggregates = {}
+        merge_functions = MERGE_FUNCTIONS | {"moments": "moments"}
         for column in columns:
-            if column.function in MERGE_FUNCTIONS:
+            if column.function in merge_functions:
                 name = column.name
                 self._aggregates[name] = (name if column.argument else [], column.function)
-                self._merge_aggregates[name] = (name, MERGE_FUNCTIONS[column.function])
+                self._merge_aggregates[name] = (name, merge_functions[column.function])
 
     def compute_state(self, rows: BlockRows) -> pa.Table:
         rows.load_columns(self._value_indices)
@@ -107,5 +110,20 @@ class Groups:
 
 
 def _run_group_by(table: pa.Table, keys: list[str], aggregates: _Aggregates) -> pa.Table:
+    moment_names = [name for name, (_, function) in aggregates.items() if function == "moments"]
+    if moment_names:
+        # Acero cannot merge variances, so it only lists the rows of each group.
+        row_indices = pa.array(np.arange(table.num_rows))
+        table = table.append_column("row_index", row_indices)
+        listing = ("row_index", "list" if keys else "count")
+        aggregates = aggregates | dict.fromkeys(moment_names, listing)
     groups = table.group_by(keys, use_threads=False).aggregate(list(aggregates.values()))
-    return groups.rename_columns([*keys, *aggregates])
+    groups = groups.rename_columns([*keys, *aggregates])
+    for name in moment_names:
+        if keys:
+            group_rows = groups[name].combine_chunks()
+        else:
+            group_rows = pa.ListArray.from_arrays([0, table.num_rows], row_indices)
+        moments = merge_moments(table[name].combine_chunks(), group_rows)
+        groups = groups.set_column(groups.column_names.index(name), name, moments)
+    return groups

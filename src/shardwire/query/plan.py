@@ -53,6 +53,8 @@ class QueryPlan(ABC):
         self._statement = statement
         self._schema = compiler.schema
         self._stop = None if statement.limit is None else statement.offset + statement.limit
+        for key in statement.sort_keys:
+            compiler.check_sortable(key.node)
         nodes = dict.fromkeys([*statement.outputs, *(key.node for key in statement.sort_keys)])
         names = {node: f"c{index}" for index, node in enumerate(nodes)}
         self._expressions = {name: compiler.compile_node(node) for node, name in names.items()}

@@ -135,12 +135,15 @@ class _Scope:
     def resolve_group_keys(self, group: exp.Group) -> list[exp.Expr]:
         check_arguments(group, "expressions", "all")
         if group.args.get("all") and not group.expressions:
-            return [output for output in self.outputs if not output.find(exp.AggFunc)]
+            keys = [output for output in self.outputs if not output.find(exp.AggFunc)]
+            # Constants next to an aggregate are not keys, so empty input still gives one row.
+            has_aggregate = len(keys) < len(self.outputs)
+            return [key for key in keys if key.find(exp.Column) or not has_aggregate]
         return [self._find_by_ordinal(key) or self.resolve_names(key) for key in group.expressions]
 
     def resolve_sort_key(self, key: exp.Ordered) -> SortKey:
         check_arguments(key, "this", "desc", "nulls_first")
-        is_bare_name = isinstance(key.this, exp.Column)
+        is_bare_name = isinstance(key.this.unnest(), exp.Column)
         node = self._find_by_ordinal(key.this) or self.resolve_names(
             key.this, lambda _: is_bare_name
         )
@@ -180,8 +183,14 @@ class _Scope:
             )
 
     def _find_by_ordinal(self, node: exp.Expr) -> exp.Expr | None:
+        node = node.unnest()
         ordinal = _parse_natural_number(node)
         if ordinal is None:
+            if node.is_string or node.is_number:
+                raise InvalidRequestError(
+                    f"the literal {quote_sql(node)} has no effect in GROUP BY or ORDER BY: "
+                    "use a position from 1, or a column name without single quotes"
+                )
             return None
         if not 1 <= ordinal <= len(self.outputs):
             raise InvalidRequestError(

@@ -6,6 +6,8 @@ import math
 import time
 from collections.abc import Awaitable, Callable
 
+from msgspec.structs import replace
+
 from shardwire.catalog import Transaction
 from shardwire.context import ControlContext
 from shardwire.errors import (
@@ -16,6 +18,7 @@ from shardwire.errors import (
     TransferFailedError,
     TransferLimitError,
 )
+from shardwire.statement_time import bind_time
 from shardwire.transfer.messages import Part, RelayedChunk, Snapshot
 from shardwire.transfer.progress import Progress, Timers
 from shardwire.transfer.records import TransferRecord, build_save_timers, save_record
@@ -121,7 +124,7 @@ class Attempt:
             self._snapshot = await self.source.pin_snapshot(
                 record.pin_keys[-1],
                 status.id,
-                self.spec,
+                replace(self.spec, where=bind_time(self.spec.where, record.statement_time)),
                 status.source_version,
                 self._snapshot,
                 ttl,

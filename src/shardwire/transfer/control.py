@@ -211,6 +211,7 @@ class TransferService:
         return TransferRecord(
             status=status,
             creation_time=previous.creation_time if previous else int(now),
+            statement_time=previous.statement_time if previous else now,
             stall_timeout=request.stall_timeout,
             deadline=request.deadline,
             replicas=self._resolve_placement(request.spec),

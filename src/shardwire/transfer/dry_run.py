@@ -1,11 +1,15 @@
 """Counts and plans a pull without reserving memory or moving rows."""
 
+import time
 from itertools import accumulate, chain
+
+from msgspec.structs import replace
 
 from shardwire.context import ControlContext
 from shardwire.model import generate_id
 from shardwire.planning import compute_overlaps
 from shardwire.scan.pieces import sum_sizes
+from shardwire.statement_time import bind_time
 from shardwire.transfer.assignment import assign_parts, compute_reservations
 from shardwire.transfer.messages import PlannedOverlap, PlannedReceiver, PullPlan, SliceSpec
 from shardwire.transfer.progress import Progress, Timers
@@ -19,6 +23,7 @@ _PIN_TTL_SECONDS = 120.0
 async def compute_plan(
     context: ControlContext, source: SourceClient, spec: SliceSpec, replicas: int
 ) -> PullPlan:
+    spec = replace(spec, where=bind_time(spec.where, time.time()))
     pin_key = f"dry-run-{generate_id()}"
     snapshot = await source.pin_snapshot(pin_key, pin_key, spec, None, None, _PIN_TTL_SECONDS)
     try:

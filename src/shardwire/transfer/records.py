@@ -37,6 +37,8 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
     epoch: int = 1
     # Source pins that this cluster must still release. The last is the current attempt's.
     pin_keys: tuple[str, ...] = ()
+    # Unix time at which the first attempt was recorded. It is the value of now() in the filter.
+    statement_time: float = 0.0
     # The plan: Snapshot.layout, the selected rows per source shard, and the destination's parts.
     source_layout: int = 0
     source_row_counts: tuple[int, ...] = ()
