@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable
 from contextlib import ExitStack, suppress
 from itertools import islice
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Annotated, Any, TypeVar, cast
 
 import numba
 import numpy as np
@@ -30,6 +30,8 @@ from shardwire.checksum import compute_checksum
 Bytes = npt.NDArray[np.uint8]
 Words = npt.NDArray[np.int64]
 Indices = npt.NDArray[np.int32]
+Words2D = Annotated[Words, 2]
+Words3D = Annotated[Words, 3]
 # A Numba typed list, which lets one call without the GIL process any number of blocks.
 BufferList = list[Bytes]
 
@@ -45,6 +47,8 @@ _NUMBA_TYPES = {
     bool: numba.boolean,
     Bytes: _BYTES_TYPE,
     Words: numba.int64[::1],
+    Words2D: numba.int64[:, ::1],
+    Words3D: numba.int64[:, :, ::1],
     Indices: numba.int32[::1],
     BufferList: numba.types.ListType(_BYTES_TYPE),
     _BufferGroup: numba.types.UniTuple(_BYTES_TYPE, _GROUP_SIZE),
@@ -61,8 +65,8 @@ def _convert_annotation(annotation: Any) -> Any:
     """Return the Numba type of a key of _NUMBA_TYPES, or of a NamedTuple of them."""
     if annotation in _NUMBA_TYPES:
         return _NUMBA_TYPES[annotation]
-    fields = [_NUMBA_TYPES[field] for field in annotation.__annotations__.values()]
-    return numba.types.NamedTuple(fields, annotation)
+    fields = list(map(_convert_annotation, annotation.__annotations__.values()))
+    return numba.types.BaseTuple.from_types(fields, annotation)
 
 
 @functools.cache
@@ -150,7 +154,7 @@ np.empty(_LARGEST_REUSED_BYTES, np.uint8)
 
 
 def kernel(function: _Function) -> _Function:
-    """Compile function for its annotated types. Arrays must be contiguous and 1-D."""
+    """Compile function for its annotated types. Arrays must be C-contiguous."""
     return cast(_Function, _Kernel(function, releases_gil=True))
 
 
@@ -179,17 +183,23 @@ def inline_subroutine(function: _Function) -> _Function:
     )
 
 
-def _view_memory(array: _Array) -> _Array:
+def _pointer_subroutine(function: _Function) -> _Function:
+    local_types = {"pointer": numba.types.voidptr}
+    return cast(_Function, _Subroutine(function, local_types, _SUBROUTINE_OPTIONS))
+
+
+@_pointer_subroutine
+def borrow_array(array: _Array) -> _Array:
+    """Return a view whose slices need no atomic reference counting.
+
+    It does not keep the memory alive, so array must be an argument of a kernel or a subroutine, and
+    the view must not outlive the call.
+    """
     # Without its own variable, the conversion to a pointer would leak a reference to array.
     handle = array.ctypes
     pointer = handle
     view: _Array = numba.carray(pointer, len(array), array.dtype)
     return view
-
-
-# Returns a view whose slices need no atomic reference counting. It does not keep the memory alive,
-# so array must be an argument of a kernel or a subroutine, and the view must not outlive the call.
-borrow_array = _Subroutine(_view_memory, {"pointer": numba.types.voidptr}, _SUBROUTINE_OPTIONS)
 
 
 def _load_kernels(lock_operation: int = fcntl.LOCK_EX | fcntl.LOCK_NB) -> None:

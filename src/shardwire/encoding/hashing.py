@@ -1,0 +1,168 @@
+"""XXH3-64 with the default secret, for kernels. It equals checksum.compute_checksum."""
+
+import numpy as np
+
+from shardwire.encoding.bits import (
+    allocate_words,
+    shift_right,
+    signed,
+    unsigned,
+    view_unaligned,
+    view_words,
+)
+from shardwire.encoding.jit import Bytes, Words, borrow_array, expanded_subroutine, subroutine
+
+_SECRET = bytes.fromhex(
+    "b8fe6c3923a44bbe7c01812cf721ad1cded46de9839097db7240a4a4b7b3671f"
+    "cb79e64eccc0e578825ad07dccff7221b8084674f743248ee03590e6813a264c"
+    "3c2852bb91c300cb88d0658b1b532ea371644897a20df94e3819ef46a9deacd8"
+    "a8fa763fe39c343ff9dcbbc7c70b4f1d8a51e04bcdb45931c89f7ec9d9787364"
+    "eac5ac8334d3ebc3c581a0fffa1363eb170ddd51b7f0da49d316552629d4689e"
+    "2b16be587d47a1fc8ff8b8d17ad031ce45cb3a8f95160428afd7fbcabb4b407e"
+)
+# The word that starts at each byte of the secret.
+_KEYS = np.ndarray(len(_SECRET) - 7, np.int64, _SECRET, strides=1).copy()
+_PRIME32_1, _PRIME32_2, _PRIME32_3 = 0x9E3779B1, 0x85EBCA77, 0xC2B2AE3D
+_PRIME64_1, _PRIME64_2 = 0x9E3779B185EBCA87 - 2**64, 0xC2B2AE3D27D4EB4F - 2**64
+_PRIME64_3, _PRIME64_4 = 0x165667B19E3779F9, 0x85EBCA77C2B2AE63 - 2**64
+_PRIME64_5 = 0x27D4EB2F165667C5
+_MIXER_1, _MIXER_2 = 0x165667919E3779F9, 0x9FB21C651E98DF25 - 2**64
+_INITIAL_STATE = np.array(
+    [_PRIME32_3, _PRIME64_1, _PRIME64_2, _PRIME64_3, _PRIME64_4, _PRIME32_2, _PRIME64_5, _PRIME32_1]
+)
+_LOW_HALF = 0xFFFFFFFF
+_LANE_COUNT = 8
+# The state is scrambled after each round of 16 stripes, which have a word for each lane.
+_ROUND_WORDS = 128
+_ROUND_KEYS = _KEYS[8 * np.add(*np.divmod(np.arange(_ROUND_WORDS), _LANE_COUNT))]
+# LLVM vectorizes no shorter loop that stores, so two stripes are summed side by side.
+_PAIR_WORDS = 2 * _LANE_COUNT
+
+
+@subroutine
+def _multiply(left: int, right: int) -> int:
+    product: int = signed(unsigned(left) * unsigned(right))
+    return product
+
+
+@subroutine
+def _add(left: int, right: int) -> int:
+    total: int = signed(unsigned(left) + unsigned(right))
+    return total
+
+
+@subroutine
+def _multiply_halves(word: int) -> int:
+    return _multiply(word & _LOW_HALF, shift_right(word, 32))
+
+
+@subroutine
+def _fold_product(left: int, right: int) -> int:
+    """Return the exclusive or of both words of the unsigned 128-bit product."""
+    left_low, left_high = left & _LOW_HALF, shift_right(left, 32)
+    right_low, right_high = right & _LOW_HALF, shift_right(right, 32)
+    first = _add(_multiply(left_high, right_low), shift_right(_multiply(left_low, right_low), 32))
+    second = _add(_multiply(left_low, right_high), first & _LOW_HALF)
+    high = _add(_multiply(left_high, right_high), shift_right(first, 32) + shift_right(second, 32))
+    return high ^ _multiply(left, right)
+
+
+@subroutine
+def _mix_bits(state: int) -> int:
+    state = _multiply(state ^ shift_right(state, 37), _MIXER_1)
+    return state ^ shift_right(state, 32)
+
+
+@subroutine
+def _mix_pair(source: Words, start: int, key_start: int) -> int:
+    return _fold_product(source[start] ^ _KEYS[key_start], source[start + 8] ^ _KEYS[key_start + 8])
+
+
+@expanded_subroutine
+def _hash_up_to_16_bytes(data: Bytes) -> int:
+    size = len(data)
+    if size > 8:
+        source = view_unaligned(data)
+        low, high = source[0] ^ _KEYS[24] ^ _KEYS[32], source[size - 8] ^ _KEYS[40] ^ _KEYS[48]
+        swapped = 0
+        for shift in range(0, 64, 8):
+            swapped = swapped << 8 | low >> shift & 0xFF
+        return _mix_bits(_add(_add(size, swapped), _add(high, _fold_product(low, high))))
+    if size >= 4:
+        state = _KEYS[8] ^ _KEYS[16]
+        for index in range(4):
+            state ^= (signed(data[size - 4 + index]) | signed(data[index]) << 32) << 8 * index
+        state ^= (state << 49 | shift_right(state, 15)) ^ (state << 24 | shift_right(state, 40))
+        state = _multiply(state, _MIXER_2)
+        state = _multiply(state ^ shift_right(state, 35) + size, _MIXER_2)
+        return int(state ^ shift_right(state, 28))
+    state = _KEYS[56] ^ _KEYS[64]
+    if size:
+        state = signed(data[0]) << 16 | signed(data[size >> 1]) << 24 | signed(data[-1]) | size << 8
+        state ^= (_KEYS[0] ^ _KEYS[4]) & _LOW_HALF
+    state = _multiply(state ^ shift_right(state, 33), _PRIME64_2)
+    state = _multiply(state ^ shift_right(state, 29), _PRIME64_3)
+    return int(state ^ shift_right(state, 32))
+
+
+@expanded_subroutine
+def _hash_up_to_240_bytes(data: Bytes) -> int:
+    source, size = view_unaligned(data), len(data)
+    state = _multiply(size, _PRIME64_1)
+    if size <= 128:
+        for key_start in range(0, size, 32):
+            state = _add(state, _mix_pair(source, key_start >> 1, key_start))
+            state = _add(state, _mix_pair(source, size - 16 - (key_start >> 1), key_start + 16))
+        return _mix_bits(state)
+    for start in range(0, size - 15, 16):
+        state = _add(state, _mix_pair(source, start, start if start < 128 else start - 125))
+        if start == 112:
+            state = _mix_bits(state)
+    return _mix_bits(_add(state, _mix_pair(source, size - 16, 119)))
+
+
+@subroutine
+def hash_bytes(data: Bytes) -> int:
+    """Return the digest as an int64."""
+    data, size = borrow_array(data), len(data)
+    if size <= 16:
+        return _hash_up_to_16_bytes(data)
+    if size <= 240:
+        return _hash_up_to_240_bytes(data)
+    words, source = view_words(data), view_unaligned(data)
+    # The accumulators, then one round's sums of products, then its sums of words.
+    state = allocate_words(_LANE_COUNT + 2 * _PAIR_WORDS)
+    products, sums = _LANE_COUNT, _LANE_COUNT + _PAIR_WORDS
+    for lane in range(_LANE_COUNT):
+        state[lane] = _INITIAL_STATE[lane]
+    striped_count = (size - 1) >> 3 & -_LANE_COUNT
+    for round_index in range(striped_count // _ROUND_WORDS):
+        for lane in range(_PAIR_WORDS):
+            product_sum = word_sum = 0
+            for pair in range(_ROUND_WORDS // _PAIR_WORDS):
+                index = pair * _PAIR_WORDS + lane
+                word = words[unsigned(round_index * _ROUND_WORDS + index)]
+                key = _ROUND_KEYS[unsigned(index)]
+                product_sum = _add(product_sum, _multiply_halves(word ^ key))
+                word_sum = _add(word_sum, word)
+            state[products + lane], state[sums + lane] = product_sum, word_sum
+        for lane in range(_LANE_COUNT):
+            value = state[lane]
+            for half in (lane, lane + _LANE_COUNT):
+                value = _add(value, _add(state[products + half], state[sums + (half ^ 1)]))
+            value ^= shift_right(value, 47) ^ _KEYS[128 + 8 * lane]
+            state[lane] = _multiply(value, _PRIME32_1)
+    for lane in range(_LANE_COUNT):
+        word_sum = source[unsigned(size - 64 + 8 * lane)]
+        product_sum = _multiply_halves(word_sum ^ _KEYS[121 + 8 * lane])
+        for index in range((striped_count & -_ROUND_WORDS) + lane, striped_count, _LANE_COUNT):
+            word, key = words[unsigned(index)], _ROUND_KEYS[index & (_ROUND_WORDS - 1)]
+            product_sum = _add(product_sum, _multiply_halves(word ^ key))
+            word_sum = _add(word_sum, word)
+        state[lane] = _add(state[lane], product_sum)
+        state[lane ^ 1] = _add(state[lane ^ 1], word_sum)
+    digest = _multiply(size, _PRIME64_1)
+    for lane in range(0, _LANE_COUNT, 2):
+        low, high = state[lane] ^ _KEYS[11 + 8 * lane], state[lane + 1] ^ _KEYS[19 + 8 * lane]
+        digest = _add(digest, _fold_product(low, high))
+    return _mix_bits(digest)

@@ -1,0 +1,145 @@
+"""Block tables and selections, which pass any number of blocks and bitmaps to one kernel call."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from shardwire.encoding.bits import allocate_words, count_set_bits, view_words
+from shardwire.encoding.hashing import hash_bytes
+from shardwire.encoding.jit import Bytes, Words, Words3D, borrow_array, kernel, subroutine
+from shardwire.errors import CorruptDataError
+
+# The fields of a block's entry. OFFSET and SIZE are in bytes.
+OFFSET, SIZE, CHECKSUM = range(3)
+ENTRY_WORDS = 3
+# Values of Selections.offsets for an extent that has no bitmap.
+ALL_ROWS, NO_ROWS = -1, -2
+
+
+class BlockTable(NamedTuple):
+    """Blocks that are all in one buffer, such as the store's segment."""
+
+    memory: Bytes
+    # C-contiguous, and indexed by extent, column and field.
+    entries: Words3D
+
+
+class Selections(NamedTuple):
+    """Bit r of words[offsets[e]:] selects row r of extent e. Bits from row_counts[e] are zero."""
+
+    words: Words
+    offsets: Words
+    row_counts: Words
+
+
+class CorruptBlockError(CorruptDataError):
+    """A block of a BlockTable is corrupt. The indices are positions in that table."""
+
+    extent_index: int
+    column_index: int
+
+
+def check_block_index(table: BlockTable, corrupt_index: int) -> None:
+    """Raise CorruptBlockError for a kernel's extent * column_count + column, unless it is -1."""
+    if corrupt_index >= 0:
+        extent_index, column_index = divmod(corrupt_index, table.entries.shape[1])
+        error = CorruptBlockError(f"the block at {extent_index=}, {column_index=} is corrupt")
+        error.extent_index, error.column_index = extent_index, column_index
+        raise error
+
+
+@subroutine
+def get_block_bytes(table: BlockTable, extent: int, column: int) -> Bytes:
+    """Return a view that must not outlive the kernel's call."""
+    offset = table.entries[extent, column, OFFSET]
+    return borrow_array(table.memory)[offset : offset + table.entries[extent, column, SIZE]]
+
+
+@subroutine
+def get_block(table: BlockTable, extent: int, column: int) -> Words:
+    """Like get_block_bytes. Other subroutines trust the result, so check is_intact first."""
+    return view_words(get_block_bytes(table, extent, column))
+
+
+@subroutine
+def is_intact(table: BlockTable, extent: int, column: int) -> bool:
+    """Return whether a block has its checksum. This also loads the block into the cache."""
+    checksum = hash_bytes(get_block_bytes(table, extent, column))
+    return bool(checksum == table.entries[extent, column, CHECKSUM])
+
+
+@kernel
+def _hash_blocks(table: BlockTable, is_verification: bool) -> int:
+    extent_count, column_count, _ = table.entries.shape
+    for extent in range(extent_count):
+        for column in range(column_count):
+            checksum = hash_bytes(get_block_bytes(table, extent, column))
+            if not is_verification:
+                table.entries[extent, column, CHECKSUM] = checksum
+            elif checksum != table.entries[extent, column, CHECKSUM]:
+                return int(extent * column_count + column)
+    return -1
+
+
+def verify_blocks(table: BlockTable) -> None:
+    """Raise CorruptBlockError for the first block that does not have its entry's checksum."""
+    check_block_index(table, _hash_blocks(table, True))
+
+
+def write_checksums(table: BlockTable) -> None:
+    """Set the CHECKSUM of each entry from its block."""
+    _hash_blocks(table, False)
+
+
+def build_entries(block_sizes: Words, start: int = 0) -> Words3D:
+    """Return entries without checksums for adjacent blocks, given sizes by extent and column."""
+    entries = np.zeros((*block_sizes.shape, ENTRY_WORDS), np.int64)
+    entries[..., SIZE] = block_sizes
+    entries[..., OFFSET] = block_sizes.cumsum().reshape(block_sizes.shape) - block_sizes + start
+    return entries
+
+
+def build_table(extents: Sequence[Sequence[Bytes]]) -> BlockTable:
+    """Copy the blocks of one or more extents into a new table."""
+    sizes = np.array([list(map(len, blocks)) for blocks in extents], np.int64)
+    memory = np.concatenate([np.empty(0, np.uint8), *(b for blocks in extents for b in blocks)])
+    table = BlockTable(memory, build_entries(sizes))
+    write_checksums(table)
+    return table
+
+
+def list_blocks(table: BlockTable, extent: int) -> list[Bytes]:
+    """Return views of one extent's blocks."""
+    return [table.memory[start : start + size] for start, size, _ in table.entries[extent].tolist()]
+
+
+def select_all_rows(row_counts: Sequence[int] | Words) -> Selections:
+    offsets = np.full(len(row_counts), ALL_ROWS, np.int64)
+    return Selections(np.empty(0, np.int64), offsets, np.array(row_counts, np.int64))
+
+
+@subroutine
+def get_bitmap(selections: Selections, extent: int) -> Words:
+    """Return a view like get_block's, which is empty for ALL_ROWS and NO_ROWS."""
+    offset = selections.offsets[extent]
+    word_count = (selections.row_counts[extent] + 63) >> 6 if offset >= 0 else 0
+    return borrow_array(selections.words)[offset : offset + word_count]
+
+
+@subroutine
+def count_selected(selections: Selections, extent: int) -> int:
+    count = selections.row_counts[extent] if selections.offsets[extent] == ALL_ROWS else 0
+    bitmap = get_bitmap(selections, extent)
+    for index in range(len(bitmap)):
+        count += count_set_bits(bitmap[index])
+    return int(count)
+
+
+@kernel
+def count_selected_rows(selections: Selections) -> Words:
+    """Return the number of selected rows of each extent."""
+    counts = allocate_words(len(selections.offsets))
+    for extent in range(len(counts)):
+        counts[extent] = count_selected(selections, extent)
+    return counts
