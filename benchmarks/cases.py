@@ -8,6 +8,7 @@ from typing import Any
 from msgspec import Struct
 
 from benchmarks.peers.fleet import PEERS
+from benchmarks.slices import EVENT_SLICES
 
 SHARDWIRE = "shardwire"
 SYSTEMS = (SHARDWIRE, *PEERS)
@@ -57,8 +58,9 @@ DEFAULT_OPTIONS: Options = {
 }
 
 # When the link is the limit, only the peers with the fewest wire bytes can be the fastest.
-_LINK_BOUND = [SHARDWIRE, "*-zstd-dict"]
-_OVERLAP = [SHARDWIRE, "flight-*", "mpi-*"]
+_LINK_BOUND = [SHARDWIRE, "flight-zstd-dict", "mpi-zstd-dict"]
+# When the CPU is the limit, compression only costs time.
+_CPU_BOUND = [SHARDWIRE, "flight-dict", "mpi-dict", "*-polars-dict"]
 
 PRESETS: Mapping[str, Options] = {
     "smoke": {"nodes": [(8, 3)], "gigabytes": [0.2], "link_mbit": [1000], "tls": ["on", "off"]},
@@ -73,8 +75,16 @@ PRESETS: Mapping[str, Options] = {
     "range-scattered": {"slice": ["range-scattered"], "link_mbit": [20], "systems": _LINK_BOUND},
     "cpu-bound": {
         "slice": ["scattered-7.5", "scattered-30"],
-        "link_mbit": [1000, 0],
-        "systems": _OVERLAP,
+        "link_mbit": [0],
+        "gigabytes": [24],
+        "systems": _CPU_BOUND,
+    },
+    "cpu-bound-tables": {
+        "table": ["nycflights", "wide-500", "wide-2000", "high-entropy"],
+        "slice": ["scattered-30"],
+        "link_mbit": [0],
+        "gigabytes": [12],
+        "systems": _CPU_BOUND,
     },
     "link-bound": {"slice": ["scattered-30"], "link_mbit": [50], "systems": _LINK_BOUND},
     "incompressible": {
@@ -93,11 +103,19 @@ PRESETS: Mapping[str, Options] = {
     },
     "one-to-one": {
         "nodes": [(1, 1)],
-        "cores": [8],
-        "tls": ["on", "off"],
-        "slice": ["all"],
+        "cores": [16],
+        "gigabytes": [20],
+        "slice": ["scattered-30", *EVENT_SLICES],
         "link_mbit": [0],
-        "systems": _OVERLAP,
+        "systems": _CPU_BOUND,
+    },
+    "ten-gigabit": {
+        "nodes": [(1, 1)],
+        "cores": [16],
+        "gigabytes": [20],
+        "slice": ["scattered-30"],
+        "link_mbit": [10_000],
+        "systems": [SHARDWIRE, "*-polars-zstd-dict", "*-polars-lz4-dict"],
     },
     "latency": {"slice": ["100-rows"], "link_mbit": [1000], "systems": [SHARDWIRE, "*-plain"]},
     "tables": {
@@ -121,17 +139,11 @@ PRESETS: Mapping[str, Options] = {
 GIGABYTES_PER_LINK = 0.08
 
 
-def select_systems(patterns: Sequence[str], tls: bool) -> tuple[str, ...]:
+def select_systems(patterns: Sequence[str]) -> tuple[str, ...]:
     for pattern in patterns:
         if not any(fnmatch(name, pattern) for name in SYSTEMS):
             raise ValueError(f"{pattern!r} matches none of the systems: {', '.join(SYSTEMS)}")
-    return tuple(
-        name
-        for name in SYSTEMS
-        if any(fnmatch(name, pattern) for pattern in patterns)
-        # MPI cannot encrypt, so it is compared only with tls=False.
-        and not (tls and name.startswith("mpi-"))
-    )
+    return tuple(name for name in SYSTEMS if any(fnmatch(name, pattern) for pattern in patterns))
 
 
 def expand_cases(options: Options) -> list[Case]:
@@ -148,10 +160,7 @@ def expand_cases(options: Options) -> list[Case]:
             values["slice"],
             values["link_mbit"] or None,
             values["queue_kib"],
-            select_systems(patterns, tls),
+            select_systems(patterns),
         )
-        if case.systems:
-            cases.append(case)
-    if not cases:
-        raise ValueError(f"systems {' '.join(patterns)} need --tls off")
+        cases.append(case)
     return cases

@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 
 from benchmarks.dataset import map_shard
 from benchmarks.digest import compute_digest
-from benchmarks.slices import Predicate
+from benchmarks.slices import Predicate, ValueList
 
 
 class WrongResultError(Exception):
@@ -73,14 +73,21 @@ def filter_shard(directory: Path, predicate: Predicate, source: int) -> pa.Table
     return filter_rows(map_shard(directory, source), predicate)
 
 
-def filter_rows(table: pa.Table, predicate: Predicate) -> pa.Table:
+def compute_mask(table: pa.Table, predicate: Predicate) -> pa.ChunkedArray:
     mask = pa.chunked_array([pa.repeat(True, table.num_rows)])
-    for interval in predicate:
-        column = table[interval.column]
-        for compare, value in ((pc.greater_equal, interval.start), (pc.less, interval.stop)):
+    for term in predicate:
+        column = table[term.column]
+        if isinstance(term, ValueList):
+            mask = pc.and_(mask, pc.is_in(column, pa.array(term.values, column.type)))
+            continue
+        for compare, value in ((pc.greater_equal, term.start), (pc.less, term.stop)):
             if value is not None:
                 mask = pc.and_(mask, compare(column, pa.scalar(value, column.type)))
-    return table.filter(mask) if predicate else table
+    return mask.fill_null(False)
+
+
+def filter_rows(table: pa.Table, predicate: Predicate) -> pa.Table:
+    return table.filter(compute_mask(table, predicate)) if predicate else table
 
 
 def measure_slice(directory: Path, predicate: Predicate, source: int) -> tuple[int, int]:

@@ -4,22 +4,16 @@ from collections.abc import Sequence
 from itertools import groupby
 
 from benchmarks.cases import DEFAULT_OPTIONS, SHARDWIRE, Case
-from benchmarks.results import CaseResult, Run
+from benchmarks.results import CaseResult, Run, get_median_run, list_fastest_systems
 
 CASE_HEADER = (
-    "system|median s|(warm-up) runs|wire MB|ratio|bound|busiest|imbalance|CPU s/GB|"
+    "system|median s|(first) alone / alternating|wire MB|ratio|bound|busiest|imbalance|CPU s/GB|"
     "peak GB src/dst|scan s"
 )
 SUMMARY_HEADER = (
-    "SUMMARY (all verified). Logical MB: Shardwire | best peer | speedup (with scan). Each system:"
-    " (warm-up) runs in s, wire MB, share of link bound, CPU s/GB, +scan s, [replicated s]"
+    "SUMMARY (all verified). (first run) alone / alternating in s, wire MB, share of link bound, "
+    "CPU s/GB, +scan s, [replicated s], Shardwire's speedup (with scan)"
 )
-
-
-def get_median_run(runs: Sequence[Run]) -> Run:
-    """Return the timed run with the median duration; of two, the slower."""
-    timed_runs = sorted((run for run in runs if not run.is_warmup), key=lambda run: run.seconds)
-    return timed_runs[len(timed_runs) // 2]
 
 
 def format_optional(value: float | None, specification: str) -> str:
@@ -27,7 +21,11 @@ def format_optional(value: float | None, specification: str) -> str:
 
 
 def format_seconds(runs: Sequence[Run]) -> str:
-    return " ".join(("({:.3f})" if run.is_warmup else "{:.3f}").format(run.seconds) for run in runs)
+    stages = [
+        " ".join(f"{run.seconds:.3f}" for run in runs if run.stage == stage)
+        for stage in ("alone", "alternating")
+    ]
+    return f"({runs[0].seconds:.3f}) {' / '.join(filter(None, stages))}"
 
 
 def format_cpu_cost(run: Run, result: CaseResult) -> str:
@@ -82,7 +80,7 @@ def format_shardwire_details(result: CaseResult) -> list[str]:
         status = run.details["status"]
         phases = " ".join(f"{name}={value:.3f}" for name, value in status["phase_seconds"].items())
         lines.append(
-            f"shardwire {'warm-up' if run.is_warmup else 'run'}: "
+            f"shardwire {run.stage}: "
             f"accepted {run.details['accepted_seconds']:.3f}, visible {run.seconds:.3f}, "
             f"replicated {run.details['replicated_seconds']:.3f}, "
             f"scan {format_optional(run.scan_seconds, '.3f')}, "
@@ -117,20 +115,16 @@ def summarize_case(result: CaseResult) -> str:
             f"+{format_optional(run.scan_seconds, '.2f')}"
         ) + (f" [{run.details['replicated_seconds']:.1f}]" if name == SHARDWIRE else "")
 
-    medians = {name: get_median_run(runs) for name, runs in result.runs.items()}
-    shardwire = medians.pop(SHARDWIRE, None)
-    parts = [summarize_system(SHARDWIRE) if shardwire else "-"]
-    if medians:
-        name, peer = min(medians.items(), key=lambda item: item[1].seconds)
-        parts.append(f"{name} {summarize_system(name)}")
-        if shardwire:
-            parts.append(f"{peer.seconds / shardwire.seconds:.2f}x")
+    lines = [f" {format_conditions(result.case)}, {result.logical_bytes / 1e6:.0f} MB"]
+    for name in list_fastest_systems(result.runs):
+        lines.append(f"  {name} {summarize_system(name)}")
+        if name != SHARDWIRE and SHARDWIRE in result.runs:
+            peer, shardwire = (get_median_run(result.runs[each]) for each in (name, SHARDWIRE))
+            lines[-1] += f" {peer.seconds / shardwire.seconds:.2f}x"
             if shardwire.scan_seconds is not None:
                 total_seconds = shardwire.seconds + shardwire.scan_seconds
-                parts[-1] += f" ({(peer.seconds + peer.scan_seconds) / total_seconds:.2f}x)"
-    return (
-        f" {format_conditions(result.case)} {result.logical_bytes / 1e6:.0f}: {' | '.join(parts)}"
-    )
+                lines[-1] += f" ({(peer.seconds + peer.scan_seconds) / total_seconds:.2f}x)"
+    return "\n".join(lines)
 
 
 def format_summary(results: Sequence[CaseResult]) -> str:

@@ -1,10 +1,15 @@
 """The measurements, in the form in which they are saved as JSON."""
 
-from typing import Any
+from collections.abc import Mapping, Sequence
+from operator import attrgetter
+from typing import Any, Literal
 
 from msgspec import Struct
 
 from benchmarks.cases import Case
+from benchmarks.peers.fleet import PEERS
+
+Stage = Literal["warm-up", "alone", "alternating"]
 
 
 class LoadResult(Struct):
@@ -17,7 +22,7 @@ class LoadResult(Struct):
 
 
 class Run(Struct, kw_only=True):
-    is_warmup: bool
+    stage: Stage
     seconds: float
     # From the switch's counters, so it includes TLS and control messages.
     wire_bytes: int
@@ -42,3 +47,18 @@ class CaseResult(Struct):
     logical_bytes: int
     load: LoadResult | None
     runs: dict[str, list[Run]]
+
+
+def get_median_run(runs: Sequence[Run]) -> Run:
+    """Return the median run, alone or alternating, whichever is faster."""
+    ordered = sorted(runs, key=attrgetter("seconds"))
+    stages = [[run for run in ordered if run.stage == stage] for stage in ("alone", "alternating")]
+    return min((stage[len(stage) // 2] for stage in stages if stage), key=attrgetter("seconds"))
+
+
+def list_fastest_systems(runs: Mapping[str, Sequence[Run]]) -> list[str]:
+    """Return Shardwire and the fastest variant of each transport, in the order of `runs`."""
+    fastest: dict[str, str] = {}
+    for name in sorted(runs, key=lambda name: get_median_run(runs[name]).seconds):
+        fastest.setdefault(PEERS[name][0] if name in PEERS else name, name)
+    return [name for name in runs if name in fastest.values()]

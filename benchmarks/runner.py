@@ -20,7 +20,7 @@ from benchmarks.peers.fleet import PEERS, Fleet, PeerSystem
 from benchmarks.peers.flight_fleet import start_flight_fleet
 from benchmarks.peers.mpi_fleet import start_mpi_fleet
 from benchmarks.processes import pin_nodes, read_cpu_seconds, read_peak_memory, reset_peak_memory
-from benchmarks.results import CaseResult, Run
+from benchmarks.results import CaseResult, Run, Stage, list_fastest_systems
 from benchmarks.shardwire_system import DESTINATION_CLUSTER, SOURCE_CLUSTER, ShardwireSystem
 from benchmarks.slices import Predicate, build_predicate
 from benchmarks.system import System, Topology
@@ -38,7 +38,8 @@ class Settings:
     directory: Path
     catalog: str
     seed: int
-    warmup_count: int
+    peer_interpreter: str
+    max_warmup_count: int
     run_count: int
     has_scan: bool
 
@@ -54,6 +55,18 @@ def time_call(function: Callable[[], None]) -> float:
     start_time = time.perf_counter()
     function()
     return time.perf_counter() - start_time
+
+
+def is_warm(runs: Sequence[Run], logical_bytes: int) -> bool:
+    """Return whether the time has stopped falling and the system touches no more fresh memory.
+
+    The time alone can stay on a plateau for several runs while the allocators still grow.
+    """
+    if len(runs) < 3:
+        return False
+    memory = [run.source_peak_memory_bytes + run.destination_peak_memory_bytes for run in runs]
+    is_growing = memory[-1] - max(memory[:-1]) > 0.02 * max(logical_bytes, 1e9)
+    return not is_growing and runs[-1].seconds > 0.95 * min(run.seconds for run in runs[:-1])
 
 
 def run_cases(cases: Sequence[Case], settings: Settings) -> Iterator[CaseResult]:
@@ -97,7 +110,12 @@ class DeploymentRunner:
             self._topology = Topology(network, hosts[:source_count], hosts[source_count:])
 
         core_share = max(1, len(os.sched_getaffinity(0)) // len(self._topology.hosts))
-        arguments = (self._topology, settings.directory, deployment.core_count or core_share)
+        arguments = (
+            self._topology,
+            settings.directory,
+            deployment.core_count or core_share,
+            settings.peer_interpreter,
+        )
         launchers = {
             "flight": partial(start_flight_fleet, *arguments, deployment.tls),
             "mpi": partial(start_mpi_fleet, *arguments),
@@ -132,16 +150,33 @@ class DeploymentRunner:
         for case, predicate in zip(cases, predicates, strict=True):
             oracle = get_oracle(predicate)
             network.set_link_rate(case.link_mbit, queue_bytes=case.queue_kib << 10)
-            runs: dict[str, list[Run]] = {name: [] for name in case.systems}
-            for is_warmup in [True] * settings.warmup_count + [False] * settings.run_count:
-                for name in case.systems:
-                    run = self._measure_run(self._systems[name], predicate, oracle, is_warmup)
-                    runs[name].append(run)
-                    logger.debug("%s %s: %.3f s, verified", case.slice, name, run.seconds)
+            runs = self._measure_systems(case.systems, predicate, oracle)
             yield CaseResult(case, oracle.row_count, oracle.logical_bytes, load, runs)
 
+    def _measure_systems(
+        self, names: Sequence[str], predicate: Predicate, oracle: Oracle
+    ) -> dict[str, list[Run]]:
+        """Warm and time each system alone, then alternate the fastest of each transport."""
+        settings = self._settings
+        runs: dict[str, list[Run]] = {name: [] for name in names}
+
+        def add_run(name: str, stage: Stage) -> None:
+            runs[name].append(self._measure_run(self._systems[name], predicate, oracle, stage))
+            logger.debug("%s, %s: %.3f s, verified", name, stage, runs[name][-1].seconds)
+
+        for name in names:
+            for _ in range(settings.max_warmup_count):
+                if not is_warm(runs[name], oracle.logical_bytes):
+                    add_run(name, "warm-up")
+            for _ in range(settings.run_count):
+                add_run(name, "alone")
+        if len(fastest_names := list_fastest_systems(runs)) > 1:
+            for name in fastest_names * settings.run_count:
+                add_run(name, "alternating")
+        return runs
+
     def _measure_run(
-        self, system: System, predicate: Predicate, oracle: Oracle, is_warmup: bool
+        self, system: System, predicate: Predicate, oracle: Oracle, stage: Stage
     ) -> Run:
         topology, network = self._topology, self._topology.network
         node_pids = system.list_node_pids()
@@ -176,7 +211,7 @@ class DeploymentRunner:
             link_bound_share = wire_bytes / min(len(sent), len(received)) / capacity_bytes
             busiest_link_share = max(sent + received) / capacity_bytes
         return Run(
-            is_warmup=is_warmup,
+            stage=stage,
             seconds=seconds,
             wire_bytes=wire_bytes,
             link_bound_share=link_bound_share,

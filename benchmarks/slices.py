@@ -1,29 +1,54 @@
-"""The slices that the benchmark transfers, as conjunctions of integer intervals."""
+"""The slices that the benchmark transfers, as conjunctions of intervals and value lists."""
 
 from datetime import datetime, timedelta
 
+import pyarrow.compute as pc
 from msgspec import Struct
 
 from benchmarks.dataset import Dataset
 from benchmarks.tables import TABLES
 from shardwire.sample_data import ROW_INTERVAL_US, START_TIME_US
 
-SLICES = ("range", "range-scattered", "scattered-7.5", "scattered-30", "all", "100-rows")
+EVENT_SLICES = ("strings", "floats", "two-columns")
+SLICES = (
+    "range",
+    "range-scattered",
+    "scattered-7.5",
+    "scattered-30",
+    "all",
+    "100-rows",
+    *EVENT_SLICES,
+)
 # With 64 shards, the range covers shards 16.1 to 20.9, so it has five owners.
 RANGE_START = 0.2516
 RANGE_SHARE = 0.075
 
 
-class Interval(Struct, frozen=True):
-    """The predicate start <= column < stop on physical values. start=None has no lower bound."""
+class Interval(Struct, frozen=True, tag=True):
+    """The predicate start <= column < stop on physical values. None is unbounded."""
 
     column: str
-    start: int | None
-    stop: int
+    start: int | float | None
+    stop: int | float | None
     is_timestamp: bool = False
 
 
-Predicate = tuple[Interval, ...]
+class ValueList(Struct, frozen=True, tag=True):
+    """The predicate column IN values."""
+
+    column: str
+    values: tuple[str | bool, ...]
+
+
+Predicate = tuple[Interval | ValueList, ...]
+
+
+def select_sites(dataset: Dataset, ranks: slice) -> ValueList:
+    """Select sensor events by site. Rank 0 is the most frequent site."""
+    counts = pc.value_counts(TABLES["events"].generate_batch(dataset.seed, 0, 200_000)["site"])
+    return ValueList(
+        "site", tuple(counts.sort("descending", by="counts").field(0)[ranks].to_pylist())
+    )
 
 
 def build_predicate(dataset: Dataset, slice_name: str) -> Predicate:
@@ -36,6 +61,17 @@ def build_predicate(dataset: Dataset, slice_name: str) -> Predicate:
         return ()
     if slice_name.startswith("scattered-"):
         return (select_share(float(slice_name.removeprefix("scattered-")) / 100),)
+    if slice_name in EVENT_SLICES:
+        if dataset.table != "events":
+            raise ValueError(
+                f"slice {slice_name!r} needs the table 'events', not {dataset.table!r}"
+            )
+        # Each selects 20 to 30% of the rows.
+        return {
+            "strings": (select_sites(dataset, slice(12)),),
+            "floats": (Interval("value", 680.5, None),),
+            "two-columns": (Interval("value", 450.5, None), select_share(0.6)),
+        }[slice_name]
     if table.index_column is None:
         raise ValueError(
             f"slice {slice_name!r} needs an ordered column; {dataset.table!r} has none"
@@ -53,17 +89,21 @@ def build_predicate(dataset: Dataset, slice_name: str) -> Predicate:
     return (interval,) if slice_name == "range" else (interval, select_share(0.3))
 
 
-def format_literal(value: int, is_timestamp: bool) -> str:
+def format_literal(value: float, is_timestamp: bool) -> str:
     if not is_timestamp:
         return str(value)
     return f"TIMESTAMP '{datetime(1970, 1, 1) + timedelta(microseconds=value)}'"
 
 
-def format_where(predicate: Predicate) -> str | None:
-    comparisons = [
-        f"{interval.column} {operator} {format_literal(value, interval.is_timestamp)}"
-        for interval in predicate
-        for operator, value in ((">=", interval.start), ("<", interval.stop))
+def format_term(term: Interval | ValueList) -> str:
+    if isinstance(term, ValueList):
+        return f"{term.column} IN ({', '.join(map(repr, term.values))})"
+    return " AND ".join(
+        f"{term.column} {operator} {format_literal(value, term.is_timestamp)}"
+        for operator, value in ((">=", term.start), ("<", term.stop))
         if value is not None
-    ]
-    return " AND ".join(comparisons) or None
+    )
+
+
+def format_where(predicate: Predicate) -> str | None:
+    return " AND ".join(map(format_term, predicate)) or None

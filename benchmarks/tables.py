@@ -69,14 +69,15 @@ def generate_incompressible(seed: int, start_row: int, row_count: int) -> pa.Rec
     return pa.record_batch(columns)
 
 
-def generate_wide_columns(rng: np.random.Generator, rows: np.ndarray) -> Columns:
+def generate_wide_columns(column_count: int, rng: np.random.Generator, rows: np.ndarray) -> Columns:
     columns: Columns = {}
-    for index in range(40):
-        columns[f"counter_{index}"] = np.cumsum(rng.integers(0, 10 * (index + 1), len(rows)))
-        columns[f"code_{index}"] = rng.integers(0, 2 << (index % 24), len(rows), dtype=np.int32)
-        columns[f"price_{index}"] = np.round(rng.lognormal(3, 1, len(rows)), index % 4)
-        columns[f"flag_{index}"] = rng.random(len(rows)) < (index + 1) / 80
-        columns[f"label_{index}"] = get_vocabulary().take(rng.integers(0, 3 + index**2, len(rows)))
+    for group in range(column_count // 5):
+        index = group % 40
+        columns[f"counter_{group}"] = np.cumsum(rng.integers(0, 10 * (index + 1), len(rows)))
+        columns[f"code_{group}"] = rng.integers(0, 2 << (index % 24), len(rows), dtype=np.int32)
+        columns[f"price_{group}"] = np.round(rng.lognormal(3, 1, len(rows)), index % 4)
+        columns[f"flag_{group}"] = rng.random(len(rows)) < (index + 1) / 80
+        columns[f"label_{group}"] = get_vocabulary().take(rng.integers(0, 3 + index**2, len(rows)))
     return columns
 
 
@@ -183,7 +184,9 @@ TABLES = {
 } | {
     name: TableDefinition(partial(generate_with_filter_columns, generate_columns))
     for name, generate_columns in {
-        "wide": generate_wide_columns,
+        "wide": partial(generate_wide_columns, 200),
+        "wide-500": partial(generate_wide_columns, 500),
+        "wide-2000": partial(generate_wide_columns, 2000),
         "text": generate_text_columns,
         "high-entropy": generate_high_entropy_columns,
         "nulls": generate_null_columns,

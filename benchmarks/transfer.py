@@ -37,7 +37,9 @@ def build_parser() -> argparse.ArgumentParser:
     parser.add_argument("--preset", nargs="+", choices=PRESETS, default=[])
     cases = parser.add_argument_group("case options")
     cases.add_argument("--nodes", nargs="+", type=parse_node_counts, help="default: 64:24")
-    cases.add_argument("--tls", nargs="+", choices=["on", "off"], help="default: on; MPI needs off")
+    cases.add_argument(
+        "--tls", nargs="+", choices=["on", "off"], help="default: on; MPI never encrypts"
+    )
     cases.add_argument(
         "--cores",
         nargs="+",
@@ -52,7 +54,8 @@ def build_parser() -> argparse.ArgumentParser:
     cases.add_argument("--queue-kib", nargs="+", type=int, help="switch queue; default: 1024")
     cases.add_argument("--systems", nargs="+", help=f"names or globs of: {', '.join(SYSTEMS)}")
     parser.add_argument("--runs", type=parse_positive_integer, default=3)
-    parser.add_argument("--warmups", type=int, default=1)
+    parser.add_argument("--warmups", type=int, default=20, help="at most; they end when stable")
+    parser.add_argument("--peer-python", default=sys.executable, help="the peers' interpreter")
     parser.add_argument("--no-scan", action="store_true", help="skip the first full scan")
     parser.add_argument("--catalog", choices=["etcd", "sqlite"], default="etcd")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: random")
@@ -91,7 +94,8 @@ def run_benchmark(cases: list[Case], arguments: argparse.Namespace) -> None:
             directory=directory,
             catalog=arguments.catalog,
             seed=arguments.seed,
-            warmup_count=arguments.warmups,
+            peer_interpreter=arguments.peer_python,
+            max_warmup_count=arguments.warmups,
             run_count=arguments.runs,
             has_scan=not arguments.no_scan,
         )

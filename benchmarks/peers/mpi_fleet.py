@@ -3,7 +3,6 @@
 import contextlib
 import os
 import socket
-import sys
 import time
 from collections.abc import Iterator
 from multiprocessing.connection import Connection
@@ -60,9 +59,11 @@ def build_environment(topology: Topology, directory: Path) -> dict[str, str]:
 
 
 @contextlib.contextmanager
-def start_mpi_fleet(topology: Topology, directory: Path, core_count: int) -> Iterator[Fleet]:
+def start_mpi_fleet(
+    topology: Topology, directory: Path, core_count: int, interpreter: str
+) -> Iterator[Fleet]:
     socket_path = directory / f"mpi-{os.urandom(4).hex()}.socket"
-    rank_command = ["setpriv", "--pdeathsig", "KILL", sys.executable, "-m"]
+    rank_command = ["setpriv", "--pdeathsig", "KILL", interpreter, "-m"]
     rank_command += ["benchmarks.peers.mpi_node", f"--control-socket={socket_path}"]
     rank_command += [f"--data-directory={directory}"]
     command = ["mpirun", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none"]
