@@ -81,6 +81,10 @@ class TransferNameError(TransferFailedError, ArrayExistsError):
     """The transfer failed because another array took its name before it committed."""
 
 
+class TransferVersionError(TransferFailedError, VersionMismatchError):
+    """The transfer failed because the two clusters run incompatible releases."""
+
+
 class StaleEpochError(ShardwireError):
     """Another coordinator, a cancellation or a retry has superseded the caller."""
 

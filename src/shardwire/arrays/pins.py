@@ -5,6 +5,7 @@ create the pin again.
 """
 
 import asyncio
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -24,6 +25,9 @@ from shardwire.model import Version
 PIN_PREFIX = "pins/"
 TOMBSTONE_PREFIX = "pin-tombstones/"
 
+# What a transfer uses its pin for. "planning" is a dry run.
+PinPhase = Literal["planning", "queued", "sending", "committing", "committed"]
+
 
 class Pin(Struct, frozen=True):
     id: str
@@ -35,6 +39,36 @@ class Pin(Struct, frozen=True):
     transfer_id: str | None = None
     columns: tuple[str, ...] | None = None
     where: str | None = None
+    phase: PinPhase = "sending"
+    # Orders a transfer's renewals, so that a delayed one changes neither `phase` nor `ttl`.
+    sequence: tuple[int, int] = (0, 0)
+    # A catalog revision from just before the pin was taken. It orders the queued pins.
+    arrival_revision: int = 0
+    # As the destination reports them.
+    user: str | None = None
+    wire_bytes: int = 0
+    bytes_per_second: float = 0.0
+
+    @property
+    def is_second_copy(self) -> bool:
+        """Whether the destination may have committed rows that it has not replicated yet."""
+        return self.phase in ("committing", "committed") or (
+            self.ttl is None and self.transfer_id is not None
+        )
+
+    def covers(self, other: "Pin") -> bool:
+        """Return whether this pin retains every block that `other` reads."""
+        has_columns = self.columns is None or (
+            other.columns is not None and set(other.columns) <= set(self.columns)
+        )
+        has_rows = self.where == other.where or (self.where is None and self.columns is None)
+        return self.version_id == other.version_id and has_columns and has_rows
+
+
+class SavedPin(NamedTuple):
+    pin: Pin
+    version: Version
+    is_new: bool
 
 
 async def acquire_pin(
@@ -55,12 +89,11 @@ async def acquire_pin(
     """
     pin = Pin(pin_id, array, version_id or "", ttl, holder)
     state = None if version_id else await load_array(catalog, array)
-    version, _ = await save_pin(catalog, pin, state)
-    return version
+    return (await save_pin(catalog, pin, state)).version
 
 
-async def save_pin(catalog: Catalog, pin: Pin, state: ArrayState | None) -> tuple[Version, bool]:
-    """Like acquire_pin, but also return whether the pin is new.
+async def save_pin(catalog: Catalog, pin: Pin, state: ArrayState | None) -> SavedPin:
+    """Like acquire_pin, but also return the stored pin and whether it is new.
 
     With `state`, a recent result of load_array, a new pin takes the current version, whatever
     pin.version_id is.
@@ -71,7 +104,7 @@ async def save_pin(catalog: Catalog, pin: Pin, state: ArrayState | None) -> tupl
             new_pin = replace(pin, version_id=version.id)
             fence = _build_deletion_fence(new_pin, is_retired=False)
             if await catalog.commit(_build_write(new_pin, ABSENT, state.version_revision) | fence):
-                return version, True
+                return SavedPin(new_pin, version, True)
         (existing, tombstone), latest = await asyncio.gather(
             catalog.get_many([PIN_PREFIX + pin.id, TOMBSTONE_PREFIX + pin.id]),
             load_array(catalog, pin.array),
@@ -87,7 +120,7 @@ async def save_pin(catalog: Catalog, pin: Pin, state: ArrayState | None) -> tupl
     return await _pin_version(catalog, pin)
 
 
-async def _pin_version(catalog: Catalog, pin: Pin) -> tuple[Version, bool]:
+async def _pin_version(catalog: Catalog, pin: Pin) -> SavedPin:
     keys = [
         PIN_PREFIX + pin.id,
         TOMBSTONE_PREFIX + pin.id,
@@ -98,7 +131,7 @@ async def _pin_version(catalog: Catalog, pin: Pin) -> tuple[Version, bool]:
         existing, tombstone, version_entry, retirement = await catalog.get_many(keys)
         if tombstone is not None:
             raise _build_released_error(pin)
-        record = _renew_record(decode_record(existing.value, Pin), pin) if existing else pin
+        record = renew_record(decode_record(existing.value, Pin), pin) if existing else pin
         if version_entry is None:
             raise ArrayNotFoundError(
                 f"version {pin.version_id} of array {pin.array!r} no longer exists"
@@ -107,8 +140,21 @@ async def _pin_version(catalog: Catalog, pin: Pin) -> tuple[Version, bool]:
         transaction = _build_write(record, revision, version_entry.revision)
         if existing is None:
             transaction |= _build_deletion_fence(pin, is_retired=retirement is not None)
+            if retirement is not None and pin.transfer_id is not None:
+                transaction |= await _load_pruning_fence(catalog, pin)
         if await catalog.commit(transaction):
-            return decode_record(version_entry.value, Version), existing is None
+            return SavedPin(record, decode_record(version_entry.value, Version), existing is None)
+
+
+async def _load_pruning_fence(catalog: Catalog, pin: Pin) -> Transaction:
+    """A retired version keeps only its pins' blocks, so one of those pins must cover `pin`."""
+    for entry in await catalog.list_prefix(PIN_PREFIX):
+        if decode_record(entry.value, Pin).covers(pin):
+            return Transaction({entry.key: entry.revision})
+    raise ArrayNotFoundError(
+        f"version {pin.version_id} of array {pin.array!r} was replaced or dropped, and no pin "
+        "retains the slice"
+    )
 
 
 def _build_write(pin: Pin, pin_revision: int, version_revision: int) -> Transaction:
@@ -124,14 +170,18 @@ def _build_released_error(pin: Pin) -> PinReleasedError:
     return PinReleasedError(f"pin {pin.id!r} on array {pin.array!r} was released or expired")
 
 
-def _renew_record(stored: Pin, pin: Pin) -> Pin:
+def renew_record(stored: Pin, pin: Pin) -> Pin:
+    """Apply the renewal `pin`. It neither admits a queued pin nor queues an admitted one."""
     if (stored.array, stored.version_id) != (pin.array, pin.version_id):
         raise ArrayNotFoundError(
             f"pin {pin.id!r} does not hold array={pin.array!r}, version_id={pin.version_id!r}"
         )
     if (stored.columns, stored.where) != (pin.columns, pin.where):
         raise InvalidRequestError(f"pin {pin.id!r} was taken for a different slice")
-    return stored if stored.ttl is None else replace(stored, ttl=pin.ttl)
+    if stored.ttl is None or pin.sequence < stored.sequence:
+        return stored
+    phase = stored.phase if "queued" in (stored.phase, pin.phase) else pin.phase
+    return replace(pin, holder=stored.holder, phase=phase, arrival_revision=stored.arrival_revision)
 
 
 def _build_deletion_fence(pin: Pin, is_retired: bool) -> Transaction:

@@ -59,8 +59,7 @@ def choose_holders(
 
     outside_domain = (m for m in _iterate_ring(members, owner) if m.failure_domain != owner_domain)
     scatter_set = list(islice(outside_domain, SCATTER_WIDTH))
-    run_length = min(_MAX_RUN_LENGTH, max(1, (extent_count or 0) // _MIN_RUN_COUNT))
-    offset = extent_index // run_length % max(1, len(scatter_set))
+    offset = extent_index // _get_run_length(extent_count or 0) % max(1, len(scatter_set))
     candidates = chain(
         [owner_member] if owner_member and is_writable(owner_member) else [],
         scatter_set[offset:],
@@ -74,6 +73,22 @@ def choose_holders(
             domains.add(candidate.failure_domain)
             holders.append(candidate.address.node)
     return tuple(holders)
+
+
+def assign_groups(sizes: Sequence[int], group_count: int) -> list[int]:
+    """Return a group index for each extent. No group exceeds its share by more than one extent."""
+    share, run_length = sum(sizes) / group_count, _get_run_length(len(sizes))
+    loads, group, groups = [0] * group_count, 0, []
+    for index, size in enumerate(sizes):
+        if index % run_length == 0 or loads[group] + size > share:
+            group = loads.index(min(loads))
+        loads[group] += size
+        groups.append(group)
+    return groups
+
+
+def _get_run_length(extent_count: int) -> int:
+    return min(_MAX_RUN_LENGTH, max(1, extent_count // _MIN_RUN_COUNT))
 
 
 def get_scatter_offset(intent_id: str) -> int:

@@ -162,9 +162,10 @@ class CollectionLoop:
                 if self._local_shards[record]
             ),
             expiring_versions=snapshot.retired_keys.difference(snapshot.records),
-            # A transfer's pin stops expiring once its rows have been sent.
             has_outbound_transfers=any(
-                pin.transfer_id and pin.ttl for pins in snapshot.pins.values() for pin in pins
+                pin.transfer_id and pin.ttl and pin.phase == "sending"
+                for pins in snapshot.pins.values()
+                for pin in pins
             ),
         )
 

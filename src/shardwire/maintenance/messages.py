@@ -102,6 +102,8 @@ class RelocateRequest(Struct, frozen=True):
     excluded_nodes: frozenset[int]
     # Background work yields to transfers, and skips the extents that it cannot repair.
     is_background: bool
+    # A transfer has reserved an equal share of the shard on the nodes of each group.
+    target_groups: tuple[tuple[int, ...], ...] = ()
 
 
 class RelocateResponse(Struct, frozen=True):

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from shardwire.arrays.layout import MIN_EXTENT_BYTES
 from shardwire.arrays.manifests import read_manifest, save_manifest
-from shardwire.arrays.placement import SCATTER_WIDTH, choose_holders
+from shardwire.arrays.placement import SCATTER_WIDTH, assign_groups, choose_holders
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, OverloadedError
 from shardwire.maintenance.jobs import Lease
@@ -84,14 +84,39 @@ class _Relocation:
         owner, replicas = self._request.shard.node, self._request.replicas
         # Each target costs two TLS handshakes, so a small shard gets few targets.
         width = max(1, self._request.shard.logical_bytes // MIN_EXTENT_BYTES)
+        planned_targets = self._list_planned_targets()
         assignments = defaultdict(list)
         for index, holders in enumerate(self._holders):
             if len(holders) < replicas and self._extents[index].id not in self._source_errors:
                 slot = index % width if width < SCATTER_WIDTH else index
-                chosen = choose_holders(members, owner, slot, len(self._extents), replicas, holders)
+                chosen: Sequence[int] = [
+                    *holders,
+                    *(node for node in planned_targets.get(index, ()) if node not in holders),
+                ]
+                if len(chosen) < replicas and self._may_choose_targets():
+                    chosen = choose_holders(
+                        members, owner, slot, len(self._extents), replicas, chosen
+                    )
                 for target in chosen[len(holders) :]:
                     assignments[target].append(index)
         return assignments
+
+    def _list_planned_targets(self) -> dict[int, list[int]]:
+        """Map each extent index to the nodes of its target group that have not failed."""
+        groups = [
+            [node for node in group if node not in self._target_errors]
+            for group in self._request.target_groups
+        ]
+        if not groups:
+            return {}
+        sizes = [extent.stored_bytes for extent in self._extents]
+        return {index: groups[n] for index, n in enumerate(assign_groups(sizes, len(groups)))}
+
+    def _may_choose_targets(self) -> bool:
+        """A transfer waits for an unreachable target, whose share is reserved nowhere else."""
+        return not self._request.target_groups or all(
+            isinstance(error, InsufficientMemoryError) for error in self._target_errors.values()
+        )
 
     def _copy_to_target(self, target: int, indices: list[int]) -> None:
         for start in range(0, len(indices), _BATCH_SIZE):

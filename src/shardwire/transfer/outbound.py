@@ -8,7 +8,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from shardwire.arrays.bounds import list_excluded_shards
-from shardwire.arrays.pins import Pin, list_pins, load_pin, release_pin, save_pin
+from shardwire.arrays.pins import Pin, SavedPin, list_pins, load_pin, release_pin, save_pin
 from shardwire.arrays.records import load_array, require_array
 from shardwire.catalog import decode_record, encode_record
 from shardwire.checksum import compute_checksum
@@ -78,7 +78,7 @@ class OutboundService:
         context = self._context
         pin = _build_pin(request, caller)
         try:
-            (version, is_new), limits = await self._save_pin(pin, caller)
+            (_, version, is_new), limits = await self._save_pin(pin, caller)
         except ArrayNotFoundError:
             may_list_names = await context.authorizer.is_allowed(caller, "read", "*")
             if not pin.version_id and may_list_names:
@@ -159,9 +159,7 @@ class OutboundService:
         context.audit.record(caller, "limit_destination", "*", limits=repr(limits))
         return Empty()
 
-    async def _save_pin(
-        self, pin: Pin, caller: Caller
-    ) -> tuple[tuple[Version, bool], DestinationLimits]:
+    async def _save_pin(self, pin: Pin, caller: Caller) -> tuple[SavedPin, DestinationLimits]:
         """Authorize the caller, then call save_pin. Independent catalog reads overlap."""
         catalog = self._context.catalog
 
