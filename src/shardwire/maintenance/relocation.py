@@ -1,6 +1,7 @@
 """Gives the extents of one shard their missing holders, and writes the shard's new manifest."""
 
 from collections import defaultdict
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
