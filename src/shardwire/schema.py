@@ -4,10 +4,10 @@ from collections import Counter
 from functools import lru_cache
 
 import pyarrow as pa
-import zstandard
 
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import MAX_COLUMN_COUNT, MAX_COLUMN_NAME_BYTES
+from shardwire.zstd import compress_frame, decompress_frame
 
 # The compressed schema is part of each version record, which must fit in a catalog transaction.
 MAX_SERIALIZED_SCHEMA_BYTES = 256 * 1024
@@ -77,7 +77,7 @@ def validate_schema(schema: pa.Schema) -> None:
 def serialize_schema(schema: pa.Schema) -> bytes:
     """Return the schema, metadata included, as a zstd-compressed Arrow IPC message."""
     message = schema.serialize()
-    data = zstandard.compress(message, 3)
+    data = compress_frame(message)
     if len(data) > MAX_SERIALIZED_SCHEMA_BYTES or message.size > _MAX_UNCOMPRESSED_SCHEMA_BYTES:
         raise InvalidRequestError(
             f"schema with its metadata takes {message.size} bytes ({len(data)} compressed); the "
@@ -90,9 +90,7 @@ def serialize_schema(schema: pa.Schema) -> bytes:
 def deserialize_schema(data: bytes) -> pa.Schema:
     """Invert serialize_schema. Raises InvalidRequestError if data is malformed."""
     try:
-        size = zstandard.frame_content_size(data)
-        if not 0 < size <= _MAX_UNCOMPRESSED_SCHEMA_BYTES:
-            raise ValueError(f"declared size is {size} bytes")
-        return pa.ipc.read_schema(pa.py_buffer(zstandard.decompress(data)))
-    except (zstandard.ZstdError, pa.ArrowException, OSError, ValueError) as error:
+        message = decompress_frame(data, _MAX_UNCOMPRESSED_SCHEMA_BYTES)
+        return pa.ipc.read_schema(pa.py_buffer(message))
+    except (pa.ArrowException, OSError, ValueError) as error:
         raise InvalidRequestError(f"serialized schema is malformed: {error}") from error

@@ -8,13 +8,13 @@ from contextlib import suppress
 import numpy as np
 import pyarrow as pa
 import pytest
-import zstandard
 
 from benchmarks.tables import generate_sentences
 from shardwire import encoding
 from shardwire.encoding import layout, streams
 from shardwire.errors import CorruptDataError, VersionMismatchError
 from shardwire.sample_data import generate_events
+from shardwire.zstd import compress_frame
 from tests.encoding.columns import ALL_TYPES, generate_column, generate_indices
 
 # Set SHARDWIRE_FUZZ_SEEDS for a longer run.
@@ -110,7 +110,7 @@ def test_every_truncation_is_rejected():
 
 
 def test_oversized_frame_is_rejected_before_decompression():
-    frame = zstandard.compress(bytes(1 << 20))
+    frame = compress_frame(bytes(1 << 20))
     payload = (1).to_bytes(4, "little") + len(frame).to_bytes(8, "little") + frame
     with pytest.raises(CorruptDataError, match="declares 1048576 bytes"):
         encoding.decompress_blocks(memoryview(payload), [np.empty(1024, np.uint8)])

@@ -8,7 +8,8 @@ from collections.abc import Iterator
 
 import msgspec
 import pyarrow as pa
-import zstandard
+
+from shardwire.zstd import compress_frame
 
 _METADATA_KEY = b"shardwire.dictionary"
 # Every ticket carries the schema, so its dictionaries must compress to a small total.
@@ -29,7 +30,7 @@ def record_dictionaries(schema: pa.Schema, batch: pa.RecordBatch) -> pa.Schema:
             continue
         values = dictionary.cast(pa.large_binary()).drop_null().unique()
         encoded = msgspec.msgpack.encode(values.to_pylist())
-        if (size := len(zstandard.compress(encoded))) <= free_bytes:
+        if (size := len(compress_frame(encoded))) <= free_bytes:
             free_bytes -= size
             # Latin-1 maps bytes to text, and Arrow requires metadata to be valid UTF-8.
             metadata = {**(field.metadata or {}), _METADATA_KEY: encoded.decode("latin-1")}

@@ -9,12 +9,15 @@ import functools
 import gc
 import inspect
 import os
+import pickle
+import re
+import shutil
 import subprocess
 import sys
 import tempfile
 import threading
-from collections.abc import Callable, Iterable
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from itertools import islice
 from pathlib import Path
 from typing import Annotated, Any, TypeVar, cast
@@ -47,13 +50,15 @@ _NUMBA_TYPES = {
     bool: numba.boolean,
     Bytes: _BYTES_TYPE,
     Words: numba.int64[::1],
-    Words2D: numba.int64[:, ::1],
-    Words3D: numba.int64[:, :, ::1],
+    Words2D: numba.int64[:, :],
+    Words3D: numba.int64[:, :, :],
     Indices: numba.int32[::1],
     BufferList: numba.types.ListType(_BYTES_TYPE),
     _BufferGroup: numba.types.UniTuple(_BYTES_TYPE, _GROUP_SIZE),
 }
 _MAX_COMPILER_COUNT = 6
+# All kernels together take less than this.
+_MIN_FREE_CACHE_BYTES = 32 << 20
 _LARGEST_REUSED_BYTES = 31 << 20
 _OPTIONS = {"error_model": "numpy", "no_cfunc_wrapper": True}
 _SUBROUTINE_OPTIONS = {**_OPTIONS, "nopython": True, "no_cpython_wrapper": True}
@@ -70,31 +75,48 @@ def _convert_annotation(annotation: Any) -> Any:
 
 
 @functools.cache
-def _find_cache_directory() -> Path:
-    """Return a writable directory that is specific to the current kernel sources.
-
-    Numba's own invalidation ignores changes to a callee in another file. It does reject files with
-    a new path or modification time, so those need an empty directory too, which warm_up detects.
-    """
-    package = Path(__file__).parent
-    sources = b"".join(
-        f"{path!r}{path.stat().st_mtime}".encode() + path.read_bytes()
-        for path in sorted(package.rglob("*.py"))
-    )
-    name = f"shardwire-kernels-{os.getuid()}-{compute_checksum(sources):016x}"
+def _find_cache_root() -> Path:
+    name = f"shardwire-kernels-{os.getuid()}"
     parents = [
-        os.environ.get("NUMBA_CACHE_DIR") or package / "__pycache__",
+        os.environ.get("NUMBA_CACHE_DIR") or Path(__file__).parent / "__pycache__",
         os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"),
         tempfile.gettempdir(),
     ]
+    writable = []
     for parent in parents:
         directory = Path(parent, name)
         with suppress(OSError):
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             # The cache holds executable code, so another user's directory is never trusted.
             if directory.lstat().st_uid == os.getuid() and os.access(directory, os.W_OK):
-                return directory
-    return Path(tempfile.mkdtemp(prefix=name))
+                if shutil.disk_usage(directory).free >= _MIN_FREE_CACHE_BYTES:
+                    return directory
+                writable.append(directory)
+    return writable[0] if writable else Path(tempfile.mkdtemp(prefix=name))
+
+
+@functools.cache
+def _read_source(module_name: str) -> str:
+    return Path(inspect.getfile(sys.modules[module_name])).read_text("utf-8")
+
+
+@functools.cache
+def _name_cache_directory(module_name: str) -> str:
+    """Return a name that changes with a module, and with the compiled code that it imports.
+
+    Numba's own invalidation ignores changes to a callee in another file. It does reject files with
+    a new path or modification time, so those need an empty directory too, which warm_up detects.
+    """
+    path = Path(inspect.getfile(sys.modules[module_name]))
+    sources, pending = {"": f"{path!r}{path.stat().st_mtime}{sys.version}"}, [module_name]
+    while pending:
+        name = pending.pop()
+        if name in sources or name not in sys.modules:
+            continue
+        if name == __name__ or __name__ in _read_source(name):
+            sources[name] = _read_source(name)
+            pending += re.findall(r"\nfrom (shardwire\S*) import", sources[name])
+    return f"{module_name}-{compute_checksum(''.join(sources.values()).encode()):016x}"
 
 
 class _Kernel:
@@ -102,6 +124,8 @@ class _Kernel:
         functools.update_wrapper(self, function)
         self._function = function
         self._releases_gil = releases_gil
+        # Computed on import, because an upgrade may replace the sources before the first call.
+        self._directory_name = _name_cache_directory(function.__module__)
         self._entry_point: Any = None
         _KERNELS.append(self)
 
@@ -110,26 +134,54 @@ class _Kernel:
             self.load(fcntl.LOCK_EX)
         return self._entry_point(*arguments)
 
+    def list_cache_files(self) -> list[Path]:
+        directory = _find_cache_root() / self._directory_name
+        return list(directory.glob(f"*/*.{self._function.__name__}-*.nb[ic]"))
+
     def load(self, lock_operation: int) -> None:
         """Load or compile under a file lock, so that a machine compiles each kernel once."""
         with _CONFIG_LOCK:
-            directory = _find_cache_directory()
-        with open(directory / f"{self._function.__name__}.lock", "w") as lock_file:
-            fcntl.flock(lock_file, lock_operation)
+            directory = _find_cache_root() / self._directory_name
+        with _lock_file(directory / f"{self._function.__name__}.lock", lock_operation):
             if self._entry_point is not None:
                 return
-            decorate = numba.njit(cache=True, nogil=self._releases_gil, **_OPTIONS)
+            decorate = functools.partial(numba.njit, nogil=self._releases_gil, **_OPTIONS)
+            is_cached = os.access(directory, os.W_OK)
             with _CONFIG_LOCK:
                 default_directory, numba.config.CACHE_DIR = numba.config.CACHE_DIR, str(directory)
                 try:
-                    self._dispatcher = decorate(self._function)
+                    self._dispatcher = decorate(self._function, cache=is_cached)
                 finally:
                     numba.config.CACHE_DIR = default_directory
-            parameters = inspect.signature(self._function).parameters.values()
             # The entry point skips type dispatch, so read-only arrays share the one compilation.
-            self._entry_point = self._dispatcher.compile(
-                tuple(_convert_annotation(parameter.annotation) for parameter in parameters)
-            )
+            self._entry_point = self._compile_entry_point()
+
+    def _compile_entry_point(self) -> Any:
+        parameters = inspect.signature(self._function).parameters.values()
+        signature = tuple(_convert_annotation(parameter.annotation) for parameter in parameters)
+        # Reading a truncated file fails once, and so does writing to a full file system, after
+        # which the dispatcher has the compiled code.
+        for _ in range(2):
+            try:
+                return self._dispatcher.compile(signature)
+            except (OSError, EOFError, pickle.UnpicklingError):
+                for path in self.list_cache_files():
+                    path.unlink(missing_ok=True)
+        return self._dispatcher.compile(signature)
+
+
+@contextmanager
+def _lock_file(path: Path, lock_operation: int) -> Iterator[None]:
+    """Hold a lock that only prevents duplicate work, unless path cannot be created."""
+    with ExitStack() as stack:
+        try:
+            path.parent.mkdir(exist_ok=True)
+            lock_file = stack.enter_context(open(path, "w"))
+        except OSError:
+            pass
+        else:
+            fcntl.flock(lock_file, lock_operation)
+        yield
 
 
 class _Subroutine(CPUDispatcher):  # type: ignore[misc]
@@ -154,7 +206,7 @@ np.empty(_LARGEST_REUSED_BYTES, np.uint8)
 
 
 def kernel(function: _Function) -> _Function:
-    """Compile function for its annotated types. Arrays must be C-contiguous."""
+    """Compile function for its annotated types. 1-D arrays must be contiguous."""
     return cast(_Function, _Kernel(function, releases_gil=True))
 
 
@@ -216,15 +268,16 @@ def _load_kernels(lock_operation: int = fcntl.LOCK_EX | fcntl.LOCK_NB) -> None:
 
 def warm_up() -> None:
     """Load every kernel. If the cache is cold, several processes each compile different ones."""
-    is_cold = len(list(_find_cache_directory().rglob("*.nbi"))) < len(_KERNELS)
+    is_cold = not all(entry.list_cache_files() for entry in _KERNELS)
     process_count = min(len(os.sched_getaffinity(0)), _MAX_COMPILER_COUNT)
-    command = [sys.executable, "-P", "-c", f"import {__name__} as jit; jit._load_kernels()"]
+    modules = ", ".join({entry.__module__: None for entry in _KERNELS})
+    command = [sys.executable, "-P", "-c", f"import {modules}; {__name__}._load_kernels()"]
     with ExitStack() as stack:
         # Without the lock or the subprocesses, this process compiles whatever is left.
         with suppress(OSError):
             if is_cold:
-                lock_file = stack.enter_context(open(_find_cache_directory() / "spawn.lock", "w"))
-                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                lock_path = _find_cache_root() / "spawn.lock"
+                stack.enter_context(_lock_file(lock_path, fcntl.LOCK_EX | fcntl.LOCK_NB))
                 for _ in range(process_count - 1):
                     stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
         _load_kernels()

@@ -21,7 +21,7 @@ class BlockTable(NamedTuple):
     """Blocks that are all in one buffer, such as the store's segment."""
 
     memory: Bytes
-    # C-contiguous, and indexed by extent, column and field.
+    # Indexed by extent, column and field.
     entries: Words3D
 
 

@@ -1,11 +1,9 @@
 """The wire payload: a frame count, the frames' sizes, the zstd frames, records and padding."""
 
 import struct
-import threading
 from collections.abc import Sequence
 
 import numpy as np
-import zstandard
 
 from shardwire.encoding.bits import PADDING_BYTES
 from shardwire.encoding.jit import Bytes, build_buffer_list, get_buffer
@@ -14,6 +12,7 @@ from shardwire.encoding.wire.modes import FRAME
 from shardwire.encoding.wire.reader import read_records
 from shardwire.encoding.wire.writer import Settings, write_records
 from shardwire.errors import CorruptDataError
+from shardwire.zstd import compress_frame, decompress_frame
 
 # The settings and the zstd level of each effort. docs/block-format.md has their sizes and costs.
 _EFFORTS = {
@@ -29,19 +28,6 @@ _FRAME_RECORD = memoryview(bytes([FRAME]))
 _PADDING = memoryview(bytes(PADDING_BYTES))
 
 
-class _Contexts(threading.local):
-    """zstd contexts, which are costly to create and not thread-safe."""
-
-    def __init__(self) -> None:
-        self.compressors = {
-            level: zstandard.ZstdCompressor(level) for _, level in _EFFORTS.values()
-        }
-        self.decompressor = zstandard.ZstdDecompressor()
-
-
-_contexts = _Contexts()
-
-
 def compress_blocks(blocks: Sequence[Block], effort: int) -> list[memoryview]:
     """Return buffers, which may alias blocks, that concatenate to the payload."""
     settings, level = _EFFORTS[effort]
@@ -51,7 +37,7 @@ def compress_blocks(blocks: Sequence[Block], effort: int) -> list[memoryview]:
     for index, (start, stop) in enumerate(record_bounds.reshape(-1, 2).tolist()):
         raw_data = get_buffer(attachments, 2 * index).data
         frame_input = get_buffer(attachments, 2 * index + 1).data
-        frame = _contexts.compressors[level].compress(frame_input) if frame_input else b""
+        frame = compress_frame(frame_input, level) if frame_input else b""
         if 0 < len(frame) < stop - start + len(raw_data) - 8:
             frames.append(memoryview(frame))
             parts += [records.data[position:start], _FRAME_RECORD]
@@ -68,14 +54,9 @@ def _read_frames(payload: memoryview, max_bytes: int) -> tuple[list[Bytes], int]
     position = 4 + 8 * frame_count
     frames = []
     for size in struct.unpack_from(f"<{frame_count}Q", payload, 4):
-        frame = payload[position : position + size]
-        content_size = zstandard.frame_content_size(frame)
-        if not 0 < content_size <= max_bytes:
-            raise CorruptDataError(
-                f"frame declares {content_size} bytes, expected 1 to {max_bytes}"
-            )
-        frames.append(np.frombuffer(_contexts.decompressor.decompress(frame), np.uint8))
-        max_bytes -= content_size
+        content = decompress_frame(payload[position : position + size], max_bytes)
+        frames.append(np.frombuffer(content, np.uint8))
+        max_bytes -= len(content)
         position += size
     return frames, position
 
@@ -89,7 +70,7 @@ def decompress_blocks(payload: memoryview, outputs: Sequence[Block]) -> None:
         raise ValueError("outputs must be writable and contiguous")
     try:
         frames, position = _read_frames(payload, _MAX_FRAME_EXPANSION * sum(map(len, outputs)))
-    except (struct.error, zstandard.ZstdError) as error:
+    except (struct.error, ValueError) as error:
         raise CorruptDataError(f"payload of {len(payload)} bytes is malformed: {error}") from error
     records = np.frombuffer(payload[position:], np.uint8)
     index = read_records(records, build_buffer_list(frames), build_buffer_list(outputs))
