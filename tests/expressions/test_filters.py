@@ -139,7 +139,7 @@ def test_statistics_decide_blocks_without_decoding(monkeypatch, where, expected_
         ("value LIKE 'a'", "expected a string, got double"),
         ("time > '2026-02-30'", "invalid date or timestamp '2026-02-30'"),
         ("time > 5", "cannot compare timestamp"),
-        ("time > time - INTERVAL 1 MONTH", "an interval needs"),
+        ("time > time - INTERVAL 1 CENTURY", "an interval needs"),
         ("value >", "syntax error near '>' at line 1"),
         ("site = 'a", "syntax error"),
         ("", "0 statements"),

@@ -17,11 +17,20 @@ from shardwire.expressions.data_types import (
     widen_to_decimal,
 )
 from shardwire.expressions.expression import Expression, build_call, build_null, require_kind
+from shardwire.expressions.rounding import compute_decimal_remainders
 
 
 def _divide_or_null(name: str, dividend: pa.Array, divisor: pa.Array) -> pa.Array:
     is_zero = pc.equal(divisor, pa.scalar(0, divisor.type))
     divisor = pc.if_else(is_zero, pa.scalar(None, divisor.type), divisor)
+    if pa.types.is_decimal(divisor.type):
+        row_count = len(divisor if isinstance(divisor, pa.Array) else dividend)
+        return compute_decimal_remainders(
+            *(
+                each if isinstance(each, pa.Array) else pa.repeat(each, row_count)
+                for each in (dividend, divisor)
+            )
+        )
     return pc.call_function(name, [dividend, divisor])
 
 
@@ -94,6 +103,8 @@ def _build_decimal_arithmetic(symbol: str, left: Expression, right: Expression) 
     # Narrowing the operands instead fails only on values that are really that large.
     types = [_get_decimal_type(left), _get_decimal_type(right)]
     if symbol == "*":
+        if (scale := types[0].scale + types[1].scale) > MAX_DECIMAL_PRECISION:
+            raise OperandError(f"overflow: the product has {scale} fraction digits")
         precisions = [data_type.precision for data_type in types]
         while sum(precisions) >= MAX_DECIMAL_PRECISION:
             precisions[precisions.index(max(precisions))] -= 1

@@ -1,14 +1,15 @@
 """Implicit and explicit type conversions. A value that does not fit is an error."""
 
 from collections.abc import Sequence
+from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from shardwire.expressions import calendar, rounding
 from shardwire.expressions.data_types import (
     Kind,
     OperandError,
-    build_decimal_type,
     find_common_type,
     get_kind,
     get_local_zone,
@@ -24,8 +25,6 @@ from shardwire.expressions.expression import (
     require_kind,
 )
 from shardwire.expressions.literals import parse_binary, parse_time
-
-_TEMPORAL_UNIT_NAMES = {"s": "second", "ms": "millisecond", "us": "microsecond"}
 
 
 def build_cast(operand: Expression, target: pa.DataType) -> Expression:
@@ -45,6 +44,12 @@ def coerce_operand(operand: Expression, target: pa.DataType) -> Expression:
     """Convert implicitly, which is only possible within one kind."""
     operand = interpret_string_literal(operand, get_kind(target))
     require_kind(operand, get_kind(target))
+    check_time_zones([operand], get_local_zone(target))
+    if (zone := get_local_zone(operand.type)) and not get_zone(target):
+        raise OperandError(
+            f"{target} has no time zone, so a time in {zone} is ambiguous: "
+            f"add AT TIME ZONE '{zone}' for its local time, or AT TIME ZONE 'UTC'"
+        )
     return build_cast(operand, target)
 
 
@@ -86,40 +91,76 @@ def unify_operands(operands: Sequence[Expression]) -> list[Expression]:
     for kind in dict.fromkeys(get_kind(operand.type) for operand in operands):
         operands = [interpret_string_literal(operand, kind) for operand in operands]
     common_type = find_common_type([operand.type for operand in operands])
+    if pa.types.is_timestamp(common_type):
+        check_time_zones(operands)
+        # A column's zone takes precedence over a constant's.
+        first = min(
+            (each for each in operands if get_kind(each.type) is Kind.TIME),
+            key=lambda each: (each.constant is not None, not get_zone(each.type)),
+        )
+        common_type = pa.timestamp(common_type.unit, get_zone(first.type))
+        instant_type = pa.timestamp(common_type.unit, common_type.tz or "UTC")
+        operands = [
+            build_cast(each, instant_type) if get_local_zone(each.type) else each
+            for each in operands
+        ]
     return [build_cast(operand, common_type) for operand in operands]
 
 
 def convert_array(values: pa.Array, target: pa.DataType) -> pa.Array:
     """Convert `values`. Numbers round to the nearest target value and times round down."""
     source = values.type
+    source_kind, target_kind = get_kind(source), get_kind(target)
+    if source_kind is Kind.TIME:
+        return _convert_times(values, target)
+    if pa.types.is_decimal(source) and target_kind is Kind.STRING:
+        return _format_decimals(values)
+    if pa.types.is_decimal(source) and target_kind is Kind.BOOLEAN:
+        return values.cast(pa.float64()).cast(target)
+    if target_kind is not Kind.NUMBER:
+        return values.cast(target)
+    if source_kind is Kind.STRING:
+        return rounding.parse_numbers(values, target)
+    return _convert_numbers(values.cast(pa.int8()) if source == pa.bool_() else values, target)
+
+
+def _convert_numbers(values: pa.Array, target: pa.DataType) -> pa.Array:
+    source = values.type
     if pa.types.is_floating(target):
-        # Arrow's direct conversion from decimal can be off by one unit in the last place.
-        values = values.cast(pa.string()) if pa.types.is_decimal(source) else values
+        if pa.types.is_decimal(source):
+            # Arrow's direct conversion can be off by one unit in the last place.
+            return rounding.parse_numbers(values.cast(pa.string()), target)
         result = values.cast(target, safe=False)
         if source == pa.float64() and not pc.is_inf(result).equals(pc.is_inf(values)):
             raise pa.ArrowInvalid(f"a value is out of range for {target}")
         return result
-    if pa.types.is_decimal(source) and get_kind(target) is Kind.NUMBER:
-        values = round_decimals(values, target.scale if pa.types.is_decimal(target) else 0)
-    elif pa.types.is_floating(source) and pa.types.is_integer(target):
-        values = pc.round(values)
-    elif pa.types.is_floating(source) and pa.types.is_decimal(target):
-        values = pc.round(values.cast(pa.float64()), target.scale, "half_towards_infinity")
-    elif pa.types.is_integer(source) and pa.types.is_decimal(target):
-        values = values.cast(widen_to_decimal(source))
-    elif pa.types.is_timestamp(source) and get_kind(target) is Kind.TIME:
-        values = values.cast(pa.timestamp(source.unit))
-        if pa.types.is_timestamp(target) and get_unit(target) > get_unit(source):
-            values = pc.floor_temporal(values, unit=_TEMPORAL_UNIT_NAMES[target.unit])
-    elif pa.types.is_date(source) and pa.types.is_timestamp(target):
-        # Only conversions between timestamps check for overflow.
-        values = values.cast(pa.timestamp("ms"))
+    if pa.types.is_floating(source):
+        if pa.types.is_decimal(target):
+            return rounding.convert_floats_to_decimals(values, target)
+        return pc.round(values).cast(target)
+    if pa.types.is_decimal(target):
+        decimals = values if pa.types.is_decimal(source) else values.cast(widen_to_decimal(source))
+        return rounding.rescale_decimals(decimals, target)
+    if pa.types.is_decimal(source):
+        values = rounding.rescale_decimals(values, widen_to_decimal(target))
     return values.cast(target)
 
 
-def round_decimals(values: pa.Array, scale: int, mode: str = "half_towards_infinity") -> pa.Array:
-    """Round to `scale` fraction digits. The result has one more integer digit for the carry."""
-    if scale >= values.type.scale:
-        return values
-    widened = values.cast(build_decimal_type(values.type.precision + 1, values.type.scale))
-    return pc.round(widened, scale, round_mode=mode)
+def _convert_times(values: pa.Array, target: pa.DataType) -> pa.Array:
+    if target == pa.string():
+        return calendar.format_times(values)
+    if pa.types.is_date(values.type):
+        values = values.cast(pa.timestamp("ms"))
+    if pa.types.is_date(target) or (get_local_zone(values.type) and not target.tz):
+        return calendar.convert_to_local(values, target)
+    if get_unit(target) > get_unit(values.type):
+        return calendar.convert_unit(values, target)
+    return values.cast(target)
+
+
+def _format_decimals(values: pa.Array) -> pa.Array:
+    """Arrow uses an exponent for values below 1e-6 and for negative scales."""
+    texts = values.cast(pa.string())
+    has_exponent = pc.match_substring(texts, "E").fill_null(False)
+    replacements = [f"{Decimal(text):f}" for text in texts.filter(has_exponent).to_pylist()]
+    return pc.replace_with_mask(texts, has_exponent, pa.array(replacements, pa.string()))

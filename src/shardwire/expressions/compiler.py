@@ -8,7 +8,7 @@ import pyarrow as pa
 from sqlglot import exp
 
 from shardwire.errors import InvalidRequestError
-from shardwire.expressions import functions, literals, logic, strings
+from shardwire.expressions import functions, literals, logic, strings, times
 from shardwire.expressions.arithmetic import build_arithmetic, build_negation
 from shardwire.expressions.casts import build_cast, coerce_operand, interpret_string_literal
 from shardwire.expressions.columns import ColumnResolver
@@ -127,6 +127,8 @@ class Compiler:
 
     def _build_expression(self, node: exp.Expr) -> Expression:
         compile_node = self.compile_node
+        if isinstance(node, exp.Add | exp.Sub) and (result := self._build_month_arithmetic(node)):
+            return result
         if build_binary := _BINARY_OPERATORS.get(type(node)):
             return build_binary(compile_node(node.this), compile_node(node.expression))
         if type(node) in functions.FUNCTIONS:
@@ -167,11 +169,10 @@ class Compiler:
             case exp.Cast() if not isinstance(node, exp.TryCast):
                 return self._build_cast(node)
             case exp.Extract():
-                return functions.build_time_part(node.name, compile_node(node.expression))
-            case exp.Year() | exp.Month() | exp.Day() | exp.Hour() | exp.Minute() | exp.Second():
-                return functions.build_time_part(node.key, compile_node(node.this))
+                return times.build_time_part(node.name, compile_node(node.expression))
             case exp.TimestampTrunc() | exp.DateTrunc():
-                return functions.build_time_truncation(node.text("unit"), compile_node(node.this))
+                check_arguments(node, "this", "unit")
+                return times.build_time_truncation(node.text("unit"), compile_node(node.this))
             case exp.CurrentTimestamp() | exp.CurrentDate() if BOUND_TIME_KEY in node.meta:
                 check_arguments(node)
                 now = build_constant(literals.parse_time(node.meta[BOUND_TIME_KEY]))
@@ -188,12 +189,26 @@ class Compiler:
 
     def _build_function(self, node: exp.Expr) -> Expression:
         build_function, argument_names = functions.FUNCTIONS[type(node)]
-        check_arguments(node, *argument_names)
+        # The parser itself sets these two flags, which describe DuckDB's behaviour.
+        check_arguments(node, *argument_names, "ignore_nulls", "zero_based")
         arguments = []
         for name in argument_names:
             value = node.args.get(name) or []
             arguments += value if isinstance(value, list) else [value]
         return build_function(*map(self.compile_node, arguments))
+
+    def _build_month_arithmetic(self, node: exp.Add | exp.Sub) -> Expression | None:
+        """Months have no fixed length, so such an interval is not a value by itself."""
+        is_sum = isinstance(node, exp.Add)
+        if (month_count := _count_months(node.expression)) is not None:
+            time = node.this
+        elif is_sum and (month_count := _count_months(node.this)) is not None:
+            time = node.expression
+        else:
+            return None
+        return times.build_month_addition(
+            self.compile_node(time), month_count if is_sum else -month_count
+        )
 
     def _build_is(self, node: exp.Is) -> Expression:
         operand = self.compile_node(node.this)
@@ -260,6 +275,12 @@ def split_terms(node: exp.Expr, connective: type[exp.Expr]) -> list[exp.Expr]:
         else:
             terms.append(node)
     return terms
+
+
+def _count_months(node: exp.Expr) -> int | None:
+    node = node.unnest()
+    is_literal = isinstance(node, exp.Interval) and isinstance(node.this, exp.Literal)
+    return times.count_months(node.this.this, node.text("unit")) if is_literal else None
 
 
 def _parse_literal(node: exp.Expr) -> pa.Scalar | None:

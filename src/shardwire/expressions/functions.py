@@ -1,43 +1,20 @@
-"""The table of scalar functions, and the functions on numbers and times."""
+"""The table of scalar functions, and the functions on numbers."""
 
 from collections.abc import Callable
-from functools import partial
+from functools import partial, reduce
 
 import pyarrow as pa
 import pyarrow.compute as pc
 from sqlglot import exp
 
-from shardwire.expressions import strings
+from shardwire.expressions import rounding, strings, times
 from shardwire.expressions.arithmetic import promote_number
-from shardwire.expressions.casts import build_cast, coerce_operand, round_decimals
+from shardwire.expressions.casts import build_cast, coerce_operand, unify_operands
 from shardwire.expressions.comparisons import build_comparison
 from shardwire.expressions.data_types import OperandError, build_decimal_type, widen_to_decimal
 from shardwire.expressions.expression import Expression, build_call, build_null, reuse_operand
 from shardwire.expressions.logic import build_case, build_coalesce
-
-_TIME_UNITS = ("year", "quarter", "month", "week", "day", "hour", "minute", "second")
-
-
-def build_time_part(unit: str, operand: Expression) -> Expression:
-    function = pc.iso_week if _check_time_unit(unit) == "week" else getattr(pc, unit.lower())
-    return build_call(function, pa.int64(), _convert_to_utc(operand))
-
-
-def build_time_truncation(unit: str, operand: Expression) -> Expression:
-    time = _convert_to_utc(operand)
-    result = build_call(partial(pc.floor_temporal, unit=_check_time_unit(unit)), time.type, time)
-    return build_cast(result, operand.type) if pa.types.is_timestamp(operand.type) else result
-
-
-def _check_time_unit(unit: str) -> str:
-    if unit.lower() not in _TIME_UNITS:
-        raise OperandError(f"time unit {unit!r} is not supported; use {', '.join(_TIME_UNITS)}")
-    return unit.lower()
-
-
-def _convert_to_utc(operand: Expression) -> Expression:
-    unit = operand.type.unit if pa.types.is_timestamp(operand.type) else "us"
-    return coerce_operand(operand, pa.timestamp(unit))
+from shardwire.expressions.rows import Rows
 
 
 def _build_abs(operand: Expression) -> Expression:
@@ -48,15 +25,19 @@ def _build_abs(operand: Expression) -> Expression:
 def _build_rounding(mode: str, operand: Expression, digits: Expression | None = None) -> Expression:
     operand = promote_number(operand)
     scale = 0 if digits is None else strings.get_integer_constant(digits, -18, 38)
+    if pa.types.is_floating(operand.type) and scale:
+        return build_call(partial(rounding.round_floats, scale=scale), operand.type, operand)
     if not pa.types.is_decimal(operand.type):
         return build_call(partial(pc.round, ndigits=scale, round_mode=mode), operand.type, operand)
     source = widen_to_decimal(operand.type)
     source = build_decimal_type(max(source.precision, source.scale - scale), source.scale)
     result_type = build_decimal_type(source.precision + 1, min(max(scale, 0), source.scale))
     return build_call(
-        lambda values: round_decimals(values, scale, mode).cast(result_type),
+        lambda values: rounding.rescale_decimals(
+            rounding.round_decimals(values, scale, mode), result_type
+        ),
         result_type,
-        build_cast(operand, source),
+        operand,
     )
 
 
@@ -73,13 +54,56 @@ def _build_nullif(operand: Expression, other: Expression) -> Expression:
     return build_case([is_equal], [build_null(operand.type), operand])
 
 
+def _build_extreme(is_better: Callable[..., pa.Array], *operands: Expression) -> Expression:
+    """Build greatest or least. Like max and min, they skip NULL and NaN."""
+    values = unify_operands(operands)
+
+    def select_values(best: pa.Array, other: pa.Array) -> pa.Array:
+        if pa.types.is_decimal(data_type := best.type):
+            # Arrow compares no negative scales.
+            best, other = rounding.view_scale(best, 0), rounding.view_scale(other, 0)
+        is_replaced = pc.or_(is_better(other, best), pc.not_equal(best, best))
+        return pc.coalesce(pc.if_else(is_replaced, other, best), best, other).view(data_type)
+
+    def evaluate(rows: Rows) -> pa.Array:
+        return reduce(select_values, (each.evaluate(rows) for each in values))
+
+    return values[0] if values[0].type == pa.null() else Expression(values[0].type, evaluate)
+
+
+def _build_regex_search(
+    operand: Expression, pattern: Expression, options: Expression | None = None
+) -> Expression:
+    flags = "c" if options is None else strings.get_string_constant(options)
+    if flags not in ("c", "i"):
+        raise OperandError(f"the regular expression option must be 'c' or 'i', got {flags[:16]!r}")
+    search = partial(pc.match_substring_regex, ignore_case=flags == "i")
+    # An invalid pattern fails here, not in the middle of a scan.
+    search(pa.array([""]), pattern=strings.get_string_constant(pattern))
+    return strings.build_string_search(search, operand, pattern)
+
+
 _UNARY = ("this",)
 _BINARY = ("this", "expression")
+_TIME_PARTS: dict[type[exp.Expr], str] = {
+    exp.Year: "year",
+    exp.Quarter: "quarter",
+    exp.Month: "month",
+    exp.Week: "week",
+    exp.Day: "day",
+    exp.Hour: "hour",
+    exp.Minute: "minute",
+    exp.Second: "second",
+    exp.DayOfWeek: "dow",
+    exp.DayOfWeekIso: "isodow",
+    exp.DayOfYear: "doy",
+    exp.TimeToUnix: "epoch",
+}
 
 # Each function's builder, and the syntax tree arguments that are its operands.
 FUNCTIONS: dict[type[exp.Expr], tuple[Callable[..., Expression], tuple[str, ...]]] = {
     exp.Abs: (_build_abs, _UNARY),
-    exp.Round: (partial(_build_rounding, "half_towards_infinity"), ("this", "decimals")),
+    exp.Round: (partial(_build_rounding, rounding.HALF_AWAY_FROM_ZERO), ("this", "decimals")),
     exp.Floor: (partial(_build_rounding, "down"), _UNARY),
     exp.Ceil: (partial(_build_rounding, "up"), _UNARY),
     exp.Sqrt: (partial(_build_float_call, pc.sqrt, pa.float64()), _UNARY),
@@ -89,6 +113,12 @@ FUNCTIONS: dict[type[exp.Expr], tuple[Callable[..., Expression], tuple[str, ...]
     exp.IsNan: (partial(_build_float_call, pc.is_nan, pa.bool_()), _UNARY),
     exp.IsInf: (partial(_build_float_call, pc.is_inf, pa.bool_()), _UNARY),
     exp.Coalesce: (build_coalesce, ("this", "expressions")),
+    exp.Greatest: (partial(_build_extreme, pc.greater), ("this", "expressions")),
+    exp.Least: (partial(_build_extreme, pc.less), ("this", "expressions")),
+    **{node: (partial(times.build_time_part, unit), _UNARY) for node, unit in _TIME_PARTS.items()},
+    exp.Date: (partial(build_cast, target=pa.date32()), _UNARY),
+    exp.AtTimeZone: (times.build_at_time_zone, ("this", "zone")),
+    exp.RegexpLike: (_build_regex_search, ("this", "expression", "flag")),
     exp.Nullif: (_build_nullif, _BINARY),
     exp.Lower: (partial(strings.build_string_transform, pc.utf8_lower), _UNARY),
     exp.Upper: (partial(strings.build_string_transform, pc.utf8_upper), _UNARY),

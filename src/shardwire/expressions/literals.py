@@ -77,6 +77,7 @@ def parse_interval(count: str, unit: str) -> pa.Scalar:
     if microseconds is None or not re.fullmatch(r"-?\d{1,19}(\.\d{1,9})?", count):
         raise OperandError(
             f"an interval needs one number and one of the units {', '.join(_MICROSECONDS_PER_UNIT)}"
+            "; month, quarter and year can only be added to or subtracted from a time"
         )
     return pa.scalar(round(Fraction(count) * microseconds), pa.duration("us"))
 
