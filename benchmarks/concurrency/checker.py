@@ -64,6 +64,18 @@ def get_first_row(outcome: Outcome) -> int:
     return outcome.command.predicate[0].start
 
 
+def check_write_counts(
+    counts: Counter[int],
+    writes: Sequence[Outcome],
+    start_time: float = np.inf,
+    end_time: float = np.inf,
+) -> None:
+    """`counts` has the number of visible writes for each first row."""
+    for row in {*counts, *map(get_first_row, writes)}:
+        row_writes = [write for write in writes if get_first_row(write) == row]
+        check_visible_count(counts[row], row_writes, start_time, end_time)
+
+
 class Checker:
     def __init__(self, deployment: Deployment):
         self._deployment = deployment
@@ -93,13 +105,13 @@ class Checker:
                 update_counts: Counter[int] = Counter()
                 for batch in client.read(array, where=f"sensor_id >= {UPDATE_INCREMENT}"):
                     revert_updates(batch, update_counts)
-                self._check_counts(update_counts, self._writes["update", cluster, array])
+                check_write_counts(update_counts, self._writes["update", cluster, array])
 
                 appends = self._writes["append", cluster, array]
                 commands = {get_first_row(append): append.command for append in appends}
                 rows = client.read(array, where=f"event_id >= {first_appended}").read_all()
                 starts = rows["event_id"].to_pylist()[::SMALL_ROW_COUNT]
-                self._check_counts(Counter(starts), appends)
+                check_write_counts(Counter(starts), appends)
                 expected = [build_appended_rows(commands[start]) for start in starts]
                 check_equal(rows, pa.Table.from_batches(expected, rows.schema))
 
@@ -156,20 +168,8 @@ class Checker:
                 update_counts += shard_counts
             oracle.check_digests(digests)
         updates = self._list_updates(SOURCE_CLUSTER, command.array, command.predicate)
-        self._check_counts(update_counts, updates, outcome.start_time, outcome.accept_time)
+        check_write_counts(update_counts, updates, outcome.start_time, outcome.accept_time)
         client.drop(name)
-
-    @staticmethod
-    def _check_counts(
-        counts: Counter[int],
-        writes: Sequence[Outcome],
-        start_time: float = np.inf,
-        end_time: float = np.inf,
-    ) -> None:
-        """`counts` has the number of visible writes for each first row."""
-        for row in {*counts, *map(get_first_row, writes)}:
-            row_writes = [write for write in writes if get_first_row(write) == row]
-            check_visible_count(counts[row], row_writes, start_time, end_time)
 
     def _list_updates(self, cluster: str, array: str, predicate: Predicate) -> list[Outcome]:
         def is_selected(row: int) -> bool:

@@ -33,9 +33,11 @@ RECENT_ROW_SHARE = 0.1
 RECENT_COMMAND_SHARE = 0.8
 QUERY_ROW_COUNT = 1_000
 SMALL_ROW_COUNT = 100
+LIMIT_ROW_COUNT = 20
+GROUP_KEYS = {"aggregate": "site", "full scan": "is_alarm"}
 # Larger than any generated sensor_id, so a row shows how many updates it has received.
 UPDATE_INCREMENT = 1_000_000
-RESULT_PREFIX = "result_"
+RESULT_PREFIX = "benchmark_result_"
 PULL_TIMEOUT = 60
 # Enough that a command never waits for an earlier one.
 THREAD_COUNT = 256
@@ -132,6 +134,14 @@ def _call_client(client: shardwire.Client, outcome: Outcome) -> Any:
             return select_row("count(*), sum(channel), sum(sensor_id)", where)
         case "scan":
             return select_row("count(*), max(message)", f"{where} AND message LIKE '%e%'")
+        case "limit":
+            sql = f"SELECT * FROM {array} WHERE {where} LIMIT {LIMIT_ROW_COUNT}"
+            return client.query(sql)["event_id"].to_pylist()
+        case "aggregate" | "full scan":
+            key = GROUP_KEYS[command.operation]
+            columns = f"{key}, count(*), sum(channel), max(value)"
+            groups = client.query(f"SELECT {columns} FROM {array} WHERE {where} GROUP BY {key}")
+            return sorted(zip(*groups.to_pydict().values(), strict=True))
         case "append":
             return client.write(array, build_appended_rows(command), mode="append")
         case "update":

@@ -1,13 +1,11 @@
 """The scenarios, and the runner that combines bulk pulls with open-loop commands."""
 
 import logging
-import os
 import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from pathlib import Path
 
 from msgspec import Struct
 
@@ -27,6 +25,7 @@ from benchmarks.concurrency.deployment import (
     Deployment,
 )
 from benchmarks.concurrency.link_bound import compute_link_bound
+from benchmarks.processes import read_cpu_ticks
 from benchmarks.shardwire_system import SOURCE_ARRAY, SOURCE_CLUSTER
 from benchmarks.slices import Interval, Predicate
 
@@ -101,14 +100,6 @@ class Round(Struct):
     @property
     def pulls(self) -> list[Outcome]:
         return [outcome for outcome in self.outcomes if outcome.command.operation == "bulk pull"]
-
-
-def read_cpu_ticks() -> tuple[int, int]:
-    """Return the idle and total ticks of the cores that this process may use."""
-    names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
-    lines = map(str.split, Path("/proc/stat").read_text().splitlines())
-    cores = [list(map(int, fields[1:9])) for fields in lines if fields[0] in names]
-    return sum(ticks[3] + ticks[4] for ticks in cores), sum(map(sum, cores))
 
 
 class ScenarioRunner:

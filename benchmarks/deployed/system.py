@@ -55,10 +55,10 @@ def measure_sockets(
 ) -> dict[str, object]:
     """Run stream_count plain streams into each destination host, spread over the source hosts."""
     senders = cycle(list_hosts(source))
-    tasks = {
-        host: ReceiveStreams(list(islice(senders, stream_count)))
+    tasks = [
+        (host, ReceiveStreams(list(islice(senders, stream_count))))
         for host in list_hosts(destination)
-    }
+    ]
     rates = [round(rate / 1e6) for rate in workers.run_on_hosts(tasks, float)]
     return {"megabytes_per_second": sum(rates), "receiver_megabytes_per_second": sorted(rates)}
 

@@ -10,6 +10,7 @@ import shardwire
 from benchmarks.dataset import Dataset, generate_shard
 from benchmarks.deployed.sockets import measure_rate
 from benchmarks.oracle import RowRange, compute_stream_digests, filter_rows
+from benchmarks.peak.tasks import PeakTask
 from benchmarks.slices import Predicate
 from shardwire.client.staged_write import WriteHandle
 
@@ -53,7 +54,7 @@ class ReceiveStreams(Struct, tag=True):
     hosts: list[str]
 
 
-Task = StageShard | MeasureSlice | DigestSlice | DigestResult | ReceiveStreams
+Task = StageShard | MeasureSlice | DigestSlice | DigestResult | ReceiveStreams | PeakTask
 
 
 def generate_slice(dataset: Dataset, index: int, predicate: Predicate) -> Iterator[pa.RecordBatch]:
@@ -77,3 +78,4 @@ def run_task(task: Task, source: shardwire.Client, destination: shardwire.Client
             return compute_stream_digests(destination.read(array, shard=index), ranges)
         case ReceiveStreams(hosts):
             return measure_rate(hosts)
+    return task.run()

@@ -16,11 +16,13 @@ import shardwire
 from benchmarks.deployed.tasks import Task, run_task
 from benchmarks.deployed.worker_pool import CONNECT_TIMEOUT, HEARTBEAT, HEARTBEAT_INTERVAL_SECONDS
 
+DEFAULT_PORT = 8816
+
 
 def add_shared_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--source", required=True, help="the source's admin profile")
     parser.add_argument("--destination", required=True, help="the destination's admin profile")
-    parser.add_argument("--port", type=int, default=8816, help="the driver's port")
+    parser.add_argument("--port", type=int, default=DEFAULT_PORT, help="the driver's port")
 
 
 def get_authentication_key(source: shardwire.Client) -> bytes:

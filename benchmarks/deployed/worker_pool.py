@@ -2,7 +2,8 @@
 
 import socket
 import sys
-from collections.abc import Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
@@ -92,18 +93,23 @@ class WorkerPool:
                 list(pool.map(run_share, workers, shares))
         return [results[index] for index in range(len(tasks))]
 
-    def run_on_hosts(self, tasks: Mapping[str, Task], result_type: Any) -> list[Any]:
-        """Run all tasks at the same time, each on a worker of the host that is its key."""
-        workers_by_address = {worker.ip_address: worker for worker in self._workers}
+    def run_on_hosts(self, tasks: Sequence[tuple[str, Task]], result_type: Any) -> list[Any]:
+        """Run each (host, task) on a worker of that host, and return the results in order."""
+        turns, shares, results = Counter(), defaultdict(list), {}
+        for index, (host, _) in enumerate(tasks):
+            address = socket.gethostbyname(host)
+            workers = [worker for worker in self._workers if worker.ip_address == address]
+            if not workers:
+                raise WorkerLostError(f"no worker runs on {host=}")
+            shares[workers[turns[host] % len(workers)]].append(index)
+            turns[host] += 1
 
-        def run_on_host(host: str) -> Any:
-            worker = workers_by_address.get(socket.gethostbyname(host))
-            if worker is None:
-                raise ValueError(f"no worker runs on {host=}")
-            return worker.run_task(tasks[host], result_type)
+        def run_share(worker: Worker, indices: list[int]) -> None:
+            results.update({i: worker.run_task(tasks[i][1], result_type) for i in indices})
 
-        with ThreadPoolExecutor(len(tasks)) as pool:
-            return list(pool.map(run_on_host, tasks))
+        with ThreadPoolExecutor(len(shares)) as pool:
+            list(pool.map(run_share, shares, shares.values()))
+        return [results[index] for index in range(len(tasks))]
 
     def close(self) -> None:
         for worker in self._workers:

@@ -74,7 +74,7 @@ def test_pool_repeats_the_tasks_of_lost_workers(monkeypatch):
     assert pool.run_tasks(tasks, str) == ["a", "b", "c"]
     assert [msgspec.msgpack.decode(live.recv_bytes())["hosts"][0] for _ in tasks] == ["c", "a", "b"]
     with pytest.raises(RuntimeError, match="failed: ValueError"):
-        pool.run_on_hosts({"127.0.0.1": tasks[0]}, str)
+        pool.run_on_hosts([("127.0.0.1", tasks[0])], str)
     with pytest.raises(WorkerLostError, match="no worker is left for 3 tasks"):
         pool.run_tasks(tasks, str)
 

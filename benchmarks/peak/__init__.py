@@ -1,0 +1,1 @@
+"""Twelve concurrent pulls beside queries and writes, on local or deployed clusters."""
