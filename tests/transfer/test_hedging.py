@@ -1,4 +1,4 @@
-from shardwire.transfer.hedging import Activity, HedgePolicy
+from shardwire.transfer.receiver.hedging import Activity, HedgePolicy
 
 
 def test_silence_is_hedged_unless_other_requests_have_similar_gaps():

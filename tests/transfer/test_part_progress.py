@@ -9,9 +9,9 @@ import pytest
 from shardwire.errors import CorruptDataError
 from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.messages import ChunkHeader, Piece, RowRange
-from shardwire.transfer import part_job
-from shardwire.transfer.messages import Part, SourceRange
-from shardwire.transfer.streams import StreamPool
+from shardwire.transfer.receiver import part_job
+from shardwire.transfer.receiver.messages import Part, SourceRange
+from shardwire.transfer.receiver.streams import StreamPool
 from tests.polling import wait_until
 
 

@@ -14,8 +14,8 @@ from shardwire.model import NodeAddress
 from shardwire.scan.fetch import compute_chunk_checksum
 from shardwire.scan.messages import ChunkRequest, InlineChunk, RowRange
 from shardwire.store import BlockStore
-from shardwire.transfer import messages, worker
-from shardwire.transfer.ledger import load_ledger
+from shardwire.transfer.receiver import messages, worker
+from shardwire.transfer.receiver.ledger import load_ledger
 from shardwire.transfer.relay import seal_relayed_chunks
 
 FENCE = messages.Fence("intent", 1)

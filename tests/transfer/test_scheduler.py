@@ -3,7 +3,7 @@ import random
 import pytest
 
 from shardwire.scan.messages import Piece, RowRange
-from shardwire.transfer.scheduler import ChunkScheduler, build_tasks
+from shardwire.transfer.receiver.scheduler import ChunkScheduler, build_tasks
 
 
 def build_piece(index, row_count, holders):

@@ -1,7 +1,7 @@
 import pytest
 
 from shardwire.scan.tuning import ChunkSample, LinkTuner
-from shardwire.transfer.streams import LinkClock
+from shardwire.transfer.receiver.streams import LinkClock
 
 SECONDS_PER_BYTE = (0.2e-9, 3e-9, 5e-9, 8e-9, 10e-9)
 WIRE_SHARES = (1, 0.9, 0.7, 0.65, 0.6)

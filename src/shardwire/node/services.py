@@ -12,7 +12,7 @@ from shardwire.query import worker as query_worker
 from shardwire.scan import worker as scan_worker
 from shardwire.security import control as security_control
 from shardwire.transfer import control as transfer_control
-from shardwire.transfer import worker as transfer_worker
+from shardwire.transfer.receiver import worker as transfer_worker
 
 CONTROL_SERVICES = (
     management_control.register_control,

@@ -16,6 +16,8 @@ from shardwire.rpc.protocol import SERVER_INACTIVITY_TIMEOUT
 from shardwire.rpc.sockets import set_receive_window
 
 _MAX_WINDOW_REDUCTION = 16
+# From linux/tcp.h. Some builds of Python do not define it.
+_TCP_NOTSENT_LOWAT = 25
 
 
 class Connection:
@@ -62,9 +64,9 @@ class Connection:
         """Wait until the socket buffer has no unsent bytes, for at most `timeout`."""
         poller = select.poll()
         poller.register(self.stream, select.POLLOUT)
-        self.stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 1)
+        self.stream.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, 1)
         poller.poll(self.timeout * 1000)
-        self.stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 0)
+        self.stream.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, 0)
 
     def receive_frame(self, max_message_bytes: int = MAX_MESSAGE_BYTES) -> frames.Frame:
         """Receive a frame up to its payload, which the caller reads through open_payload."""

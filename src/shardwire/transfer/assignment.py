@@ -14,7 +14,7 @@ from shardwire.errors import DataUnavailableError, InvalidRequestError
 from shardwire.model import generate_id
 from shardwire.planning import compute_partition, intersect_range
 from shardwire.scan.messages import Size
-from shardwire.transfer.messages import Part
+from shardwire.transfer.receiver.messages import Part
 
 # Covers the error of the size estimate, block headers, page rounding and the manifest.
 _RESERVATION_FACTOR = 1.05

@@ -19,8 +19,9 @@ from shardwire.errors import (
     TransferLimitError,
 )
 from shardwire.statement_time import bind_time
-from shardwire.transfer.messages import Part, RelayedChunk, Snapshot
+from shardwire.transfer.messages import Snapshot
 from shardwire.transfer.progress import Progress, Timers
+from shardwire.transfer.receiver.messages import Part, RelayedChunk
 from shardwire.transfer.records import TransferRecord, build_save_timers, save_record
 from shardwire.transfer.slice_counter import SliceCounter
 from shardwire.transfer.source_client import SourceClient

@@ -15,19 +15,17 @@ from shardwire.planning import intersect_range
 from shardwire.scan.pieces import sum_sizes
 from shardwire.transfer.assignment import compute_reservations, exclude_members, reassign_part
 from shardwire.transfer.attempt import Attempt
-from shardwire.transfer.messages import (
+from shardwire.transfer.messages import Flow, Snapshot, TransferStatus
+from shardwire.transfer.receiver.messages import (
     MAX_POLL_SECONDS,
     MIN_POLL_SECONDS,
     POLL_PART,
     RECEIVE_PART,
-    Flow,
     Part,
     PartStatus,
     PollRequest,
     ReceiveRequest,
-    Snapshot,
     SourceRange,
-    TransferStatus,
 )
 from shardwire.transfer.receivers import get_call_timeout, get_free_bytes, set_reservations
 from shardwire.transfer.tasks import gather_results

@@ -4,9 +4,9 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from shardwire.model import NodeAddress, Shard
+from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
-from shardwire.scan.messages import InlineChunk, Piece, RowRange, SignedShard
+from shardwire.scan.messages import SignedShard
 
 State = Literal["accepting", "counting", "streaming", "committed", "failed", "cancelled"]
 Milestone = Literal["accepted", "finished", "replicated"]
@@ -200,103 +200,3 @@ UNPIN_SNAPSHOT = Endpoint("unpin_snapshot", UnpinRequest, Empty, _DESTINATIONS)
 LIST_OUTBOUND = Endpoint("list_outbound", Empty, OutboundList, Access.USER)
 CANCEL_OUTBOUND = Endpoint("cancel_outbound", PinReference, Empty, Access.USER)
 LIMIT_DESTINATION = Endpoint("limit_destination", DestinationLimits, Empty, Access.USER)
-
-
-class Part(Struct, frozen=True, array_like=True):
-    """Slice rows [start, stop), assigned to one receiver. It becomes one shard."""
-
-    id: str
-    node: int
-    start: int
-    stop: int
-    stored_bytes: int
-
-
-class SourceRange(Struct, frozen=True, array_like=True):
-    """Positions [start, stop) among the selected rows of one source shard."""
-
-    shard: SignedShard
-    start: int
-    stop: int
-    # All of the shard's pieces, if they are few. Otherwise the receiver asks a holder.
-    shard_pieces: tuple[Piece, ...] = ()
-
-
-class RelayedChunk(Struct, frozen=True, array_like=True):
-    """The slice rows from `start`, which the coordinator fetched for a receiver."""
-
-    start: int
-    ranges: tuple[RowRange, ...]
-    content: InlineChunk
-
-
-class Fence(Struct, frozen=True, array_like=True):
-    """Identifies an attempt, by its intent, and the epoch of its coordinator."""
-
-    intent_id: str
-    epoch: int
-
-
-class ReserveRequest(Struct, frozen=True):
-    fence: Fence
-    byte_count: int
-    # Rows that the attempt has already stored belong to a plan that was never recorded.
-    is_new_plan: bool = False
-
-
-class Capacity(Struct, frozen=True):
-    available_bytes: int
-
-
-class ReceiveRequest(Struct, frozen=True, kw_only=True):
-    """Starts or resumes a part. It is complete, so a restarted receiver needs no more."""
-
-    fence: Fence
-    transfer_id: str
-    source_cluster: str
-    part: Part
-    ticket: bytes
-    sources: tuple[SourceRange, ...]
-    is_sender_bound: bool
-    addresses: tuple[NodeAddress, ...]
-    suspects: tuple[int, ...]
-    chunks: tuple[RelayedChunk, ...] = ()
-
-
-class PartStatus(Struct, frozen=True, kw_only=True):
-    incarnation: str
-    row_count: int
-    wire_bytes: int
-    resent_bytes: int
-    peak_stream_count: int
-    sender_bytes: dict[int, int]
-    # None if nothing has arrived since the receiver started or resumed the part.
-    idle_seconds: float | None
-    # The latest fault that the receiver is retrying.
-    fault: str | None
-    # Set once the sealed extents tile the part.
-    shard: Shard | None
-
-
-class PollRequest(Struct, frozen=True, array_like=True):
-    """Repeats the part's latest ReceiveRequest."""
-
-    fence: Fence
-    part_id: str
-    wait_seconds: float
-
-
-class PollResponse(Struct, frozen=True, array_like=True):
-    # None if the receiver has no ReceiveRequest for the part.
-    status: PartStatus | None
-
-
-# A receiver answers as soon as its part is complete, and otherwise after a time in this range.
-MIN_POLL_SECONDS = 0.2
-MAX_POLL_SECONDS = 0.5
-
-RESERVE = Endpoint("reserve_transfer", ReserveRequest, Capacity, Access.NODE)
-GET_CAPACITY = Endpoint("get_capacity", Empty, Capacity, Access.NODE)
-RECEIVE_PART = Endpoint("receive_part", ReceiveRequest, PartStatus, Access.NODE)
-POLL_PART = Endpoint("poll_part", PollRequest, PollResponse, Access.NODE)
-DISCARD_ATTEMPT = Endpoint("discard_attempt", Fence, Empty, Access.NODE)

@@ -25,7 +25,8 @@ from shardwire.scan.pieces import sum_sizes
 from shardwire.transfer.assignment import assign_parts, compute_reservations, exclude_members
 from shardwire.transfer.attempt import Attempt
 from shardwire.transfer.delivery import Delivery
-from shardwire.transfer.messages import Part, SliceSpec, Snapshot
+from shardwire.transfer.messages import SliceSpec, Snapshot
+from shardwire.transfer.receiver.messages import Part
 from shardwire.transfer.receivers import connect_in_background, reserve_atomically
 from shardwire.transfer.records import TransferRecord
 from shardwire.transfer.relay import fetch_relayed_chunks

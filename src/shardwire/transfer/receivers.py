@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, ShardwireError
 from shardwire.rpc.endpoint import Empty, Endpoint, Request, Response
-from shardwire.transfer.messages import (
+from shardwire.transfer.receiver.messages import (
     DISCARD_ATTEMPT,
     GET_CAPACITY,
     RESERVE,

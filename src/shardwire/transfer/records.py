@@ -14,8 +14,9 @@ from shardwire.catalog import Catalog, Entry, Transaction, decode_record, encode
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
 from shardwire.errors import StaleEpochError
-from shardwire.transfer.messages import Fence, Part, TransferStatus
+from shardwire.transfer.messages import TransferStatus
 from shardwire.transfer.progress import Timers
+from shardwire.transfer.receiver.messages import Fence, Part
 
 RECORD_PREFIX = "transfers/"
 ACTIVE_PREFIX = "active-transfers/"

@@ -27,8 +27,9 @@ from shardwire.scan.messages import (
 )
 from shardwire.scan.pieces import count_rows, get_piece_row_count, select_pieces
 from shardwire.store import BlockStore
-from shardwire.transfer.ledger import LedgerEntry, encode_entry, load_ledger
-from shardwire.transfer.messages import Part, ReceiveRequest, RelayedChunk, Snapshot
+from shardwire.transfer.messages import Snapshot
+from shardwire.transfer.receiver.ledger import LedgerEntry, encode_entry, load_ledger
+from shardwire.transfer.receiver.messages import Part, ReceiveRequest, RelayedChunk
 from shardwire.transfer.slice_counter import SliceCounter
 from shardwire.transfer.tasks import gather_results
 

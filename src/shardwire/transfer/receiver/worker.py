@@ -13,11 +13,16 @@ from shardwire.context import WorkerContext
 from shardwire.errors import StaleEpochError
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Empty
-from shardwire.transfer import messages
-from shardwire.transfer.messages import MAX_POLL_SECONDS, MIN_POLL_SECONDS, Fence, ReceiveRequest
-from shardwire.transfer.part_job import PartJob
+from shardwire.transfer.receiver import messages
+from shardwire.transfer.receiver.messages import (
+    MAX_POLL_SECONDS,
+    MIN_POLL_SECONDS,
+    Fence,
+    ReceiveRequest,
+)
+from shardwire.transfer.receiver.part_job import PartJob
+from shardwire.transfer.receiver.streams import StreamPool
 from shardwire.transfer.relay import seal_relayed_chunks
-from shardwire.transfer.streams import StreamPool
 
 # A restart discards the chunks in flight, so only a job that is idle this long gets new holders.
 _IDLE_SECONDS = 1.0

@@ -24,11 +24,16 @@ from shardwire.scan.messages import ChunkHeader, ChunkRequest, Piece
 from shardwire.scan.pieces import get_piece_row_count, select_pieces
 from shardwire.scan.tuning import ChunkSample
 from shardwire.store import Allocation
-from shardwire.transfer.hedging import Activity, HedgePolicy
-from shardwire.transfer.ledger import LedgerEntry, encode_entry, list_part_extents, load_ledger
-from shardwire.transfer.messages import PartStatus, ReceiveRequest, SourceRange
-from shardwire.transfer.scheduler import ChunkScheduler, Fetch, build_tasks
-from shardwire.transfer.streams import StreamCounts, StreamPool
+from shardwire.transfer.receiver.hedging import Activity, HedgePolicy
+from shardwire.transfer.receiver.ledger import (
+    LedgerEntry,
+    encode_entry,
+    list_part_extents,
+    load_ledger,
+)
+from shardwire.transfer.receiver.messages import PartStatus, ReceiveRequest, SourceRange
+from shardwire.transfer.receiver.scheduler import ChunkScheduler, Fetch, build_tasks
+from shardwire.transfer.receiver.streams import StreamCounts, StreamPool
 
 logger = logging.getLogger(__name__)
 

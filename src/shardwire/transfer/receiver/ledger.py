@@ -7,7 +7,7 @@ import msgspec
 from shardwire.errors import CorruptDataError
 from shardwire.model import Extent
 from shardwire.store import BlockStore
-from shardwire.transfer.messages import Part
+from shardwire.transfer.receiver.messages import Part
 
 
 class LedgerEntry(msgspec.Struct, frozen=True, array_like=True, order=True):

@@ -1,0 +1,1 @@
+"""Receiving the parts of a transfer into the local store."""
