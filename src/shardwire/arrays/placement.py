@@ -75,14 +75,15 @@ def choose_holders(
     return tuple(holders)
 
 
-def assign_groups(sizes: Sequence[int], group_count: int) -> list[int]:
+def assign_groups(sizes: Sequence[int], weights: Sequence[int]) -> list[int]:
     """Return a group index for each extent. No group exceeds its share by more than one extent."""
-    share, run_length = sum(sizes) / group_count, _get_run_length(len(sizes))
-    loads, group, groups = [0] * group_count, 0, []
+    total_size, total_weight, run_length = sum(sizes), sum(weights), _get_run_length(len(sizes))
+    remaining = [total_size * weight / total_weight for weight in weights]
+    group, groups = 0, []
     for index, size in enumerate(sizes):
-        if index % run_length == 0 or loads[group] + size > share:
-            group = loads.index(min(loads))
-        loads[group] += size
+        if index % run_length == 0 or size > remaining[group]:
+            group = remaining.index(max(remaining))
+        remaining[group] -= size
         groups.append(group)
     return groups
 

@@ -1,6 +1,6 @@
 """Gives the extents of one shard their missing holders, and writes the shard's new manifest."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -104,14 +104,12 @@ class _Relocation:
 
     def _list_planned_targets(self) -> dict[int, list[int]]:
         """Map each extent index to the nodes of its target group that have not failed."""
-        groups = [
-            [node for node in group if node not in self._target_errors]
-            for group in self._request.target_groups
-        ]
+        weights = Counter(self._request.target_groups)
+        groups = [[node for node in group if node not in self._target_errors] for group in weights]
         if not groups:
             return {}
         sizes = [extent.stored_bytes for extent in self._extents]
-        return {index: groups[n] for index, n in enumerate(assign_groups(sizes, len(groups)))}
+        return dict(enumerate(groups[n] for n in assign_groups(sizes, list(weights.values()))))
 
     def _may_choose_targets(self) -> bool:
         """A transfer waits for an unreachable target, whose share is reserved nowhere else."""
