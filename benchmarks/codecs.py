@@ -15,6 +15,7 @@ import pyarrow.compute as pc
 from benchmarks.scan import format_scan_query, is_numeric, scan_table
 from benchmarks.tables import TABLES
 from shardwire import encoding
+from shardwire.expressions import compile_filter
 from shardwire.query.plan import compile_query
 from shardwire.schema import serialize_schema
 
@@ -88,6 +89,7 @@ def benchmark_table(table: str, selectivity: float, arguments: argparse.Namespac
     schema, definition = batches[0].schema, TABLES[table]
     column = schema.get_field_index(definition.scatter_column)
     limit = round(selectivity * definition.scatter_limit) - 1
+    row_filter = compile_filter(f"{definition.scatter_column} <= {limit}", schema)
     extents, encode_seconds = measure(encoding.encode_batch, batches)
     source_bytes, source_rows = sum(batch.nbytes for batch in batches), sum(map(len, batches))
     stored_bytes = sum(len(block) for blocks in extents for block in blocks)
@@ -100,8 +102,7 @@ def benchmark_table(table: str, selectivity: float, arguments: argparse.Namespac
     def select_rows(blocks: list[encoding.Block]) -> encoding.Indices | None:
         if selectivity == 1:
             return None
-        bitmap = encoding.match_range(blocks[column], 0, limit)
-        return encoding.list_set_bits(bitmap, encoding.get_row_count(blocks[column]))
+        return row_filter.select_rows(blocks.__getitem__, encoding.get_row_count(blocks[column]))
 
     selections, select_seconds = measure(select_rows, extents)
     pieces = list(zip(extents, selections, strict=True))

@@ -39,27 +39,7 @@ def test_statistics_bound_the_gathered_values(data_type):
         assert statistics.has_nan == (len(numbers) < len(values)), f"{seed=}"
 
 
-@pytest.mark.parametrize("data_type", [*INTEGER_TYPES, pa.bool_()], ids=str)
-def test_match_range_agrees_with_python_comparisons(data_type):
-    for seed in range(100):
-        rng = np.random.default_rng(seed)
-        array = generate_column(rng, data_type, rng.choice(ROW_COUNTS))
-        values = array.to_pylist()
-        candidates = [None, -(2**70), -1, 2**63, 2**70, *values[:5], *values[-5:]]
-        low, high = (candidates[index] for index in rng.integers(len(candidates), size=2))
-        expected = [
-            row
-            for row, value in enumerate(values)
-            if value is not None
-            and (low is None or low <= value)
-            and (high is None or value <= high)
-        ]
-        bitmap = encoding.match_range(encoding.encode_column(array), low, high)
-        assert encoding.list_set_bits(bitmap, len(array)).tolist() == expected, f"{seed=}"
-
-
 def test_fast_paths_decline_other_encodings():
-    assert encoding.match_range(encoding.encode_column(pa.array([1.0])), 0, 1) is None
     assert encoding.decode_dictionary(encoding.encode_column(pa.array(["a"])), pa.string()) is None
 
 
@@ -140,7 +120,6 @@ def test_kernels_leak_no_memory_and_no_references():
         encoding.decompress_blocks(memoryview(payload), gathered)
         encoding.validate_blocks(blocks, len(batch))
         encoding.measure_selection(blocks, indices)
-        encoding.match_range(blocks[0], 0, 100)
         encoding.decode_batch(blocks, batch.schema)
         reducer.reduce_blocks(blocks, lambda index: None)
         return tracemalloc.get_traced_memory()[0], list(map(sys.getrefcount, [indices, *blocks]))

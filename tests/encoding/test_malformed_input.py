@@ -65,7 +65,6 @@ def test_block_that_passes_validation_is_safe_in_every_kernel(seed):
                 continue
             indices = generate_indices(rng, row_count)
             encoding.get_statistics(block)
-            encoding.match_range(block, 0, 100)
             encoding.measure_selection([block], indices)
             encoding.decode_column(block, data_type).validate()
             reductions = [encoding.Reduction(name, 0, data_type) for name in ("sum", "min", "max")]

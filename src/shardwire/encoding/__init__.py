@@ -1,6 +1,7 @@
 """Column blocks: the stored form of Arrow arrays, and its compression for the wire."""
 
 from shardwire.encoding.arrow import encode_batch, encode_column
+from shardwire.encoding.filtering.program import run_program
 from shardwire.encoding.grouping import aggregate_groups
 from shardwire.encoding.jit import Indices, warm_up
 from shardwire.encoding.layout import (
@@ -18,7 +19,6 @@ from shardwire.encoding.selection import (
     decode_dictionary,
     gather_blocks,
     list_set_bits,
-    match_range,
     measure_selection,
 )
 from shardwire.encoding.tables import (
@@ -75,8 +75,8 @@ __all__ = [
     "get_statistics",
     "list_blocks",
     "list_set_bits",
-    "match_range",
     "measure_selection",
+    "run_program",
     "select_all_rows",
     "validate_block",
     "validate_blocks",

@@ -2,14 +2,9 @@
 
 from shardwire.encoding.bits import (
     PADDING_BYTES,
-    allocate_padded,
     allocate_words,
     copy_elements,
-    make_mask,
     reserve_words,
-    signed,
-    subtract_wrapping,
-    unsigned,
     view_words,
 )
 from shardwire.encoding.floats import (
@@ -19,7 +14,7 @@ from shardwire.encoding.floats import (
     unscale_floats,
     write_float_statistics,
 )
-from shardwire.encoding.jit import Bytes, Words, expanded_subroutine, kernel, subroutine
+from shardwire.encoding.jit import Bytes, Words, expanded_subroutine, subroutine
 from shardwire.encoding.layout import (
     EXCEPTION_BASE,
     EXCEPTIONS,
@@ -44,7 +39,6 @@ from shardwire.encoding.layout import (
 from shardwire.encoding.nulls import drop_nulls, get_bitmap, insert_nulls
 from shardwire.encoding.packing import TILE_SIZE, pack_values
 from shardwire.encoding.streams import (
-    COUNT,
     count_stream_words,
     read_stream,
     read_tiles,
@@ -167,34 +161,3 @@ def read_exceptions(block: Words) -> Words:
 def _get_batch_size(block: Words) -> int:
     """Return how many rows to decode at a time. With nulls, tiles do not line up with rows."""
     return int(block[ROW_COUNT]) if block[NULL_COUNT] else TILE_SIZE
-
-
-@subroutine
-def _mark_values(values: Words, low: int, span: int, bitmap: Words) -> None:
-    """Write whole words of bitmap, and therefore read up to 63 words past the end of values."""
-    for index in range((len(values) + 63) >> 6):
-        word = 0
-        for bit in range(64):
-            distance = subtract_wrapping(values[unsigned(64 * index + bit)], low)
-            word |= signed(unsigned(distance) <= unsigned(span)) << bit
-        bitmap[index] = word
-
-
-@kernel
-def mark_rows_in_range(block_bytes: Bytes, low: int, span: int) -> Bytes:
-    """Return a bitmap of the non-null rows whose value - low is at most span, both unsigned."""
-    block = view_words(block_bytes)
-    stream, row_count = get_stream(block, VALUES), block[ROW_COUNT]
-    output = allocate_padded((row_count + 7) >> 3)
-    words, bitmap, batch_size = view_words(output), get_bitmap(block), _get_batch_size(block)
-    buffer = allocate_words(batch_size + 64)
-    for start in range(0, row_count, batch_size):
-        rows = buffer[: min(batch_size, row_count - start)]
-        value_count = len(read_tiles(stream, start, rows))
-        if block[NULL_COUNT]:
-            insert_nulls(rows, value_count, bitmap)
-        _mark_values(rows, low, span, words[start >> 6 :])
-    for index in range((row_count + 63) >> 6 if block[NULL_COUNT] else 0):
-        words[index] &= bitmap[index] if stream[COUNT] else 0
-    words[row_count >> 6] &= make_mask(row_count & 63)
-    return output[: (row_count + 7) >> 3]

@@ -8,8 +8,6 @@ import pyarrow as pa
 
 from shardwire.encoding.arrow import TypeOverflowError, decode_blocks, encode_column, has_dictionary
 from shardwire.encoding.bits import (
-    INT64_MAX,
-    INT64_MIN,
     borrow_words,
     copy_padded,
     count_set_bits,
@@ -30,11 +28,8 @@ from shardwire.encoding.jit import (
     short_kernel,
 )
 from shardwire.encoding.layout import (
-    KIND,
     MAX_ROW_COUNT,
     ROW_COUNT,
-    SIGNED,
-    UNSIGNED,
     VALUE_BITS,
     Block,
     get_logical_bytes,
@@ -42,7 +37,6 @@ from shardwire.encoding.layout import (
     read_header,
 )
 from shardwire.encoding.measure import measure_columns
-from shardwire.encoding.numbers import mark_rows_in_range
 
 Piece = tuple[Sequence[Block], Indices | None]
 
@@ -112,26 +106,6 @@ def measure_selection(blocks: Sequence[Block], indices: Indices | None) -> tuple
         return sum(map(get_logical_bytes, blocks)), sum(map(len, blocks))
     block_list, rows, _ = _flatten_pieces([(blocks, indices)])
     return measure_columns(block_list, rows)
-
-
-def _wrap_int64(value: int) -> int:
-    return (value - INT64_MIN) % 2**64 + INT64_MIN
-
-
-def match_range(block: Block, low: int | None, high: int | None) -> Bytes | None:
-    """Return a bitmap of the non-null rows with low <= physical value <= high, without decoding.
-
-    A bound of None is open. Returns None unless the values are integers of at most 64 bits.
-    """
-    header = read_header(block)
-    if header[KIND] not in (SIGNED, UNSIGNED) or header[VALUE_BITS] > 64:
-        return None
-    minimum, maximum = (INT64_MIN, INT64_MAX) if header[KIND] == SIGNED else (0, 2**64 - 1)
-    low = minimum if low is None else max(low, minimum)
-    high = maximum if high is None else min(high, maximum)
-    if low > high:
-        return np.zeros((header[ROW_COUNT] + 7) // 8, np.uint8)
-    return mark_rows_in_range(block, _wrap_int64(low), _wrap_int64(high - low))
 
 
 @kernel

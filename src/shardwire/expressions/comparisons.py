@@ -1,10 +1,8 @@
-"""Comparisons and IN, and the prediction of their results from block statistics."""
+"""Comparisons and IN."""
 
 import math
 import operator
-from bisect import bisect_left
 from collections.abc import Callable, Sequence
-from dataclasses import replace
 from fractions import Fraction
 from typing import Any
 
@@ -12,12 +10,14 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from shardwire.expressions import column_tests
 from shardwire.expressions.casts import (
     build_cast,
     check_time_zones,
     interpret_string_literal,
     unify_operands,
 )
+from shardwire.expressions.column_tests import attach_test
 from shardwire.expressions.data_types import (
     MAX_DECIMAL128_PRECISION,
     MAX_DECIMAL_PRECISION,
@@ -31,17 +31,12 @@ from shardwire.expressions.data_types import (
 )
 from shardwire.expressions.expression import (
     Expression,
-    GetStatistics,
-    Outcomes,
-    ValueRange,
-    attach_range,
     build_call,
     build_null,
     build_predicate,
-    collect_outcomes,
     reuse_operand,
 )
-from shardwire.expressions.literals import build_physical_array, get_exact_value
+from shardwire.expressions.literals import build_physical_array, get_exact_value, get_physical_value
 from shardwire.expressions.logic import build_and, build_is_null, build_is_true, build_or
 from shardwire.expressions.masks import pack_mask
 
@@ -81,9 +76,11 @@ def build_comparison(name: str, left: Expression, right: Expression) -> Expressi
     if right.constant is not None and get_kind(left.type) in _NUMERIC_KINDS:
         return _compare_with_constant(name, left, _convert_to_physical(right, left.type))
     if right.constant is not None:
-        return build_predicate(
+        result = build_predicate(
             lambda values: pc.call_function(name, [values, right.constant]), left
         )
+        value = get_physical_value(right.constant)
+        return attach_test(result, left, column_tests.build_comparison_test, name, value, left.type)
     if get_kind(left.type) is Kind.TIME and get_unit(left.type) != get_unit(right.type):
         return _compare_time_units(name, left, right)
     if pa.types.is_decimal(left.type) and pa.types.is_decimal(right.type):
@@ -183,7 +180,7 @@ def _compare_with_constant(
         result = build_call(
             lambda values: pack_mask(np.full(len(values), outcome), values), pa.bool_(), operand
         )
-        return _add_prediction(result, operand, lambda *_: {outcome}, name == "not_equal")
+        return attach_test(result, operand, column_tests.build_uniform_test, outcome)
 
     def compare_values(values: pa.Array) -> pa.Array:
         if pa.types.is_decimal(values.type):
@@ -193,17 +190,10 @@ def _compare_with_constant(
             )
         return pack_mask(compare(view_physical_values(values), bound), values)
 
-    def predict_range(minimum: float, maximum: float) -> set[bool]:
-        nearest = min(max(bound, minimum), maximum)
-        return {compare(minimum, bound), compare(nearest, bound), compare(maximum, bound)}
-
     result = build_call(compare_values, pa.bool_(), operand)
-    if operand.column_index is not None and isinstance(bound, int) and name != "not_equal":
-        minimum, maximum = get_physical_range(operand.type)
-        low = minimum if compare(bound - 1, bound) else bound + (not compare(bound, bound))
-        high = maximum if compare(bound + 1, bound) else bound - (not compare(bound, bound))
-        result = attach_range(result, ValueRange(operand.column_index, low, high))
-    return _add_prediction(result, operand, predict_range, name == "not_equal")
+    return attach_test(
+        result, operand, column_tests.build_comparison_test, name, bound, operand.type
+    )
 
 
 def _find_equivalent_bound(
@@ -236,7 +226,7 @@ def _find_equivalent_bound(
 
 def _build_set_lookup(operand: Expression, constants: Sequence[Expression]) -> Expression:
     data_type = operand.type
-    members: list[int | float] = []
+    members: list[Any]
     if get_kind(data_type) in _NUMERIC_KINDS:
         values = (_convert_to_physical(constant, data_type) for constant in constants)
         bounds = (_find_equivalent_bound("equal", value, data_type) for value in values)
@@ -245,37 +235,12 @@ def _build_set_lookup(operand: Expression, constants: Sequence[Expression]) -> E
         zeros = [0.0, -0.0] if pa.types.is_floating(data_type) and 0 in members else []
         value_set = build_physical_array([*members, *zeros], data_type)
     else:
+        members = [get_physical_value(constant.constant) for constant in constants]
         value_set = pa.array([constant.constant for constant in constants], data_type)
 
     def look_up_values(values: pa.Array) -> pa.Array:
         is_member = pc.is_in(values, value_set)
         return pc.if_else(values.is_valid(), is_member, None) if values.null_count else is_member
 
-    def predict_range(minimum: float, maximum: float) -> set[bool]:
-        index = bisect_left(members, minimum)
-        return {False, index < len(members) and members[index] <= maximum}
-
     result = build_predicate(look_up_values, operand)
-    return _add_prediction(result, operand, predict_range, False) if members else result
-
-
-def _add_prediction(
-    predicate: Expression,
-    operand: Expression,
-    predict_range: Callable[[float, float], set[bool]],
-    nan_outcome: bool,
-) -> Expression:
-    index = operand.column_index
-    if index is None:
-        return predicate
-
-    def predict_outcomes(get_statistics: GetStatistics) -> Outcomes:
-        statistics = get_statistics(index)
-        if statistics.minimum is None or statistics.maximum is None:
-            return collect_outcomes(statistics, True, True)
-        outcomes = predict_range(statistics.minimum, statistics.maximum)
-        if statistics.has_nan:
-            outcomes.add(nan_outcome)
-        return collect_outcomes(statistics, True in outcomes, False in outcomes)
-
-    return replace(predicate, predict_outcomes=predict_outcomes)
+    return attach_test(result, operand, column_tests.build_membership_test, members, data_type)

@@ -3,30 +3,18 @@
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
-from typing import Concatenate, NamedTuple, ParamSpec
+from typing import Concatenate, ParamSpec
 
 import pyarrow as pa
 
-from shardwire.encoding import Statistics
 from shardwire.errors import InvalidRequestError
+from shardwire.expressions.conditions import FALSE, NULL, OPAQUE, TRUE, Condition, InRanges
 from shardwire.expressions.data_types import Kind, OperandError, get_kind, view_physical_values
 from shardwire.expressions.masks import pack_mask
 from shardwire.expressions.rows import Rows
 from shardwire.limits import MAX_VALUE_BYTES, check_limit
 
 Parameters = ParamSpec("Parameters")
-GetStatistics = Callable[[int], Statistics]
-# The values that a predicate may have on some row of a block. None stands for NULL.
-Outcomes = frozenset[bool | None]
-ANY_OUTCOME: Outcomes = frozenset({True, False, None})
-
-
-class ValueRange(NamedTuple):
-    """Inclusive bounds on a column's physical integers."""
-
-    column_index: int
-    low: int
-    high: int
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -35,11 +23,10 @@ class Expression:
     evaluate: Callable[[Rows], pa.Array]
     # Set if the value is the same on every row.
     constant: pa.Scalar | None = None
-    # Set if the expression is a bare column, to which block statistics apply.
+    # Set if the expression is a bare column.
     column_index: int | None = None
-    predict_outcomes: Callable[[GetStatistics], Outcomes] = lambda _: ANY_OUTCOME
-    # Set if the expression only tests whether a column is in this range.
-    value_range: ValueRange | None = None
+    # The form in which the filter kernel evaluates a boolean expression.
+    condition: Condition = OPAQUE
     # Set for a TIMESTAMPTZ constant that was written without an offset.
     assumes_utc: bool = False
 
@@ -55,8 +42,8 @@ def build_constant(value: pa.Scalar) -> Expression:
 
     if not pa.types.is_boolean(value.type):
         return Expression(value.type, repeat_value, value)
-    outcomes = frozenset({value.as_py()})
-    return Expression(value.type, repeat_value, value, predict_outcomes=lambda _: outcomes)
+    condition = NULL if not value.is_valid else TRUE if value.as_py() else FALSE
+    return Expression(value.type, repeat_value, value, condition=condition)
 
 
 def build_null(data_type: pa.DataType) -> Expression:
@@ -64,12 +51,8 @@ def build_null(data_type: pa.DataType) -> Expression:
 
 
 def build_column(index: int, data_type: pa.DataType) -> Expression:
-    def predict_outcomes(get_statistics: GetStatistics) -> Outcomes:
-        statistics = get_statistics(index)
-        return collect_outcomes(statistics, statistics.maximum != 0, statistics.minimum != 1)
-
-    column = Expression(data_type, lambda rows: rows.get_column(index), column_index=index)
-    return replace(column, predict_outcomes=predict_outcomes) if data_type == pa.bool_() else column
+    condition = InRanges(index, ((1, 1),)) if data_type == pa.bool_() else OPAQUE
+    return Expression(data_type, lambda rows: rows.get_column(index), None, index, condition)
 
 
 def build_call(
@@ -115,16 +98,6 @@ def _expand_mask(mask: pa.BooleanArray, codes: pa.Array) -> pa.BooleanArray:
     return pack_mask(matches, codes)
 
 
-def attach_range(predicate: Expression, value_range: ValueRange) -> Expression:
-    """Evaluate a predicate that is equivalent to `value_range` on encoded values if possible."""
-
-    def evaluate(rows: Rows) -> pa.Array:
-        mask = rows.match_range(*value_range)
-        return predicate.evaluate(rows) if mask is None else mask
-
-    return replace(predicate, evaluate=evaluate, value_range=value_range)
-
-
 def reuse_operand(
     build: Callable[Concatenate[Expression, Parameters], Expression],
 ) -> Callable[Concatenate[Expression, Parameters], Expression]:
@@ -148,17 +121,6 @@ def reuse_operand(
         return replace(result, evaluate=evaluate)
 
     return build_with_cache
-
-
-def collect_outcomes(statistics: Statistics, may_be_true: bool, may_be_false: bool) -> Outcomes:
-    """Return the outcomes of a predicate that is NULL exactly where its column is."""
-    has_values = statistics.null_count < statistics.row_count
-    outcomes: list[bool | None] = [None] if statistics.null_count else []
-    if has_values and may_be_true:
-        outcomes.append(True)
-    if has_values and may_be_false:
-        outcomes.append(False)
-    return frozenset(outcomes)
 
 
 def require_kind(operand: Expression, kind: Kind) -> None:

@@ -1,68 +1,142 @@
-"""Row filters, which decide whole blocks by their statistics where they can."""
+"""Row filters. A kernel evaluates what it can on packed fields, and Arrow evaluates the rest."""
 
-from collections import deque
+from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from sqlglot import exp
 
-from shardwire.encoding import Indices, Statistics, get_statistics
+from shardwire.encoding import (
+    ALL_ROWS,
+    NO_ROWS,
+    BlockTable,
+    Indices,
+    Selections,
+    build_table,
+    list_blocks,
+    list_set_bits,
+    select_all_rows,
+)
+from shardwire.encoding.filtering.bitmaps import build_bitmap, count_bitmap_words
+from shardwire.encoding.filtering.program import (
+    Instruction,
+    Operation,
+    assemble_program,
+    run_program,
+)
+from shardwire.encoding.jit import Words
 from shardwire.expressions.compiler import Compiler, split_terms
-from shardwire.expressions.expression import Expression, GetStatistics, report_evaluation_errors
-from shardwire.expressions.logic import intersect_ranges
+from shardwire.expressions.conditions import And, Condition, HasKey, InRows, InSample
+from shardwire.expressions.expression import report_evaluation_errors
+from shardwire.expressions.lowering import lower_test
 from shardwire.expressions.masks import find_true_rows
 from shardwire.expressions.parsing import parse_sql
 from shardwire.expressions.rows import BlockRows, GetBlock
+from shardwire.expressions.simplification import (
+    GetStatistics,
+    Simplifier,
+    is_exact,
+    may_have_outcome,
+)
 from shardwire.limits import MAX_FILTER_LENGTH
 
-_MAX_NARROWING_FRACTION = 0.2
+# In characters of filter text, to which a compiled filter's memory is about proportional.
+_CACHE_SIZE = 8 * MAX_FILTER_LENGTH
+_MIN_CACHE_ENTRY_SIZE = 1024
 
 
 class Filter:
-    """A compiled `where` condition. It is immutable, so threads can share it."""
+    """The conjunction of a `where` condition and `tests`. Threads can share it."""
 
-    def __init__(self, condition: exp.Expr, schema: pa.Schema) -> None:
+    def __init__(
+        self, condition: exp.Expr | None, schema: pa.Schema, tests: Sequence[Condition] = ()
+    ) -> None:
         compiler = Compiler(schema)
+        nodes = [] if condition is None else split_terms(condition, exp.And)
+        terms = [compiler.compile_node(node, pa.bool_()) for node in nodes]
+        key_columns = [test.columns for test in tests if isinstance(test, HasKey)]
+        self.column_indices = sorted(compiler.column_indices.union(*key_columns))
+        # If set, an extent's selection depends on its position in the version.
+        self.uses_row_index = any(isinstance(test, InRows | InSample) for test in tests)
         self._schema = schema
-        self._terms = intersect_ranges(
-            [compiler.compile_node(term, pa.bool_()) for term in split_terms(condition, exp.And)]
-        )
-        self.column_indices = sorted(compiler.column_indices)
+        self._arrow_terms = [term for term in terms if not is_exact(term.condition)]
+        conjunction = And((*tests, *(term.condition for term in terms)))
+        self._test = Simplifier(schema).select_outcome(conjunction, True, is_superset=True)
+        instructions = lower_test(self._test, schema)
+        if self._arrow_terms:
+            instructions += [Instruction(Operation.VERIFY, each) for each in self.column_indices]
+        self._program = assemble_program(instructions, self.column_indices)
 
     def may_match(self, get_column_statistics: GetStatistics) -> bool:
         """Return False if no row that the statistics describe can satisfy the condition."""
-        return all(True in term.predict_outcomes(get_column_statistics) for term in self._terms)
+        return may_have_outcome(self._test, True, get_column_statistics)
+
+    def select_batch(
+        self,
+        table: BlockTable,
+        live_rows: Selections,
+        first_rows: Words | Sequence[int] | None = None,
+    ) -> tuple[Selections, Words]:
+        """Return the matching rows of each extent, and their counts.
+
+        `table` has the columns `column_indices`. `live_rows` selects the rows that are not deleted,
+        and only those have a row index. `first_rows` has the index in the version of each extent's
+        first live row, and is required if `uses_row_index`.
+
+        Raises:
+            CorruptBlockError: A block on which the result depends does not have its checksum.
+        """
+        row_counts = live_rows.row_counts
+        if first_rows is None:
+            first_rows = () if self.uses_row_index else row_counts
+        shape = (len(row_counts), len(self.column_indices))
+        if table.entries.shape[:2] != shape or len(first_rows) != len(row_counts):
+            raise ValueError(f"{table.entries.shape=} and {len(first_rows)=} do not fit {shape=}")
+        selections, counts = run_program(
+            self._program, table, live_rows, np.array(first_rows, np.int64)
+        )
+        if self._arrow_terms:
+            with report_evaluation_errors("the filter"):
+                selections = self._apply_arrow_terms(table, selections, counts)
+        return selections, counts
 
     def select_rows(self, get_block: GetBlock, row_count: int) -> Indices | None:
         """Return the sorted indices of an extent's matching rows, or None if all rows match."""
+        table = build_table([list(map(get_block, self.column_indices))])
+        return list_selected_rows(self.select_batch(table, select_all_rows([row_count]))[0], 0)
 
-        def get_column_statistics(index: int) -> Statistics:
-            return get_statistics(get_block(index))
+    def _apply_arrow_terms(
+        self, table: BlockTable, candidates: Selections, counts: Words
+    ) -> Selections:
+        """Narrow `candidates` and update `counts`. A term decodes only the rows that are left."""
+        bitmaps, offsets, size = [np.empty(0, np.int64)], candidates.offsets.copy(), 0
+        for extent in np.flatnonzero(counts).tolist():
+            blocks, row_count = list_blocks(table, extent), int(candidates.row_counts[extent])
+            get_block = dict(zip(self.column_indices, blocks, strict=True)).__getitem__
+            indices = list_selected_rows(candidates, extent)
+            for term in self._arrow_terms:
+                rows = BlockRows(self._schema, get_block, row_count, indices)
+                matches = find_true_rows(term.evaluate(rows))
+                if len(matches) < rows.row_count:
+                    indices = matches if indices is None else indices[matches]
+                if not len(matches):
+                    break
+            if indices is None:
+                continue
+            counts[extent], offsets[extent] = len(indices), size if len(indices) else NO_ROWS
+            if len(indices):
+                bitmaps.append(build_bitmap(indices, row_count))
+                size += len(bitmaps[-1])
+        return Selections(np.concatenate(bitmaps), offsets, candidates.row_counts)
 
-        undecided_terms = []
-        for term in self._terms:
-            outcomes = term.predict_outcomes(get_column_statistics)
-            if True not in outcomes:
-                return np.empty(0, np.int32)
-            if len(outcomes) > 1:
-                undecided_terms.append(term)
-        with report_evaluation_errors("the filter"):
-            indices = self._evaluate_terms(undecided_terms, get_block, row_count, None)
-        return None if indices is None or len(indices) == row_count else indices
 
-    def _evaluate_terms(
-        self, terms: list[Expression], get_block: GetBlock, row_count: int, indices: Indices | None
-    ) -> Indices | None:
-        """Narrow `indices` by each term. After a selective one, only its rows are decoded."""
-        pending = deque(terms)
-        while pending and (indices is None or len(indices)):
-            rows = BlockRows(self._schema, get_block, row_count, indices)
-            mask = pending.popleft().evaluate(rows)
-            while pending and mask.true_count > _MAX_NARROWING_FRACTION * rows.row_count:
-                mask = pc.and_kleene(mask, pending.popleft().evaluate(rows))
-            indices = find_true_rows(mask) if indices is None else indices[find_true_rows(mask)]
-        return indices
+def list_selected_rows(selections: Selections, extent: int) -> Indices | None:
+    """Return the sorted indices of an extent's selected rows, or None for all rows."""
+    offset, row_count = int(selections.offsets[extent]), int(selections.row_counts[extent])
+    if offset < 0:
+        return None if offset == ALL_ROWS else np.empty(0, np.int32)
+    words = selections.words[offset : offset + count_bitmap_words(row_count)]
+    return list_set_bits(words.view(np.uint8), row_count)
 
 
 def compile_filter(where: str, schema: pa.Schema) -> Filter:

@@ -1,6 +1,5 @@
 """Three-valued logic, null tests and conditional expressions."""
 
-from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import replace
 from functools import reduce
@@ -10,12 +9,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from shardwire.expressions.casts import coerce_operand, unify_operands
+from shardwire.expressions.conditions import And, IsNotNull, IsTrue, Not, Or
 from shardwire.expressions.expression import (
     Expression,
-    GetStatistics,
-    Outcomes,
-    ValueRange,
-    attach_range,
     build_call,
 )
 from shardwire.expressions.masks import find_true_rows
@@ -24,79 +20,37 @@ from shardwire.expressions.rows import Rows
 
 def build_not(operand: Expression) -> Expression:
     operand = coerce_operand(operand, pa.bool_())
-
-    def predict_outcomes(get_statistics: GetStatistics) -> Outcomes:
-        outcomes = operand.predict_outcomes(get_statistics)
-        return frozenset(None if outcome is None else not outcome for outcome in outcomes)
-
-    return replace(build_call(pc.invert, pa.bool_(), operand), predict_outcomes=predict_outcomes)
+    return replace(build_call(pc.invert, pa.bool_(), operand), condition=Not(operand.condition))
 
 
 def build_and(operands: Sequence[Expression]) -> Expression:
-    terms = intersect_ranges(operands)
-    return terms[0] if len(terms) == 1 else _build_connective(terms, dominant=False)
-
-
-def intersect_ranges(conjuncts: Sequence[Expression]) -> list[Expression]:
-    """Combine the range tests of each column into one, which takes one pass over its block."""
-    groups: dict[object, list[Expression]] = defaultdict(list)
-    for term in conjuncts:
-        groups[term.value_range.column_index if term.value_range else term].append(term)
-    terms = []
-    for group in groups.values():
-        ranges = [term.value_range for term in group if term.value_range]
-        if len(ranges) < 2:
-            terms += group
-            continue
-        low, high = max(each.low for each in ranges), min(each.high for each in ranges)
-        intersection = ValueRange(ranges[0].column_index, low, high)
-        terms.append(attach_range(_build_connective(group, dominant=False), intersection))
-    return terms
+    return _build_connective(operands, And)
 
 
 def build_or(operands: Sequence[Expression]) -> Expression:
-    return _build_connective(operands, dominant=True)
+    return _build_connective(operands, Or)
 
 
-def _build_connective(operands: Sequence[Expression], dominant: bool) -> Expression:
-    """Build AND or OR. One operand with the value `dominant` decides the result."""
+def _build_connective(operands: Sequence[Expression], connective: type[And | Or]) -> Expression:
     terms = [coerce_operand(operand, pa.bool_()) for operand in operands]
-    combine = pc.or_kleene if dominant else pc.and_kleene
+    combine = pc.or_kleene if connective is Or else pc.and_kleene
 
     def evaluate(rows: Rows) -> pa.Array:
         return reduce(combine, (term.evaluate(rows) for term in terms))
 
-    def predict_outcomes(get_statistics: GetStatistics) -> Outcomes:
-        predictions = [term.predict_outcomes(get_statistics) for term in terms]
-        if frozenset({dominant}) in predictions:
-            return frozenset({dominant})
-        outcomes = frozenset.union(*predictions)
-        if all((not dominant) in prediction for prediction in predictions):
-            return outcomes
-        return outcomes - {not dominant}
-
-    return Expression(pa.bool_(), evaluate, predict_outcomes=predict_outcomes)
+    condition = connective(tuple(term.condition for term in terms))
+    return Expression(pa.bool_(), evaluate, condition=condition)
 
 
 def build_is_null(operand: Expression) -> Expression:
-    result = build_call(pc.is_null, pa.bool_(), operand)
-    index = operand.column_index
-    if index is None:
-        return result
-
-    def predict_outcomes(get_statistics: GetStatistics) -> Outcomes:
-        statistics = get_statistics(index)
-        return frozenset({statistics.null_count > 0, statistics.null_count == statistics.row_count})
-
-    return replace(result, predict_outcomes=predict_outcomes)
+    result, index = build_call(pc.is_null, pa.bool_(), operand), operand.column_index
+    return result if index is None else replace(result, condition=Not(IsNotNull(index)))
 
 
 def build_is_true(operand: Expression) -> Expression:
     operand = coerce_operand(operand, pa.bool_())
-    return replace(
-        build_call(lambda values: values.fill_null(False), pa.bool_(), operand),
-        predict_outcomes=lambda source: frozenset(map(bool, operand.predict_outcomes(source))),
-    )
+    result = build_call(lambda values: values.fill_null(False), pa.bool_(), operand)
+    return replace(result, condition=IsTrue(operand.condition))
 
 
 def build_case(conditions: Sequence[Expression], results: Sequence[Expression]) -> Expression:

@@ -14,8 +14,6 @@ from shardwire.encoding import (
     decode_column,
     decode_dictionary,
     gather_blocks,
-    get_statistics,
-    match_range,
 )
 from shardwire.expressions.data_types import get_compute_type
 from shardwire.schema import is_string_type
@@ -64,10 +62,6 @@ class Rows:
         """Return a string column as codes, if it is stored that way."""
         return None
 
-    def match_range(self, index: int, low: int | None, high: int | None) -> pa.BooleanArray | None:
-        """Return `low <= column <= high`, if that can be computed without decoding the column."""
-        return None
-
 
 class BlockRows(Rows):
     """The rows at `indices` (all if None) of an extent that has `row_count` rows."""
@@ -103,16 +97,6 @@ class BlockRows(Rows):
         return decode_dictionary(
             self._get_block(index), get_compute_type(stored_type), self._indices
         )
-
-    def match_range(self, index: int, low: int | None, high: int | None) -> pa.BooleanArray | None:
-        block = self._get_block(index)
-        bitmap = match_range(block, low, high) if self._indices is None else None
-        if bitmap is None:
-            return None
-        null_count = get_statistics(block).null_count
-        validity = pa.py_buffer(match_range(block, None, None)) if null_count else None
-        buffers = [validity, pa.py_buffer(bitmap)]
-        return pa.Array.from_buffers(pa.bool_(), self.row_count, buffers, null_count)
 
     def gather_columns(self, column_indices: Sequence[int]) -> list[Block]:
         """Return blocks that hold only these rows."""

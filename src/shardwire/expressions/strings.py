@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from shardwire.expressions.casts import build_cast, coerce_operand
+from shardwire.expressions.column_tests import attach_test, build_pattern_test
 from shardwire.expressions.data_types import OperandError
 from shardwire.expressions.expression import (
     Expression,
@@ -38,8 +39,14 @@ def build_string_transform(function: Callable[..., pa.Array], operand: Expressio
 def build_string_search(
     function: Callable[..., pa.Array], operand: Expression, pattern: Expression
 ) -> Expression:
-    search = partial(function, pattern=get_string_constant(pattern))
-    return build_predicate(search, coerce_operand(operand, pa.string()))
+    text, operand = get_string_constant(pattern), coerce_operand(operand, pa.string())
+    result = build_predicate(partial(function, pattern=text), operand)
+    segments = {
+        pc.starts_with: [text, ""],
+        pc.ends_with: ["", text],
+        pc.match_substring: ["", text, ""],
+    }.get(function)
+    return attach_test(result, operand, build_pattern_test, segments) if segments else result
 
 
 def build_length(operand: Expression) -> Expression:
@@ -87,7 +94,8 @@ def build_like(
         matcher = _choose_matcher(segments)
     # A pattern that is too large for the regex engine fails here, not in the middle of a scan.
     matcher(pa.array([""], pa.string()))
-    return build_predicate(matcher, operand)
+    result = build_predicate(matcher, operand)
+    return attach_test(result, operand, build_pattern_test, segments, ignore_case)
 
 
 def _split_like_pattern(pattern: str, escape: str | None) -> list[list[str | None]]:

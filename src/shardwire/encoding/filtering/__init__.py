@@ -1,0 +1,1 @@
+"""Kernels that evaluate a filter on the packed fields of blocks."""
