@@ -25,7 +25,9 @@ OPERATORS = {
     ">=": operator.ge,
 }
 # No literal can name the years of the generated dates, and ordered dictionaries refuse `<`.
-TYPES = [each for each in ALL_TYPES if not (pa.types.is_date(each) or getattr(each, "ordered", False))]
+TYPES = [
+    each for each in ALL_TYPES if not (pa.types.is_date(each) or getattr(each, "ordered", False))
+]
 
 
 def generate_valid_column(rng, data_type, row_count):

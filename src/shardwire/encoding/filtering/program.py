@@ -107,7 +107,9 @@ def run_program(
 
 
 @expanded_subroutine
-def _test_row_index(operation: int, operand: Words, first_row: int, live: Words, rows: Words) -> None:
+def _test_row_index(
+    operation: int, operand: Words, first_row: int, live: Words, rows: Words
+) -> None:
     """live is empty if no row is deleted."""
     moves = plan_moves(live)
     bitmap = compact_bitmap(rows, live, moves) if len(live) else rows
