@@ -12,9 +12,10 @@ from multiprocessing import get_context
 
 import numpy as np
 
-from shardwire.arrays.manifests import describe_shard, encode_manifest
 from shardwire.arrays.placement import choose_holders
 from shardwire.cluster.members import Member
+from shardwire.manifest.storage import encode_manifest
+from shardwire.manifest.table import build_manifest
 from shardwire.model import Extent, generate_id
 from shardwire.scan.messages import Size
 from shardwire.scan.selection import Selection
@@ -63,9 +64,10 @@ def populate_stores(configs, logical_bytes):
         for extent in extents:
             for node in extent.holders:
                 extent_ids[node].append(extent.id)
-        shards.append(describe_shard(owner, extents, generate_id(), holders[0]))
+        manifest = build_manifest(extents)
+        shards.append(manifest.describe_shard(owner, generate_id(), holders[0]))
         for node in holders[0]:
-            manifests[node][shards[-1].manifest_id] = encode_manifest(extents)
+            manifests[node][shards[-1].manifest_id] = encode_manifest(manifest)
     with ProcessPoolExecutor(min(6, os.cpu_count()), get_context("spawn")) as pool:
         futures = [
             pool.submit(_populate_store, config, extent_ids[config.node], manifests[config.node])
@@ -73,7 +75,7 @@ def populate_stores(configs, logical_bytes):
         ]
         for future in futures:
             future.result()
-    return tuple(shards), len(encode_manifest(extents))
+    return tuple(shards), sum(map(len, encode_manifest(manifest)))
 
 
 def _populate_store(config, extent_ids, manifests):
@@ -81,8 +83,8 @@ def _populate_store(config, extent_ids, manifests):
     with closing(BlockStore(config.store_directory, config.memory_bytes)) as store:
         for extent_id in extent_ids:
             store.put(intent_id, extent_id, [])
-        for manifest_id, data in manifests.items():
-            store.put(intent_id, manifest_id, [np.frombuffer(data, np.uint8)])
+        for manifest_id, blocks in manifests.items():
+            store.put(intent_id, manifest_id, blocks)
 
 
 def write_sparse_store(directory, stored_bytes):

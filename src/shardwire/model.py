@@ -10,6 +10,11 @@ def generate_id() -> str:
     return os.urandom(16).hex()
 
 
+def get_original_id(identifier: str) -> str:
+    """Return the ID that a manifest had before repair, or a version before compaction."""
+    return identifier.partition("+")[0]
+
+
 class NodeAddress(Struct, frozen=True, array_like=True):
     cluster: str
     node: int
@@ -18,14 +23,25 @@ class NodeAddress(Struct, frozen=True, array_like=True):
     data_port: int
 
 
+# Runs of (origin, start, stop). shardwire.manifest.lineage defines them.
+Lineage = tuple[tuple[str, int, int], ...]
+
+
 class Extent(Struct, frozen=True, array_like=True, gc=False):
     """An immutable run of rows, stored on each holder as one block per column."""
 
     id: str
+    # Both exclude the deleted rows.
     row_count: int
     logical_bytes: int
     stored_bytes: int
     holders: tuple[int, ...]
+    # The output of shardwire.manifest.bounds.measure_bounds. Empty if unknown.
+    bounds: bytes = b""
+    # Empty if the extent is the origin of its rows.
+    lineage: Lineage = ()
+    # The rows that are still in the blocks, and that a deletion vector masks.
+    deleted_count: int = 0
 
 
 # (column index, minimum, maximum) of the physical non-null values, for any subset of the columns.

@@ -7,12 +7,12 @@ from msgspec import msgpack
 
 from shardwire.arrays import messages, records
 from shardwire.arrays.access import authorize_array, list_readable_arrays, load_current_version
-from shardwire.arrays.bounds import list_excluded_shards
 from shardwire.arrays.messages import ArrayRequest, OpenReadRequest, ReadPinRequest
 from shardwire.arrays.pins import acquire_pin, release_pin
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError
 from shardwire.expressions import compile_filter, resolve_columns
+from shardwire.manifest.pruning import list_excluded_shards
 from shardwire.model import Version
 from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.scan.messages import ScanTicket

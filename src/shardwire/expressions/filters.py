@@ -61,15 +61,15 @@ class Filter:
         self._schema = schema
         self._arrow_terms = [term for term in terms if not is_exact(term.condition)]
         conjunction = And((*tests, *(term.condition for term in terms)))
-        self._test = Simplifier(schema).select_outcome(conjunction, True, is_superset=True)
-        instructions = lower_test(self._test, schema)
+        self.test = Simplifier(schema).select_outcome(conjunction, True, is_superset=True)
+        instructions = lower_test(self.test, schema)
         if self._arrow_terms:
             instructions += [Instruction(Operation.VERIFY, each) for each in self.column_indices]
         self._program = assemble_program(instructions, self.column_indices)
 
     def may_match(self, get_column_statistics: GetStatistics) -> bool:
         """Return False if no row that the statistics describe can satisfy the condition."""
-        return may_have_outcome(self._test, True, get_column_statistics)
+        return may_have_outcome(self.test, True, get_column_statistics)
 
     def select_batch(
         self,

@@ -6,12 +6,11 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from shardwire.arrays.manifests import get_original_id
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.messages import RESTORE_INTENT, CollectRequest, Copy, StoreState
 from shardwire.maintenance.pruning import prune_extent
 from shardwire.maintenance.references import ReferenceTracker, Selections
-from shardwire.model import Extent, Shard, generate_id
+from shardwire.model import Extent, Shard, generate_id, get_original_id
 from shardwire.store import BlockStore, ObjectInfo
 
 # Pruning evaluates filters, so it is spread over passes and cannot delay freeing for long.

@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 from msgspec.structs import replace
 
 from shardwire.arrays.layout import MIN_EXTENT_BYTES
-from shardwire.arrays.manifests import read_manifest, save_manifest
 from shardwire.arrays.placement import SCATTER_WIDTH, assign_groups, choose_holders
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, OverloadedError
@@ -19,6 +18,7 @@ from shardwire.maintenance.messages import (
     CopyRequest,
     RelocateRequest,
 )
+from shardwire.manifest.storage import read_manifest, save_manifest
 from shardwire.model import Shard
 
 _BATCH_SIZE = 256

@@ -4,7 +4,6 @@ import threading
 import time
 from functools import partial
 
-from shardwire.arrays.manifests import read_manifest, register_manifest_endpoints
 from shardwire.context import WorkerContext
 from shardwire.maintenance import messages
 from shardwire.maintenance.collector import Collector
@@ -12,6 +11,7 @@ from shardwire.maintenance.copying import Copier
 from shardwire.maintenance.jobs import JobTable
 from shardwire.maintenance.relocation import relocate_shard
 from shardwire.maintenance.restoration import Restorer, Scrubber
+from shardwire.manifest.storage import read_manifest, register_manifest_endpoints
 from shardwire.model import Shard
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Empty

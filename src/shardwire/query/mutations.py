@@ -7,11 +7,10 @@ from collections.abc import Mapping, MutableMapping, Sequence
 from dataclasses import dataclass
 
 from cachetools import TTLCache
-from msgspec.structs import replace
 
-from shardwire.arrays.manifests import load_manifest, save_manifest
 from shardwire.arrays.messages import ShardProof, StagedShard, WriteTicket
 from shardwire.context import WorkerContext
+from shardwire.manifest.storage import load_manifest, save_manifest
 from shardwire.model import Extent, NodeAddress, Shard
 from shardwire.query import messages
 from shardwire.query.messages import MutationTaskRequest, MutationTaskResponse, Task
@@ -109,10 +108,9 @@ class MutationService:
     def _stage_shard(
         self, job: messages.MutationJob, shard: Shard, responses: Sequence[MutationTaskResponse]
     ) -> StagedShard:
-        ticket, plan = job.ticket, compile_mutation(job.mutation, job.ticket.schema)
+        ticket = job.ticket
         replacements = ChainMap(*(response.replacements for response in responses))
         changed = responses[0].shard or self._replace_extents(ticket, shard, replacements)
-        changed = replace(changed, bounds=plan.retain_bounds(shard.bounds))
         incarnations = {pair for response in responses for pair in response.incarnations}
         proof = ShardProof(ticket.intent_id, changed, sorted(incarnations))
         return StagedShard(shard.node, self._context.signer.sign(proof))
@@ -122,9 +120,5 @@ class MutationService:
     ) -> Shard:
         if not replacements:
             return shard
-        extents = [
-            replacement
-            for index, extent in enumerate(load_manifest(self._context, shard))
-            for replacement in replacements.get(index, (extent,))
-        ]
+        extents = load_manifest(self._context, shard).replace_extents(replacements)
         return save_manifest(self._context, ticket.intent_id, shard.node, extents, ticket.replicas)

@@ -2,8 +2,8 @@
 
 from collections.abc import Sequence
 
-from shardwire.arrays.bounds import list_excluded_shards
 from shardwire.expressions import Filter
+from shardwire.manifest.pruning import list_excluded_shards
 from shardwire.model import Shard
 
 

@@ -17,6 +17,7 @@ from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
 from shardwire.encoding import Block, gather_blocks, get_logical_bytes, get_row_count
 from shardwire.errors import CorruptDataError, DataUnavailableError
+from shardwire.manifest.bounds import measure_block_bounds
 from shardwire.model import Extent, generate_id
 from shardwire.query.messages import (
     DERIVE_EXTENT,
@@ -75,6 +76,7 @@ class ReplacementWriter:
                 sum(map(get_logical_bytes, blocks)),
                 sum(map(len, blocks)),
                 base.holders,
+                measure_block_bounds(blocks),
             )
             with suppress(DataUnavailableError):
                 return [extent], self._derive_on_holders(base, extent_id, changed_blocks, replays)

@@ -18,7 +18,6 @@ from shardwire.expressions.expression import Expression, report_evaluation_error
 from shardwire.expressions.parsing import parse_sql
 from shardwire.expressions.rows import BlockRows, GetBlock
 from shardwire.limits import MAX_QUERY_LENGTH, check_limit
-from shardwire.model import Bounds
 from shardwire.query.messages import Mutation
 from shardwire.schema import deserialize_schema
 
@@ -32,10 +31,6 @@ class MutationPlan:
         self._assignments = None
         if mutation.assignments is not None:
             self._assignments = _compile_assignments(mutation.assignments, schema)
-
-    def retain_bounds(self, bounds: Bounds) -> Bounds:
-        """Return the bounds that still hold after the mutation."""
-        return tuple(bound for bound in bounds if bound[0] not in (self._assignments or ()))
 
     def rewrite_blocks(
         self, get_block: GetBlock, row_count: int, indices: Indices | None

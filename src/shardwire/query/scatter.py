@@ -15,7 +15,6 @@ from itertools import accumulate
 import uvloop
 from msgspec.structs import replace
 
-from shardwire.arrays.bounds import list_excluded_shards
 from shardwire.context import WorkerContext
 from shardwire.errors import (
     DataUnavailableError,
@@ -24,6 +23,7 @@ from shardwire.errors import (
     ShardwireError,
 )
 from shardwire.expressions import Filter
+from shardwire.manifest.pruning import list_excluded_shards
 from shardwire.model import NodeAddress, Version, generate_id
 from shardwire.query.messages import (
     CANCEL_SCAN,

@@ -12,12 +12,12 @@ from itertools import accumulate
 import numpy as np
 from cachetools import LRUCache
 
-from shardwire.arrays.manifests import load_manifest
 from shardwire.context import WorkerContext
 from shardwire.encoding import Block, Indices, Statistics, get_statistics
 from shardwire.errors import DataUnavailableError, InvalidRequestError, ShardwireError
 from shardwire.expressions import Filter
 from shardwire.expressions.rows import GetBlock
+from shardwire.manifest.storage import load_manifest
 from shardwire.model import Extent
 from shardwire.query.messages import RowSpan, Task, TaskReport
 from shardwire.query.statistics import merge_statistics

@@ -169,15 +169,25 @@ class BlockStore:
             self.seal(allocation, object_id, _copy_blocks(blocks, allocation), metadata)
 
     def derive(
-        self, intent_id: str, object_id: str, base_id: str, replacements: Mapping[int, Block]
+        self,
+        intent_id: str,
+        object_id: str,
+        base_id: str,
+        replacements: Mapping[int, Block],
+        base_indices: Sequence[int] | None = None,
     ) -> None:
-        """Create an object that shares the base's blocks, apart from `replacements`."""
+        """Create an object that shares the base's blocks, apart from `replacements`.
+
+        With `base_indices`, block i is the base's block base_indices[i] unless it is replaced.
+        """
         blocks = list(replacements.values())
         with (
             self.open(base_id) as base,
             self.allocate(intent_id, [len(block) for block in blocks]) as allocation,
         ):
             entries = unpack_blocks(base.record)
+            if base_indices is not None:
+                entries = [entries[index] for index in base_indices]
             new_entries = _build_entries(allocation, _copy_blocks(blocks, allocation))
             for index, entry in zip(replacements, new_entries, strict=True):
                 entries[index] = entry

@@ -7,7 +7,6 @@ from functools import lru_cache, partial
 import pyarrow as pa
 from msgspec.structs import replace
 
-from shardwire.arrays.bounds import list_excluded_shards
 from shardwire.arrays.pins import Pin, SavedPin, list_pins, load_pin, release_pin, save_pin
 from shardwire.arrays.records import load_array, require_array
 from shardwire.catalog import decode_record, encode_record
@@ -20,6 +19,7 @@ from shardwire.limits import (
     check_slice_limits,
     validate_name,
 )
+from shardwire.manifest.pruning import list_excluded_shards
 from shardwire.model import Shard, Version
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.scan.messages import REVOKE_TICKET, RevokeRequest, ScanTicket

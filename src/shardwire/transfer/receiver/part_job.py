@@ -12,10 +12,10 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 
-from shardwire.arrays.manifests import save_manifest
 from shardwire.context import WorkerContext
 from shardwire.encoding import Block, get_logical_bytes
 from shardwire.errors import CorruptDataError, DataUnavailableError, ShardwireError
+from shardwire.manifest.storage import save_manifest
 from shardwire.model import Shard, generate_id
 from shardwire.rpc.data_client import CallHandle
 from shardwire.scan.admission import SenderBusyError

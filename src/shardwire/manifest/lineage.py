@@ -1,0 +1,47 @@
+"""Row identity: a row is (origin, index), and equal identities have equal values.
+
+An origin is an extent, or a sequence of appends. Rows keep their identity through compaction,
+repair and the deletion of other rows. An update makes its extent a new origin, and so does any
+change after which an extent would need more than MAX_RUN_COUNT runs.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from shardwire.encoding import Indices
+from shardwire.model import Extent, Lineage
+
+MAX_RUN_COUNT = 32
+
+
+def get_lineage(extent: Extent) -> Lineage:
+    """Return runs that tile the extent's live rows, in row order."""
+    return extent.lineage or ((extent.id, 0, extent.row_count),)
+
+
+def concatenate_lineages(extents: Iterable[Extent]) -> Lineage:
+    """Return `Extent.lineage` for an extent that has the live rows of `extents`."""
+    runs: list[tuple[str, int, int]] = []
+    for origin, start, stop in (run for extent in extents for run in get_lineage(extent)):
+        if runs and runs[-1][0] == origin and runs[-1][2] == start:
+            start = runs.pop()[1]
+        runs.append((origin, start, stop))
+    return tuple(runs) if len(runs) <= MAX_RUN_COUNT else ()
+
+
+def select_lineage(extent: Extent, ranks: Indices) -> Lineage:
+    """Return `Extent.lineage` for the live rows of `extent` that have the sorted `ranks`."""
+    lineage = get_lineage(extent)
+    offsets = np.cumsum([0, *(stop - start for _, start, stop in lineage)])
+    gaps = np.flatnonzero(np.diff(ranks) != 1) + 1
+    cuts = np.union1d(gaps[:MAX_RUN_COUNT], np.searchsorted(ranks, offsets))
+    if len(cuts) - 1 > MAX_RUN_COUNT:
+        return ()
+    runs = []
+    for rank, row_count in zip(ranks[cuts[:-1]].tolist(), np.diff(cuts).tolist(), strict=True):
+        index = int(np.searchsorted(offsets, rank, "right")) - 1
+        origin, start, _ = lineage[index]
+        start += rank - int(offsets[index])
+        runs.append((origin, start, start + row_count))
+    return tuple(runs)

@@ -1,0 +1,112 @@
+"""A page is a run of a manifest's extents, stored by column. Manifests share unchanged pages."""
+
+import hashlib
+from collections.abc import Sequence
+from functools import cached_property
+
+import msgspec
+import numpy as np
+
+from shardwire.manifest.bounds import BOUND_DTYPE, BoundRecords, select_column, summarize_bounds
+from shardwire.model import Bounds, Extent, Lineage
+
+MAX_PAGE_EXTENT_COUNT = 256
+NO_HOLDER = -1
+# The columns of Page.sizes.
+ROW_COUNT, LOGICAL_BYTES, STORED_BYTES, DELETED_COUNT = range(4)
+
+
+class _PageRecord(msgspec.Struct, frozen=True, array_like=True):
+    """Each buffer is a matrix with one row for each extent."""
+
+    ids: list[str]
+    sizes: memoryview
+    holders: memoryview
+    bounds: memoryview
+    lineages: msgspec.Raw
+
+
+_record_decoder = msgspec.msgpack.Decoder(_PageRecord)
+_lineage_decoder = msgspec.msgpack.Decoder(list[Lineage])
+
+
+class Page:
+    """Immutable. The arrays are views of `data`."""
+
+    def __init__(self, data: bytes) -> None:
+        record = _record_decoder.decode(data)
+        self.id = hashlib.sha256(data).digest()[:16]
+        self.data = data
+        self.ids = np.array(record.ids, object)
+        self.sizes = np.frombuffer(record.sizes, "<i8").reshape(len(self), -1)
+        self.holders = np.frombuffer(record.holders, "<i4").reshape(len(self), -1)
+        self.bounds = np.frombuffer(record.bounds, BOUND_DTYPE).reshape(len(self), -1)
+        self._encoded_lineages = record.lineages
+        self._column_bounds: dict[int, BoundRecords] = {}
+
+    def __len__(self) -> int:
+        return len(self.ids)
+
+    @cached_property
+    def shard_bounds(self) -> Bounds:
+        return summarize_bounds(self.bounds)
+
+    @cached_property
+    def holder_sets(self) -> frozenset[tuple[int, ...]]:
+        return frozenset(map(_strip_padding, self.holders.tolist()))
+
+    @cached_property
+    def _lineages(self) -> list[Lineage]:
+        return _lineage_decoder.decode(self._encoded_lineages)
+
+    def get_bounds(self, column: int) -> BoundRecords:
+        bounds = self._column_bounds.get(column)
+        if bounds is None:
+            bounds = select_column(self.bounds, column)
+            if bounds["flags"].any():
+                self._column_bounds[column] = bounds
+        return bounds
+
+    def list_extents(self, indices: slice = slice(None)) -> list[Extent]:
+        bounds = self.bounds[indices]
+        data, size = bounds.tobytes(), bounds.shape[1] * BOUND_DTYPE.itemsize
+        columns = zip(
+            self.ids[indices].tolist(),
+            self.sizes[indices].tolist(),
+            map(_strip_padding, self.holders[indices].tolist()),
+            [data[i * size : (i + 1) * size] for i in range(len(bounds))],
+            self._lineages[indices],
+            strict=True,
+        )
+        return [
+            Extent(key, rows, logical, stored, nodes, known if any(known) else b"", runs, deleted)
+            for key, (rows, logical, stored, deleted), nodes, known, runs in columns
+        ]
+
+
+def build_pages(extents: Sequence[Extent]) -> list[Page]:
+    """Divide `extents` evenly among the fewest pages."""
+    count = -(-len(extents) // MAX_PAGE_EXTENT_COUNT)
+    return [
+        _build_page(extents[index * len(extents) // count : (index + 1) * len(extents) // count])
+        for index in range(count)
+    ]
+
+
+def _build_page(extents: Sequence[Extent]) -> Page:
+    holder_count = max([len(extent.holders) for extent in extents])
+    bounds_size = max([len(extent.bounds) for extent in extents])
+    sizes = [(e.row_count, e.logical_bytes, e.stored_bytes, e.deleted_count) for e in extents]
+    holders = [e.holders + (NO_HOLDER,) * (holder_count - len(e.holders)) for e in extents]
+    record = _PageRecord(
+        [extent.id for extent in extents],
+        memoryview(np.array(sizes, "<i8").tobytes()),
+        memoryview(np.array(holders, "<i4").tobytes()),
+        memoryview(b"".join([extent.bounds.ljust(bounds_size, b"\0") for extent in extents])),
+        msgspec.Raw(msgspec.msgpack.encode([extent.lineage for extent in extents])),
+    )
+    return Page(msgspec.msgpack.encode(record))
+
+
+def _strip_padding(holders: list[int]) -> tuple[int, ...]:
+    return tuple(holders[: len(holders) - holders.count(NO_HOLDER)])

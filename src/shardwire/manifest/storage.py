@@ -1,0 +1,347 @@
+"""Stores manifests as replicated objects. Block 0 lists the page IDs, and the pages follow.
+
+A new manifest shares the memory of its unchanged pages with its base, and only the other pages
+travel between nodes.
+"""
+
+import hashlib
+import threading
+from collections.abc import Callable, Iterable, Mapping, MutableMapping, Sequence
+from functools import partial
+from itertools import accumulate, pairwise
+from weakref import WeakValueDictionary
+
+import msgspec
+import numpy as np
+from cachetools import LRUCache
+
+from shardwire.checksum import compute_checksum
+from shardwire.context import WorkerContext
+from shardwire.encoding import Block
+from shardwire.errors import (
+    CorruptDataError,
+    DataUnavailableError,
+    InsufficientMemoryError,
+    NodeUnreachableError,
+    VersionMismatchError,
+)
+from shardwire.manifest.pages import Page, build_pages
+from shardwire.manifest.table import Manifest, build_manifest
+from shardwire.model import Extent, Shard, generate_id, get_original_id
+from shardwire.rpc.data_server import DataCall
+from shardwire.rpc.endpoint import Access, Empty, Endpoint
+
+FORMAT_VERSION = 2
+
+# Every node gets a short first attempt, so a paused one delays the caller only briefly.
+_ATTEMPT_TIMEOUTS = (0.5, 5.0)
+# At most about 1 kB each. The versions of a manifest share most of that.
+_MAX_CACHED_EXTENTS = 1 << 20
+_MAX_CACHED_MANIFESTS = 1024
+
+# Blocks of a stored manifest by index.
+_Blocks = Mapping[int, Block]
+
+
+class ReadManifestRequest(msgspec.Struct, frozen=True):
+    manifest_id: str
+    block_indices: list[int]
+
+
+class BlockList(msgspec.Struct, frozen=True):
+    """Describes the blocks in a payload."""
+
+    indices: list[int]
+    sizes: list[int]
+    checksums: list[int]
+
+
+class WriteManifestRequest(msgspec.Struct, frozen=True):
+    intent_id: str
+    manifest_id: str
+    # The manifest that has the pages which `blocks` omits.
+    base_id: str | None
+    blocks: BlockList
+
+
+READ_MANIFEST = Endpoint("manifests.read", ReadManifestRequest, BlockList, Access.NODE)
+WRITE_MANIFEST = Endpoint("manifests.write", WriteManifestRequest, Empty, Access.NODE)
+
+
+class _ManifestCache:
+    """IDs are never reused, so entries cannot become stale."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        min_size = _MAX_CACHED_EXTENTS // _MAX_CACHED_MANIFESTS
+        self._manifests: MutableMapping[str, Manifest] = LRUCache(
+            _MAX_CACHED_EXTENTS, lambda value: min(max(len(value), min_size), _MAX_CACHED_EXTENTS)
+        )
+        self._pages = WeakValueDictionary[bytes, Page]()
+        self._load_locks: WeakValueDictionary[str, threading.Lock] = WeakValueDictionary()
+
+    def get(self, manifest_id: str) -> Manifest | None:
+        with self._lock:
+            return self._manifests.get(manifest_id)
+
+    def put(self, manifest_id: str, manifest: Manifest) -> None:
+        with self._lock:
+            self._manifests[manifest_id] = manifest
+
+    def find_pages(self, page_ids: Iterable[bytes]) -> list[Page | None]:
+        with self._lock:
+            return [self._pages.get(page_id) for page_id in page_ids]
+
+    def intern_pages(self, pages: Sequence[Page]) -> list[Page]:
+        with self._lock:
+            return [self._pages.setdefault(page.id, page) for page in pages]
+
+    def get_load_lock(self, manifest_id: str) -> "threading.Lock":
+        with self._lock:
+            return self._load_locks.setdefault(manifest_id, threading.Lock())
+
+
+_cache = _ManifestCache()
+
+
+def load_manifest(context: WorkerContext, shard: Shard) -> Manifest:
+    """Return the shard's extents in row order, from the cache, this node or any holder."""
+    if shard.manifest_id is None:
+        return Manifest()
+    manifest = _cache.get(shard.manifest_id)
+    if manifest is None:
+        with _cache.get_load_lock(shard.manifest_id):
+            manifest = read_manifest(context, shard)
+            _cache.put(shard.manifest_id, manifest)
+    return manifest
+
+
+def read_manifest(context: WorkerContext, shard: Shard) -> Manifest:
+    """Like `load_manifest`, but evicts nothing from the cache. For background work."""
+    if shard.manifest_id is None:
+        return Manifest()
+    return _cache.get(shard.manifest_id) or _fetch_manifest(context, shard, shard.manifest_id)
+
+
+def save_manifest(
+    context: WorkerContext,
+    intent_id: str,
+    node: int,
+    extents: Sequence[Extent],
+    replicas: int,
+    *,
+    replaced_id: str | None = None,
+) -> Shard:
+    """Store a manifest here and in `replicas - 1` other failure domains, for shard owner `node`.
+
+    `replaced_id` names a manifest that lists the same extents with other holders.
+    """
+    if not extents:
+        return Shard(node)
+    manifest = build_manifest(extents)
+    blocks = dict(enumerate(encode_manifest(manifest)))
+    if replaced_id is None:
+        manifest_id = generate_id()
+    else:
+        digest = hashlib.sha256(blocks[0].data).hexdigest()[:32]
+        manifest_id = f"{get_original_id(replaced_id)}+{digest}"
+    base = _cache.get(manifest.base_id or "") or Manifest()
+    base_page_ids = {page.id for page in base.pages}
+    changed_blocks = {
+        index: block
+        for index, block in blocks.items()
+        if not index or manifest.pages[index - 1].id not in base_page_ids
+    }
+
+    def write_copy(holder: int, timeout: float) -> None:
+        write_blocks = partial(_write_blocks, context, holder, timeout, intent_id, manifest_id)
+        if len(changed_blocks) < len(blocks):
+            try:
+                return write_blocks(manifest.base_id, changed_blocks)
+            except NodeUnreachableError:
+                raise
+            except DataUnavailableError:
+                pass  # The holder lacks the base.
+        write_blocks(None, blocks)
+
+    holder_sets = manifest.list_holder_sets()
+    # A manifest needs no more copies than its best-replicated extent has.
+    required_count = min(replicas, max(map(len, holder_sets)))
+    holders = _write_copies(context, write_copy, set[int]().union(*holder_sets), required_count)
+    _cache.put(manifest_id, Manifest(_cache.intern_pages(manifest.pages), manifest_id))
+    return manifest.describe_shard(node, manifest_id, holders)
+
+
+def encode_manifest(manifest: Manifest) -> list[Block]:
+    root = bytes([FORMAT_VERSION]) + msgspec.msgpack.encode([page.id for page in manifest.pages])
+    return [np.frombuffer(data, np.uint8) for data in (root, *(p.data for p in manifest.pages))]
+
+
+def decode_manifest(manifest_id: str, read_blocks: Callable[[list[int]], _Blocks]) -> Manifest:
+    """Read the pages that are not in memory. `read_blocks` ignores indices past the last block."""
+    # Most manifests have one page, and so take one call.
+    blocks = read_blocks([0, 1])
+    if blocks[0][0] == 1:
+        extents = msgspec.msgpack.decode(blocks[0][1:].data, type=list[Extent])
+        return Manifest(build_pages(extents))
+    found = dict(enumerate(_cache.find_pages(_decode_page_ids(blocks[0])), 1))
+    if missing := [index for index, page in found.items() if page is None and index not in blocks]:
+        blocks = {**blocks, **read_blocks(missing)}
+    pages = [page or Page(blocks[index].tobytes()) for index, page in found.items()]
+    return Manifest(_cache.intern_pages(pages), manifest_id)
+
+
+def _decode_page_ids(root: Block) -> list[bytes]:
+    if root[0] != FORMAT_VERSION:
+        raise VersionMismatchError(
+            f"manifest has format version {root[0]}; this release reads 1 to {FORMAT_VERSION}"
+        )
+    return msgspec.msgpack.decode(root[1:].data, type=list[bytes])
+
+
+def register_manifest_endpoints(context: WorkerContext) -> None:
+    def handle_read(request: ReadManifestRequest, call: DataCall) -> BlockList:
+        blocks = _read_local(context, request.manifest_id, request.block_indices)
+        call.reply_payload = list(blocks.values())
+        return _describe_blocks(blocks)
+
+    def handle_write(request: WriteManifestRequest, call: DataCall) -> Empty:
+        blocks = _split_payload(request.manifest_id, request.blocks, call.payload)
+        _write_local(context, request.intent_id, request.manifest_id, request.base_id, blocks)
+        return Empty()
+
+    context.server.register(READ_MANIFEST, handle_read)
+    context.server.register(WRITE_MANIFEST, handle_write)
+
+
+def is_responsive(context: WorkerContext, node: int) -> bool:
+    return context.directory.is_responsive(node, context.rpc.suspects)
+
+
+def _describe_blocks(blocks: _Blocks) -> BlockList:
+    values = blocks.values()
+    return BlockList(list(blocks), list(map(len, values)), list(map(compute_checksum, values)))
+
+
+def _split_payload(manifest_id: str, expected: BlockList, payload: memoryview) -> _Blocks:
+    data, ranges = np.frombuffer(payload, np.uint8), pairwise(accumulate(expected.sizes, initial=0))
+    blocks = {i: data[slice(*pair)] for i, pair in zip(expected.indices, ranges, strict=False)}
+    if _describe_blocks(blocks) != expected:
+        raise CorruptDataError(f"manifest {manifest_id} failed its checksum in transit")
+    return blocks
+
+
+def _read_local(context: WorkerContext, manifest_id: str, indices: list[int]) -> _Blocks:
+    with context.store.open(manifest_id) as stored:
+        return {i: stored.get_block(i).copy() for i in indices if 0 <= i < stored.block_count}
+
+
+def _read_remote(
+    context: WorkerContext, node: int, timeout: float, manifest_id: str, indices: list[int]
+) -> _Blocks:
+    address, request = (
+        context.directory.get_address(node),
+        ReadManifestRequest(manifest_id, indices),
+    )
+    response, payload = context.rpc.call(address, READ_MANIFEST, request, timeout=timeout)
+    return _split_payload(manifest_id, response, payload)
+
+
+def _write_local(
+    context: WorkerContext, intent_id: str, manifest_id: str, base_id: str | None, blocks: _Blocks
+) -> None:
+    if base_id is None:
+        context.store.put(intent_id, manifest_id, list(blocks.values()))
+        return
+    base_page_ids = _decode_page_ids(_read_local(context, base_id, [0])[0])
+    indices = {page_id: index for index, page_id in enumerate(base_page_ids, 1)}
+    base_indices = [0] + [
+        0 if index in blocks else indices[page_id]
+        for index, page_id in enumerate(_decode_page_ids(blocks[0]), 1)
+    ]
+    context.store.derive(intent_id, manifest_id, base_id, blocks, base_indices)
+
+
+def _write_blocks(
+    context: WorkerContext,
+    node: int,
+    timeout: float,
+    intent_id: str,
+    manifest_id: str,
+    base_id: str | None,
+    blocks: _Blocks,
+) -> None:
+    if node == context.config.node:
+        _write_local(context, intent_id, manifest_id, base_id, blocks)
+        return
+    request = WriteManifestRequest(intent_id, manifest_id, base_id, _describe_blocks(blocks))
+    address, payload = context.directory.get_address(node), list(blocks.values())
+    context.rpc.call(address, WRITE_MANIFEST, request, timeout=timeout, payload=payload)
+
+
+def _fetch_manifest(context: WorkerContext, shard: Shard, manifest_id: str) -> Manifest:
+    errors: dict[int, str] = {}
+    local_node, directory = context.config.node, context.directory
+    try:
+        return decode_manifest(manifest_id, partial(_read_local, context, manifest_id))
+    except DataUnavailableError as error:
+        if local_node in shard.manifest_holders:
+            errors[local_node] = str(error)
+    holders = [node for node in shard.manifest_holders if node != local_node]
+    for timeout in _ATTEMPT_TIMEOUTS:
+        for holder in sorted(holders, key=lambda node: not is_responsive(context, node)):
+            try:
+                read_blocks = partial(_read_remote, context, holder, timeout, manifest_id)
+                return decode_manifest(manifest_id, read_blocks)
+            except DataUnavailableError as error:
+                errors[holder] = str(error)
+        holders = [node for node in holders if directory.is_alive(node)]
+    raise DataUnavailableError(
+        f"the {shard.row_count} rows in the shard of node {shard.node} are unavailable, because "
+        f"no holder returned their manifest ({_format_errors(errors)})"
+    )
+
+
+def _write_copies(
+    context: WorkerContext,
+    write_copy: Callable[[int, float], None],
+    extent_holders: set[int],
+    required_count: int,
+) -> tuple[int, ...]:
+    """Return the holders, starting with this node."""
+    write_copy(context.config.node, 0.0)
+    holders = {context.config.failure_domain: context.config.node}
+    errors: dict[int, Exception] = {}
+    for timeout in _ATTEMPT_TIMEOUTS:
+        if len(holders) >= required_count:
+            break
+        members = context.directory.list_members()
+        # A fixed order for each node reuses its connections.
+        split = (context.config.node + 1) % max(1, len(members))
+        # Holders of the extents come first, so the manifest adds no point of failure.
+        for member in sorted(
+            members[split:] + members[:split],
+            key=lambda m: (
+                not is_responsive(context, m.node),
+                m.is_draining,
+                m.node not in extent_holders,
+            ),
+        ):
+            if member.failure_domain in holders or len(holders) >= required_count:
+                continue
+            try:
+                write_copy(member.node, timeout)
+                holders[member.failure_domain] = member.address.node
+            except (DataUnavailableError, InsufficientMemoryError) as error:
+                errors[member.address.node] = error
+    if len(holders) < required_count:
+        is_full = any(isinstance(error, InsufficientMemoryError) for error in errors.values())
+        raise (InsufficientMemoryError if is_full else DataUnavailableError)(
+            f"stored a manifest in {len(holders)} of {required_count} failure domains "
+            f"({_format_errors(errors)})"
+        )
+    return tuple(holders.values())
+
+
+def _format_errors(errors: dict[int, str] | dict[int, Exception]) -> str:
+    return "; ".join(f"node {node}: {error}" for node, error in errors.items())
