@@ -6,35 +6,60 @@ from typing import TYPE_CHECKING
 from shardwire.errors import (
     ArrayExistsError,
     ArrayNotFoundError,
+    CatalogUnavailableError,
+    CorruptDataError,
     DataUnavailableError,
     InsufficientMemoryError,
     InvalidRequestError,
+    NodeUnreachableError,
     OutcomeUnknownError,
+    OverloadedError,
     PermissionDeniedError,
+    PinReleasedError,
     ShardwireError,
+    TransferCancelledError,
     TransferConflictError,
     TransferFailedError,
+    TransferLimitError,
+    TransferMemoryError,
+    TransferNameError,
+    TransferVersionError,
     VersionMismatchError,
+    WaitTimeoutError,
 )
 
+__version__ = "0.2.0"
 __all__ = [
     "ArrayDescription",
     "ArrayExistsError",
     "ArrayNotFoundError",
+    "CatalogUnavailableError",
     "Client",
     "ClientCredentials",
+    "CorruptDataError",
     "DataUnavailableError",
     "InsufficientMemoryError",
     "InvalidRequestError",
     "LocalPlatform",
+    "NodeUnreachableError",
     "OutcomeUnknownError",
+    "OverloadedError",
     "PermissionDeniedError",
+    "PinReleasedError",
     "ShardwireError",
     "Transfer",
+    "TransferCancelledError",
     "TransferConflictError",
     "TransferFailedError",
+    "TransferLimitError",
+    "TransferMemoryError",
+    "TransferNameError",
+    "TransferVersionError",
     "VersionMismatchError",
+    "WaitTimeoutError",
+    "__version__",
     "connect",
+    "wait_with_progress",
 ]
 
 # Imported on first use, so that each process loads only the packages that it needs.
@@ -45,11 +70,13 @@ _LAZY_MODULES = {
     "LocalPlatform": "shardwire.local.platform",
     "Transfer": "shardwire.client.transfers",
     "connect": "shardwire.client.client",
+    "wait_with_progress": "shardwire.client.progress",
 }
 
 if TYPE_CHECKING:
     from shardwire.client.client import Client, connect
     from shardwire.client.description import ArrayDescription
+    from shardwire.client.progress import wait_with_progress
     from shardwire.client.transfers import Transfer
     from shardwire.local.platform import LocalPlatform
     from shardwire.rpc.credentials import ClientCredentials

@@ -4,6 +4,7 @@ import re
 import subprocess
 import sys
 from collections import Counter
+from importlib.metadata import version
 from pathlib import Path
 
 import pytest
@@ -30,6 +31,20 @@ def test_api_reference_covers_every_client_method():
     reference = (ROOT / "docs" / "api.md").read_text()
     names = [name for name in dir(shardwire.Client) if not name.startswith("_")]
     assert [name for name in names if f"`{name}(" not in reference] == []
+
+
+def test_every_error_that_reaches_users_is_exported_and_documented():
+    reference = (ROOT / "docs" / "api.md").read_text()
+    names = {name for name in vars(shardwire.errors) if name.endswith("Error")}
+    # Only coordinators see this one.
+    names.remove("StaleEpochError")
+    assert names <= set(shardwire.__all__)
+    assert [name for name in names if f"`{name}`" not in reference] == []
+
+
+def test_public_names_need_no_other_import():
+    result = run_python("-c", "from shardwire import *; wait_with_progress; print(__version__)")
+    assert result.stdout.strip() == version("shardwire"), result.stderr
 
 
 def test_dask_example():

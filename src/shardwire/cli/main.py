@@ -12,7 +12,7 @@ import os
 import sys
 from collections.abc import Sequence
 
-from shardwire import errors
+from shardwire import __version__, errors
 
 COMMAND_MODULES = (
     "demo",
@@ -42,22 +42,12 @@ EXIT_CODES = {
 }
 
 
-class _VersionAction(argparse.Action):
-    """Unlike argparse's own action, it reads the package metadata only when it is used."""
-
-    def __call__(self, parser: argparse.ArgumentParser, *_: object, **__: object) -> None:
-        from importlib.metadata import version
-
-        print(f"shardwire {version('shardwire')}")
-        parser.exit()
-
-
 def build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         prog="shardwire",
         description="Move filtered slices of partitioned in-memory arrays between clusters.",
     )
-    parser.add_argument("--version", action=_VersionAction, nargs=0, help="print the release")
+    parser.add_argument("--version", action="version", version=f"shardwire {__version__}")
     commands = parser.add_subparsers(title="commands", metavar="COMMAND", required=True)
     for name in COMMAND_MODULES:
         importlib.import_module(f"shardwire.cli.{name}").register_commands(commands)
