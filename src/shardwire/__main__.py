@@ -13,12 +13,20 @@ _UNUSED_MODULES = ("cffi", "pandas", "scipy", "yaml")
 _COLLECTION_THRESHOLD = 300_000
 
 
+class _UnusedModuleFinder:
+    """Makes an import fail. A None in `sys.modules` would reach Cython code as a module."""
+
+    def find_spec(self, name: str, path: object, target: object = None) -> None:
+        if name in _UNUSED_MODULES:
+            raise ModuleNotFoundError(f"this command does not load {name}", name=name)
+
+
 def run_process() -> NoReturn:
     """Run one command, with process-wide settings that shorten start-up and exit."""
     # OpenBLAS starts one thread per core on import.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     if sys.argv[1:2] in (["load"], ["export"]):
-        sys.modules.update(dict.fromkeys(_UNUSED_MODULES))  # type: ignore[arg-type]
+        sys.meta_path.insert(0, _UnusedModuleFinder())
         gc.set_threshold(_COLLECTION_THRESHOLD)
     if isinstance(sys.stdout, io.TextIOWrapper):
         # The locale's encoding may lack characters of names and values.

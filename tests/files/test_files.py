@@ -291,3 +291,63 @@ def test_size_estimate_is_low_by_at_most_a_factor_of_three(tmp_path):
         write_table(table, path)
         assert table.nbytes / 3 < measure_files([path], None)[1] < table.nbytes
     assert [measure_files(paths[:count], None)[0] for count in (1, 2)] == [5000, None]
+
+
+DAY_FIRST = {"timestamp_formats": ["%d/%m/%Y"]}
+LEADING_QUOTE_CSV = 'id,note\n1,"approx\n2,ok\n3,5" pipe\n'
+BACKSLASH_CSV = 'id,note\n1,"said \\"hi\\" ok"\n'
+
+
+@pytest.mark.parametrize(
+    ("content", "options", "expected_message"),
+    [
+        (LEADING_QUOTE_CSV, {}, "closing quote.*approx.*--no-quoting"),
+        (BACKSLASH_CSV, {}, "closing quote.*--escape-character"),
+        ("id;site;PM2,5\n1;a;21,5\n2;b;3,5\n", {}, "--delimiter ';'"),
+        ("shipped\n04/03/26\n", DAY_FIRST, "'shipped'.*'04/03/26'"),
+        ("n\n0xFFFFFFFF\n", {"column_types": {"n": "int32"}}, "'0xFFFFFFFF'"),
+        ("n\n1e39\n", {"column_types": {"n": "float32"}}, "'1e39'"),
+        ("n\n12345678901\n", {"column_types": {"n": "decimal(12,2)"}}, "column 'n'"),
+        ("n\n350000000000000000000\n", {"column_types": {"n": "decimal(38,18)"}}, "column 'n'"),
+        ("a,a\n1,2\n", {}, "duplicate column names"),
+    ],
+)
+def test_text_that_arrow_would_misread_is_refused(read_csv, content, options, expected_message):
+    with pytest.raises(InvalidRequestError, match=expected_message):
+        read_csv(content, **options)
+
+
+@pytest.mark.parametrize(
+    ("content", "options", "expected"),
+    [
+        (LEADING_QUOTE_CSV, {"has_quoting": False}, ['"approx', "ok", '5" pipe']),
+        (BACKSLASH_CSV, {"escape_character": "\\"}, ['said "hi" ok']),
+        ('"A" title\nid,note\n1,"x"\n', {"skip_rows": 1}, ["x"]),
+        ("id,note\n1,+4915112345678\n", {}, ["+4915112345678"]),
+        ("id,note\n1,+1.5\n", {}, [1.5]),
+        ("id,note\n1,9999-12-31 23:59:59.999999\n", {}, [datetime.datetime.max]),
+        ("a;b,note\n1,x\n", {}, ["x"]),
+    ],
+)
+def test_unusual_csv_is_read_exactly(read_csv, content, options, expected):
+    assert read_csv(content, **options)["note"] == expected
+
+
+@pytest.mark.parametrize(
+    ("content", "expected_text"),
+    [
+        ("id,site\n1,a\n,\n,\n", "2 load as rows of nulls"),
+        ("1,S-017,21.5\n2,S-018,3.5\n", "--column-names"),
+        ("time\n2026-03-04T08:15:00+02:00\n2026-03-04T08:15:00\n", "loads as text"),
+        ('amount\n"1,234.5"\n$7\n', "without formatting"),
+        ("amount\n12345678901234.567891\n", "which rounds"),
+    ],
+)
+def test_probable_misreading_is_reported(read_csv, caplog, content, expected_text):
+    read_csv(content)
+    assert expected_text in caplog.text
+
+
+def test_csv_export_refuses_a_year_that_load_cannot_read(tmp_path):
+    with pytest.raises(InvalidRequestError, match="'day' has a year outside"):
+        write_table(pa.table({"day": pa.array([2**30], pa.date32())}), tmp_path / "days.csv")

@@ -32,12 +32,12 @@ def _find_difference(expected: pa.Schema, actual: pa.Schema) -> str | None:
     for index, (expected_field, field) in enumerate(zip(expected, actual, strict=True)):
         if field.name != expected_field.name:
             return f"column {index} is {field.name!r}, expected {expected_field.name!r}"
-        if _get_plain_form(field.type) != _get_plain_form(expected_field.type):
+        if get_plain_form(field.type) != get_plain_form(expected_field.type):
             return f"column {field.name!r} has type {field.type}, expected {expected_field.type}"
     return None
 
 
-def _get_plain_form(data_type: pa.DataType) -> pa.DataType:
+def get_plain_form(data_type: pa.DataType) -> pa.DataType:
     if pa.types.is_dictionary(data_type):
         data_type = data_type.value_type
     return _PLAIN_FORMS.get(data_type, data_type)

@@ -43,6 +43,7 @@ def register_commands(commands: Commands) -> None:
     load.add_argument("paths", nargs="+", type=Path, metavar="FILE", help="files in row order")
     load.add_argument("--mode", choices=["create", "append", "replace"], default="create")
     load.add_argument("--replicas", type=int, help="number of copies (default: 2)")
+    load.add_argument("--columns", type=parse_names, help="comma-separated (default: all)")
     _add_format_option(load)
     _add_csv_options(load)
 
@@ -55,7 +56,7 @@ def register_commands(commands: Commands) -> None:
 
 def load_files(arguments: argparse.Namespace) -> None:
     from shardwire.client.sources import Source
-    from shardwire.files.reader import measure_files, open_files
+    from shardwire.files.reader import consume_files, measure_files
 
     # With --json, standard error has only the JSON error.
     logging.basicConfig(format="shardwire: %(message)s", level="ERROR" if arguments.json else None)
@@ -68,13 +69,28 @@ def load_files(arguments: argparse.Namespace) -> None:
         null_values=tuple(arguments.null),
         decimal_point=arguments.decimal_point,
         timestamp_formats=tuple(arguments.timestamp_format),
+        has_quoting=not arguments.no_quoting,
+        escape_character=arguments.escape_character,
     )
-    source = open_files(arguments.paths, arguments.format, options)
-    row_count, estimated_bytes = measure_files(arguments.paths, arguments.format)
-    with open_client(arguments) as client, _track_progress(source, row_count) as (reader, totals):
-        data = Source(reader.schema, iter(reader), estimated_bytes)
-        client.write(arguments.name, data, mode=arguments.mode, replicas=arguments.replicas)
-    columns = format_schema(source.schema)
+
+    def write_rows(source: pa.RecordBatchReader) -> tuple[StreamTotals, str]:
+        row_count, estimated_bytes = measure_files(arguments.paths, arguments.format)
+        with (
+            open_client(arguments) as client,
+            _track_progress(source, row_count) as (reader, totals),
+        ):
+            # The estimate must be low, and covers all columns.
+            data = Source(reader.schema, iter(reader), 0 if arguments.columns else estimated_bytes)
+            client.write(arguments.name, data, mode=arguments.mode, replicas=arguments.replicas)
+        return totals, format_schema(source.schema)
+
+    array_schema = None
+    if arguments.mode == "append":
+        with open_client(arguments) as client:
+            array_schema = client.describe(arguments.name).schema
+    totals, columns = consume_files(
+        write_rows, arguments.paths, arguments.format, options, arguments.columns, array_schema
+    )
     print_result(arguments, totals, f"Loaded {totals} into {arguments.name}\n{columns}")
 
 
@@ -131,6 +147,8 @@ def _add_csv_options(parser: argparse.ArgumentParser) -> None:
     group.add_argument("--encoding", default="utf8", help="for example cp1252 or utf-16")
     group.add_argument("--skip-rows", type=int, default=0, help="lines before the header")
     group.add_argument("--column-names", type=parse_names, help="for a file without a header")
+    group.add_argument("--no-quoting", action="store_true", help="quotes are ordinary characters")
+    group.add_argument("--escape-character", type=_parse_character, help="for example a backslash")
     group.add_argument("--decimal-point", type=_parse_character, default=".")
     group.add_argument(
         "--type",

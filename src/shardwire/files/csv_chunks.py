@@ -6,6 +6,7 @@ cut at probable row ends, and each cut is verified by the parse of the chunk bef
 
 from codecs import BOM_UTF8
 from collections.abc import Iterator
+from functools import partial
 from itertools import chain, pairwise, repeat
 
 import numpy as np
@@ -14,13 +15,10 @@ from pyarrow import csv
 
 from shardwire.client.parallel import map_parallel
 from shardwire.config import count_cores
+from shardwire.files.csv_checks import CsvChecker, QuoteError
 
 _MAX_THREAD_COUNT = 12
 _MAX_SEARCHED_LINE_COUNT = 1000
-
-
-class UnclosedQuoteError(Exception):
-    """The text ends inside a quoted value."""
 
 
 def parse_chunks(
@@ -29,6 +27,7 @@ def parse_chunks(
     read_options: csv.ReadOptions,
     parse_options: csv.ParseOptions,
     convert_options: csv.ConvertOptions,
+    checker: CsvChecker,
 ) -> Iterator[pa.RecordBatch]:
     """Yield the rows of a UTF-8 stream. `convert_options` must have the type of every column.
 
@@ -48,12 +47,14 @@ def parse_chunks(
             skip_rows=header_options.skip_rows,
             column_names=header_options.column_names,
         )
-        table = csv.read_csv(pa.py_buffer(text), options, parse_options, convert_options)
+        parse = partial(csv.read_csv, pa.py_buffer(text), options, parse_options)
+        table = parse(convert_options)
         if table.schema != schema or not table.num_rows:
             raise ValueError("the chunk ends inside the header")
         if (last_value := table.columns[-1][-1]).is_valid:
             message = f"the quote before {str(last_value).strip()[:40]!r} is never closed"
-            raise ValueError(message) if next_text else UnclosedQuoteError(message)
+            raise ValueError(message) if next_text else QuoteError(message)
+        checker.check_chunk(text, options.skip_rows, table, partial(parse, checker.text_options))
         return list(table[:-1].to_batches())
 
     chunks = _cut_chunks(stream, read_options.block_size, null_row)

@@ -1,64 +1,212 @@
 """CSV input, with column types inferred from the first block."""
 
+import logging
 import re
-from collections.abc import Callable, Iterator, Mapping
+from collections import Counter
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import suppress
-from functools import partial
+from dataclasses import replace
+from functools import reduce
+from itertools import chain
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.compute as pc
 from pyarrow import csv
 
+from shardwire.arrays.compatibility import get_plain_form
 from shardwire.client.parallel import prefetch_items
 from shardwire.errors import InvalidRequestError
-from shardwire.files.csv_chunks import UnclosedQuoteError, parse_chunks
-from shardwire.files.csv_warnings import warn_about_column
-from shardwire.files.formats import CsvOptions
+from shardwire.files.csv_checks import ColumnValueError, CsvChecker, QuoteError
+from shardwire.files.csv_chunks import parse_chunks
+from shardwire.files.csv_types import choose_type, normalize_numbers, parse_type
+from shardwire.files.csv_warnings import warn_about_column, warn_about_header
+from shardwire.files.formats import CsvOptions, InferenceError
 from shardwire.limits import suggest_name
 
-_ArrowOptions = tuple[csv.ReadOptions, csv.ParseOptions, csv.ConvertOptions]
+logger = logging.getLogger(__name__)
 
 # Also the maximum size of a row. The reader buffers up to 32 blocks.
 BLOCK_BYTES = 4 << 20
 _PREFETCHED_BATCH_COUNT = 8
-# Identifiers that a numeric type would change: postal codes, and integers beyond float64.
-_LEADING_ZERO_PATTERN = r"^\s*0[0-9xX]"
-_LONG_INTEGER_PATTERN = r"^\s*[+-]?[0-9]{17,}\s*$"
+_DELIMITER_SAMPLE_ROW_COUNT = 20
 
 
-def open_csv(
-    path: Path, default_delimiter: str, options: CsvOptions
-) -> tuple[pa.Schema, Iterator[pa.RecordBatch]]:
-    def open_reader(column_types: Mapping[str, pa.DataType]) -> pa.RecordBatchReader:
-        return csv.open_csv(open_stream(), *build_options(column_types))
+class CsvFile:
+    def __init__(self, path: Path, default_delimiter: str, options: CsvOptions) -> None:
+        self._path = path
+        self._options = replace(options, delimiter=options.delimiter or default_delimiter)
+        self._read_options = csv.ReadOptions(
+            block_size=BLOCK_BYTES, skip_rows=options.skip_rows, column_names=options.column_names
+        )
+        self._parse_options = csv.ParseOptions(
+            delimiter=self._options.delimiter,
+            quote_char=options.has_quoting and '"',
+            escape_char=options.escape_character or False,
+            newlines_in_values=True,
+        )
+        with self._open_reader(self._build_convert_options({})) as reader:
+            self._header, types = reader.schema.names, reader.schema.types
+        self.inferred_schema = pa.schema(zip(_name_columns(self._header), types, strict=True))
+        self._sample = next(self.read_texts(), None)
+        if not options.delimiter:
+            self._check_delimiter()
+        _validate_header(path, self.inferred_schema.names, options)
+        # In a file with one column, an empty line is a null value.
+        self._parse_options.ignore_empty_lines = len(types) > 1
 
-    open_stream = partial(_open_as_utf8, path, options.encoding)
-    build_options = partial(_build_arrow_options, options, default_delimiter)
-    explicit_types = {name: parse_type(text) for name, text in options.column_types.items()}
-    with open_reader({}) as reader:
-        inferred = reader.schema
-    names = _name_columns(inferred.names)
-    _validate_header(path, pa.schema(zip(names, inferred.types, strict=True)), options)
-    with open_reader(dict.fromkeys(inferred.names, pa.binary())) as reader:
-        sample = next(iter(reader), None)
-    string_types = {
-        field.name: pa.string()
-        for index, field in enumerate(inferred)
-        if sample is None or _requires_string(field.type, sample.column(index))
-    }
-    header_names = dict(zip(names, inferred.names, strict=True))
-    types = string_types | {header_names[name]: explicit_types[name] for name in explicit_types}
-    for index, field in enumerate(inferred):
-        if field.name not in types and sample is not None:
-            warn_about_column(path, field.with_name(names[index]), sample.column(index))
-    schema = pa.schema(field.with_type(types.get(field.name, field.type)) for field in inferred)
-    # In a file with one column, an empty line is a null value.
-    arrow_options = build_options(schema, ignore_empty_lines=len(schema) > 1)
-    batches = _read_batches(open_stream, schema, arrow_options)
-    schema = pa.schema(zip(names, schema.types, strict=True))
-    batches = _convert_value_errors(path, schema, (b.rename_columns(names) for b in batches))
-    return schema, prefetch_items(batches, _PREFETCHED_BATCH_COUNT)
+    def read_texts(self) -> Iterator[pa.RecordBatch]:
+        """Yield all columns as binary values."""
+        options = self._build_convert_options(dict.fromkeys(self._header, pa.binary()))
+        with self._open_reader(options) as reader:
+            yield from (batch.rename_columns(self.inferred_schema.names) for batch in reader)
+
+    def list_quoted_columns(self) -> list[str]:
+        """Return the columns whose first value is in quotes, which is how export writes strings."""
+        if self._sample is None:
+            return []
+        options = self._build_convert_options(dict.fromkeys(self._header, pa.binary()))
+        # The parser shows quotes in one way only: a quoted value is not a null marker.
+        options.quoted_strings_can_be_null = False
+        first_values = [each.drop_null()[:1].to_pylist() for each in self._sample.columns]
+        options.null_values = [*options.null_values, *chain.from_iterable(first_values)]
+        with self._open_reader(options) as reader:
+            batch = reader.read_next_batch()
+        return [
+            name
+            for index, name in enumerate(self.inferred_schema.names)
+            if batch[index].null_count <= self._sample[index].null_count
+        ]
+
+    def open_batches(
+        self, columns: Collection[str] | None, array_schema: pa.Schema | None
+    ) -> tuple[pa.Schema, Iterator[pa.RecordBatch]]:
+        """Parse with the types of `array_schema`. Columns outside `columns` stay binary."""
+        names = self.inferred_schema.names
+        types = {field.name: get_plain_form(field.type) for field in array_schema or ()}
+        types |= {name: parse_type(text) for name, text in self._options.column_types.items()}
+        types |= {name: pa.binary() for name in names if columns and name not in columns}
+        inferred_names = {self._header[i] for i, name in enumerate(names) if name not in types}
+        if not self._options.column_names:
+            warn_about_header(self._path, self.inferred_schema)
+        schema = pa.schema(
+            (name, types[name] if name in types else self._infer_type(index))
+            for index, name in enumerate(names)
+        )
+        batches = self._convert_batches(schema, inferred_names)
+        return schema, prefetch_items(batches, _PREFETCHED_BATCH_COUNT)
+
+    def _infer_type(self, index: int) -> pa.DataType:
+        field = self.inferred_schema.field(index)
+        if pa.types.is_binary(field.type):
+            raise InvalidRequestError(
+                f"column {field.name!r} of {self._path} is not valid UTF-8: pass --encoding"
+            )
+        if self._sample is None:
+            return pa.string()
+        data_type = choose_type(field.type, self._sample[index])
+        if data_type == field.type:
+            warn_about_column(self._path, field, self._sample[index])
+        return data_type
+
+    def _check_delimiter(self) -> None:
+        """Refuse a file whose header and first rows all contain another common delimiter."""
+        header = "".join(self._header)
+        for delimiter in sorted(set(",;|\t").intersection(header) - {self._options.delimiter}):
+            sample = (
+                [] if self._sample is None else self._sample[:_DELIMITER_SAMPLE_ROW_COUNT].columns
+            )
+            rows = zip(*(column.to_pylist() for column in sample), strict=True)
+            counts = [b"".join(filter(None, row)).count(delimiter.encode()) for row in rows]
+            is_single = len(self._header) == 1 and (any(counts) or not counts)
+            if is_single or min(counts, default=0) >= header.count(delimiter):
+                raise InvalidRequestError(
+                    f"the lines of {self._path} contain {delimiter!r}: pass --delimiter "
+                    f"{delimiter!r}, or --delimiter {self._options.delimiter!r} if it is data"
+                )
+
+    def _convert_batches(
+        self, schema: pa.Schema, inferred_names: Collection[str]
+    ) -> Iterator[pa.RecordBatch]:
+        # Arrow's CSV reader accepts decimals that overflow their type.
+        types = [pa.string() if pa.types.is_decimal(each) else each for each in schema.types]
+        parsed_schema = pa.schema(zip(self._header, types, strict=True))
+        checker, empty_row_count = CsvChecker(parsed_schema, inferred_names, self._options), 0
+        try:
+            for batch in self._parse_batches(parsed_schema, checker):
+                empty_row_count += _count_empty_rows(batch)
+                columns = [self._convert_column(batch, *each) for each in enumerate(schema.types)]
+                yield pa.RecordBatch.from_arrays(columns, schema=schema)
+        except QuoteError as error:
+            raise InvalidRequestError(
+                f"cannot read {self._path}: {error}; see --no-quoting and --escape-character"
+            ) from None
+        except ColumnValueError as error:
+            field = schema.field(error.column_index)
+            is_inferred = self._header[error.column_index] in inferred_names
+            hint = ", or check --timestamp-format" if pa.types.is_timestamp(field.type) else ""
+            raise (InferenceError if is_inferred else InvalidRequestError)(
+                f"cannot read column {field.name!r} of {self._path}: {error}; "
+                f"pass --type {field.name}=TYPE or --null{hint}"
+            ) from None
+        if empty_row_count and len(schema) > 1:
+            message = "warning: %s has lines with only delimiters; %d load as rows of nulls"
+            logger.warning(message, self._path, empty_row_count)
+
+    def _convert_column(self, batch: pa.RecordBatch, index: int, target: pa.DataType) -> pa.Array:
+        if not pa.types.is_decimal(target):
+            return batch[index]
+        # Its package imports the SQL parser, which other loads do not need.
+        from shardwire.expressions.rounding import parse_numbers
+
+        try:
+            return parse_numbers(
+                normalize_numbers(batch[index], self._options.decimal_point), target
+            )
+        except pa.ArrowInvalid as error:
+            raise ColumnValueError(index, str(error)) from None
+
+    def _parse_batches(self, schema: pa.Schema, checker: CsvChecker) -> Iterator[pa.RecordBatch]:
+        convert_options, row_count = self._build_convert_options(schema), 0
+        options = self._read_options, self._parse_options, convert_options
+        with suppress(ValueError):
+            for batch in parse_chunks(self._open_as_utf8(), schema, *options, checker):
+                row_count += batch.num_rows
+                yield batch
+            return
+        # The sequential reader finds the right row ends, or the row number of the error.
+        try:
+            readers = map(self._open_reader, (convert_options, checker.text_options))
+            for batch, texts in zip(*readers, strict=True):
+                if row_count < batch.num_rows:
+                    checker.check_values(batch, texts)
+                    yield batch.slice(row_count)
+                row_count = max(0, row_count - batch.num_rows)
+        except pa.ArrowInvalid as error:
+            if match := re.match(r"In CSV column #(\d+): (.*)", str(error), re.DOTALL):
+                raise ColumnValueError(int(match[1]), match[2]) from None
+            raise
+
+    def _open_as_utf8(self) -> pa.NativeFile:
+        stream = pa.input_stream(self._path)
+        return pa.transcoding_input_stream(stream, self._options.encoding, "utf8")
+
+    def _open_reader(self, options: csv.ConvertOptions) -> pa.RecordBatchReader:
+        return csv.open_csv(self._open_as_utf8(), self._read_options, self._parse_options, options)
+
+    def _build_convert_options(
+        self, column_types: Mapping[str, pa.DataType] | pa.Schema
+    ) -> csv.ConvertOptions:
+        options = self._options
+        return csv.ConvertOptions(
+            column_types=column_types,
+            null_values=["", *options.null_values],
+            strings_can_be_null=True,
+            # Export writes null as an empty field and the empty string as "".
+            quoted_strings_can_be_null=bool(options.null_values),
+            decimal_point=options.decimal_point,
+            timestamp_parsers=[*options.timestamp_formats, csv.ISO8601],
+        )
 
 
 def _name_columns(header: list[str]) -> list[str]:
@@ -68,67 +216,7 @@ def _name_columns(header: list[str]) -> list[str]:
     return [name or f"column_{number}" for number, name in enumerate(header, 1)]
 
 
-def _open_as_utf8(path: Path, encoding: str) -> pa.NativeFile:
-    return pa.transcoding_input_stream(pa.input_stream(path), encoding, "utf8")
-
-
-def _build_arrow_options(
-    options: CsvOptions,
-    default_delimiter: str,
-    column_types: Mapping[str, pa.DataType] | pa.Schema,
-    ignore_empty_lines: bool = True,
-) -> _ArrowOptions:
-    return (
-        csv.ReadOptions(
-            block_size=BLOCK_BYTES, skip_rows=options.skip_rows, column_names=options.column_names
-        ),
-        csv.ParseOptions(
-            delimiter=options.delimiter or default_delimiter,
-            newlines_in_values=True,
-            ignore_empty_lines=ignore_empty_lines,
-        ),
-        csv.ConvertOptions(
-            column_types=column_types,
-            null_values=["", *options.null_values],
-            strings_can_be_null=True,
-            # Export writes null as an empty field and the empty string as "".
-            quoted_strings_can_be_null=bool(options.null_values),
-            decimal_point=options.decimal_point,
-            timestamp_parsers=[*options.timestamp_formats, csv.ISO8601],
-        ),
-    )
-
-
-def parse_type(text: str) -> pa.DataType:
-    if match := re.fullmatch(r"decimal\((\d+), ?(\d+)\)", text):
-        return pa.decimal128(int(match[1]), int(match[2]))
-    if match := re.fullmatch(r"timestamp\[(\w+), ?tz=(.+)\]", text):
-        return pa.timestamp(match[1], match[2])
-    try:
-        return pa.type_for_alias(text)
-    except ValueError:
-        raise InvalidRequestError(
-            f"unknown type {text!r}: expected a name such as int32, float64, bool, string, "
-            "date32, timestamp[us] or decimal(12,2)"
-        ) from None
-
-
-def _requires_string(inferred_type: pa.DataType, values: pa.Array) -> bool:
-    if pa.types.is_integer(inferred_type):
-        pattern = _LEADING_ZERO_PATTERN
-    elif pa.types.is_floating(inferred_type):
-        pattern = f"{_LEADING_ZERO_PATTERN}|{_LONG_INTEGER_PATTERN}"
-    else:
-        return bool(pa.types.is_null(inferred_type) or pa.types.is_time(inferred_type))
-    return bool(pc.any(pc.match_substring_regex(values, pattern)).as_py())
-
-
-def _validate_header(path: Path, schema: pa.Schema, options: CsvOptions) -> None:
-    names = schema.names
-    if len(names) == 1 and not options.delimiter and (match := re.search("[,;|\t]", names[0])):
-        raise InvalidRequestError(
-            f"{path} has the single column {names[0]!r}: pass --delimiter {match[0]!r}"
-        )
+def _validate_header(path: Path, names: list[str], options: CsvOptions) -> None:
     if "" in names:
         raise InvalidRequestError(
             f"column {names.index('') + 1} of {path} has no name in the header {names}: pass "
@@ -137,41 +225,14 @@ def _validate_header(path: Path, schema: pa.Schema, options: CsvOptions) -> None
     for name in options.column_types:
         if name not in names:
             raise InvalidRequestError(f"{path} has no column {name!r}{suggest_name(name, names)}")
-    for field in schema:
-        if pa.types.is_binary(field.type) and field.name not in options.column_types:
-            raise InvalidRequestError(
-                f"column {field.name!r} of {path} is not valid UTF-8: pass --encoding"
-            )
-
-
-def _read_batches(
-    open_stream: Callable[[], pa.NativeFile], schema: pa.Schema, options: _ArrowOptions
-) -> Iterator[pa.RecordBatch]:
-    row_count = 0
-    with suppress(ValueError):
-        for batch in parse_chunks(open_stream(), schema, *options):
-            row_count += batch.num_rows
-            yield batch
-        return
-    # The sequential reader finds the right row ends, or the row number of the error.
-    for batch in csv.open_csv(open_stream(), *options):
-        if row_count < batch.num_rows:
-            yield batch.slice(row_count)
-        row_count = max(0, row_count - batch.num_rows)
-
-
-def _convert_value_errors(
-    path: Path, schema: pa.Schema, batches: Iterator[pa.RecordBatch]
-) -> Iterator[pa.RecordBatch]:
-    try:
-        yield from batches
-    except UnclosedQuoteError as error:
-        raise InvalidRequestError(f"cannot read {path}: {error}") from None
-    except pa.ArrowInvalid as error:
-        match = re.match(r"In CSV column #(\d+): (.*)", str(error), re.DOTALL)
-        if match is None:
-            raise
-        name = schema.names[int(match[1])]
+    if duplicates := [name for name, count in Counter(names).items() if count > 1]:
         raise InvalidRequestError(
-            f"cannot read column {name!r} of {path}: {match[2]}; pass --type {name}=TYPE or --null"
-        ) from None
+            f"{path} has duplicate column names {duplicates}: pass --column-names, and "
+            "--skip-rows 1 if the file has a header"
+        )
+
+
+def _count_empty_rows(batch: pa.RecordBatch) -> int:
+    if not all(column.null_count for column in batch.columns):
+        return 0
+    return int(reduce(pc.and_, (column.is_null() for column in batch.columns)).true_count)

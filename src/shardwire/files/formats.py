@@ -39,6 +39,12 @@ class CsvOptions:
     null_values: Sequence[str] = ()
     decimal_point: str = "."
     timestamp_formats: Sequence[str] = ()
+    has_quoting: bool = True
+    escape_character: str | None = None
+
+
+class InferenceError(InvalidRequestError):
+    """The types that were inferred from the first rows do not fit later rows or files."""
 
 
 def infer_format(path: Path) -> FileFormat:

@@ -1,6 +1,6 @@
 """Parquet input, divided into parts that separate threads decode."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 
 import pyarrow as pa
@@ -14,8 +14,13 @@ _SAMPLE_ROW_COUNT = 256
 _PREFETCHED_BATCH_COUNT = 4
 
 
-def open_parquet(path: Path) -> tuple[pa.Schema, Iterator[Iterator[pa.RecordBatch]]]:
-    """Return the schema and the parts in row order. A part starts decoding when it is yielded."""
+def open_parquet(
+    path: Path, columns: Collection[str] | None
+) -> tuple[pa.Schema, Iterator[Iterator[pa.RecordBatch]]]:
+    """Return the schema and the parts in row order. A part starts decoding when it is yielded.
+
+    The batches may lack the columns outside `columns`.
+    """
     metadata = pq.read_metadata(path)
 
     def open_file() -> pq.ParquetFile:
@@ -23,12 +28,14 @@ def open_parquet(path: Path) -> tuple[pa.Schema, Iterator[Iterator[pa.RecordBatc
         return pq.ParquetFile(path, metadata=metadata, buffer_size=1 << 20, pre_buffer=False)
 
     def iterate_parts() -> Iterator[Iterator[pa.RecordBatch]]:
-        batch_rows = _choose_batch_rows(open_file())
+        names = None if columns is None else [name for name in schema.names if name in columns]
+        batch_rows = _choose_batch_rows(open_file(), names)
         for indices in _coalesce_row_groups(metadata, batch_rows):
-            batches = open_file().iter_batches(batch_rows, indices)
+            batches = open_file().iter_batches(batch_rows, indices, names)
             yield prefetch_items(batches, _PREFETCHED_BATCH_COUNT)
 
-    return open_file().schema_arrow, iterate_parts()
+    schema = open_file().schema_arrow
+    return schema, iterate_parts()
 
 
 def estimate_logical_bytes(metadata: pq.FileMetaData) -> int:
@@ -40,7 +47,7 @@ def estimate_logical_bytes(metadata: pq.FileMetaData) -> int:
     return int(max(encoded_bytes, metadata.num_rows * row_bits // 8))
 
 
-def _choose_batch_rows(file: pq.ParquetFile) -> int:
+def _choose_batch_rows(file: pq.ParquetFile, columns: list[str] | None) -> int:
     row_groups = map(file.metadata.row_group, range(file.num_row_groups))
     row_bytes = max(
         (group.total_byte_size // group.num_rows for group in row_groups if group.num_rows),
@@ -48,7 +55,7 @@ def _choose_batch_rows(file: pq.ParquetFile) -> int:
     )
     # The metadata has encoded sizes, which runs and dictionaries make far smaller than decoded.
     sample_row_count = min(_SAMPLE_ROW_COUNT, _count_batch_rows(row_bytes))
-    if sample := next(file.iter_batches(sample_row_count), None):
+    if sample := next(file.iter_batches(sample_row_count, columns=columns), None):
         # A dictionary does not grow with the row count.
         sample_bytes = sum(getattr(column, "indices", column).nbytes for column in sample.columns)
         row_bytes = max(row_bytes, sample_bytes // sample.num_rows)

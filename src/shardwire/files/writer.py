@@ -25,6 +25,8 @@ _COLUMN_CHUNK_BYTES = 128 << 10
 _MULTI_MEMBER_CODECS = ("gzip", "bz2")
 _MAX_DECIMAL128_PRECISION = 38
 _MAX_DECIMAL256_PRECISION = 76
+# From 0000-01-01 to 9999-12-31, in Unix time.
+_ISO_8601_SECONDS = range(-62_167_219_200, 253_402_300_800)
 _VIEW_REPLACEMENTS = {pa.string_view(): pa.string(), pa.binary_view(): pa.binary()}
 
 
@@ -113,11 +115,36 @@ def _serialize_csv(
         options = csv.WriteOptions(include_header=include_header, delimiter=DELIMITERS[file_format])
         output = pa.BufferOutputStream()
         with pa.output_stream(output, codec) as stream:
-            csv.write_csv(table, stream, options)
+            csv.write_csv(_format_times(table), stream, options)
         return output.getvalue()
 
     yield serialize_table(pa.Table.from_batches([], schema), include_header=True)
     yield from _map_tables(serialize_table, tables)
+
+
+def _format_times(table: pa.Table) -> pa.Table:
+    """Refuse times without a four-digit year, and format those that Arrow's writer gets wrong."""
+    # It takes 60 ms to import, and the other formats do not need it.
+    import pyarrow.compute as pc
+
+    for index, field in enumerate(table.schema):
+        if not pa.types.is_timestamp(field.type) and not pa.types.is_date(field.type):
+            continue
+        values = table[index].combine_chunks()
+        seconds = values.cast(pa.timestamp("s"), safe=False).view(pa.int64())
+        if any(
+            (bound or 0) not in _ISO_8601_SECONDS for bound in pc.min_max(seconds).as_py().values()
+        ):
+            raise InvalidRequestError(
+                f"column {field.name!r} has a year outside 0 to 9999, which a CSV file cannot "
+                "hold: export it to an Arrow file"
+            )
+        if pa.types.is_timestamp(field.type) and field.type.tz not in (None, "UTC"):
+            # Its package imports the SQL parser, which other exports do not need.
+            from shardwire.expressions.calendar import format_times
+
+            table = table.set_column(index, field.name, format_times(values))
+    return table
 
 
 def _write_arrow(
