@@ -348,6 +348,12 @@ def test_probable_misreading_is_reported(read_csv, caplog, content, expected_tex
     assert expected_text in caplog.text
 
 
+def test_stray_quotes_are_refused_if_a_chunk_ends_between_two(read_csv, monkeypatch):
+    monkeypatch.setattr(csv_reader, "BLOCK_BYTES", 128)
+    with pytest.raises(InvalidRequestError, match="closing quote"):
+        read_csv(LEADING_QUOTE_CSV + '4,6" pipe\n5,"about\n' + "6,ok\n" * 20 + '7,8" pipe\n')
+
+
 def test_csv_export_refuses_a_year_that_load_cannot_read(tmp_path):
     with pytest.raises(InvalidRequestError, match="'day' has a year outside"):
         write_table(pa.table({"day": pa.array([2**30], pa.date32())}), tmp_path / "days.csv")

@@ -2,7 +2,7 @@
 
 import re
 from codecs import BOM_UTF8
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 
 import numpy as np
 import pyarrow as pa
@@ -53,10 +53,11 @@ class CsvChecker:
             rf'(^|[{separators}])["\s]*({IDENTIFIER_PATTERN})["\s]*[{separators}]'
         )
 
-    def check_chunk(
-        self, chunk: bytes, skip_rows: int, values: pa.Table, parse_texts: Callable[[], pa.Table]
-    ) -> None:
-        """`chunk` has whole lines. One search spares most chunks the call of `parse_texts`."""
+    def search_chunk(self, chunk: bytes, skip_rows: int) -> bool:
+        """Check the quotes, and return whether a value may be an identifier.
+
+        `chunk` starts with a row, and may end inside one. Most chunks take a single search.
+        """
         chunk = chunk.removeprefix(BOM_UTF8)
         if skip_rows:
             chunk = re.split(rb"\r\n?|\n", chunk, maxsplit=skip_rows)[-1]
@@ -69,8 +70,10 @@ class CsvChecker:
             rest = re.sub(self._valid_values_pattern, b"", chunk, count=1)
             excerpt = rest[:60].decode(errors="replace")
             raise QuoteError(f"text follows the closing quote of the value at {excerpt!r}")
-        if has_match or any(_may_be_misread(values[index]) for index in self._fields):
-            self.check_values(values, parse_texts())
+        return has_match
+
+    def has_suspect_values(self, values: pa.Table) -> bool:
+        return any(_may_be_misread(values[index]) for index in self._fields)
 
     def check_values(self, values: pa.Table, texts: pa.Table) -> None:
         """`texts` has the same rows as `values`, parsed with `text_options`."""

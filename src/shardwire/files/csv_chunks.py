@@ -47,6 +47,7 @@ def parse_chunks(
             skip_rows=header_options.skip_rows,
             column_names=header_options.column_names,
         )
+        may_have_identifier = checker.search_chunk(text, options.skip_rows)
         parse = partial(csv.read_csv, pa.py_buffer(text), options, parse_options)
         table = parse(convert_options)
         if table.schema != schema or not table.num_rows:
@@ -54,7 +55,8 @@ def parse_chunks(
         if (last_value := table.columns[-1][-1]).is_valid:
             message = f"the quote before {str(last_value).strip()[:40]!r} is never closed"
             raise ValueError(message) if next_text else QuoteError(message)
-        checker.check_chunk(text, options.skip_rows, table, partial(parse, checker.text_options))
+        if may_have_identifier or checker.has_suspect_values(table):
+            checker.check_values(table, parse(checker.text_options))
         return list(table[:-1].to_batches())
 
     chunks = _cut_chunks(stream, read_options.block_size, null_row)
