@@ -19,6 +19,7 @@ from pathlib import Path
 
 NAMESPACE_DIRECTORY = Path("/run/netns")
 _EXIT_TIMEOUT_SECONDS = 30.0
+_PARENT_POLL_SECONDS = 0.2
 _END_OF_INPUT = b"\0"
 
 
@@ -26,19 +27,14 @@ class CleanupProcess:
     """Register a resource before creating it, so that a crash at any point leaks nothing."""
 
     def __init__(self) -> None:
-        parent_descriptor = os.pidfd_open(os.getpid())
-        try:
-            # A new session protects the process from signals sent to the parent's process group.
-            self._process = subprocess.Popen(
-                [sys.executable, "-I", "-S", __file__, str(parent_descriptor)],
-                stdin=subprocess.PIPE,
-                stdout=subprocess.DEVNULL,
-                bufsize=0,
-                pass_fds=[parent_descriptor],
-                start_new_session=True,
-            )
-        finally:
-            os.close(parent_descriptor)
+        # A new session protects the process from signals sent to the parent's process group.
+        self._process = subprocess.Popen(
+            [sys.executable, "-I", "-S", __file__, str(os.getpid())],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            bufsize=0,
+            start_new_session=True,
+        )
 
     def register_session(self, session_id: int) -> None:
         """Kill every process in the session `session_id`."""
@@ -114,11 +110,17 @@ def _delete_namespaces(prefix: str) -> None:
     subprocess.run(["ip", "-force", "-batch", "-"], input="".join(commands), text=True, check=False)
 
 
-def _read_registrations(parent_descriptor: int) -> dict[str, list[str]]:
+def _read_registrations(parent_pid: int) -> dict[str, list[str]]:
     """Read standard input until it ends or the parent exits."""
     received = b""
     # A fork of the parent can keep the pipe open, so end of file alone is not sufficient.
-    while 0 in select.select([0, parent_descriptor], [], [])[0]:
+    # Python builds for old kernels, such as conda-forge's, have no os.pidfd_open.
+    while True:
+        is_orphaned = os.getppid() != parent_pid
+        if not select.select([0], [], [], 0 if is_orphaned else _PARENT_POLL_SECONDS)[0]:
+            if is_orphaned:
+                break
+            continue
         data = os.read(0, 65536)
         received += data
         if not data or data.endswith(_END_OF_INPUT):
@@ -132,8 +134,7 @@ def _read_registrations(parent_descriptor: int) -> dict[str, list[str]]:
 
 def main() -> None:
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    # select() accepts only descriptors below 1024, and dup() returns the lowest free one.
-    registrations = _read_registrations(os.dup(int(sys.argv[1])))
+    registrations = _read_registrations(int(sys.argv[1]))
     _kill_processes(registrations["session"], registrations["process"])
     for prefix in registrations["namespace_prefix"]:
         _delete_namespaces(prefix)

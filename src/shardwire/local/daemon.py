@@ -2,9 +2,9 @@
 
 import fcntl
 import os
-import select
 import signal
 import sys
+import time
 import traceback
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -13,6 +13,7 @@ from typing import TextIO
 import shardwire
 from shardwire.client.profiles import get_profile_directory, get_profile_path
 from shardwire.errors import InvalidRequestError, ShardwireError
+from shardwire.local.cleanup import is_process_alive
 
 _STOP_TIMEOUT_SECONDS = 120.0
 _READY_MESSAGE = "ready"
@@ -73,10 +74,12 @@ def stop_platform() -> bool:
             return False
         pid_file.seek(0)
         pid = int(pid_file.read())
-    with open(os.pidfd_open(pid), "rb", buffering=0) as process:
-        signal.pidfd_send_signal(process.fileno(), signal.SIGTERM)
-        if not select.select([process], [], [], _STOP_TIMEOUT_SECONDS)[0]:
+    os.kill(pid, signal.SIGTERM)
+    deadline = time.monotonic() + _STOP_TIMEOUT_SECONDS
+    while is_process_alive(pid):
+        if time.monotonic() > deadline:
             raise ShardwireError(f"process {pid} did not exit in {_STOP_TIMEOUT_SECONDS} s")
+        time.sleep(0.01)
     return True
 
 
