@@ -9,10 +9,12 @@ from contextlib import closing
 import numpy as np
 import pytest
 
+from shardwire.encoding.tables import list_blocks, verify_blocks
 from shardwire.errors import (
     CorruptDataError,
     DataUnavailableError,
     InsufficientMemoryError,
+    StaleEpochError,
     VersionMismatchError,
 )
 from shardwire.store import BlockStore, Usage, arena, directory_lock
@@ -172,6 +174,37 @@ def test_corrupt_block_is_detected_and_replaceable(store_directory):
         store.put("repair", "object", blocks)
         assert_object_equals(store, "object", blocks)
         assert (store.get_usage().used_bytes, store.list_corrupt_ids()) == (2 * MIB, set())
+
+
+def test_table_has_the_requested_blocks_and_marks_a_corrupt_extent(store_directory):
+    extents = {name: generate_blocks(seed, [800, 160, 240]) for seed, name in enumerate("ab")}
+    with open_store(store_directory) as store:
+        for name, blocks in extents.items():
+            store.put("intent", name, blocks)
+        with store.open_table(["b", "a"], [2, 0]) as table:
+            verify_blocks(table)
+            assert np.array_equal(list_blocks(table, 0)[0], extents["b"][2])
+        with pytest.raises(DataUnavailableError, match="object c"), store.open_table("ac", [0]):
+            pass
+
+        invert_byte(store_directory / "segment", 100)
+        with pytest.raises(CorruptDataError), store.open_table(["b", "a"], [0]) as table:
+            verify_blocks(table)
+        assert store.list_corrupt_ids() == {"a"}
+
+
+def test_closed_intent_holds_and_accepts_nothing(store_directory):
+    with open_store(store_directory) as store:
+        store.put("intent", "object", generate_blocks(0, [MIB]))
+        with store.allocate("intent", [MIB]) as allocation:
+            store.reserve("intent", 3 * MIB, includes_held=True)
+            assert store.get_held_bytes("intent") == 2 * MIB
+            assert store.get_usage().reserved_bytes == MIB
+            store.close_intent("intent")
+            with pytest.raises(StaleEpochError):
+                store.seal(allocation, "late", [0])
+        assert store.get_usage() == Usage(0, 0, BUDGET_BYTES)
+        assert store.get_held_bytes("intent") == 0
 
 
 @pytest.mark.parametrize("lost_id", ["first", "middle", "last"])

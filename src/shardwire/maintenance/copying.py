@@ -24,7 +24,7 @@ from shardwire.rpc.data_server import DataCall
 from shardwire.scan.admission import Slot
 from shardwire.scan.fetch import receive_blocks
 from shardwire.scan.tuning import ChunkSample, LinkTuner
-from shardwire.store.objects import unpack_blocks
+from shardwire.store.objects import DISCARDED_BLOCK, unpack_blocks
 from shardwire.threads import create_bulk_pool
 
 _MAX_SLOT_COUNT = 16
@@ -167,9 +167,8 @@ class Copier:
                 context.store.allocate(intent_id, header.block_sizes)
             )
             expected = {i: value for i, value in enumerate(header.checksums) if value is not None}
-            checksums, receive_time = receive_blocks(
-                call, effort, [allocation.blocks[i] for i in expected]
-            )
+            blocks = allocation.blocks
+            checksums, receive_time = receive_blocks(call, effort, [blocks[i] for i in expected])
             if checksums != list(expected.values()):
                 raise CorruptDataError("a block of the copy does not match its checksum")
             self._tuner.record_chunk(
@@ -185,10 +184,12 @@ class Copier:
                 ),
                 link_share=1 / self.slot_count,
             )
-            context.store.seal(
+            entries = allocation.table.entries[0]
+            entries[[value is None for value in header.checksums]] = DISCARDED_BLOCK
+            entries.view("u8")[list(expected), -1] = checksums
+            context.store.seal_extents(
                 allocation,
-                copy.object_id,
-                header.checksums,
+                {copy.object_id: b""},
                 retag=intent_id != RESTORE_INTENT,
                 exclusions=header.exclusions,
             )

@@ -8,36 +8,42 @@ is whatever no record covers, so a crash cannot leak memory.
 import itertools
 import math
 import threading
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
+import numpy as np
+from cachetools import LRUCache
 from msgspec.structs import replace
+from numpy.typing import ArrayLike, NDArray
 
 from shardwire.checksum import compute_checksum
-from shardwire.errors import DataUnavailableError
+from shardwire.encoding.tables import CHECKSUM, OFFSET, SIZE, BlockTable
+from shardwire.errors import CorruptDataError, DataUnavailableError, StaleEpochError
 from shardwire.store.arena import Arena
 from shardwire.store.budget import Budget, Usage
 from shardwire.store.directory_lock import lock_directory
 from shardwire.store.index import Index, Record
 from shardwire.store.objects import (
+    BLOCK_ENTRY,
     DISCARDED_BLOCK,
     Allocation,
     Block,
-    BlockEntry,
     ObjectInfo,
     ObjectState,
     StoredObject,
     compute_layout,
     compute_page_ranges,
+    count_page_bytes,
     hash_filter,
     is_partial,
     pack_blocks,
+    stack_block_tables,
     unpack_blocks,
 )
-from shardwire.store.ranges import merge_ranges
-from shardwire.store.segment import Segment
+from shardwire.store.ranges import Range, align_range, merge_ranges, round_up
+from shardwire.store.segment import PAGE_BYTES, Segment
 from shardwire.store.sharing import SharingGroups
 
 # Address space is free, and this much of it makes fragmentation harmless.
@@ -71,8 +77,11 @@ class BlockStore:
         self._budget = Budget(budget_bytes, sum(stop - start for start, stop in used_ranges))
         self._objects = {record.id: ObjectState(record) for record in records}
         self._ids_by_intent: defaultdict[str, dict[str, None]] = defaultdict(dict)
+        # The pages of each intent's objects and unsealed allocations.
+        self._held_bytes: Counter[str] = Counter()
+        self._closed_intents: LRUCache[str, bool] = LRUCache(4096)
         for record in records:
-            self._ids_by_intent[record.intent_id][record.id] = None
+            self._add_to_intent(record)
         # Includes objects that were freed but are still open.
         self._sharing_groups = SharingGroups(self._objects.values())
         self._partial = {state for state in self._objects.values() if is_partial(state.record)}
@@ -95,12 +104,40 @@ class BlockStore:
         with self._lock:
             return self._sequence
 
-    def reserve(self, intent_id: str, byte_count: int) -> None:
-        """Set the intent's remaining reservation, or raise InsufficientMemoryError."""
+    def get_held_bytes(self, intent_id: str) -> int:
+        """Return the size of the pages of the intent's objects and unsealed allocations."""
+        with self._lock:
+            return self._held_bytes[intent_id]
+
+    def get_reserved_bytes(self, intent_id: str) -> int:
+        return self._budget.get_reserved_bytes(intent_id)
+
+    def get_available_bytes(self) -> int:
+        """Return the largest reservation that both the budget and the file system permit."""
+        shared_memory_bytes, usage = self._arena.get_available_bytes(), self.get_usage()
+        return min(usage.free_bytes, shared_memory_bytes - usage.reserved_bytes)
+
+    def reserve(self, intent_id: str, byte_count: int, *, includes_held: bool = False) -> None:
+        """Set the intent's remaining reservation, or raise InsufficientMemoryError.
+
+        With `includes_held`, the bytes that the intent holds count toward `byte_count`.
+        """
         available_bytes = self._arena.get_available_bytes()
         with self._lock:
+            self._check_intent(intent_id)
+            if includes_held:
+                byte_count = max(0, byte_count - self._held_bytes[intent_id])
             self._budget.reserve(intent_id, byte_count, available_bytes)
             self._reservation_sequences[intent_id] = self._advance_sequence()
+
+    def close_intent(self, intent_id: str) -> None:
+        """Free the intent's reservation and objects, and refuse to store anything more for it."""
+        with self._index_lock, self._lock:
+            self._closed_intents[intent_id] = True
+            object_ids = list(self._ids_by_intent.get(intent_id, ()))
+        self.release_reservation(intent_id)
+        if object_ids:
+            self.free(object_ids, intent_id)
 
     def release_reservation(self, intent_id: str) -> None:
         with self._lock:
@@ -113,54 +150,67 @@ class BlockStore:
             return dict(self._reservation_sequences)
 
     @contextmanager
-    def allocate(self, intent_id: str, block_sizes: Sequence[int]) -> Iterator[Allocation]:
-        """Provide uninitialized blocks, which are freed on exit unless they were sealed."""
-        relative_offsets, size = compute_layout(block_sizes)
+    def allocate(self, intent_id: str, block_sizes: ArrayLike) -> Iterator[Allocation]:
+        """Provide uninitialized blocks, which are freed on exit unless they were sealed.
+
+        For several extents, `block_sizes` is indexed by extent and column.
+        """
+        entries, byte_count = compute_layout(np.atleast_2d(block_sizes))
+        size, memory = round_up(byte_count, PAGE_BYTES), self._segment.memory
         with self._lock:
+            self._check_intent(intent_id)
             drawn_bytes = self._budget.charge(intent_id, size)
-        allocation = Allocation(intent_id, [], [], ())
+            self._add_held_bytes(intent_id, size)
+        allocation = Allocation(intent_id, BlockTable(memory[:0], entries), ())
         try:
             start = self._arena.allocate(size) if size else 0
             allocation.ranges = ((start, start + size),) if size else ()
-            allocation.offsets = [start + offset for offset in relative_offsets]
-            allocation.blocks = [
-                self._segment.memory[offset : offset + int(block_size)]
-                for offset, block_size in zip(allocation.offsets, block_sizes, strict=True)
-            ]
+            allocation.table = BlockTable(memory[start : start + byte_count], entries)
             yield allocation
         finally:
             if not allocation.is_sealed:
                 self._arena.free(allocation.ranges)
                 with self._lock:
                     self._budget.credit(size)
+                    self._add_held_bytes(intent_id, -size)
                     self._budget.restore_reservation(intent_id, drawn_bytes)
 
     def seal(
         self,
         allocation: Allocation,
         object_id: str,
-        checksums: Sequence[int | None],
+        checksums: Sequence[int],
         metadata: bytes = b"",
+    ) -> None:
+        """Make an allocation an object, or retag an intact object that has the same ID."""
+        _set_checksums(allocation, checksums)
+        self.seal_extents(allocation, {object_id: metadata})
+
+    def seal_extents(
+        self,
+        allocation: Allocation,
+        metadata_by_id: Mapping[str, bytes],
         *,
         retag: bool = True,
         exclusions: tuple[bytes, ...] = (),
     ) -> None:
-        """Make an allocation an object. A checksum of None marks a discarded block.
+        """Make each extent of `allocation.table` an object, with the table's checksums.
 
-        An intact object with the same ID is kept instead. It takes the allocation's intent,
-        unless `retag` is False.
+        A negative offset marks a discarded block. Only a single extent may have an existing ID. An
+        intact object with that ID is kept instead, and keeps its intent if `retag` is False.
         """
-        entries = _build_entries(allocation, checksums)
-        record = Record(
-            object_id,
-            allocation.intent_id,
-            metadata,
-            pack_blocks(entries),
-            allocation.ranges,
-            next(self._group_numbers),
-            exclusions,
-        )
-        allocation.is_sealed = self._insert(ObjectState(record, verified_mask=-1), retag)
+        group, states = next(self._group_numbers), []
+        for (object_id, metadata), entries in zip(
+            metadata_by_id.items(), _locate_blocks(allocation), strict=True
+        ):
+            ranges = allocation.ranges
+            if len(metadata_by_id) > 1:
+                start, stop = entries[0, OFFSET], entries[-1, OFFSET] + entries[-1, SIZE]
+                ranges = (align_range(int(start), int(stop), PAGE_BYTES),)
+            block_table, intent_id = entries.tobytes(), allocation.intent_id
+            record = Record(object_id, intent_id, metadata, block_table, ranges, group, exclusions)
+            states.append(ObjectState(record))
+        self._insert(states, allocation, retag)
 
     def put(
         self, intent_id: str, object_id: str, blocks: Sequence[Block], metadata: bytes = b""
@@ -188,7 +238,8 @@ class BlockStore:
             entries = unpack_blocks(base.record)
             if base_indices is not None:
                 entries = [entries[index] for index in base_indices]
-            new_entries = _build_entries(allocation, _copy_blocks(blocks, allocation))
+            _set_checksums(allocation, _copy_blocks(blocks, allocation))
+            new_entries = BLOCK_ENTRY.iter_unpack(_locate_blocks(allocation).tobytes())
             for index, entry in zip(replacements, new_entries, strict=True):
                 entries[index] = entry
             record = Record(
@@ -199,7 +250,7 @@ class BlockStore:
                 compute_page_ranges(entries),
                 base.record.sharing_group,
             )
-            allocation.is_sealed = self._insert(ObjectState(record), retag=True)
+            self._insert([ObjectState(record)], allocation, retag=True)
 
     def retag(self, object_id: str, intent_id: str) -> bool:
         """Tag an object with an intent. Return False if it is absent, corrupt or partial."""
@@ -216,17 +267,65 @@ class BlockStore:
         with self._lock:
             state = self._objects.get(object_id)
             if state is None:
-                raise DataUnavailableError(f"object {object_id} is not in this node's store")
+                raise _build_absence_error(object_id)
             state.reference_count += 1
         try:
             yield StoredObject(state, self._segment.read_only_memory, self._corrupt)
         finally:
             self._release(state)
 
+    @contextmanager
+    def open_table(
+        self, extent_ids: Sequence[str], column_indices: ArrayLike
+    ) -> Iterator[BlockTable]:
+        """Provide the unverified blocks of several extents, which are valid until exit.
+
+        If the body raises CorruptDataError, the corrupt extents are marked for repair.
+        """
+        with self._lock:
+            try:
+                states = [self._objects[extent_id] for extent_id in extent_ids]
+            except KeyError as error:
+                raise _build_absence_error(error.args[0]) from None
+            for state in states:
+                state.reference_count += 1
+        try:
+            indices = np.asarray(column_indices, np.int64)
+            entries = stack_block_tables([state.record for state in states], indices)
+            if not self._partial.isdisjoint(states) and (entries[..., OFFSET] < 0).any():
+                raise DataUnavailableError("a requested block was freed because no pin needs it")
+            yield BlockTable(self._segment.read_only_memory, entries)
+        except CorruptDataError:
+            self.report_corruption(extent_ids)
+            raise
+        finally:
+            self._release(*states)
+
+    def report_corruption(self, object_ids: Iterable[str]) -> None:
+        """Verify the objects. `contains` denies the corrupt ones until repair replaces them."""
+        for object_id in filter(self.contains, object_ids):
+            with suppress(DataUnavailableError), self.open(object_id) as stored:
+                stored.verify_blocks()
+
+    def filter_excluded(self, extent_ids: Iterable[str], where: str) -> set[str]:
+        """Return the extents whose blocks were discarded because `where` selects no row."""
+        if not self._partial:
+            return set()
+        digest, states = hash_filter(where), filter(None, map(self._objects.get, extent_ids))
+        return {state.record.id for state in states if digest in state.record.exclusions}
+
     def contains(self, object_id: str) -> bool:
         """Return whether the object is present and not known to be corrupt."""
         state = self._objects.get(object_id)
         return state is not None and state not in self._corrupt
+
+    def count_blocks(self, object_ids: Iterable[str]) -> list[int]:
+        """Return each object's number of blocks, or raise DataUnavailableError."""
+        try:
+            states = [self._objects[object_id] for object_id in object_ids]
+        except KeyError as error:
+            raise _build_absence_error(error.args[0]) from None
+        return [len(state.record.block_table) // BLOCK_ENTRY.size for state in states]
 
     def filter_present(self, object_ids: Iterable[str]) -> list[str]:
         """Return those of the objects that exist, including corrupt ones."""
@@ -309,14 +408,16 @@ class BlockStore:
                 exclusions=tuple({*state.record.exclusions, *map(hash_filter, excluding_filters)}),
             )
             if record.block_table != state.record.block_table:
-                self._publish(ObjectState(record, verified_mask=state.verified_mask))
+                self._publish([ObjectState(record)])
 
     def _list_current_ids(self, states: set[ObjectState]) -> set[str]:
         return {s.record.id for s in list(states) if self._objects.get(s.record.id) is s}
 
-    def _insert(self, state: ObjectState, retag: bool) -> bool:
-        """Publish `state` and return True, or keep an equivalent existing object."""
+    def _insert(self, states: Sequence[ObjectState], allocation: Allocation, retag: bool) -> None:
+        """Publish `states`, or keep an existing object that is equivalent to a single one."""
         with self._index_lock:
+            self._check_intent(allocation.intent_id)
+            state = states[0]
             existing = self._objects.get(state.record.id)
             if existing is not None:
                 if not retag:
@@ -324,37 +425,57 @@ class BlockStore:
                 has_blocks = _list_discarded(existing.record) <= _list_discarded(state.record)
                 if has_blocks and existing not in self._corrupt:
                     self._retag(existing, state.record.intent_id)
-                    return False
-            self._publish(state)
-            return True
+                    return
+            self._publish(states, allocation)
 
-    def _publish(self, state: ObjectState) -> None:
-        self._index.add(state.record)
+    def _publish(self, states: Sequence[ObjectState], allocation: Allocation | None = None) -> None:
+        self._index.add(*[state.record for state in states])
+        replaced_states = []
         with self._lock:
-            replaced = self._objects.get(state.record.id)
-            state.created_sequence = state.tagged_sequence = self._advance_sequence()
-            if replaced is not None:
-                state.created_sequence = replaced.created_sequence
-                self._remove_from_intent(replaced.record)
-            self._objects[state.record.id] = state
-            self._ids_by_intent[state.record.intent_id][state.record.id] = None
-            self._sharing_groups.add(state)
-            if is_partial(state.record):
-                self._partial.add(state)
-        if replaced is not None:
-            self._release(replaced)
+            if allocation is not None:
+                allocation.is_sealed = True
+                for start, stop in allocation.ranges:
+                    self._add_held_bytes(allocation.intent_id, start - stop)
+            for state in states:
+                state.created_sequence = state.tagged_sequence = self._advance_sequence()
+                if (replaced := self._objects.get(state.record.id)) is not None:
+                    state.created_sequence = replaced.created_sequence
+                    self._remove_from_intent(replaced.record)
+                    replaced_states.append(replaced)
+                self._objects[state.record.id] = state
+                self._add_to_intent(state.record)
+                self._sharing_groups.add(state)
+                if is_partial(state.record):
+                    self._partial.add(state)
+        if replaced_states:
+            self._release(*replaced_states)
 
     def _retag(self, state: ObjectState, intent_id: str) -> None:
+        self._check_intent(intent_id)
         record = replace(state.record, intent_id=intent_id)
         if record != state.record:
             self._index.add(record)
         with self._lock:
             self._remove_from_intent(state.record)
-            self._ids_by_intent[intent_id][record.id] = None
+            self._add_to_intent(record)
             state.record = record
             state.tagged_sequence = self._advance_sequence()
 
+    def _check_intent(self, intent_id: str) -> None:
+        if intent_id in self._closed_intents:
+            raise StaleEpochError(f"intent {intent_id} has been aborted")
+
+    def _add_held_bytes(self, intent_id: str, byte_count: int) -> None:
+        self._held_bytes[intent_id] += byte_count
+        if not self._held_bytes[intent_id]:
+            del self._held_bytes[intent_id]
+
+    def _add_to_intent(self, record: Record) -> None:
+        self._ids_by_intent[record.intent_id][record.id] = None
+        self._add_held_bytes(record.intent_id, count_page_bytes(record))
+
     def _remove_from_intent(self, record: Record) -> None:
+        self._add_held_bytes(record.intent_id, -count_page_bytes(record))
         object_ids = self._ids_by_intent[record.intent_id]
         del object_ids[record.id]
         if not object_ids:
@@ -364,16 +485,23 @@ class BlockStore:
         self._sequence += 1
         return self._sequence
 
-    def _release(self, state: ObjectState) -> None:
+    def _release(self, *states: ObjectState) -> None:
+        ranges: list[Range] = []
         with self._lock:
-            state.reference_count -= 1
-            if state.reference_count:
+            for state in states:
+                state.reference_count -= 1
+                if not state.reference_count:
+                    self._corrupt.discard(state)
+                    self._partial.discard(state)
+                    ranges += self._sharing_groups.remove(state)
+            if not ranges:
                 return
-            self._corrupt.discard(state)
-            self._partial.discard(state)
-            ranges = self._sharing_groups.remove(state)
             self._budget.credit(sum(stop - start for start, stop in ranges))
         self._arena.free(ranges)
+
+
+def _build_absence_error(object_id: str) -> DataUnavailableError:
+    return DataUnavailableError(f"object {object_id} is not in this node's store")
 
 
 def _copy_blocks(blocks: Sequence[Block], allocation: Allocation) -> list[int]:
@@ -382,13 +510,18 @@ def _copy_blocks(blocks: Sequence[Block], allocation: Allocation) -> list[int]:
     return [compute_checksum(block) for block in blocks]
 
 
-def _build_entries(allocation: Allocation, checksums: Sequence[int | None]) -> list[BlockEntry]:
-    return [
-        DISCARDED_BLOCK if checksum is None else (offset, len(block), checksum)
-        for offset, block, checksum in zip(
-            allocation.offsets, allocation.blocks, checksums, strict=True
-        )
-    ]
+def _set_checksums(allocation: Allocation, checksums: Sequence[int]) -> None:
+    allocation.table.entries[0, :, CHECKSUM] = np.array(checksums, np.uint64).view(np.int64)
+
+
+def _locate_blocks(allocation: Allocation) -> NDArray[np.int64]:
+    """Return the allocation's entries, with offsets in the segment."""
+    entries = allocation.table.entries.copy()
+    offsets = entries[..., OFFSET]
+    np.add(
+        offsets, allocation.ranges[0][0] if allocation.ranges else 0, offsets, where=offsets >= 0
+    )
+    return entries
 
 
 def _list_discarded(record: Record) -> set[int]:

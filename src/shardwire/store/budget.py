@@ -27,6 +27,9 @@ class Budget:
     def get_usage(self) -> Usage:
         return Usage(self._used_bytes, sum(self._reservations.values()), self._budget_bytes)
 
+    def get_reserved_bytes(self, intent_id: str) -> int:
+        return self._reservations.get(intent_id, 0)
+
     def reserve(self, intent_id: str, byte_count: int, shared_memory_bytes: int) -> None:
         """Set a reservation. `shared_memory_bytes` is the free space of the file system."""
         added_bytes = byte_count - self._reservations.get(intent_id, 0)

@@ -100,18 +100,21 @@ class Index:
             self._rewrite()
         return list(records.values())
 
-    def add(self, record: Record) -> None:
-        """Add a record, replacing any with the same ID."""
-        body = msgspec.msgpack.encode(record)
-        data = _RECORD_HEADER.pack(_RECORD_MAGIC, _LIVE, len(body), xxh3_64_intdigest(body)) + body
+    def add(self, *records: Record) -> None:
+        """Add all the records or none, replacing any with the same ID."""
+        entries = [
+            _RECORD_HEADER.pack(_RECORD_MAGIC, _LIVE, len(body), xxh3_64_intdigest(body)) + body
+            for body in map(msgspec.msgpack.encode, records)
+        ]
         start = self._size
         try:
-            self._write(self._descriptor, data, start)
+            self._write(self._descriptor, b"".join(entries), start)
         except InsufficientMemoryError:
             os.ftruncate(self._descriptor, start)
             raise
-        self._size += len(data)
-        self._set_location(record.id, start, self._size)
+        for record, entry in zip(records, entries, strict=True):
+            self._set_location(record.id, self._size, self._size + len(entry))
+            self._size += len(entry)
 
     def remove(self, object_id: str) -> None:
         start, stop = self._locations.pop(object_id)

@@ -7,9 +7,10 @@ from dataclasses import dataclass
 
 import numpy as np
 from msgspec import Struct
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from shardwire.checksum import compute_checksum
+from shardwire.encoding.tables import ENTRY_WORDS, SIZE, BlockTable, build_entries, list_blocks
 from shardwire.errors import CorruptDataError, DataUnavailableError
 from shardwire.store.index import Record
 from shardwire.store.ranges import Range, align_range, merge_ranges, round_up
@@ -26,15 +27,15 @@ _PACKED_DISCARDED_BLOCK = BLOCK_ENTRY.pack(*DISCARDED_BLOCK)
 _BLOCK_ALIGNMENT = 8
 
 
-def compute_layout(block_sizes: Sequence[int]) -> tuple[list[int], int]:
-    """Return each block's offset within one allocation, and the size of that allocation."""
-    offsets, size = [], 0
-    for block_size in block_sizes:
-        if block_size < 0:
-            raise ValueError(f"block_size must not be negative: {block_size}")
-        offsets.append(size)
-        size += round_up(int(block_size), _BLOCK_ALIGNMENT)
-    return offsets, round_up(size, PAGE_BYTES)
+def compute_layout(block_sizes: ArrayLike) -> tuple[NDArray[np.int64], int]:
+    """Return entries with offsets from the start of one allocation, and the offset of its end."""
+    sizes = np.asarray(block_sizes, np.int64)
+    if sizes.min(initial=0) < 0:
+        raise ValueError(f"block_size must not be negative: {sizes.min()}")
+    aligned_sizes = (sizes + (_BLOCK_ALIGNMENT - 1)) & -_BLOCK_ALIGNMENT
+    entries = build_entries(aligned_sizes)
+    entries[..., SIZE] = sizes
+    return entries, int(aligned_sizes.sum())
 
 
 def pack_blocks(entries: Iterable[BlockEntry]) -> bytes:
@@ -43,6 +44,25 @@ def pack_blocks(entries: Iterable[BlockEntry]) -> bytes:
 
 def unpack_blocks(record: Record) -> list[BlockEntry]:
     return list(BLOCK_ENTRY.iter_unpack(record.block_table))
+
+
+def stack_block_tables(records: Sequence[Record], indices: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return the entries of blocks `indices`, indexed by record, block and field."""
+    size = (int(indices.max()) + 1) * BLOCK_ENTRY.size if len(indices) else 0
+    content = b"".join([record.block_table[:size] for record in records])
+    if len(content) != size * len(records):
+        raise DataUnavailableError(f"an object has no block with index={indices.max()}")
+    shape = (len(records), size // BLOCK_ENTRY.size, ENTRY_WORDS)
+    return np.frombuffer(content, np.int64).reshape(shape).take(indices, axis=1)
+
+
+def count_stored_bytes(record: Record) -> int:
+    return int(np.frombuffer(record.block_table, np.int64)[SIZE::ENTRY_WORDS].sum())
+
+
+def count_page_bytes(record: Record) -> int:
+    """Return the size of an allocation for this object alone."""
+    return round_up(count_stored_bytes(record), PAGE_BYTES)
 
 
 def is_partial(record: Record) -> bool:
@@ -77,8 +97,6 @@ class ObjectState(Struct, eq=False, gc=False):
     record: Record
     created_sequence: int = 0
     tagged_sequence: int = 0
-    # Bit i is set once block i has matched its checksum in this process. -1 covers all blocks.
-    verified_mask: int = 0
     # One for the index and one for each open handle.
     reference_count: int = 1
 
@@ -88,7 +106,7 @@ class ObjectState(Struct, eq=False, gc=False):
             record.id,
             record.intent_id,
             record.metadata,
-            sum([size for _, size, _ in BLOCK_ENTRY.iter_unpack(record.block_table)]),
+            count_stored_bytes(record),
             self.created_sequence,
             self.tagged_sequence,
         )
@@ -96,13 +114,17 @@ class ObjectState(Struct, eq=False, gc=False):
 
 @dataclass(slots=True)
 class Allocation:
-    """Writable memory for the blocks of one object."""
+    """Writable memory for the blocks of one object, or of several extents."""
 
     intent_id: str
-    blocks: list[Block]
-    offsets: list[int]
+    # Its memory starts with the first block and ends with the last.
+    table: BlockTable
     ranges: tuple[Range, ...]
     is_sealed: bool = False
+
+    @property
+    def blocks(self) -> list[Block]:
+        return list_blocks(self.table, 0)
 
 
 class StoredObject:
@@ -132,26 +154,24 @@ class StoredObject:
         return bool(exclusions) and hash_filter(where) in exclusions
 
     def get_block(self, index: int) -> Block:
+        """Verify and return a block. A corrupt one marks the object for repair."""
         offset, size, checksum = self._get_entry(index)
         if offset < 0:
             raise DataUnavailableError(
                 f"block {index} of object {self.record.id} was freed because no pin needs it"
             )
         block = self._memory[offset : offset + size]
-        if not self._state.verified_mask >> int(index) & 1:
-            actual_checksum = compute_checksum(block)
-            if actual_checksum != checksum:
-                self._corrupt.add(self._state)
-                raise CorruptDataError(
-                    f"block {index} of object {self.record.id} is corrupt: "
-                    f"expected checksum {checksum:#x}, actual {actual_checksum:#x}"
-                )
-            self._state.verified_mask |= 1 << int(index)
+        actual_checksum = compute_checksum(block)
+        if actual_checksum != checksum:
+            self._corrupt.add(self._state)
+            raise CorruptDataError(
+                f"block {index} of object {self.record.id} is corrupt: "
+                f"expected checksum {checksum:#x}, actual {actual_checksum:#x}"
+            )
         return block
 
     def verify_blocks(self) -> int:
-        """Compute every checksum again and return the number of bytes read."""
-        self._state.verified_mask = 0
+        """Verify every block and return the number of bytes read."""
         indices = filter(self.has_block, range(self.block_count))
         return sum(len(self.get_block(index)) for index in indices)
 
