@@ -90,8 +90,6 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     log_level: Literal["debug", "info", "warning", "error"] = "info"
     # Multiplies the heartbeat and catalog polling intervals, for machines with many nodes per core.
     poll_interval_scale: Annotated[float, Meta(ge=1)] = 1.0
-    # Nodes that share cores name the same file, so that all yield to the commands of each.
-    activity_file: str | None = None
     catalog: CatalogConfig
     credentials: CredentialsConfig
     peers: tuple[PeerConfig, ...] = ()
@@ -105,10 +103,6 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     @property
     def address(self) -> NodeAddress:
         return NodeAddress(self.cluster, self.node, self.host, self.control_port, self.data_port)
-
-    def get_activity_path(self) -> Path:
-        """Return the file whose modification time changes while commands run."""
-        return Path(self.activity_file or Path(self.store_directory, "activity"))
 
     def get_peer(self, cluster: str) -> PeerConfig:
         peers = {peer.cluster: peer for peer in self.peers}

@@ -4,15 +4,11 @@ from __future__ import annotations
 
 import asyncio
 import logging
-import time
 from collections.abc import Coroutine
-from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, TypeVar
 
 if TYPE_CHECKING:
-    from concurrent.futures import ThreadPoolExecutor
-
     from shardwire.catalog import Catalog
     from shardwire.cluster.directory import Directory
     from shardwire.cluster.membership import Membership
@@ -22,6 +18,7 @@ if TYPE_CHECKING:
     from shardwire.rpc.data_client import DataClient
     from shardwire.rpc.data_server import DataServer
     from shardwire.scan.admission import FairGate
+    from shardwire.scan.scheduler import Scheduler
     from shardwire.security.audit import AuditLog
     from shardwire.security.authorizer import Authorizer
     from shardwire.security.signer import Signer
@@ -31,8 +28,6 @@ if TYPE_CHECKING:
 logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
-
-_REPORT_INTERVAL_SECONDS = 0.5
 
 
 @dataclass(eq=False, kw_only=True)
@@ -75,17 +70,7 @@ class WorkerContext:
     authorizer: WorkerAuthorizer
     signer: Signer
     server: DataServer
-    bulk_pool: ThreadPoolExecutor
+    scheduler: Scheduler
     gate: FairGate
-    # The scans of queries and mutations that need more than one time slice.
-    running_scans: set[object] = field(default_factory=set)
     # The size of the copies that the store has lost, or None while that is unknown.
     missing_bytes: int | None = None
-    _next_report_time: float = field(default=0.0, init=False)
-
-    def report_command(self) -> None:
-        """Tell the control processes that bulk threads should yield to queries and writes."""
-        if (now := time.monotonic()) >= self._next_report_time:
-            self._next_report_time = now + _REPORT_INTERVAL_SECONDS
-            with suppress(OSError):
-                self.config.get_activity_path().touch()

@@ -54,7 +54,6 @@ NODE_ONLY = [
     "query.mutate_shard",
     "query.probe_worker",
     "query.query_shard",
-    "query.replay_mutation",
     "query.run_mutation",
     "query.run_query",
     "read_node_audit_log",

@@ -34,7 +34,6 @@ from shardwire.model import Extent, Shard
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.schema import deserialize_schema
-from shardwire.threads import track_command
 
 _TEMPORARY_METADATA = b"temporary"
 _MOVE_TIMEOUT_SECONDS = 30.0
@@ -47,7 +46,6 @@ class ExtentWriter:
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
 
-    @track_command()
     def put_extent(self, request: messages.PutExtentRequest, call: DataCall) -> StagedExtent:
         ticket = self._verify_ticket(request.ticket, call.caller)
         schema, sizes = deserialize_schema(ticket.schema), request.block_sizes
@@ -129,7 +127,6 @@ class ExtentWriter:
             raise DataUnavailableError(f"node {self._context.config.node} has lost staged data")
         return Empty()
 
-    @track_command()
     def merge_shards(self, request: messages.MergeShardsRequest, call: DataCall) -> Shard:
         context = self._context
         ticket = self._verify_ticket(request.ticket, call.caller)
@@ -147,7 +144,6 @@ class ExtentWriter:
             return uploader.upload_extent(blocks, request.owner, index, skips_full_nodes=True)
 
         if request.rows:
-            context.report_command()
             pieces = [validate_inline_rows(rows, ticket) for rows in request.rows]
             staged = upload_pieces(pieces, len(extents), _INLINE_TIMEOUT_SECONDS)
             extents.append(staged.extent)

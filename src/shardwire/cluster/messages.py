@@ -45,7 +45,6 @@ class UsageRequest(Struct, frozen=True):
 class WorkerReport(Struct, frozen=True):
     usage: NodeUsage
     view_revision: int
-    pid: int
 
 
 class RefreshRequest(Struct, frozen=True):

@@ -245,7 +245,6 @@ class LocalPlatform:
             poll_interval_scale=self._poll_interval_scale,
             store_directory=str(self.store_directory / f"{cluster.name}-{index}"),
             state_directory=str(cluster.directory / f"node-{index}"),
-            activity_file=str(self.store_directory / "activity"),
             tls=self._tls,
             catalog=cluster.build_catalog_config(),
             credentials=cluster.authority.issue_node_credentials(index),

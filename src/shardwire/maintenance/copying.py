@@ -23,6 +23,7 @@ from shardwire.rpc.data_client import CallHandle
 from shardwire.rpc.data_server import DataCall
 from shardwire.scan.admission import Slot
 from shardwire.scan.fetch import receive_blocks
+from shardwire.scan.scheduler import REPAIR_TENANT
 from shardwire.scan.tuning import ChunkSample, LinkTuner
 from shardwire.store.objects import DISCARDED_BLOCK, unpack_blocks
 from shardwire.threads import create_bulk_pool
@@ -32,7 +33,6 @@ _MAX_SLOT_COUNT = 16
 _DESTINATION = ""
 _SMALL_OBJECT_BYTES = 32 << 10
 _READ_TIMEOUT = 5.0
-_QUERY_YIELD_SECONDS = 0.05
 # Extends the timeout for a large object, which is compressed before its first byte is sent.
 _MIN_BYTES_PER_SECOND = 10e6
 # The share of time in which a background copy may run while transfers are active.
@@ -84,7 +84,7 @@ class Copier:
                 time.monotonic() - start_time,
             )
 
-        return self._context.bulk_pool.submit(build_reply).result()
+        return self._context.scheduler.get_job(REPAIR_TENANT, "copies").run_task(build_reply)
 
     def copy_objects(self, request: CopyRequest, lease: Lease) -> dict[str, str]:
         """Store the objects here under the request's intent. Return the causes of failures."""
@@ -96,9 +96,6 @@ class Copier:
             if self._context.store.retag(copy.object_id, request.intent_id):
                 return
             with self.acquire_slot(copy, request.is_background):
-                if self._context.running_scans and not copy.is_manifest:
-                    # A user waits for a query, but not for a copy.
-                    time.sleep(_QUERY_YIELD_SECONDS)
                 lease.require_valid()
                 try:
                     self.fetch_object(copy, request.intent_id, unreachable)

@@ -10,7 +10,6 @@ from shardwire.cluster import messages
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
 from shardwire.maintenance.collection import get_collection_loop
-from shardwire.management.bulk_priority import govern_bulk_priority
 from shardwire.management.checkpoints import (
     CHECKPOINT_INTERVAL_SECONDS,
     TRUNCATION_INTERVAL_SECONDS,
@@ -40,7 +39,6 @@ def register_control(context: ControlContext) -> None:
     _start_failure_detection(context)
     _start_expiry(context)
     _start_checkpoints(context)
-    context.start_task(govern_bulk_priority(context))
 
     recovery = CatalogRecovery(context)
     server.register(messages.RECOVER_CATALOG, recovery.recover_catalog, needs_catalog=False)

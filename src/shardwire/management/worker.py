@@ -1,12 +1,9 @@
-"""The worker's part of the cluster status and of thread priorities."""
-
-import os
+"""The worker's part of the cluster status."""
 
 from shardwire.cluster.messages import GET_WORKER_USAGE, NodeUsage, WorkerReport
 from shardwire.context import WorkerContext
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Empty
-from shardwire.threads import follow_idle_marker, get_idle_marker_path
 
 
 def register_worker(context: WorkerContext) -> None:
@@ -17,8 +14,6 @@ def register_worker(context: WorkerContext) -> None:
                 usage.used_bytes, usage.reserved_bytes, usage.budget_bytes, context.missing_bytes
             ),
             context.directory.get_view_revision(),
-            os.getpid(),
         )
 
     context.server.register(GET_WORKER_USAGE, get_usage)
-    follow_idle_marker(get_idle_marker_path(context.config.store_directory))

@@ -23,10 +23,10 @@ from shardwire.rpc.data_server import DataServer
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.rpc.protocol import describe_error
 from shardwire.scan.admission import FairGate
+from shardwire.scan.scheduler import Scheduler
 from shardwire.security.signer import load_signer
 from shardwire.security.worker_authorizer import WorkerAuthorizer
 from shardwire.store import BlockStore
-from shardwire.threads import create_bulk_pool
 
 # The worker's only message to its control process is this line, or a line with an ErrorMessage.
 READY_LINE = b"ready\n"
@@ -35,6 +35,7 @@ _PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _TRIM_INTERVAL_SECONDS = 30
 _IDLE_CPU_SECONDS = 0.15
+_MIN_WORKING_BYTES = 512 << 20
 
 _libc = ctypes.CDLL(None)
 
@@ -70,9 +71,9 @@ def _trim_heap_while_idle(listener: DataListener) -> None:
 def _configure_allocator(core_count: int) -> None:
     """Let glibc reuse chunk buffers. By default it unmaps them, and each use faults them in."""
     _libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
-    _libc.mallopt(_M_TRIM_THRESHOLD, min(core_count, 16) * (32 << 20))
-    # Each arena keeps its own free memory.
-    _libc.mallopt(_M_ARENA_MAX, 1)
+    _libc.mallopt(_M_TRIM_THRESHOLD, 64 << 20)
+    # Threads that share an arena wait for its lock, and each arena keeps its own free memory.
+    _libc.mallopt(_M_ARENA_MAX, core_count)
 
 
 def _start_services(config: NodeConfig) -> DataListener:
@@ -89,7 +90,7 @@ def _start_services(config: NodeConfig) -> DataListener:
         authorizer=authorizer,
         signer=load_signer(config.credentials.secret_file),
         server=DataServer(credentials, authorizer.authenticate_token),
-        bulk_pool=create_bulk_pool(config.core_count),
+        scheduler=Scheduler(config.core_count, max(_MIN_WORKING_BYTES, config.memory_bytes // 32)),
         gate=FairGate(config.core_count),
     )
     for register_worker in WORKER_SERVICES:

@@ -144,19 +144,8 @@ class DeriveExtentRequest(Struct, frozen=True):
     checksums: list[int]
 
 
-class ReplayMutationRequest(Struct, frozen=True):
-    """Asks a holder of the base extent to apply the mutation to the rows at `row_indices`."""
-
-    job: MutationJob
-    extent_id: str
-    base: Extent
-    row_indices: list[int]
-
-
 class DeriveExtentResponse(Struct, frozen=True):
     incarnation: str
-    # Of the blocks that differ from the base extent's.
-    checksums: list[int]
 
 
 class FetchResultRequest(Struct, frozen=True):
@@ -179,9 +168,6 @@ MUTATE_SHARD = Endpoint(
 )
 DERIVE_EXTENT = Endpoint(
     "query.derive_extent", DeriveExtentRequest, DeriveExtentResponse, Access.NODE
-)
-REPLAY_MUTATION = Endpoint(
-    "query.replay_mutation", ReplayMutationRequest, DeriveExtentResponse, Access.NODE
 )
 FETCH_RESULT = Endpoint("query.fetch_result", FetchResultRequest, Empty, Access.USER | Access.NODE)
 CANCEL_SCAN = Endpoint("query.cancel_scan", CancelScanRequest, Empty, Access.NODE)

@@ -19,7 +19,6 @@ from shardwire.query.rewrite import compile_mutation
 from shardwire.query.scatter import Scan, Scatter, TaskResult
 from shardwire.query.tasks import Match, TaskRunner
 from shardwire.rpc.data_server import DataCall
-from shardwire.threads import track_command
 
 _MAX_CACHED_REWRITE_COUNT = 65_536
 _REWRITE_TTL_SECONDS = 600
@@ -45,7 +44,6 @@ class MutationService:
             _MAX_CACHED_REWRITE_COUNT, _REWRITE_TTL_SECONDS
         )
 
-    @track_command()
     def run_mutation(
         self, message: messages.RunMutationRequest, call: DataCall
     ) -> messages.RunMutationResponse:
@@ -75,7 +73,6 @@ class MutationService:
             max((response.reused_age_seconds for response in accepted), default=0.0),
         )
 
-    @track_command()
     def mutate_shard(self, message: MutationTaskRequest, call: DataCall) -> MutationTaskResponse:
         job, task = message.job, message.task
         plan = compile_mutation(job.mutation, job.ticket.schema)

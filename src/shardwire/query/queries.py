@@ -17,7 +17,7 @@ from shardwire.query.scatter import Scan, Scatter, TaskResult
 from shardwire.query.tasks import Match, TaskRunner
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
-from shardwire.threads import lower_thread_priority, track_command
+from shardwire.threads import lower_thread_priority
 
 _RESULT_TTL_SECONDS = 15.0
 _MAX_BATCH_BYTES = 64 << 20
@@ -31,7 +31,6 @@ class QueryService:
         self._memory = QueryMemory(context.config.memory_bytes)
         self._results = ResultStore(context.config, self._memory)
 
-    @track_command()
     def run_query(self, request: messages.RunQueryRequest, call: DataCall) -> ResultReference:
         plan = compile_query(request.query.sql, request.version.schema)
         with report_evaluation_errors("the query"), open_accumulator(plan, self._memory) as states:
@@ -40,7 +39,6 @@ class QueryService:
         reader = Caller(Access.USER, request.user)
         return self._results.publish_table(result, reader, _RESULT_TTL_SECONDS)
 
-    @track_command()
     def query_shard(
         self, request: messages.QueryTaskRequest, call: DataCall
     ) -> messages.QueryTaskResponse:

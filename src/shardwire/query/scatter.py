@@ -78,14 +78,12 @@ class Scatter:
         self._rpc = AsyncClient(NodeCredentials(context.config), context.rpc.suspects)
         self._probes: dict[tuple[int, float], asyncio.Task[bool]] = {}
         self._directory = context.directory
-        self._report_command = context.report_command
         self._statistics = ShardStatistics()
         self._loop: asyncio.AbstractEventLoop | None = None
         self._loop_lock = threading.Lock()
 
     def run_scan(self, scan: Scan) -> None:
         """Block until a result has been accepted for every extent that may match the filter."""
-        self._report_command()
         loop = self._start_loop()
         try:
             asyncio.run_coroutine_threadsafe(self._scan_version(scan), loop).result()

@@ -21,7 +21,7 @@ from shardwire.manifest.storage import load_manifest
 from shardwire.model import Extent
 from shardwire.query.messages import RowSpan, Task, TaskReport
 from shardwire.query.statistics import merge_statistics
-from shardwire.threads import create_bulk_pool, suspend_command_tracking
+from shardwire.threads import create_bulk_pool
 
 # CPU time that a task may use on its connection's thread, and then per turn in the bulk pool.
 _TIME_SLICE_SECONDS = 0.03
@@ -84,11 +84,7 @@ class TaskRunner:
         deadline = time.monotonic() + task.timeout
         scan = _LocalScan(self._context, task, row_filter, consume_match)
         scan.run_time_slice(is_interactive=True)
-        self._context.running_scans.add(scan)
-        try:
-            self._run_bulk_slices(scan, task, deadline)
-        finally:
-            self._context.running_scans.remove(scan)
+        self._run_bulk_slices(scan, task, deadline)
         return scan.build_report()
 
     def _run_bulk_slices(self, scan: "_LocalScan", task: Task, deadline: float) -> None:
@@ -98,10 +94,9 @@ class TaskRunner:
             if time.monotonic() > deadline:
                 raise build_timeout_error(task.timeout)
             thread_count = min(self._context.config.core_count, len(scan.pending))
-            with suspend_command_tracking():
-                slices = [self._pool.submit(scan.run_time_slice) for _ in range(thread_count)]
-                for finished in wait(slices).done:
-                    finished.result()
+            slices = [self._pool.submit(scan.run_time_slice) for _ in range(thread_count)]
+            for finished in wait(slices).done:
+                finished.result()
 
 
 class _LocalScan:

@@ -6,7 +6,7 @@ from shardwire.context import WorkerContext
 from shardwire.query import messages
 from shardwire.query.mutations import MutationService
 from shardwire.query.queries import QueryService
-from shardwire.query.replacement import derive_extent, replay_mutation
+from shardwire.query.replacement import derive_extent
 from shardwire.query.scatter import Scatter
 from shardwire.query.tasks import TaskRunner
 from shardwire.rpc.endpoint import Empty
@@ -23,5 +23,4 @@ def register_worker(context: WorkerContext) -> None:
     context.server.register(messages.RUN_MUTATION, mutations.run_mutation)
     context.server.register(messages.MUTATE_SHARD, mutations.mutate_shard)
     context.server.register(messages.DERIVE_EXTENT, partial(derive_extent, context))
-    context.server.register(messages.REPLAY_MUTATION, partial(replay_mutation, context))
     context.server.register(messages.PROBE_WORKER, lambda request, call: Empty())

@@ -1,5 +1,6 @@
 """Authenticates data-port requests and dispatches them to blocking handlers."""
 
+import select
 import socket
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -35,6 +36,12 @@ class DataCall:
     # For the kernel's statistics only. Handlers do no I/O on it.
     stream: socket.socket
     reply_payload: list[Buffer] = field(default_factory=list)
+
+    def is_abandoned(self) -> bool:
+        """Return whether the caller has disconnected. Valid until the handler returns."""
+        poller = select.poll()
+        poller.register(self.stream, select.POLLRDHUP)
+        return bool(poller.poll(0))
 
 
 class DataServer:

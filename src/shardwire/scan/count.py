@@ -6,6 +6,7 @@ from array import array
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from functools import partial
 from itertools import accumulate, islice
 from operator import length_hint
 
@@ -120,11 +121,13 @@ class ShardCounter:
         return [index for index, size in enumerate(self._sizes) if size is None]
 
     def _count_local_extents(self) -> None:
-        pool, core_count = self._context.bulk_pool, self._context.config.core_count
+        ticket, core_count = self._selection.ticket, self._context.config.core_count
+        job = self._context.scheduler.get_job(ticket.holder, ticket.id)
         # The threads share this iterator.
         indices = iter(self._list_uncounted())
         thread_count = min(core_count, length_hint(indices) // _MIN_THREAD_EXTENT_COUNT)
-        futures = [pool.submit(self._count_time_slice, indices) for _ in range(thread_count - 1)]
+        count_slice = partial(self._count_time_slice, indices)
+        futures = [job.submit_task(count_slice) for _ in range(thread_count - 1)]
         # A small count must not queue behind bulk work, so this thread takes the first batch.
         first_batch = islice(indices, _BATCH_EXTENT_COUNT)
         try:
@@ -136,7 +139,8 @@ class ShardCounter:
             if not future.cancelled():
                 future.result()
         while length_hint(indices):
-            list(pool.map(self._count_time_slice, [indices] * core_count))
+            for future in [job.submit_task(count_slice) for _ in range(core_count)]:
+                future.result()
 
     def _count_time_slice(self, indices: Iterator[int]) -> bool:
         """Count the local extents among `indices`. Return whether the time ran out first."""

@@ -105,7 +105,8 @@ class Sender:
         if is_interactive:
             block_sizes, checksum, effort = build_chunk()
         else:
-            block_sizes, checksum, effort = self._context.bulk_pool.submit(build_chunk).result()
+            job = self._context.scheduler.get_job(ticket.holder, ticket.id)
+            block_sizes, checksum, effort = job.run_task(build_chunk, call.is_abandoned)
         compute_seconds = time.monotonic() - admission_time
         wire_bytes = sum(map(len, call.reply_payload))
         self._gate.record_payload(slot, wire_bytes)

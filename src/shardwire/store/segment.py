@@ -14,7 +14,6 @@ import numpy as np
 
 from shardwire.store.collapse import CollapseLimiter
 from shardwire.store.ranges import round_up
-from shardwire.threads import has_idle_marker
 
 PAGE_BYTES = mmap.PAGESIZE
 HUGE_PAGE_BYTES = 2 << 20
@@ -92,9 +91,8 @@ class Segment:
     def request_huge_pages(self, start: int, stop: int) -> None:
         """Try to back an aligned range with huge pages. Its contents are preserved."""
         limiter, now = self._collapse_limiter, time.monotonic()
-        # Commands wait for a collapse, so beside them it must be needed for throughput.
-        is_worthwhile = limiter.record_demand(stop - start, now) or not has_idle_marker()
-        if not (is_worthwhile and limiter.is_allowed(now)):
+        # Commands wait for a collapse, so it must be needed for throughput.
+        if not (limiter.record_demand(stop - start, now) and limiter.is_allowed(now)):
             return
         # The kernel refuses to collapse a huge page that has no small page.
         for offset in range(start, stop, HUGE_PAGE_BYTES):

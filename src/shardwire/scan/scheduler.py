@@ -1,0 +1,253 @@
+"""Runs a node's CPU work on a fixed pool of threads.
+
+This is stride scheduling at two levels: the tenant with the lowest virtual time runs a task of its
+job with the lowest virtual time. A task advances both by its CPU time divided by the job's weight.
+The weight decays as the job uses CPU time, so short jobs go first and long ones share equally.
+"""
+
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterator, MutableMapping
+from concurrent.futures import Future
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from operator import attrgetter
+from typing import Any, TypeVar
+from weakref import WeakValueDictionary
+
+from cachetools import LRUCache
+
+from shardwire.errors import OverloadedError, ShardwireError
+from shardwire.threads import lower_thread_priority
+
+Result = TypeVar("Result")
+
+# Any other tenant is named after a destination cluster. No cluster name contains a space.
+LOCAL_TENANT = "local requests"
+COMPACTION_TENANT = "background compaction"
+# Gets a third of the CPU time however many other tenants are busy.
+REPAIR_TENANT = "background repair"
+
+_INITIAL_WEIGHT = 64
+# A job's weight halves each time that it has used all cores for this long.
+_WEIGHT_HALF_LIFE_SECONDS = 0.025
+# Until a job has used this much CPU time, run_task neither queues nor changes threads.
+_INLINE_CPU_SECONDS = 0.005
+_RETAINED_JOB_COUNT = 4096
+
+_get_virtual_time = attrgetter("virtual_time")
+
+
+class JobCancelledError(ShardwireError):
+    """The request was cancelled, or its caller has disconnected."""
+
+
+@dataclass(slots=True)
+class _QueuedTask:
+    function: Callable[[], Any]
+    is_abandoned: Callable[[], bool] | None
+    future: Future[Any] = field(default_factory=Future)
+
+
+@dataclass(eq=False)
+class _Tenant:
+    name: str
+    virtual_time: float = 0.0
+    # The virtual time and the weight of the job that ran last.
+    job_virtual_time: float = 0.0
+    weight: float = 1.0
+    waiting_jobs: list["Job"] = field(default_factory=list)
+
+
+@dataclass(eq=False)
+class Job:
+    """One request's work on this node. Its tasks start in the order of their submission.
+
+    A task should take 1 to 20 ms of CPU time. It must not wait for the network, for memory or for
+    another task, because that could deadlock the pool.
+    """
+
+    id: str
+    scheduler: "Scheduler"
+    tenant: _Tenant
+    cpu_seconds: float = 0.0
+    virtual_time: float = 0.0
+    is_cancelled: bool = False
+    expected_task_seconds: float = _INLINE_CPU_SECONDS
+    tasks: deque[_QueuedTask] = field(default_factory=deque)
+
+    def submit_task(
+        self, function: Callable[[], Result], is_abandoned: Callable[[], bool] | None = None
+    ) -> Future[Result]:
+        """Queue `function`. It is dropped if, at its turn, `is_abandoned` returns True."""
+        task = _QueuedTask(function, is_abandoned)
+        self.scheduler._enqueue_task(self, task)
+        return task.future
+
+    def run_task(
+        self, function: Callable[[], Result], is_abandoned: Callable[[], bool] | None = None
+    ) -> Result:
+        """Return the result of `function`. A job's first short tasks run on the calling thread."""
+        self.require_active()
+        inline_slots = self.scheduler._inline_slots
+        if self.cpu_seconds >= _INLINE_CPU_SECONDS or not inline_slots.acquire(blocking=False):
+            return self.submit_task(function, is_abandoned).result()
+        start_time = time.thread_time()
+        try:
+            return function()
+        finally:
+            inline_slots.release()
+            self.scheduler._record_task(self, time.thread_time() - start_time, 0.0)
+
+    def require_active(self) -> None:
+        if self.is_cancelled:
+            raise JobCancelledError(f"request {self.id} was cancelled")
+
+
+class Scheduler:
+    def __init__(self, thread_count: int, memory_bytes: int) -> None:
+        """`memory_bytes` bounds the buffers that requests hold outside the block store."""
+        self.thread_count = thread_count
+        self.memory = MemoryBudget(memory_bytes)
+        self._lock = threading.Condition(threading.Lock())
+        self._inline_slots = threading.Semaphore(thread_count)
+        self._tenants = WeakValueDictionary[str, _Tenant]()
+        self._jobs = WeakValueDictionary[str, Job]()
+        # Keeps a job's CPU time and cancellation between the calls of its request.
+        self._recent_jobs: MutableMapping[str, Job] = LRUCache(_RETAINED_JOB_COUNT)
+        self._waiting_tenants: list[_Tenant] = []
+        self._virtual_time = 0.0
+        self._started_thread_count = 0
+
+    def get_job(self, tenant: str, job_id: str) -> Job:
+        """Return the job of a request, such as a ticket's pull. The first call creates it."""
+        with self._lock:
+            job = self._jobs.get(job_id)
+            if job is None:
+                job = Job(job_id, self, self._tenants.setdefault(tenant, _Tenant(tenant)))
+                self._jobs[job_id] = job
+            self._recent_jobs[job_id] = job
+            return job
+
+    def cancel_job(self, job_id: str) -> None:
+        """Fail the job's queued and future tasks with JobCancelledError."""
+        job = self.get_job(LOCAL_TENANT, job_id)
+        with self._lock:
+            job.is_cancelled = True
+            tasks, job.tasks = job.tasks, deque()
+            if tasks:
+                self._remove_waiting_job(job)
+        for task in tasks:
+            _execute_task(job, task)
+
+    def _enqueue_task(self, job: Job, task: _QueuedTask) -> None:
+        tenant = job.tenant
+        with self._lock:
+            job.require_active()
+            # Idle time earns no credit.
+            if not tenant.waiting_jobs:
+                tenant.virtual_time = max(tenant.virtual_time, self._virtual_time)
+                self._waiting_tenants.append(tenant)
+            if not job.tasks:
+                job.virtual_time = max(job.virtual_time, tenant.job_virtual_time)
+                tenant.waiting_jobs.append(job)
+            job.tasks.append(task)
+            self._lock.notify()
+            if self._started_thread_count == self.thread_count:
+                return
+            self._started_thread_count += 1
+        threading.Thread(target=self._run_tasks, name="scheduler", daemon=True).start()
+
+    def _run_tasks(self) -> None:
+        lower_thread_priority()
+        while True:
+            self._run_next_task()
+
+    def _run_next_task(self) -> None:
+        with self._lock:
+            self._lock.wait_for(lambda: self._waiting_tenants)
+            tenant = min(self._waiting_tenants, key=_get_virtual_time)
+            job = min(tenant.waiting_jobs, key=_get_virtual_time)
+            task = job.tasks.popleft()
+            if not job.tasks:
+                self._remove_waiting_job(job)
+            self._virtual_time = max(self._virtual_time, tenant.virtual_time)
+            tenant.job_virtual_time = max(tenant.job_virtual_time, job.virtual_time)
+            # Without this advance charge, all threads that are free would choose the same job.
+            charged_seconds = job.expected_task_seconds
+            self._advance_virtual_times(job, charged_seconds)
+        start_time = time.thread_time()
+        _execute_task(job, task)
+        self._record_task(job, time.thread_time() - start_time, charged_seconds)
+
+    def _remove_waiting_job(self, job: Job) -> None:
+        job.tenant.waiting_jobs.remove(job)
+        if not job.tenant.waiting_jobs:
+            self._waiting_tenants.remove(job.tenant)
+
+    def _record_task(self, job: Job, cpu_seconds: float, charged_seconds: float) -> None:
+        with self._lock:
+            self._advance_virtual_times(job, cpu_seconds - charged_seconds)
+            job.cpu_seconds += cpu_seconds
+            job.expected_task_seconds = cpu_seconds
+
+    def _advance_virtual_times(self, job: Job, cpu_seconds: float) -> None:
+        tenant = job.tenant
+        half_life_count = job.cpu_seconds / (_WEIGHT_HALF_LIFE_SECONDS * self.thread_count)
+        tenant.weight = max(1.0, _INITIAL_WEIGHT * 0.5**half_life_count)
+        job.virtual_time += cpu_seconds / tenant.weight
+        if tenant.name == COMPACTION_TENANT:
+            tenant.weight = 1.0
+        elif tenant.name == REPAIR_TENANT:
+            other_weights = (other.weight for other in self._waiting_tenants if other is not tenant)
+            tenant.weight = max(1.0, sum(other_weights)) / 2
+        tenant.virtual_time += cpu_seconds / tenant.weight
+
+
+def _execute_task(job: Job, task: _QueuedTask) -> None:
+    if not task.future.set_running_or_notify_cancel():
+        return
+    try:
+        job.require_active()
+        if task.is_abandoned is not None and task.is_abandoned():
+            raise JobCancelledError(f"the caller of request {job.id} has disconnected")
+        result = task.function()
+    except Exception as error:
+        task.future.set_exception(error)
+    else:
+        task.future.set_result(result)
+
+
+class MemoryBudget:
+    """Grants memory in the order of the requests. A request above the budget runs alone."""
+
+    def __init__(self, budget_bytes: int) -> None:
+        self.budget_bytes = self._free_bytes = budget_bytes
+        self._lock = threading.Condition(threading.Lock())
+        self._waiters: deque[object] = deque()
+
+    @contextmanager
+    def reserve_bytes(self, byte_count: int, timeout_seconds: float) -> Iterator[None]:
+        """Wait for the grant, or raise OverloadedError. A task must not call this."""
+        byte_count, waiter = min(byte_count, self.budget_bytes), object()
+        with self._lock:
+            self._waiters.append(waiter)
+            is_granted = self._lock.wait_for(
+                lambda: self._waiters[0] is waiter and byte_count <= self._free_bytes,
+                timeout_seconds,
+            )
+            self._waiters.remove(waiter)
+            self._lock.notify_all()
+            if not is_granted:
+                raise OverloadedError(
+                    f"cannot reserve {byte_count:,} bytes of working memory within "
+                    f"{timeout_seconds:g} s: {self._free_bytes:,} of {self.budget_bytes:,} are free"
+                )
+            self._free_bytes -= byte_count
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._free_bytes += byte_count
+                self._lock.notify_all()
