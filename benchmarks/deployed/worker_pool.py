@@ -85,7 +85,7 @@ class WorkerPool:
                     results[index] = worker.run_task(tasks[index], result_type)
 
         while pending := [index for index in range(len(tasks)) if index not in results]:
-            workers = [worker for worker in self._workers if not worker.connection.closed]
+            workers = self._list_live_workers()
             if not workers:
                 raise WorkerLostError(f"no worker is left for {len(pending)} tasks")
             shares = [pending[offset :: len(workers)] for offset in range(len(workers))]
@@ -98,7 +98,9 @@ class WorkerPool:
         turns, shares, results = Counter(), defaultdict(list), {}
         for index, (host, _) in enumerate(tasks):
             address = socket.gethostbyname(host)
-            workers = [worker for worker in self._workers if worker.ip_address == address]
+            workers = [
+                worker for worker in self._list_live_workers() if worker.ip_address == address
+            ]
             if not workers:
                 raise WorkerLostError(f"no worker runs on {host=}")
             shares[workers[turns[host] % len(workers)]].append(index)
@@ -114,3 +116,6 @@ class WorkerPool:
     def close(self) -> None:
         for worker in self._workers:
             worker.connection.close()
+
+    def _list_live_workers(self) -> list[Worker]:
+        return [worker for worker in self._workers if not worker.connection.closed]
