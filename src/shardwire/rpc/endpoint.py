@@ -1,6 +1,6 @@
 """Typed endpoint declarations, shared by servers and clients."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Flag, auto
 from typing import Generic, TypeVar
 
@@ -24,6 +24,8 @@ class Caller:
 
     kind: Access
     name: str
+    # Distinguishes a user from a dropped one of the same name. Both share connection limits.
+    user_id: str = field(default="", compare=False)
 
 
 @dataclass(frozen=True)

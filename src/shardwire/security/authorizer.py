@@ -3,10 +3,11 @@
 import asyncio
 import hmac
 import time
-from collections.abc import MutableMapping
+from collections.abc import Iterable, MutableMapping
 
 from cachetools import TTLCache
 
+from shardwire.catalog import Transaction
 from shardwire.errors import (
     CatalogUnavailableError,
     InvalidRequestError,
@@ -15,10 +16,9 @@ from shardwire.errors import (
 )
 from shardwire.rpc.control_server import Prediction
 from shardwire.rpc.endpoint import Access, Caller
-from shardwire.rpc.protocol import describe_caller
 from shardwire.security.audit import AuditLog, get_principal_kind
 from shardwire.security.messages import PRINCIPAL_CACHE_SECONDS
-from shardwire.security.principals import ALL_ARRAYS, Permission, Principal, PrincipalKind
+from shardwire.security.principals import Permission, Principal, PrincipalKind, build_denial
 from shardwire.security.registry import PrincipalRegistry
 from shardwire.security.tokens import get_token_user, hash_token
 
@@ -37,29 +37,30 @@ class Authorizer:
             float("inf"), PRINCIPAL_CACHE_SECONDS, time.monotonic
         )
 
-    async def authenticate_token(
-        self, token: str, *, needs_catalog: bool = True, use_cache: bool = True
-    ) -> Caller:
+    async def authenticate_token(self, token: str, *, needs_catalog: bool = True) -> Caller:
+        user = await self.load_token_user(token, needs_catalog=needs_catalog)
+        return Caller(Access.USER, user.name, user.id)
+
+    async def load_token_user(
+        self, token: str, *, needs_catalog: bool, use_cache: bool = True
+    ) -> Principal:
         """With needs_catalog=False, an unavailable catalog leaves the last known tokens valid."""
-        user = get_token_user(token)
-        key: _Key = ("user", user)
+        key: _Key = ("user", get_token_user(token))
         if not use_cache:
             self._lookups.pop(key, None)
         try:
-            is_valid = _has_token(await self._load_principal(key), token)
+            user = await self._load_principal(key)
         except InvalidRequestError:
-            is_valid = False
+            user = Principal(*key, exists=False)
         except CatalogUnavailableError:
-            is_valid = (
-                not needs_catalog
-                and await self.registry.replicator.catch_up_replica()
-                and _has_token(self.registry.get_last_known(*key), token)
-            )
-            if not is_valid:
+            if needs_catalog or not await self.registry.replicator.catch_up_replica():
                 raise
-        if not is_valid:
+            user = self.registry.get_last_known(*key)
+            if not _has_token(user, token):
+                raise
+        if not _has_token(user, token):
             raise PermissionDeniedError("the token is invalid or was revoked")
-        return Caller(Access.USER, user)
+        return user
 
     def predict_caller(self, token: str) -> Prediction | None:
         """Return None unless `token` was valid when last checked, and needs a catalog read now."""
@@ -70,7 +71,8 @@ class Authorizer:
         if not _has_token(known, token):
             return None
         return Prediction(
-            Caller(Access.USER, known.name), lambda: self.registry.get_last_known(*key) == known
+            Caller(Access.USER, known.name, known.id),
+            lambda: self.registry.get_last_known(*key) == known,
         )
 
     async def is_allowed(self, caller: Caller, permission: Permission, array: str) -> bool:
@@ -79,17 +81,32 @@ class Authorizer:
         key = (get_principal_kind(caller), caller.name)
         if caller.kind is Access.USER:
             # Authentication loaded the record at the start of this request.
-            return self.registry.get_last_known(*key).allows(permission, array)
+            user = self.registry.get_last_known(*key)
+            return user.id == caller.user_id and user.allows(permission, array)
         return (await self._load_principal(key)).allows(permission, array)
 
     async def require(self, caller: Caller, permission: Permission, array: str) -> None:
         """Raise PermissionDeniedError without a grant. The array "*" means the whole cluster."""
         if not await self.is_allowed(caller, permission, array):
-            self._audit.record(caller, "denied", array, permission=permission)
-            target = "all arrays" if array == ALL_ARRAYS else f"array {array!r}"
-            raise PermissionDeniedError(
-                f"{describe_caller(caller)} has no {permission} grant on {target}"
-            )
+            raise self._record_denial(caller, permission, array)
+
+    async def fence_grants(
+        self, name: str, user_id: str, grants: Iterable[tuple[Permission, str]]
+    ) -> Transaction:
+        """Require `grants` of a user, and return a comparison that holds while they last."""
+        user, fence = await self.registry.load_with_fence("user", name)
+        if not user.exists or user.id != user_id:
+            raise PermissionDeniedError(f"user {name!r} was dropped")
+        for permission, array in grants:
+            if not user.allows(permission, array):
+                raise self._record_denial(Caller(Access.USER, name, user_id), permission, array)
+        return fence
+
+    def _record_denial(
+        self, caller: Caller, permission: Permission, array: str
+    ) -> PermissionDeniedError:
+        self._audit.record(caller, "denied", array, permission=permission)
+        return build_denial(get_principal_kind(caller), caller.name, permission, array)
 
     async def _load_principal(self, key: _Key) -> Principal:
         lookup = self._lookups.get(key)

@@ -2,17 +2,18 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InvalidRequestError
-from shardwire.model import NodeAddress
-from shardwire.rpc.endpoint import Caller, Empty
+from shardwire.model import NodeAddress, generate_id
+from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.rpc.protocol import TokenMessage
 from shardwire.security import messages
 from shardwire.security.messages import AuditEvent, AuditReport, AuditRequest
-from shardwire.security.principals import ALL_ARRAYS, Grant, Principal
+from shardwire.security.principals import ALL_ARRAYS, Grant, Principal, build_denial
 from shardwire.security.tokens import get_token_id
 
 _AUDIT_READ_TIMEOUT = 10.0
@@ -24,7 +25,7 @@ _UserRequest = messages.TokenRequest | messages.RevokeTokenRequest | messages.Dr
 
 class PrincipalService:
     def __init__(self, context: ControlContext) -> None:
-        self._config = context.config
+        self._context = context
         self._authorizer = context.authorizer
         self._registry = context.authorizer.registry
         self._audit = context.audit
@@ -32,10 +33,14 @@ class PrincipalService:
     async def create_user(self, request: messages.TokenRequest, caller: Caller) -> Empty:
         await self._authorizer.require(caller, "admin", ALL_ARRAYS)
         # Pins and tickets identify their holder, a user or a cluster, by name alone.
-        if request.user in (self._config.cluster, *(peer.cluster for peer in self._config.peers)):
+        config = self._context.config
+        if request.user in (config.cluster, *(peer.cluster for peer in config.peers)):
             raise InvalidRequestError(f"user name {request.user!r} is the name of a cluster")
         await self._registry.update_principal(
-            "user", request.user, request.request_id, lambda user: user.create(request.token_hash)
+            "user",
+            request.user,
+            request.request_id,
+            lambda user: user.create(generate_id(), request.token_hash),
         )
         token_id = get_token_id(request.token_hash)
         self._audit.record(caller, "create_user", None, user=request.user, token_id=token_id)
@@ -92,16 +97,27 @@ class PrincipalService:
     async def fetch_principals(self, request: Empty, caller: Caller) -> messages.PrincipalRecords:
         return messages.PrincipalRecords(self._registry.replicator.replica.list_records())
 
-    async def verify_token(self, request: TokenMessage, caller: Caller) -> Empty:
+    async def verify_token(self, request: TokenMessage, caller: Caller) -> Principal:
         # The worker caches the result, and two caches in series would double the staleness.
-        await self._authorizer.authenticate_token(
+        user = await self._authorizer.load_token_user(
             request.token, needs_catalog=False, use_cache=False
         )
-        return Empty()
+        return Principal("user", user.name, grants=user.grants, id=user.id)
 
     async def verify_read_grant(self, request: messages.ReadGrantRequest, caller: Caller) -> Empty:
-        await self._authorizer.require(request.reader, "read", request.array)
+        cluster, array = request.cluster, request.array
+        if not request.use_replica:
+            await self._authorizer.require(Caller(Access.PEER, cluster), "read", array)
+        elif self._registry.get_last_known("cluster", cluster).allows("read", array):
+            self._context.start_task(self._refresh_replica(cluster))
+        else:
+            raise build_denial("cluster", cluster, "read", array)
         return Empty()
+
+    async def _refresh_replica(self, cluster: str) -> None:
+        """Let the next check see a revocation whose push this node missed."""
+        with suppress(DataUnavailableError):
+            await self._registry.load_principal("cluster", cluster)
 
     async def _update_user(
         self, request: _UserRequest, caller: Caller, change: Callable[[Principal], Principal]

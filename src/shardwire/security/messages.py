@@ -5,7 +5,7 @@ from typing import Annotated, Any
 
 from msgspec import Meta, Struct
 
-from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
+from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.rpc.protocol import TokenMessage
 from shardwire.security.principals import Grant, Principal, PrincipalKind
 
@@ -43,8 +43,10 @@ class GrantRequest(Struct, frozen=True):
 
 
 class ReadGrantRequest(Struct, frozen=True):
-    reader: Caller
+    cluster: str
     array: str
+    # Answer from the node's replica of the grants, without waiting for the catalog.
+    use_replica: bool = False
 
 
 class PrincipalInfo(Struct, frozen=True):
@@ -102,4 +104,4 @@ READ_NODE_AUDIT_LOG = Endpoint("read_node_audit_log", AuditRequest, AuditReport,
 STORE_PRINCIPALS = Endpoint("store_principals", PrincipalRecords, Empty, Access.NODE)
 FETCH_PRINCIPALS = Endpoint("fetch_principals", Empty, PrincipalRecords, Access.NODE)
 VERIFY_READ_GRANT = Endpoint("verify_read_grant", ReadGrantRequest, Empty, Access.NODE)
-VERIFY_TOKEN = Endpoint("verify_token", TokenMessage, Empty, Access.NODE)
+VERIFY_TOKEN = Endpoint("verify_token", TokenMessage, Principal, Access.NODE)

@@ -6,7 +6,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from shardwire import limits
-from shardwire.errors import InvalidRequestError
+from shardwire.errors import InvalidRequestError, PermissionDeniedError
 from shardwire.security.tokens import ADMIN_USER, get_token_id
 
 # Each permission includes the ones before it.
@@ -44,6 +44,13 @@ class Grant(Struct, frozen=True):
 CLUSTER_ADMIN = Grant("admin", ALL_ARRAYS)
 
 
+def build_denial(
+    kind: PrincipalKind, name: str, permission: Permission, array: str
+) -> PermissionDeniedError:
+    target = "all arrays" if array == ALL_ARRAYS else f"array {array!r}"
+    return PermissionDeniedError(f"{kind} {name!r} has no {permission} grant on {target}")
+
+
 class Principal(Struct, frozen=True):
     kind: PrincipalKind
     name: str
@@ -53,14 +60,16 @@ class Principal(Struct, frozen=True):
     exists: bool = True
     # The latest applied changes. A retry of one of them has no effect.
     request_ids: tuple[str, ...] = ()
+    # Differs from that of every earlier user or cluster with this name.
+    id: str = ""
 
     def allows(self, permission: Permission, target: str) -> bool:
         return any(grant.allows(permission, target) for grant in self.grants)
 
-    def create(self, token_hash: str) -> Self:
+    def create(self, user_id: str, token_hash: str) -> Self:
         if self.exists:
             raise InvalidRequestError(f"user {self.name!r} already exists")
-        return replace(self, exists=True, token_hashes=(token_hash,), grants=())
+        return replace(self, exists=True, id=user_id, token_hashes=(token_hash,), grants=())
 
     def drop(self) -> Self:
         return self._update(exists=False, token_hashes=(), grants=())

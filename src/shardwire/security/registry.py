@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from shardwire.catalog import Catalog, Entry, decode_record, encode_record
+from shardwire.catalog import Catalog, Entry, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT
 from shardwire.config import NodeConfig
 from shardwire.errors import InvalidRequestError
@@ -32,11 +32,19 @@ class PrincipalRegistry:
         return self.replicator.replica.get_principal(kind, name) or self._get_initial(kind, name)
 
     async def load_principal(self, kind: PrincipalKind, name: str) -> Principal:
-        entry = await self._catalog.get(_get_key(kind, name))
-        principal = self._decode_entry(kind, name, entry)
+        return (await self.load_with_fence(kind, name))[0]
+
+    async def load_with_fence(
+        self, kind: PrincipalKind, name: str
+    ) -> tuple[Principal, Transaction]:
+        """Also return a comparison that fails once the principal has changed."""
+        key = _get_key(kind, name)
+        entry = await self._catalog.get(key)
         if entry:
-            self.replicator.replica.merge_records([PrincipalRecord(entry.revision, principal)])
-        return principal
+            record = PrincipalRecord(entry.revision, decode_record(entry.value, Principal))
+            self.replicator.replica.merge_records([record])
+        fence = Transaction({key: entry.revision if entry else ABSENT})
+        return self._decode_entry(kind, name, entry), fence
 
     async def list_principals(self) -> list[Principal]:
         entries = await self._catalog.list_prefix(PRINCIPAL_PREFIX)

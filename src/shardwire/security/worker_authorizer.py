@@ -15,59 +15,75 @@ from shardwire.rpc.endpoint import Access, Caller
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.rpc.protocol import TokenMessage
 from shardwire.security import messages
-from shardwire.security.tokens import get_token_user, hash_token
+from shardwire.security.principals import Principal, build_denial
+from shardwire.security.tokens import hash_token
 
-_TOKEN_CHECK_TIMEOUT = 10.0
-_GRANT_CHECK_INTERVAL = 3.0
+_TOKEN_CHECK_TIMEOUT_SECONDS = 10.0
+_GRANT_CHECK_INTERVAL_SECONDS = 3.0
 # Shorter than the inactivity after which a receiver suspects its sender.
-_GRANT_CHECK_TIMEOUT = 0.3
+_GRANT_CHECK_TIMEOUT_SECONDS = 0.3
 _MAX_TRACKED_GRANT_COUNT = 65_536
-_REVOKED = -math.inf
 
 
 class WorkerAuthorizer:
     def __init__(self, config: NodeConfig, credentials: NodeCredentials) -> None:
-        self._control = ControlClient([config.address], credentials, _TOKEN_CHECK_TIMEOUT)
-        self._token_expiry_times: dict[str, float] = {}
+        self._control = ControlClient([config.address], credentials, _TOKEN_CHECK_TIMEOUT_SECONDS)
+        self._callers: dict[str, tuple[Caller, float]] = {}
+        # The latest record of each user, with the time at which its request started.
+        self._users: dict[str, tuple[Principal, float]] = {}
         self._lock = threading.Lock()
-        self._grant_check_times: MutableMapping[messages.ReadGrantRequest, float] = LRUCache(
+        # By cluster and array. None after a denial.
+        self._grant_expiry_times: MutableMapping[tuple[str, str], float | None] = LRUCache(
             _MAX_TRACKED_GRANT_COUNT
         )
 
     def authenticate_token(self, token: str) -> Caller:
         token_hash, now = hash_token(token), time.monotonic()
-        if now >= self._token_expiry_times.get(token_hash, now):
-            self._control.call(messages.VERIFY_TOKEN, TokenMessage(token))
-            self._token_expiry_times[token_hash] = now + messages.PRINCIPAL_CACHE_SECONDS
-        return Caller(Access.USER, get_token_user(token))
+        caller, expiry_time = self._callers.get(token_hash, (None, now))
+        if caller is None or now >= expiry_time:
+            user = self._control.call(messages.VERIFY_TOKEN, TokenMessage(token))
+            caller = Caller(Access.USER, user.name, user.id)
+            with self._lock:
+                if now >= self._users.get(user.name, (user, now))[1]:
+                    self._users[user.name] = (user, now)
+                self._callers[token_hash] = (caller, now + messages.PRINCIPAL_CACHE_SECONDS)
+        return caller
 
     def recheck_read_grant(self, caller: Caller, array: str) -> None:
-        """Raise PermissionDeniedError if the holder of a valid ticket has lost its grant.
+        """Raise PermissionDeniedError if the holder of a valid ticket has lost its grant."""
+        if caller.kind is Access.PEER:
+            self._check_peer_grant(caller.name, array)
+        elif caller.kind is Access.USER:
+            # Authentication loaded the record at the start of this request.
+            user, _ = self._users[caller.name]
+            if user.id != caller.user_id or not user.allows("read", array):
+                raise build_denial("user", caller.name, "read", array)
 
-        The ticket proves an earlier grant, so only one request in each interval pays for a check,
-        a short scan pays for none, and scans continue while the catalog is unavailable.
-        """
-        if caller.kind is Access.NODE:
-            return
-        request, now = messages.ReadGrantRequest(caller, array), time.monotonic()
+    def _check_peer_grant(self, cluster: str, array: str) -> None:
+        """Wait for the catalog only after a denial, so that transfers outlast its outages."""
+        key, now = (cluster, array), time.monotonic()
         with self._lock:
-            check_time = self._grant_check_times.setdefault(request, now + _GRANT_CHECK_INTERVAL)
-            if now < check_time:
-                return
-            if check_time != _REVOKED:
-                self._grant_check_times[request] = now + _GRANT_CHECK_INTERVAL
-        if check_time == _REVOKED:
-            self._verify_grant(request, _TOKEN_CHECK_TIMEOUT)
-        else:
-            with suppress(DataUnavailableError):
-                self._verify_grant(request, _GRANT_CHECK_TIMEOUT)
-
-    def _verify_grant(self, request: messages.ReadGrantRequest, timeout: float) -> None:
-        try:
-            self._control.call(messages.VERIFY_READ_GRANT, request, timeout=timeout)
-        except PermissionDeniedError:
+            expiry_time = self._grant_expiry_times.get(key, -math.inf)
+            if expiry_time is not None:
+                if now < expiry_time:
+                    return
+                if now < expiry_time + _GRANT_CHECK_INTERVAL_SECONDS:
+                    # During a scan, one request renews the grant while the others continue.
+                    self._grant_expiry_times[key] = now + _GRANT_CHECK_TIMEOUT_SECONDS
+        if expiry_time is None or self._is_denied_by_replica(cluster, array):
             with self._lock:
-                self._grant_check_times[request] = _REVOKED
-            raise
+                self._grant_expiry_times[key] = None
+            self._control.call(messages.VERIFY_READ_GRANT, messages.ReadGrantRequest(*key))
         with self._lock:
-            self._grant_check_times[request] = time.monotonic() + _GRANT_CHECK_INTERVAL
+            self._grant_expiry_times[key] = now + _GRANT_CHECK_INTERVAL_SECONDS
+
+    def _is_denied_by_replica(self, cluster: str, array: str) -> bool:
+        request = messages.ReadGrantRequest(cluster, array, use_replica=True)
+        try:
+            with suppress(DataUnavailableError):
+                self._control.call(
+                    messages.VERIFY_READ_GRANT, request, timeout=_GRANT_CHECK_TIMEOUT_SECONDS
+                )
+        except PermissionDeniedError:
+            return True
+        return False
