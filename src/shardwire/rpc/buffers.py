@@ -4,7 +4,10 @@ NumPy is imported on first use, so that commands without a payload start sooner.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any, TypeAlias
+
+from shardwire.rpc.pool import ConnectionPool
 
 # Any C-contiguous object with the buffer protocol. Python 3.11 has no type for it.
 Buffer: TypeAlias = Any
@@ -12,6 +15,11 @@ Buffer: TypeAlias = Any
 EMPTY_VIEW = memoryview(b"")
 # Below this mean size, copying the buffers costs less than comparing their addresses.
 _MIN_MERGED_BYTES = 16 << 10
+# The C allocator returns larger blocks to the kernel, so each use would fault their pages in.
+_POOLED_SIZES = range(128 << 10, 64 << 20)
+
+# Keyed by capacity. Idle buffers expire as idle connections do.
+_idle_buffers = ConnectionPool[memoryview](lambda buffer: None)
 
 
 def view_bytes(buffer: Buffer) -> memoryview:
@@ -24,6 +32,20 @@ def allocate_view(size: int) -> memoryview:
     import numpy as np
 
     return np.empty(size, np.uint8).data
+
+
+@contextmanager
+def borrow_buffer(size: int) -> Iterator[memoryview]:
+    """Provide uninitialized bytes, which another thread reuses after exit."""
+    if size not in _POOLED_SIZES:
+        yield allocate_view(size)
+        return
+    capacity = 1 << (size - 1).bit_length()
+    buffer = _idle_buffers.acquire(capacity) or allocate_view(capacity)
+    try:
+        yield buffer[:size]
+    finally:
+        _idle_buffers.release(capacity, buffer)
 
 
 def merge_buffers(buffers: Iterable[Buffer]) -> list[memoryview]:
@@ -70,4 +92,11 @@ def split_segments(views: Sequence[memoryview], segment_bytes: int) -> Iterator[
 
 
 def _join_views(views: Sequence[memoryview]) -> memoryview:
-    return views[0] if len(views) == 1 else memoryview(b"".join(views))
+    if len(views) == 1:
+        return views[0]
+    if sum(map(len, views)) < len(views) * _POOLED_SIZES.start:
+        return memoryview(b"".join(views))
+    import numpy as np
+
+    # NumPy releases the GIL while it copies each view.
+    return np.concatenate([np.frombuffer(view, np.uint8) for view in views]).data

@@ -1,6 +1,5 @@
 """A blocking data-port connection, as both its ends use it."""
 
-import math
 import os
 import select
 import socket
@@ -13,7 +12,12 @@ from shardwire.rpc.blocking import enable_blocking_calls, transfer_all
 from shardwire.rpc.buffers import Buffer, merge_buffers
 from shardwire.rpc.payload import PayloadReader, send_payload
 from shardwire.rpc.protocol import SERVER_INACTIVITY_TIMEOUT
-from shardwire.rpc.sockets import set_receive_window
+from shardwire.rpc.sockets import (
+    abort_socket,
+    clear_receive_window,
+    get_receive_buffer_bytes,
+    set_receive_window,
+)
 
 _MAX_WINDOW_REDUCTION = 16
 # From linux/tcp.h. Some builds of Python do not define it.
@@ -28,7 +32,7 @@ class Connection:
         # The limit on inactivity, in seconds.
         self.timeout = SERVER_INACTIVITY_TIMEOUT
         self._accepts_plaintext = not tls
-        self._sends_plaintext = False
+        self._sends_plaintext = self._has_received_payload = False
         self._window_bytes: int | None = None
 
     def perform_handshake(self) -> None:
@@ -38,11 +42,14 @@ class Connection:
 
     def limit_receive_window(self, byte_count: int | None) -> None:
         """Bound the bytes that the other end has in flight. None removes the bound."""
-        if (self._window_bytes or 0) > _MAX_WINDOW_REDUCTION * (byte_count or math.inf):
-            # TCP cannot retract an advertised window, so the caller opens a new connection.
-            raise ConnectionAbortedError(f"the receive window is far above {byte_count=}")
-        if byte_count is not None or self._window_bytes is not None:
+        if byte_count is not None:
+            window_bytes = self._window_bytes or get_receive_buffer_bytes(self.stream)
+            if self._has_received_payload and window_bytes > _MAX_WINDOW_REDUCTION * byte_count:
+                # TCP cannot retract an advertised window, so the caller opens a new connection.
+                raise ConnectionAbortedError(f"the receive window is far above {byte_count=}")
             set_receive_window(self.stream, byte_count)
+        elif self._window_bytes is not None:
+            clear_receive_window(self.stream)
         self._window_bytes = byte_count
 
     def send_frame(self, name: str, message: object, payload: Sequence[Buffer] = ()) -> None:
@@ -60,6 +67,13 @@ class Connection:
         if size:
             send_payload(self.stream, views, key, self.timeout)
 
+    def send_heartbeat(self) -> None:
+        """Reset the caller's inactivity timeout. A failure aborts the connection."""
+        try:
+            self.send_frame(frames.HEARTBEAT, None)
+        except OSError:
+            abort_socket(self.stream)
+
     def wait_until_sent(self) -> None:
         """Wait until the socket buffer has no unsent bytes, for at most `timeout`."""
         poller = select.poll()
@@ -74,6 +88,7 @@ class Connection:
         if prefix.payload_size and not prefix.key_size and not self._accepts_plaintext:
             raise ConnectionError("received an unencrypted payload although tls is enabled")
         self._sends_plaintext = self._accepts_plaintext and prefix.accepts_plaintext
+        self._has_received_payload |= prefix.payload_size > 0
         return frames.parse_body(prefix, self._receive_bytes(prefix.body_size))
 
     def open_payload(

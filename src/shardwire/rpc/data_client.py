@@ -1,7 +1,9 @@
 """Blocking calls to data ports, for workers and for users' clients."""
 
+import math
 import socket
 import threading
+import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
@@ -13,7 +15,7 @@ from shardwire.rpc.buffers import Buffer
 from shardwire.rpc.connection import Connection
 from shardwire.rpc.credentials import Credentials, get_server_name
 from shardwire.rpc.endpoint import Empty, Endpoint, Request, Response
-from shardwire.rpc.frames import Frame, decode_response
+from shardwire.rpc.frames import HEARTBEAT, Frame, decode_response
 from shardwire.rpc.payload import PayloadReader
 from shardwire.rpc.pool import ConnectionPool
 from shardwire.rpc.protocol import AUTHENTICATE, TokenMessage, build_unreachable_error
@@ -29,6 +31,7 @@ class CallHandle:
     def __init__(self, receive_window_bytes: int | None = None) -> None:
         self.receive_window_bytes = receive_window_bytes
         self.received_bytes = 0
+        self.heartbeat_time = -math.inf
         self.is_aborted = False
         self._lock = threading.Lock()
         self._stream: socket.socket | None = None
@@ -127,7 +130,9 @@ class DataClient:
         def exchange_frames(connection: Connection) -> Frame:
             connection.limit_receive_window(handle.receive_window_bytes)
             connection.send_frame(endpoint.name, request, payload)
-            return connection.receive_frame()
+            while (frame := connection.receive_frame()).name == HEARTBEAT:
+                handle.heartbeat_time = time.monotonic()
+            return frame
 
         try:
             connection, frame = self._start_call(address, exchange_frames, timeout, handle)

@@ -17,6 +17,8 @@ Response = TypeVar("Response")
 # A request is named after its endpoint; a response has one of these two names.
 SUCCESS = "ok"
 FAILURE = "error"
+# Any number of these may precede a response. They say that the request is still being served.
+HEARTBEAT = "wait"
 
 KEY_BYTES = 32
 FRAME_VERSION = 2

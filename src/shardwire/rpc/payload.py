@@ -8,14 +8,21 @@ reordered, replayed or truncated segment fails. journal/payload-encryption.md ha
 
 import math
 import socket
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from shardwire.rpc.blocking import transfer_all
-from shardwire.rpc.buffers import EMPTY_VIEW, Buffer, allocate_view, merge_buffers, split_segments
+from shardwire.rpc.buffers import (
+    EMPTY_VIEW,
+    Buffer,
+    allocate_view,
+    borrow_buffer,
+    merge_buffers,
+    split_segments,
+)
 
 # Most chunks are one segment. NumPy makes a system call for each buffer of 4 MiB or more.
 SEGMENT_BYTES = 4_000_000
@@ -27,17 +34,17 @@ def send_payload(
     stream: socket.socket, views: Sequence[memoryview], key: bytes, timeout: float = math.inf
 ) -> None:
     """Send the concatenation of `views`, unencrypted if `key` is empty."""
-    for segment in _encrypt_segments(views, key) if key else split_segments(views, SEGMENT_BYTES):
-        transfer_all(partial(socket.socket.send, stream), segment, timeout)
-
-
-def _encrypt_segments(views: Sequence[memoryview], key: bytes) -> Iterator[memoryview]:
+    send = partial(socket.socket.send, stream)
+    if not key:
+        for segment in split_segments(views, SEGMENT_BYTES):
+            transfer_all(send, segment, timeout)
+        return
     cipher = AESGCM(key)
-    scratch = _allocate_scratch(sum(map(len, views)))
-    for index, segment in enumerate(split_segments(views, SEGMENT_BYTES)):
-        ciphertext = scratch[: len(segment) + _TAG_BYTES]
-        cipher.encrypt_into(index.to_bytes(_NONCE_BYTES), segment, None, ciphertext)
-        yield ciphertext
+    with borrow_buffer(min(sum(map(len, views)), SEGMENT_BYTES) + _TAG_BYTES) as scratch:
+        for index, segment in enumerate(split_segments(views, SEGMENT_BYTES)):
+            ciphertext = scratch[: len(segment) + _TAG_BYTES]
+            cipher.encrypt_into(index.to_bytes(_NONCE_BYTES), segment, None, ciphertext)
+            transfer_all(send, ciphertext, timeout)
 
 
 class PayloadReader:
@@ -57,7 +64,7 @@ class PayloadReader:
         self._cipher = AESGCM(key) if key else None
         self._segment_index = 0
         self._timeout = timeout
-        self._ciphertext = self._plaintext = self._unread = EMPTY_VIEW
+        self._plaintext = self._unread = EMPTY_VIEW
 
     def read_into(self, *buffers: Buffer) -> None:
         """Fill `buffers` with the next bytes of the payload."""
@@ -99,14 +106,13 @@ class PayloadReader:
         return count
 
     def _receive_segment(self, cipher: AESGCM, output: memoryview) -> None:
-        self._ciphertext = self._ciphertext or _allocate_scratch(len(output))
-        ciphertext = self._ciphertext[: len(output) + _TAG_BYTES]
-        self._receive_all(ciphertext)
         index = self._segment_index
-        try:
-            cipher.decrypt_into(index.to_bytes(_NONCE_BYTES), ciphertext, None, output)
-        except InvalidTag:
-            raise ConnectionError(f"payload segment {index} failed authentication") from None
+        with borrow_buffer(len(output) + _TAG_BYTES) as ciphertext:
+            self._receive_all(ciphertext)
+            try:
+                cipher.decrypt_into(index.to_bytes(_NONCE_BYTES), ciphertext, None, output)
+            except InvalidTag:
+                raise ConnectionError(f"payload segment {index} failed authentication") from None
         self._segment_index += 1
 
     def _receive_all(self, output: memoryview) -> None:

@@ -3,6 +3,7 @@
 import socket
 import struct
 from contextlib import suppress
+from functools import cache
 
 from shardwire.errors import InvalidRequestError
 
@@ -12,12 +13,13 @@ _BUFFER_WINDOW_COUNT = 8
 _JUMBO_SEGMENT_BYTES = 9216
 _MAX_WINDOW_BYTES = 1 << 29
 _SO_BUF_LOCK = 72  # Linux 5.14 and later.
+_SOCK_RCVBUF_LOCK = 2
 _SO_MEMINFO = 55
+_TCP_RTO_MAX_MS = 44  # Linux 6.15 and later.
 _MEMINFO_WMEM_ALLOC = struct.Struct("8xI")
 _TCP_INFO_ADVERTISED_MSS = struct.Struct("84xI")
 _TCP_INFO_BYTES_RECEIVED = struct.Struct("128xQ")
 _TCP_INFO_MIN_RTT = struct.Struct("148xI")
-_TCP_INFO_DELIVERY_RATE = struct.Struct("160xQ")
 # An acknowledgement is charged only a few bytes.
 _MIN_PACKET_MEMORY_BYTES = 1024
 _OPTIONS = (
@@ -55,26 +57,47 @@ def create_socket(host: str, window_bytes: int | None = None) -> socket.socket:
     return stream
 
 
-def set_receive_window(stream: socket.socket, byte_count: int | None) -> None:
-    """Limit the TCP window. None leaves it to the kernel."""
+def set_receive_window(stream: socket.socket, byte_count: int) -> None:
+    """Limit the TCP window. The receive buffer never shrinks."""
     # A single segment in flight would wait for a delayed acknowledgement. Only virtual links,
     # which are fast, have segments above the jumbo size.
     segment_bytes = _get_tcp_info(stream, _TCP_INFO_ADVERTISED_MSS)
     minimum = segment_bytes * (2 if segment_bytes <= _JUMBO_SEGMENT_BYTES else 4)
-    window = min(max(byte_count or _MAX_WINDOW_BYTES, minimum), _MAX_WINDOW_BYTES)
+    window = min(max(byte_count, minimum), _MAX_WINDOW_BYTES)
     # A buffer above the window keeps the link busy while the reader waits for a core. However,
     # the first full segments of a connection reset the clamp to the buffer size.
     is_new = _get_tcp_info(stream, _TCP_INFO_BYTES_RECEIVED) < _DEFAULT_WINDOW_BYTES
     buffer_bytes = window if is_new else min(_BUFFER_WINDOW_COUNT * window, _MAX_WINDOW_BYTES)
-    # A smaller buffer would drop bytes of the advertised window. The kernel reports twice the size.
-    buffer_bytes = max(buffer_bytes, stream.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // 2)
-    # A fixed buffer size disables autotuning, which would raise the clamp again.
-    stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, buffer_bytes)
-    if stream.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) < window:
-        # net.core.rmem_max caps a fixed size. Autotuning has its own, higher limit.
+    # A smaller buffer would drop bytes of the advertised window.
+    current_bytes = get_receive_buffer_bytes(stream)
+    if max(window, current_bytes) <= _get_max_fixed_buffer_bytes():
+        # A fixed buffer size disables autotuning, which would raise the clamp again.
+        stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, max(buffer_bytes, current_bytes))
+    else:
+        # Autotuning has its own, higher limit.
         with suppress(OSError):
-            stream.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, 0)
+            locks = _SOCK_RCVBUF_LOCK if window <= current_bytes else 0
+            stream.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, locks)
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, window)
+
+
+def clear_receive_window(stream: socket.socket) -> None:
+    """Leave the TCP window to the kernel again. Before Linux 5.14, this raises OSError."""
+    stream.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, 0)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, _MAX_WINDOW_BYTES)
+
+
+def get_receive_buffer_bytes(stream: socket.socket) -> int:
+    # The kernel reports twice the size that was set.
+    return stream.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // 2
+
+
+@cache
+def _get_max_fixed_buffer_bytes() -> int:
+    """Return net.core.rmem_max, which a network namespace may hide."""
+    with socket.socket(socket.AF_UNIX) as stream:
+        stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _MAX_WINDOW_BYTES)
+        return get_receive_buffer_bytes(stream)
 
 
 def get_round_trip_seconds(stream: socket.socket) -> float:
@@ -84,7 +107,7 @@ def get_round_trip_seconds(stream: socket.socket) -> float:
 
 def get_delivery_rate(stream: socket.socket) -> int:
     """Return the bytes per second that were acknowledged in the last round trip."""
-    return _get_tcp_info(stream, _TCP_INFO_DELIVERY_RATE)
+    return _get_tcp_info(stream, struct.Struct("160xQ"))
 
 
 def has_queued_packets(stream: socket.socket) -> bool:
@@ -114,3 +137,6 @@ def set_socket_options(stream: socket.socket) -> None:
     # CUBIC needs less sender CPU than BBR. The kernel may not permit it for this user.
     with suppress(OSError):
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+    # Exponential backoff would miss the short periods in which a flapping link is up.
+    with suppress(OSError):
+        stream.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000)
