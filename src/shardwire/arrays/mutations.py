@@ -86,7 +86,7 @@ async def _run_mutation(
         return await handler(request)
     except _RETRYABLE_ERRORS:
         raise
-    except ShardwireError:
+    except Exception:
         # A duplicate of the request may still be running. The abort makes the failure final.
         if receipt := await intents.abort_intent(context.catalog, request):
             return receipt
@@ -128,11 +128,19 @@ async def _forward_mutation(
 ) -> Receipt:
     """Wait for the result for as long as the node answers probes."""
     call = asyncio.create_task(
-        context.rpc.call_control(address, endpoint, request, timeout=_FORWARD_TIMEOUT_SECONDS)
+        context.rpc.call_control(
+            address, endpoint, request, timeout=_FORWARD_TIMEOUT_SECONDS, is_mutation=True
+        )
     )
     try:
         while not (await asyncio.wait([call], timeout=_PROBE_INTERVAL_SECONDS))[0]:
-            await context.rpc.call_control(address, PING, Empty(), timeout=_PROBE_TIMEOUT_SECONDS)
+            try:
+                await context.rpc.call_control(
+                    address, PING, Empty(), timeout=_PROBE_TIMEOUT_SECONDS
+                )
+            except ShardwireError as error:
+                # Whatever refused the probe, the mutation may still be running.
+                raise NodeUnreachableError(str(error)) from error
         return call.result()
     finally:
         call.cancel()

@@ -33,7 +33,9 @@ class ClusterCommands:
         """
         deadline = time.monotonic() + convert_argument("timeout", timeout, float)
         control = self._session.control
-        while arrays := control.call(messages.DRAIN_NODE, DrainRequest(node)).remaining_arrays:
+        while arrays := control.call(
+            messages.DRAIN_NODE, DrainRequest(node), is_mutation=True
+        ).remaining_arrays:
             if time.monotonic() >= deadline:
                 raise TimeoutError(
                     f"node {node} still holds data of arrays {arrays} after {timeout} s; "
@@ -43,7 +45,9 @@ class ClusterCommands:
 
     def cancel_drain(self, node: int) -> None:
         """Place new data on `node` again."""
-        self._session.control.call(messages.DRAIN_NODE, DrainRequest(node, is_draining=False))
+        self._session.control.call(
+            messages.DRAIN_NODE, DrainRequest(node, is_draining=False), is_mutation=True
+        )
 
     def remove_node(self, node: int) -> None:
         """Remove a stopped node that holds no data from the cluster's members."""

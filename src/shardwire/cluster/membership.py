@@ -127,7 +127,11 @@ class Membership(MemberView):
                 )
             member = replace(self._members[node], **changes)
             revision = await self._catalog.commit(_build_update(member))
-            await self.refresh()
+            try:
+                await self.refresh()
+            except CatalogUnavailableError:
+                if revision is None:
+                    raise
 
 
 def _get_member_key(node: int) -> str:

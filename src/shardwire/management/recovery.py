@@ -55,7 +55,7 @@ class CatalogRecovery:
         )
         address = context.config.address if node is None else context.membership.get_address(node)
         report = await context.rpc.call_control(
-            address, RESTORE_CATALOG, request, timeout=_RESTORE_TIMEOUT_SECONDS
+            address, RESTORE_CATALOG, request, timeout=_RESTORE_TIMEOUT_SECONDS, is_mutation=True
         )
         if not request.dry_run:
             context.audit.record(caller, "recover_catalog", "*", force=request.force)

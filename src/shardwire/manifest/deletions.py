@@ -39,10 +39,8 @@ def load_live_rows(
     """Return the rows that are not deleted. `row_counts` include the deleted rows."""
     selections = select_all_rows(row_counts)
     bitmaps, word_count = [selections.words], 0
-    for index, extent_id in enumerate(extent_ids):
-        with store.open(extent_id) as stored:
-            if stored.block_count <= column_count:
-                continue
+    for index in np.flatnonzero(np.asarray(store.count_blocks(extent_ids)) > column_count).tolist():
+        with store.open(extent_ids[index]) as stored:
             is_live = ~decode_deletion_vector(stored.get_block(column_count), row_counts[index])
         bitmap = np.packbits(np.pad(is_live, (0, -len(is_live) % 64)), bitorder="little")
         bitmaps.append(bitmap.view(np.int64))

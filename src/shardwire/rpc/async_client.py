@@ -41,11 +41,19 @@ class AsyncClient:
         request: Request,
         *,
         timeout: float,
+        is_mutation: bool = False,
     ) -> Response:
+        """A mutation is sent at most once, so an error in the reply describes its only delivery."""
         path = protocol.get_endpoint_path(endpoint.name)
         content = protocol.encode_http_request(path, protocol.encode_json(request), {})
         status, body = await self._call_port(
-            address, address.control_port, endpoint.name, content, _read_http_response, timeout
+            address,
+            address.control_port,
+            endpoint.name,
+            content,
+            _read_http_response,
+            timeout,
+            may_resend=not is_mutation,
         )
         if status != HTTPStatus.OK:
             raise protocol.decode_json(body, protocol.ErrorMessage).to_exception()
@@ -79,6 +87,7 @@ class AsyncClient:
         content: bytes,
         read_reply: Callable[[asyncio.StreamReader], Awaitable[Reply]],
         timeout: float,
+        may_resend: bool = True,
     ) -> Reply:
         if not self._pool.has_idle_stream((address, port)):
             # Hundreds of TLS handshakes at once would block the event loop for seconds, so each
@@ -87,7 +96,9 @@ class AsyncClient:
                 await asyncio.sleep(0)
         try:
             async with asyncio.timeout(timeout):
-                return await self._pool.send_request((address, port), content, read_reply)
+                return await self._pool.send_request(
+                    (address, port), content, read_reply, may_resend
+                )
         except (OSError, EOFError, asyncio.LimitOverrunError) as error:
             raise protocol.build_unreachable_error(address, port, endpoint_name, error) from error
 

@@ -188,7 +188,8 @@ class ControlClient:
         if status == http.HTTPStatus.OK:
             return body
         error = protocol.decode_json(body, protocol.ErrorMessage).to_exception()
-        call.may_have_executed |= isinstance(error, OutcomeUnknownError)
+        # A node that forwards a request reports the loss of its reply as NodeUnreachableError.
+        call.may_have_executed |= isinstance(error, OutcomeUnknownError | NodeUnreachableError)
         raise error
 
     def _exchange(self, address: NodeAddress, call: _Call) -> tuple[int, bytes]:

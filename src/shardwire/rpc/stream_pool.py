@@ -56,11 +56,17 @@ class StreamPool(Generic[Target]):
         target: Target,
         content: bytes,
         read_reply: Callable[[asyncio.StreamReader], Awaitable[Reply]],
+        may_resend: bool = True,
     ) -> Reply:
+        """With `may_resend`, the reply may belong to a second delivery of the request."""
+        is_sent = False
+
         async def exchange_messages(stream: Stream) -> Reply:
+            nonlocal is_sent
             try:
-                if stream.writer.is_closing():
+                if stream.writer.is_closing() or stream.reader.at_eof():
                     raise ConnectionResetError("connection closed")
+                is_sent = True
                 stream.writer.write(content)
                 reply = await read_reply(stream.reader)
             except BaseException:
@@ -80,7 +86,7 @@ class StreamPool(Generic[Target]):
                 raise
             except (OSError, EOFError):
                 # The node may have restarted since the stream was last used.
-                if not stream.is_reused:
+                if not stream.is_reused or (is_sent and not may_resend):
                     raise
 
     async def _wait_for_stream(self, target: Target) -> Stream:

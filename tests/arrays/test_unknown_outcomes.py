@@ -1,0 +1,51 @@
+"""A change that committed raises no error other than OutcomeUnknownError."""
+
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pytest
+
+import shardwire
+from tests.arrays.helpers import read_table
+from tests.polling import wait_until
+
+
+@pytest.fixture(scope="module")
+def fault_platform():
+    with shardwire.LocalPlatform({"lab": 3}, preload=["tests.arrays.lost_commit_reply"]) as result:
+        yield result
+
+
+@contextmanager
+def fail_after_commit(platform, fault, key_prefix):
+    directory = Path(platform.get_node("lab", 0).config.state_directory).parent.parent
+    (directory / "trigger").write_text(f"{fault} {key_prefix}")
+    try:
+        with suppress(shardwire.OutcomeUnknownError):
+            yield
+    finally:
+        (directory / "outage").unlink()
+
+
+@pytest.mark.parametrize("fault", ["reset", "refused_probe"])
+def test_committed_append_does_not_fail(fault_platform, array_name, fault):
+    reader = fault_platform.connect("lab")
+    reader.write(array_name, {"x": [0]})
+    # At least one of two nodes forwards the append.
+    for node in fault_platform.list_nodes("lab")[:2]:
+        reader._session.control._address = node.config.address
+        reader.write(array_name, {"x": [1]}, mode="append")
+        client = fault_platform.connect("lab", timeout=1)
+        client._session.control._address = node.config.address
+        with fail_after_commit(fault_platform, fault, "receipts/"):
+            client.write(array_name, {"x": [2]}, mode="append")
+
+    assert read_table(reader, array_name)["x"].to_pylist() == [0, 1, 2, 1, 2]
+
+
+def test_committed_drain_does_not_fail(fault_platform):
+    reader, client = fault_platform.connect("lab"), fault_platform.connect("lab", timeout=2)
+    with fail_after_commit(fault_platform, "outage", "members/"):
+        client.drain_node(2)
+
+    wait_until(lambda: reader.get_status().nodes[2].is_draining)
