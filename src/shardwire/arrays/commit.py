@@ -10,6 +10,7 @@ from shardwire.arrays import intents, records
 from shardwire.arrays.intents import IntentStates
 from shardwire.arrays.messages import MutationRequest, Receipt
 from shardwire.arrays.records import ArrayState
+from shardwire.arrays.version_records import get_part_keys
 from shardwire.catalog import Catalog
 from shardwire.errors import ArrayNotFoundError
 from shardwire.model import Shard, Version, generate_id
@@ -77,5 +78,6 @@ async def commit_successor(
     if (revision := await catalog.commit(transaction)) is None:
         return None
     if version is not None and version is not state.version:
-        records.remember_state(catalog, ArrayState(state.name, version, revision, revision))
+        keys = get_part_keys(transaction.puts[records.get_version_key(state.name, version.id)])
+        records.remember_state(catalog, ArrayState(state.name, version, revision, revision, keys))
     return receipts

@@ -1,4 +1,4 @@
-"""Expiry of pins, intents, retired versions and tombstones.
+"""Expiry of pins, intents, retired versions, their parts and tombstones.
 
 Records hold no timestamps. A record's age is the time for which this node has seen it at one
 revision, so clock skew and a change of the expiring node can only postpone expiry. Each deletion
@@ -16,11 +16,14 @@ from shardwire.arrays.records import (
     INTENT_PREFIX,
     RETIRED_PREFIX,
     RETIREMENT_GRACE_SECONDS,
+    VERSION_PREFIX,
     Intent,
     Retirement,
     get_version_key,
 )
+from shardwire.arrays.version_records import PART_PREFIX, PartKeys, get_part_keys
 from shardwire.catalog import Catalog, Entry, Transaction, decode_record
+from shardwire.catalog.backend import KeyRange, get_prefix_stop
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
 from shardwire.errors import ShardwireError
 
@@ -29,6 +32,7 @@ EXPIRY_INTERVAL_SECONDS = 0.35
 RETIREMENT_DELAY_SECONDS = RETIREMENT_GRACE_SECONDS + 2.5 * EXPIRY_INTERVAL_SECONDS
 # Far longer than the timeout of any request that acquires a pin.
 TOMBSTONE_TTL_SECONDS = 600.0
+_PART_SCAN_INTERVAL_SECONDS = 5.0
 # Each deletion writes at most two keys of its own, and one that all share.
 _BATCH_SIZE = (MAX_OPERATION_COUNT - 1) // 2
 
@@ -39,7 +43,10 @@ class RecordExpiry:
         self._get_time = get_time
         self._first_seen_times: dict[Entry, float] = {}
         self._tombstones: list[str] = []
-        self._tombstone_scan_time = get_time()
+        self._tombstone_scan_time = self._part_scan_time = get_time()
+        # By version key, as of `_part_scan_revision`.
+        self._part_keys: dict[str, PartKeys | None] = {}
+        self._part_scan_revision = 0
 
     def reset_ages(self) -> None:
         self._first_seen_times = {}
@@ -59,6 +66,26 @@ class RecordExpiry:
         }
         ages = {entry: start_time - seen for entry, seen in self._first_seen_times.items()}
         await self._commit_batches(list(_plan_deletions(ages)))
+        if now - self._part_scan_time >= _PART_SCAN_INTERVAL_SECONDS:
+            self._part_scan_time = now
+            await self._delete_unused_parts()
+
+    async def _delete_unused_parts(self) -> None:
+        bounds = VERSION_PREFIX, get_prefix_stop(VERSION_PREFIX)
+        snapshot = await self._catalog.read(
+            [
+                KeyRange(PART_PREFIX, get_prefix_stop(PART_PREFIX), keys_only=True),
+                KeyRange(*bounds, keys_only=True),
+                KeyRange(*bounds, min_revision=self._part_scan_revision + 1),
+            ]
+        )
+        parts, versions, changed_versions = snapshot.ranges
+        known = self._part_keys | {each.key: get_part_keys(each.value) for each in changed_versions}
+        self._part_keys = {entry.key: known[entry.key] for entry in versions}
+        self._part_scan_revision = snapshot.revision
+        used_keys = {key for keys in self._part_keys.values() for key in keys or ()}
+        unused = [entry for entry in parts if entry.key not in used_keys]
+        await self._commit_batches([Transaction({e.key: e.revision}, {}, [e.key]) for e in unused])
 
     async def expire_tombstones(self) -> None:
         """Delete the tombstones that a scan saw at least TOMBSTONE_TTL_SECONDS ago."""

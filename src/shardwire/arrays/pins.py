@@ -17,6 +17,7 @@ from shardwire.arrays.records import (
     get_version_key,
     load_array,
 )
+from shardwire.arrays.version_records import decode_version
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError, PinReleasedError
@@ -136,6 +137,8 @@ async def _pin_version(catalog: Catalog, pin: Pin) -> SavedPin:
             raise ArrayNotFoundError(
                 f"version {pin.version_id} of array {pin.array!r} no longer exists"
             )
+        if (version := await decode_version(catalog, version_entry)) is None:
+            continue
         revision = existing.revision if existing else ABSENT
         transaction = _build_write(record, revision, version_entry.revision)
         if existing is None:
@@ -143,7 +146,7 @@ async def _pin_version(catalog: Catalog, pin: Pin) -> SavedPin:
             if retirement is not None and pin.transfer_id is not None:
                 transaction |= await _load_pruning_fence(catalog, pin)
         if await catalog.commit(transaction):
-            return SavedPin(record, decode_record(version_entry.value, Version), existing is None)
+            return SavedPin(record, version, existing is None)
 
 
 async def _load_pruning_fence(catalog: Catalog, pin: Pin) -> Transaction:

@@ -2,6 +2,7 @@
 
 arrays/NAME          the ID of the array's current version
 versions/NAME/ID     a Version; its blocks are kept for as long as this key exists
+version-parts/HASH   a schema or a list of shards, which version records share
 retired/NAME/ID      marks a version that is deleted once it has no pin
 intents/ID           an open writer; its blocks are kept for as long as this key exists
 garbage-announced    rewritten to make every node collect soon; only a hint
@@ -13,6 +14,7 @@ from cachetools import LRUCache
 from msgspec import Struct
 from msgspec.structs import replace
 
+from shardwire.arrays.version_records import PartKeys, decode_version, encode_version, get_part_keys
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
 from shardwire.errors import ArrayNotFoundError, CorruptDataError
@@ -52,10 +54,13 @@ class ArrayState(Struct, frozen=True):
     version: Version | None = None
     pointer_revision: int = ABSENT
     version_revision: int = ABSENT
+    part_keys: PartKeys | None = None
 
 
 # By catalog epoch and array name. An unchanged version record is not transferred again.
 _known_states: LRUCache[tuple[str, str], ArrayState] = LRUCache(256)
+# The IDs of the versions that this process has tried to publish.
+_proposed_ids: LRUCache[str, None] = LRUCache(4096)
 
 
 def get_array_key(array: str) -> str:
@@ -105,8 +110,10 @@ async def load_array(catalog: Catalog, name: str) -> ArrayState:
         if not entries and cached.version and cached.version.id == version_id:
             return replace(cached, pointer_revision=pointers[0].revision)
         if entry := entries.get(prefix + version_id):
-            version = decode_record(entry.value, Version)
-            state = ArrayState(name, version, pointers[0].revision, entry.revision)
+            if (version := await decode_version(catalog, entry)) is None:
+                continue
+            part_keys = get_part_keys(entry.value)
+            state = ArrayState(name, version, pointers[0].revision, entry.revision, part_keys)
             remember_state(catalog, state)
             return state
         if KeyRange(prefix + version_id) in candidates:
@@ -125,8 +132,10 @@ async def require_array(catalog: Catalog, name: str) -> Version:
 
 async def load_version(catalog: Catalog, array: str, version_id: str) -> tuple[Version, int] | None:
     """Return a current or retired version and the revision of its record."""
-    entry = await catalog.get(get_version_key(array, version_id))
-    return None if entry is None else (decode_record(entry.value, Version), entry.revision)
+    while entry := await catalog.get(get_version_key(array, version_id)):
+        if version := await decode_version(catalog, entry):
+            return version, entry.revision
+    return None
 
 
 async def list_array_names(catalog: Catalog) -> list[str]:
@@ -134,15 +143,22 @@ async def list_array_names(catalog: Catalog) -> list[str]:
     return [entry.key.removeprefix(ARRAY_PREFIX) for entry in entries]
 
 
+async def list_versions(catalog: Catalog, includes_retired: bool = True) -> list[Version]:
+    while True:
+        entries = await catalog.list_prefixes([VERSION_PREFIX, RETIRED_PREFIX])
+        excluded_keys = set() if includes_retired else {entry.key for entry in entries}
+        versions = [
+            await decode_version(catalog, entry)
+            for entry in entries
+            if entry.key.startswith(VERSION_PREFIX)
+            and RETIRED_PREFIX + entry.key.removeprefix(VERSION_PREFIX) not in excluded_keys
+        ]
+        if all(versions):
+            return list(filter(None, versions))
+
+
 async def list_current_versions(catalog: Catalog) -> list[Version]:
-    entries = await catalog.list_prefixes([VERSION_PREFIX, RETIRED_PREFIX])
-    keys = {entry.key for entry in entries}
-    return [
-        decode_record(entry.value, Version)
-        for entry in entries
-        if entry.key.startswith(VERSION_PREFIX)
-        and RETIRED_PREFIX + entry.key.removeprefix(VERSION_PREFIX) not in keys
-    ]
+    return await list_versions(catalog, includes_retired=False)
 
 
 def build_publish(state: ArrayState, version: Version) -> Transaction:
@@ -150,13 +166,12 @@ def build_publish(state: ArrayState, version: Version) -> Transaction:
     version_key = get_version_key(version.array, version.id)
     splittable = version.shards if version.pending_transfer else ()
     version = replace(version, published_row_counts=tuple(shard.row_count for shard in splittable))
-    return _build_supersede(state, version.shards) | Transaction(
-        {version_key: ABSENT},
-        {
-            get_array_key(state.name): encode_record(ArrayPointer(version.id)),
-            version_key: encode_record(version),
-        },
-    )
+    # Another node's parts are written again, so that recovery does not need that node's log.
+    is_own = state.version is not None and state.version.id in _proposed_ids
+    _proposed_ids[version.id] = None
+    puts = encode_version(version_key, version, state.part_keys if is_own else None)
+    puts[get_array_key(state.name)] = encode_record(ArrayPointer(version.id))
+    return _build_supersede(state, version.shards) | Transaction({version_key: ABSENT}, puts)
 
 
 def build_drop(state: ArrayState) -> Transaction:
@@ -193,7 +208,7 @@ def build_mark_retired(array: str, version_id: str) -> Transaction:
 def build_relocate(version: Version, revision: int) -> Transaction:
     """Replace the record at `revision` by `version`, which holds the same rows."""
     key = get_version_key(version.array, version.id)
-    return Transaction({key: revision}, {key: encode_record(version)})
+    return Transaction({key: revision}, encode_version(key, version, None))
 
 
 def build_open_intent(intent_id: str, array: str, ttl: float | None) -> Transaction:

@@ -12,6 +12,7 @@ from shardwire.cluster.messages import (
     RecoveryReport,
     RecoveryRequest,
 )
+from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
 from shardwire.model import generate_id
 from shardwire.rpc.endpoint import Empty
 
@@ -32,10 +33,7 @@ class ClusterCommands:
             TimeoutError: Data remains after `timeout` seconds. The drain continues.
         """
         deadline = time.monotonic() + convert_argument("timeout", timeout, float)
-        control = self._session.control
-        while arrays := control.call(
-            messages.DRAIN_NODE, DrainRequest(node), is_mutation=True
-        ).remaining_arrays:
+        while arrays := self._set_draining(DrainRequest(node)):
             if time.monotonic() >= deadline:
                 raise TimeoutError(
                     f"node {node} still holds data of arrays {arrays} after {timeout} s; "
@@ -45,9 +43,17 @@ class ClusterCommands:
 
     def cancel_drain(self, node: int) -> None:
         """Place new data on `node` again."""
-        self._session.control.call(
-            messages.DRAIN_NODE, DrainRequest(node, is_draining=False), is_mutation=True
-        )
+        self._set_draining(DrainRequest(node, is_draining=False))
+
+    def _set_draining(self, request: DrainRequest) -> list[str]:
+        try:
+            progress = self._session.control.call(messages.DRAIN_NODE, request, is_mutation=True)
+        except CatalogUnavailableError as error:
+            # The node reads the catalog again after the change, to list the remaining arrays.
+            raise OutcomeUnknownError(
+                f"node {request.node} may or may not be draining: {error}"
+            ) from error
+        return progress.remaining_arrays
 
     def remove_node(self, node: int) -> None:
         """Remove a stopped node that holds no data from the cluster's members."""

@@ -6,6 +6,7 @@ from functools import cache, cached_property
 
 from shardwire.arrays.pins import PIN_PREFIX, Pin
 from shardwire.arrays.records import INTENT_PREFIX, RETIRED_PREFIX, VERSION_PREFIX, get_version_key
+from shardwire.arrays.version_records import decode_version
 from shardwire.catalog import Catalog, Entry, decode_record
 from shardwire.catalog.backend import KeyRange, get_prefix_stop
 from shardwire.maintenance.health import get_holders, needs_repair
@@ -86,7 +87,8 @@ class SnapshotReader:
             for expected, entry in zip(batch, entries, strict=True):
                 if entry is None or entry.revision != expected.revision:
                     return None
-                version = decode_record(entry.value, Version)
+                if (version := await decode_version(self._catalog, entry)) is None:
+                    return None
                 records[entry.key] = VersionRecord(version, entry.revision)
             await asyncio.sleep(0)
         self._records = records

@@ -2,10 +2,12 @@
 
 import asyncio
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 
 from msgspec import Struct
 
 from shardwire.arrays import records
+from shardwire.arrays.version_records import get_part_keys
 from shardwire.catalog import Catalog, decode_record
 from shardwire.catalog.backend import KeyRange, get_prefix_stop
 from shardwire.catalog.checkpoint import load_checkpoint
@@ -14,7 +16,12 @@ from shardwire.catalog.identity import IDENTITY_KEY, Identity
 from shardwire.catalog.restore import Replay, replay_proposals, restore_catalog
 from shardwire.cluster.messages import RecoveryReport, RecoveryRequest
 from shardwire.context import ControlContext
-from shardwire.errors import CatalogUnavailableError, DataUnavailableError, InvalidRequestError
+from shardwire.errors import (
+    CatalogUnavailableError,
+    CorruptDataError,
+    DataUnavailableError,
+    InvalidRequestError,
+)
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
 
@@ -138,7 +145,11 @@ def reconcile_arrays(
     replay: Replay, missing_nodes: list[int]
 ) -> tuple[dict[str, bytes], RecoveryReport]:
     """Repair the array records that a gap in the commit logs left inconsistent."""
-    values = dict(replay.values)
+    values = {
+        key: value
+        for key, value in replay.values.items()
+        if not key.startswith(records.VERSION_PREFIX) or _has_parts(value, replay.values)
+    }
     suspects = _list_array_names(values if missing_nodes else ())
     current_ids: dict[str, str] = {}
     for name in _list_array_names(values):
@@ -167,6 +178,13 @@ def reconcile_arrays(
         arrays=sorted(current_ids), unverified_arrays=sorted(suspects), missing_nodes=missing_nodes
     )
     return values, report
+
+
+def _has_parts(version_record: bytes, values: Mapping[str, bytes]) -> bool:
+    with suppress(CorruptDataError):
+        return all(key in values for key in get_part_keys(version_record) or ())
+    # Without the record, the nodes would free the rows.
+    return True
 
 
 def _list_array_names(keys: Iterable[str]) -> set[str]:
