@@ -5,8 +5,9 @@ from dataclasses import replace
 
 import pytest
 
-from shardwire.catalog import Entry
+from shardwire.catalog import Entry, etcd_gateway
 from shardwire.catalog.adaptive_timeout import AdaptiveTimeout
+from shardwire.catalog.backend import Snapshot
 from shardwire.catalog.etcd_client import EtcdClient
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
 
@@ -33,6 +34,36 @@ def intercept_next_request(monkeypatch, handle_request):
         await handle_request(lambda: attempt_request(client, endpoint, original, {}))
 
     monkeypatch.setattr(EtcdClient, "_attempt_request", intercept)
+
+
+async def test_one_stale_read_is_not_a_rollback(harness, catalog, monkeypatch):
+    other, read = await harness.open(node=1), catalog.backend.read
+    await catalog.transact({}, {"key": b"current"})
+
+    async def read_stale_revision(ranges):
+        monkeypatch.setattr(catalog.backend, "read", read)
+        snapshot = await read(ranges)
+        stale_ranges = [[item for item in items if item.key != "key"] for items in snapshot.ranges]
+        return Snapshot(snapshot.revision - 1, stale_ranges)
+
+    monkeypatch.setattr(catalog.backend, "read", read_stale_revision)
+
+    assert (await catalog.get("key")).value == b"current"
+    assert await other.transact({}, {"key": b"later"})
+
+
+async def test_permission_denied_is_final_and_has_no_effect(catalog, monkeypatch):
+    await catalog.get("key")
+    requests = []
+
+    async def deny_request(gateway, *request):
+        requests.append(request)
+        raise etcd_gateway._classify_failure(403, b'{"message":"etcdserver: permission denied"}')
+
+    monkeypatch.setattr(etcd_gateway.EtcdGateway, "post", deny_request)
+    with pytest.raises(CatalogUnavailableError, match="permission denied"):
+        await catalog.transact({}, {"key": b""})
+    assert len(requests) == 1
 
 
 async def test_commit_with_a_lost_response_applies_once(harness, catalog, monkeypatch):

@@ -81,6 +81,12 @@ class Backend(Protocol):
     def check_responsive(self) -> None:
         """Raise CatalogUnavailableError if recent requests are overdue. Sends no request."""
 
+    async def list_alarms(self) -> list[str]:
+        """Return the conditions under which the backend refuses writes, such as NOSPACE."""
+
+    async def reclaim_space(self) -> None:
+        """Discard overwritten and deleted values."""
+
     async def close(self) -> None: ...
 
 

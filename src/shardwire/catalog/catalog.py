@@ -11,6 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from shardwire.catalog.backend import (
+    ABSENT,
     Backend,
     Entry,
     KeyRange,
@@ -108,6 +109,7 @@ class Catalog:
 
     async def read(self, ranges: Sequence[KeyRange]) -> Snapshot:
         check_limit("catalog read count", len(ranges), MAX_OPERATION_COUNT)
+        is_confirmation = False
         while True:
             identity, latest_revision = self.identity, self._latest_revision
             snapshot = await _read_with_offset(
@@ -118,6 +120,12 @@ class Catalog:
                 continue
             found = decode_record(entries[0].value, Identity) if entries else None
             if found == identity and snapshot.revision < latest_revision:
+                if not is_confirmation:
+                    # Some etcd releases serve a stale read after a pause. A write passes through
+                    # consensus, so it brings the member up to date even if its comparison fails.
+                    await self._synchronize_backend()
+                    is_confirmation = True
+                    continue
                 self._rolled_back_identity = identity
             if found == identity == self._rolled_back_identity:
                 await self._fence_epoch(identity, entries[0].revision - identity.revision_offset)
@@ -140,6 +148,12 @@ class Catalog:
             if found.cluster_uuid != identity.cluster_uuid:
                 self.commit_log = self._open_commit_log()
             await self.save_state()
+
+    async def _synchronize_backend(self) -> None:
+        try:
+            await self.backend.commit(Transaction({IDENTITY_KEY: ABSENT}))
+        except OutcomeUnknownError as error:
+            raise CatalogUnavailableError(f"the catalog returned a stale read: {error}") from error
 
     async def _fence_epoch(self, identity: Identity, identity_revision: int) -> None:
         """Make every node refuse a restored backup, also those that saw no later revision."""

@@ -11,9 +11,11 @@ import asyncio
 import os
 import ssl
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import count
 
+from shardwire.catalog import etcd_space
 from shardwire.catalog.backend import (
     ABSENT,
     INTERNAL_PREFIX,
@@ -24,6 +26,7 @@ from shardwire.catalog.backend import (
     Transaction,
 )
 from shardwire.catalog.etcd_client import EtcdClient, EtcdRequest
+from shardwire.catalog.etcd_gateway import EtcdGateway, NoSpaceError
 from shardwire.catalog.etcd_messages import decode_response, encode_read, encode_transaction
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
 
@@ -39,7 +42,10 @@ class EtcdBackend:
         self, endpoints: Sequence[str], ssl_context: ssl.SSLContext, writer_name: str
     ) -> None:
         """`writer_name` must be unique among running clients, and should survive restarts."""
-        self._client = EtcdClient(endpoints, ssl_context)
+        self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
+        self._gateway = EtcdGateway(ssl_context)
+        self._client = EtcdClient(self._endpoints, self._gateway)
+        self.ssl_context = ssl_context
         self._new_slots = (
             _WriterSlot(f"{INTERNAL_PREFIX}writers/{writer_name}/{index}") for index in count()
         )
@@ -50,7 +56,7 @@ class EtcdBackend:
 
     async def read(self, ranges: Sequence[KeyRange]) -> Snapshot:
         request = EtcdRequest(encode_read(ranges), _compute_deadline())
-        return decode_response(await self._client.send(request)).snapshot
+        return decode_response(await self._client.send(request)).build_snapshot()
 
     async def commit(self, transaction: Transaction) -> int | None:
         slot = self._idle_slots.pop() if self._idle_slots else next(self._new_slots)
@@ -77,6 +83,13 @@ class EtcdBackend:
                 return slot.revision if fenced_value == token else None
             return None
         except CatalogUnavailableError as error:
+            if isinstance(request.final_error, NoSpaceError):
+                # That delivery has ended, so the slot shows whether it applied.
+                with suppress(CatalogUnavailableError):
+                    for entry in (await self.read([KeyRange(slot.key)])).ranges[0]:
+                        if entry.value == token:
+                            return entry.revision
+                    request.unresolved_count -= 1
             if request.unresolved_count:
                 raise OutcomeUnknownError(f"a catalog write may have applied: {error}") from error
             raise
@@ -88,12 +101,21 @@ class EtcdBackend:
         guarded = transaction | Transaction({slot.key: slot.revision}, {slot.key: value})
         request.body = encode_transaction(guarded, read_on_failure=slot.key)
         response = decode_response(await self._client.send(request))
-        if response.has_succeeded:
-            slot.revision = response.snapshot.revision
+        if response.succeeded:
+            slot.revision = response.header.revision
             return value
-        (entry,) = response.snapshot.ranges[0] or [Entry(slot.key, b"", ABSENT)]
+        (entry,) = response.build_snapshot().ranges[0] or [Entry(slot.key, b"", ABSENT)]
         slot.revision = entry.revision
         return entry.value
+
+    async def list_alarms(self) -> list[str]:
+        request = EtcdRequest(b"{}", _compute_deadline(), etcd_space.STATUS_PATH)
+        return etcd_space.decode_status(await self._client.send(request)).list_alarms()
+
+    async def reclaim_space(self) -> None:
+        if await etcd_space.reclaim_space(self._gateway, self._endpoints):
+            # If live records fill the quota, this write raises the alarm again.
+            await self.commit(Transaction())
 
     async def close(self) -> None:
         await self._client.close()

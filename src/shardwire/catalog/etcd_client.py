@@ -2,14 +2,20 @@
 
 import asyncio
 import random
-import ssl
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 from shardwire.catalog.adaptive_timeout import AdaptiveTimeout
 from shardwire.catalog.backend import REQUEST_TIMEOUT_SECONDS
-from shardwire.catalog.grpc_connection import GrpcConnection
+from shardwire.catalog.etcd_gateway import (
+    EtcdError,
+    EtcdGateway,
+    NoSpaceError,
+    NotAppliedError,
+    RejectedError,
+)
+from shardwire.catalog.etcd_messages import TRANSACTION_PATH
 from shardwire.errors import CatalogUnavailableError
 
 # A paused member accepts connections and never answers, so silence triggers another attempt.
@@ -18,19 +24,13 @@ _MIN_HEDGE_DELAY_SECONDS = 0.25
 _MAX_HEDGE_DELAY_SECONDS = 1.2
 # Attempts outlive their request, because a late response raises the hedge delay.
 _ATTEMPT_TIMEOUT_SECONDS = 4.0
-# A new connection replaces one that TCP's backoff would delay after a partition heals.
-_MAX_SILENT_SECONDS = 1.2
 _RETRY_DELAY_SECONDS = 0.05
 # Requests wait for an election, but not once an outage has outlasted one. This is just long
 # enough to try each of three members.
 _OUTAGE_TIMEOUT_SECONDS = 0.55
 # A request is overdue once a second member has had time to answer it.
 _OVERDUE_HEDGE_FACTOR = 1.8
-# With this metadata a member without a leader refuses a request at once, before proposing it.
-_METADATA = {"hasleader": "true"}
-_METHOD_PATH = "/etcdserverpb.KV/Txn"
 _NO_RESPONSE = "no response"
-_REFUSALS = ("etcdserver: no leader", "etcdserver: too many requests")
 
 
 @dataclass
@@ -40,13 +40,16 @@ class EtcdRequest:
     body: bytes
     # On the event loop's clock.
     deadline: float
+    path: str = TRANSACTION_PATH
+    # A failure after which further attempts are pointless.
+    final_error: EtcdError | None = None
     # Attempts that a member may have received, and whose result is unknown.
     unresolved_count: int = 0
 
 
 class EtcdClient:
-    def __init__(self, endpoints: Sequence[str], ssl_context: ssl.SSLContext) -> None:
-        self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
+    def __init__(self, endpoints: Sequence[str], gateway: EtcdGateway) -> None:
+        self._endpoints = endpoints
         self._preferred_index = random.randrange(len(endpoints))
         self._hedge_delay = AdaptiveTimeout(_MIN_HEDGE_DELAY_SECONDS, _MAX_HEDGE_DELAY_SECONDS)
         self._open_attempts: set[asyncio.Task[bytes | None]] = set()
@@ -54,8 +57,7 @@ class EtcdClient:
         self._silence_start_time: float | None = None
         # Whether the members have reported an outage since the latest response.
         self._has_outage = False
-        self._ssl_context = ssl_context
-        self._connections: dict[str, GrpcConnection] = {}
+        self._gateway = gateway
 
     def check_responsive(self) -> None:
         if self._silence_start_time is None:
@@ -80,7 +82,7 @@ class EtcdClient:
             self._silence_start_time + REQUEST_TIMEOUT_SECONDS, start_time + _OUTAGE_TIMEOUT_SECONDS
         )
         try:
-            while (now := loop.time()) < request.deadline:
+            while (now := loop.time()) < request.deadline and request.final_error is None:
                 if now >= next_attempt_time:
                     attempt = self._attempt_request(self._endpoints[index], request, failures)
                     attempts[asyncio.create_task(attempt)] = index
@@ -99,6 +101,9 @@ class EtcdClient:
                         request.unresolved_count -= 1
                         self._preferred_index = endpoint_index
                         return body
+                    if request.final_error is not None:
+                        # The other members may be configured correctly.
+                        self._preferred_index = index
                     if self._is_outage(failures):
                         self._has_outage = True
                         request.deadline = min(request.deadline, outage_deadline)
@@ -120,37 +125,22 @@ class EtcdClient:
         """Return the response body, or None after recording the reason in `failures`."""
         failures.setdefault(endpoint, _NO_RESPONSE)
         start_time = time.monotonic()
-        connection = self._get_connection(endpoint)
+        request.unresolved_count += 1
         try:
-            async with asyncio.timeout(_ATTEMPT_TIMEOUT_SECONDS):
-                # The caller may have replaced the body by the time that the connection is open.
-                body = request.body
-                request.unresolved_count += 1
-                try:
-                    await connection.wait_until_open()
-                except OSError:
-                    request.unresolved_count -= 1
-                    raise
-                response = await connection.call_method(body)
-        except OSError as error:
-            request.unresolved_count -= str(error) in _REFUSALS
-            failures[endpoint] = repr(error)
+            response = await self._gateway.post(
+                endpoint, request.path, request.body, _ATTEMPT_TIMEOUT_SECONDS
+            )
+        except EtcdError as error:
+            request.unresolved_count -= isinstance(error, NotAppliedError)
+            if isinstance(error, RejectedError | NoSpaceError):
+                request.final_error = error
+            failures[endpoint] = str(error)
             return None
         self._silence_start_time, self._has_outage = None, False
         self._hedge_delay.record_latency(time.monotonic() - start_time)
         return response
 
-    def _get_connection(self, endpoint: str) -> GrpcConnection:
-        if connection := self._connections.get(endpoint):
-            if connection.accepts_calls and connection.silent_seconds < _MAX_SILENT_SECONDS:
-                return connection
-            asyncio.get_running_loop().call_later(_ATTEMPT_TIMEOUT_SECONDS, connection.close)
-        connection = GrpcConnection(endpoint + _METHOD_PATH, _METADATA, self._ssl_context)
-        self._connections[endpoint] = connection
-        return connection
-
     async def close(self) -> None:
         for task in self._open_attempts:
             task.cancel()
-        for connection in self._connections.values():
-            connection.close()
+        await self._gateway.close()

@@ -53,6 +53,12 @@ class SqliteBackend:
             lambda connection: _apply_transaction(connection, transaction)
         )
 
+    async def list_alarms(self) -> list[str]:
+        return []
+
+    async def reclaim_space(self) -> None:
+        """SQLite keeps no history, and reuses free pages."""
+
     async def close(self) -> None:
         await self._reader.close()
         await self._writer.close()

@@ -18,6 +18,7 @@ from shardwire.config import CatalogConfig
 from shardwire.errors import CatalogUnavailableError, InvalidRequestError
 from shardwire.local.resources import reserve_port
 from shardwire.security.credentials import ClusterAuthority
+from shardwire.security.provisioning import ETCD_SPACE_OPTIONS
 
 MEMBER_COUNT = 3
 
@@ -30,8 +31,7 @@ _OPTIONS = {
     "heartbeat-interval": "100",
     "election-timeout": "500",
     "pre-vote": "true",
-    "auto-compaction-retention": "5m",
-    "snapshot-count": "10000",
+    **{name: str(value) for name, value in ETCD_SPACE_OPTIONS.items()},
     "logger": "zap",
     "log-level": "warn",
 }

@@ -23,6 +23,7 @@ from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.rpc.protocol import LIST_ADDRESSES, AddressList
 
 _REFRESH_INTERVAL_SECONDS = 1.0
+_RECLAMATION_INTERVAL_SECONDS = 2.0
 _MAX_LISTED_ADDRESS_COUNT = 32
 
 
@@ -39,6 +40,7 @@ def register_control(context: ControlContext) -> None:
     _start_failure_detection(context)
     _start_expiry(context)
     _start_checkpoints(context)
+    _start_space_reclamation(context)
 
     recovery = CatalogRecovery(context)
     server.register(messages.RECOVER_CATALOG, recovery.recover_catalog, needs_catalog=False)
@@ -83,6 +85,16 @@ def _start_expiry(context: ControlContext) -> None:
             await context.membership.wait_for_change()
 
     context.start_task(run_periodically(expire_records, EXPIRY_INTERVAL_SECONDS))
+
+
+def _start_space_reclamation(context: ControlContext) -> None:
+    async def reclaim_catalog_space() -> None:
+        # A full catalog cannot record that the leader has failed, so every node takes part.
+        live_count = sum(member.is_alive for member in context.membership.list_members())
+        if random.random() * live_count < 1:
+            await context.catalog.backend.reclaim_space()
+
+    context.start_task(run_periodically(reclaim_catalog_space, _RECLAMATION_INTERVAL_SECONDS))
 
 
 def _start_checkpoints(context: ControlContext) -> None:

@@ -1,4 +1,4 @@
-"""Whether this node can serve: its worker answers and it can read the catalog."""
+"""Whether this node can serve: its worker answers and the catalog is usable."""
 
 import asyncio
 
@@ -23,6 +23,8 @@ async def check_health(context: ControlContext) -> Health:
     async def check_catalog() -> CatalogUnavailableError | None:
         try:
             await context.catalog.get_revision()
+            if alarms := await context.catalog.backend.list_alarms():
+                return CatalogUnavailableError(f"the catalog refuses writes: etcd has {alarms=}")
         except CatalogUnavailableError as error:
             return error
         return None

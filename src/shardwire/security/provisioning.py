@@ -31,6 +31,15 @@ from shardwire.security.credentials import ClusterAuthority
 from shardwire.toml_files import load_toml, save_toml
 
 DESCRIPTION_FILE = "cluster.toml"
+ETCD_SPACE_OPTIONS = {
+    "quota-backend-bytes": 8 << 30,
+    # A fallback: the nodes compact and defragment etcd themselves.
+    "auto-compaction-mode": "periodic",
+    "auto-compaction-retention": "1m",
+    # etcd keeps the requests since its last snapshot, both in memory and in 64 MB log files.
+    "snapshot-count": 2000,
+    "max-wals": 2,
+}
 
 _MAX_SEED_COUNT = 16
 _CERTIFICATE_FILES = {"ca_file": "ca.crt", "certificate_file": "tls.crt", "key_file": "tls.key"}
@@ -227,8 +236,8 @@ def _write_etcd_files(
         "initial-advertise-peer-urls": peer_urls[index],
         "initial-cluster": ",".join(f"etcd-{i}={url}" for i, url in enumerate(peer_urls)),
         "initial-cluster-token": layout.cluster,
-        "auto-compaction-mode": "periodic",
-        "auto-compaction-retention": "5m",
+        "enable-grpc-gateway": True,
+        **ETCD_SPACE_OPTIONS,
         # An election then normally ends within one catalog request's timeout.
         "heartbeat-interval": 50,
         "election-timeout": 500,
