@@ -5,6 +5,8 @@ from itertools import pairwise
 import numpy as np
 import pyarrow as pa
 
+from shardwire.encoding import Selections
+
 INTEGER_TYPES = [
     pa.type_for_alias(f"{sign}int{bits}") for sign in ("", "u") for bits in (8, 16, 32, 64)
 ]
@@ -158,3 +160,10 @@ def generate_indices(rng, row_count):
 def select_values(array, indices):
     values = list_exact_values(array)
     return values if indices is None else [values[index] for index in indices]
+
+
+def build_selections(masks):
+    padded = [np.pad(mask, (0, -len(mask) % 64)) for mask in masks]
+    words = np.packbits(np.concatenate(padded), bitorder="little").view(np.int64)
+    offsets = np.cumsum([0, *map(len, padded[:-1])]) // 64
+    return Selections(words, offsets, np.array(list(map(len, masks))))

@@ -2,6 +2,7 @@
 
 from shardwire.encoding.arrow import encode_batch, encode_column
 from shardwire.encoding.filtering.program import run_program
+from shardwire.encoding.gather import gather_chunk, gather_extent
 from shardwire.encoding.grouping import aggregate_groups
 from shardwire.encoding.jit import Indices, warm_up
 from shardwire.encoding.layout import (
@@ -10,6 +11,13 @@ from shardwire.encoding.layout import (
     get_logical_bytes,
     get_row_count,
     get_statistics,
+)
+from shardwire.encoding.measure import (
+    FIXED_BYTES,
+    LOGICAL_BYTES,
+    SELECTED_ROWS,
+    STORED_BYTES,
+    measure_selections,
 )
 from shardwire.encoding.reduction import BlockReducer, Reduction, Value
 from shardwire.encoding.selection import (
@@ -30,6 +38,7 @@ from shardwire.encoding.tables import (
     BlockTable,
     CorruptBlockError,
     Selections,
+    borrow_table,
     build_entries,
     build_table,
     count_selected_rows,
@@ -38,16 +47,26 @@ from shardwire.encoding.tables import (
     verify_blocks,
     write_checksums,
 )
-from shardwire.encoding.validation import validate_block, validate_blocks
-from shardwire.encoding.wire.payload import MAX_EFFORT, compress_blocks, decompress_blocks
+from shardwire.encoding.validation import validate_block, validate_blocks, validate_chunk
+from shardwire.encoding.wire.payload import (
+    MAX_EFFORT,
+    compress_blocks,
+    compress_chunk,
+    decompress_blocks,
+    decompress_chunk,
+)
 
 __all__ = [
     "ALL_ROWS",
     "CHECKSUM",
+    "FIXED_BYTES",
+    "LOGICAL_BYTES",
     "MAX_EFFORT",
     "NO_ROWS",
     "OFFSET",
+    "SELECTED_ROWS",
     "SIZE",
+    "STORED_BYTES",
     "Block",
     "BlockReducer",
     "BlockTable",
@@ -58,28 +77,35 @@ __all__ = [
     "Statistics",
     "Value",
     "aggregate_groups",
+    "borrow_table",
     "build_entries",
     "build_table",
     "compress_blocks",
+    "compress_chunk",
     "count_selected_rows",
     "decode_batch",
     "decode_batches",
     "decode_column",
     "decode_dictionary",
     "decompress_blocks",
+    "decompress_chunk",
     "encode_batch",
     "encode_column",
     "gather_blocks",
+    "gather_chunk",
+    "gather_extent",
     "get_logical_bytes",
     "get_row_count",
     "get_statistics",
     "list_blocks",
     "list_set_bits",
     "measure_selection",
+    "measure_selections",
     "run_program",
     "select_all_rows",
     "validate_block",
     "validate_blocks",
+    "validate_chunk",
     "verify_blocks",
     "warm_up",
     "write_checksums",

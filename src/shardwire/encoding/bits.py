@@ -48,6 +48,11 @@ def reserve_words(buffer: Words, size: int, count: int) -> Words:
     return grown
 
 
+@inline_subroutine
+def split_words(buffer: Words, count: int) -> tuple[Words, Words]:
+    return buffer[:count], buffer[count:]
+
+
 @subroutine
 def view_words(data: Bytes) -> Words:
     return data[: len(data) & -8].view(np.int64)
@@ -191,6 +196,12 @@ def get_range_width(minimum: int, maximum: int) -> int:
 
 
 @subroutine
+def add_wrapping(left: int, right: int) -> int:
+    total: int = signed(unsigned(left) + unsigned(right))
+    return total
+
+
+@subroutine
 def subtract_wrapping(left: int, right: int) -> int:
     difference: int = signed(unsigned(left) - unsigned(right))
     return difference
@@ -199,14 +210,16 @@ def subtract_wrapping(left: int, right: int) -> int:
 @subroutine
 def find_range(values: Words, step: int) -> tuple[int, int]:
     """Return the minimum and maximum of values[i] - step * i, or zeros if values is empty."""
-    minimum = maximum = values[0] if len(values) else 0
-    trend = 0
+    first = values[0] if len(values) else 0
+    # Residuals are compared relative to the first value, so that small ones never wrap around.
+    trend = origin = first if step else 0
+    minimum = maximum = subtract_wrapping(first, origin)
     for index in range(len(values)):
         residual = subtract_wrapping(values[index], trend)
         trend += step
         minimum = min(minimum, residual)
         maximum = max(maximum, residual)
-    return minimum, maximum
+    return add_wrapping(minimum, origin), add_wrapping(maximum, origin)
 
 
 @subroutine

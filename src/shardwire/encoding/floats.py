@@ -22,10 +22,13 @@ from shardwire.encoding.layout import (
     EXCEPTION_BASE,
     EXPONENT,
     FLAGS,
+    FLOAT,
     HAS_NAN,
     HAS_RANGE,
+    KIND,
     MAXIMUM,
     MINIMUM,
+    SCALED_FLOAT,
     VALUE_BITS,
 )
 
@@ -98,7 +101,7 @@ def rebase_exceptions(scaled: Words) -> int:
 
 
 @expanded_subroutine
-def choose_exponent(floats: Words, value_bits: int) -> int:
+def _choose_exponent(floats: Words, value_bits: int) -> int:
     """Return the exponent that makes a sample of floats smallest, or -1 if none helps."""
     sample = take_sample(floats, _SAMPLE_SIZE)
     best_exponent, best_bits = -1, len(sample) * (value_bits - 8)
@@ -112,6 +115,19 @@ def choose_exponent(floats: Words, value_bits: int) -> int:
         if len(exceptions) == 0:
             break
     return best_exponent
+
+
+@subroutine
+def choose_float_format(header: Words, floats: Words) -> tuple[Words, Words]:
+    """Set the kind and the exponent in header. Returns the values to store, and the exceptions."""
+    exponent = _choose_exponent(floats, header[VALUE_BITS])
+    if exponent >= 0:
+        scaled, exceptions = scale_floats(floats, exponent, header[VALUE_BITS])
+        if 4 * len(exceptions) <= len(floats):
+            header[KIND], header[EXPONENT] = SCALED_FLOAT, exponent
+            return scaled, exceptions
+    header[KIND], header[EXPONENT] = FLOAT, 0
+    return floats, floats[:0]
 
 
 @subroutine

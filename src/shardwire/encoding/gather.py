@@ -1,28 +1,40 @@
-"""The kernel that concatenates selected rows of several blocks without decoding them.
+"""The kernel that verifies blocks and concatenates their selected rows without decoding them.
 
-In every function, sources holds one column's block from each piece, and piece p selects
-indices[bounds[p] : bounds[p + 1]]. A block is appended to the first size words of output.
+A group is a run of pieces that become one extent. A block is appended to the first size words of
+output, which is replaced by a longer copy if it is too short.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 
+from shardwire.encoding.bitmaps import compact_bits, count_bitmap_words, write_set_bits
 from shardwire.encoding.bits import (
-    allocate_padded,
+    INT64_MAX,
     allocate_words,
-    borrow_words,
     copy_elements,
-    copy_span,
     fill_elements,
+    find_range,
+    reserve_words,
+    split_words,
     unsigned,
     view_bytes,
-    view_unaligned,
+    view_words,
 )
-from shardwire.encoding.floats import EXCEPTION_MARKER, append_exception
+from shardwire.encoding.dictionaries import merge_dictionaries
+from shardwire.encoding.floats import (
+    EXCEPTION_MARKER,
+    append_exception,
+    choose_float_format,
+    unscale_floats,
+)
+from shardwire.encoding.hashing import hash_bytes
 from shardwire.encoding.jit import (
-    BufferList,
     Bytes,
     Indices,
     Words,
+    Words2D,
+    borrow_array,
     expanded_subroutine,
     kernel,
     subroutine,
@@ -32,263 +44,426 @@ from shardwire.encoding.layout import (
     EXCEPTIONS,
     EXPONENT,
     FLAGS,
+    FLOAT,
     HEADER_WORDS,
-    KEEPS_DICTIONARY,
     KIND,
+    MAX_LIMB_COUNT,
+    MAX_ROW_COUNT,
     NULL_COUNT,
-    PREFIX_OFFSETS,
-    PREFIX_TEXT,
     ROW_COUNT,
     SCALED_FLOAT,
     STRING,
     SUFFIX_OFFSETS,
     SUFFIX_TEXT,
+    TEXT_BYTES,
     VALUE_BITS,
     VALUES,
     count_limbs,
     get_stream,
     write_header,
 )
-from shardwire.encoding.nulls import locate_values
-from shardwire.encoding.numbers import build_number_block
-from shardwire.encoding.prefixes import intern_spans
-from shardwire.encoding.streams import (
-    COUNT,
-    clear_padding,
-    get_data,
-    read_stream,
-    take_spans,
-    take_values,
+from shardwire.encoding.measure import STORED_BYTES, measure_selections
+from shardwire.encoding.nulls import get_validity, locate_values
+from shardwire.encoding.numbers import build_number_block, read_exceptions
+from shardwire.encoding.packing import SCRATCH_WORDS
+from shardwire.encoding.pieces import (
+    copy_selection,
+    find_row,
+    measure_stride,
+    resolve_ranges,
+    scale_step,
 )
-from shardwire.encoding.strings import (
-    MAX_KEPT_DICTIONARY_BYTES,
-    build_string_block,
-    concatenate_spans,
-    copy_spans,
+from shardwire.encoding.streams import COUNT, STEP, clear_padding, get_data, take_values
+from shardwire.encoding.strings import build_string_block, copy_spans
+from shardwire.encoding.tables import (
+    CHECKSUM,
+    ENTRY_WORDS,
+    OFFSET,
+    SIZE,
+    BlockTable,
+    Selections,
+    check_block_index,
+    get_block,
+    is_intact,
 )
 
-# The blocks of all columns, and the index of this column's first block.
-_Sources = tuple[BufferList, int]
+# Larger groups would save little more, and their scratch arrays would not stay in the cache.
+_MAX_MERGED_ROWS = 1 << 17
+# Below one selected row in this many, locating each row is faster than compacting bitmaps.
+_MAX_COMPACTED_STRIDE = 24
 
 
-@subroutine
-def _get_source(sources: _Sources, piece: int) -> Words:
-    return borrow_words(sources[0], sources[1] + piece)
+class _Group(NamedTuple):
+    first_extent: int
+    # Piece p selects rows[row_bounds[p] : row_bounds[p + 1]] of its extent.
+    rows: Indices
+    row_bounds: Words
+    # Zero for several pieces.
+    stride: float
+
+
+class _Column(NamedTuple):
+    """The selected rows of one column of a group, unpacked."""
+
+    header: Words
+    validity: Words
+    value_bounds: Words
+    # One run, as long as the group, per limb. Strings have codes, suffix starts and suffix stops.
+    values: Words
+    # The step that each limb, or the suffix offsets, had in the source, scaled to the selection.
+    steps: Words
+
+
+class _Scratch(NamedTuple):
+    indices: Indices
+    row_bitmap: Words
+    value_bitmap: Words
+    words: Words
 
 
 @expanded_subroutine
-def _gather_numbers(
-    sources: _Sources,
-    indices: Indices,
-    bounds: Words,
-    header: Words,
-    validity: Words,
-    output: Words,
-    size: int,
-) -> tuple[Words, int]:
-    value_count, limb_count = bounds[-1], count_limbs(header[VALUE_BITS])
-    values = allocate_words(value_count * limb_count)
-    exceptions = allocate_words(value_count if header[KIND] == SCALED_FLOAT else 0)
-    exception_count = 0
+def _take_piece(
+    block: Words,
+    selections: Selections,
+    group: _Group,
+    piece: int,
+    column: _Column,
+    scratch: _Scratch,
+) -> None:
+    """Append a piece's validity and values to column."""
+    row_start, start = group.row_bounds[piece], column.value_bounds[piece]
+    indices = rows = group.rows[row_start : group.row_bounds[piece + 1]]
+    has_values = block[NULL_COUNT] < block[ROW_COUNT]
+    if block[NULL_COUNT] and len(rows):
+        if has_values and rows[-1] < _MAX_COMPACTED_STRIDE * len(rows):
+            extent, validity = group.first_extent + piece, get_validity(block)
+            bitmap = copy_selection(selections, extent, rows[0], rows[-1], scratch.row_bitmap)
+            end = compact_bits(validity, bitmap, column.validity, row_start, scratch.words)
+            column.validity[end >> 6] |= -1 << (end & 63)
+            end = compact_bits(
+                bitmap, validity[: len(bitmap)], scratch.value_bitmap, 0, scratch.words
+            )
+            bitmap = scratch.value_bitmap[: count_bitmap_words(end)]
+            count = write_set_bits(bitmap, scratch.indices, scratch.words)
+        else:
+            count = locate_values(
+                block, rows, column.validity, row_start, scratch.indices, scratch.row_bitmap
+            )
+        indices = scratch.indices[:count]
+    column.value_bounds[piece + 1] = start + len(indices)
+    run_size = len(group.rows) + 1
+    for limb in range(count_limbs(block[VALUE_BITS])):
+        stream = get_stream(block, VALUES + limb)
+        take_values(stream, indices, column.values[limb * run_size + start :], scratch.words)
+        column.steps[limb] = scale_step(stream[STEP], group.stride) if group.stride else 0
+    if block[KIND] == STRING and get_stream(block, SUFFIX_TEXT)[COUNT]:
+        stream, next_indices = get_stream(block, SUFFIX_OFFSETS), scratch.indices[: len(indices)]
+        take_values(stream, indices, column.values[run_size + start :], scratch.words)
+        for slot in range(len(indices) if block[NULL_COUNT] else 0):
+            next_indices[slot] += 1
+        for slot in range(0 if block[NULL_COUNT] else len(indices)):
+            next_indices[slot] = indices[slot] + 1
+        take_values(stream, next_indices, column.values[2 * run_size + 1 + start :], scratch.words)
+        column.steps[1] = stream[STEP]
+        column.header[TEXT_BYTES] = 1
+
+
+@expanded_subroutine
+def _merge_floats(table: BlockTable, group: _Group, index: int, column: _Column) -> Words:
+    """Give the pieces' values one exponent, and return their common list of exceptions."""
+    header, bounds, is_common = column.header, column.value_bounds, True
     for piece in range(len(bounds) - 1):
-        block, start, stop = _get_source(sources, piece), bounds[piece], bounds[piece + 1]
-        if start == stop:
+        block = get_block(table, group.first_extent + piece, index)
+        if bounds[piece] == 0:
+            header[KIND], header[EXPONENT] = block[KIND], block[EXPONENT]
+        elif bounds[piece] < bounds[piece + 1]:
+            is_common &= header[KIND] == block[KIND] and header[EXPONENT] == block[EXPONENT]
+    exceptions, count = column.values[len(group.rows) :], 0
+    for piece in range(len(bounds) - 1):
+        block = get_block(table, group.first_extent + piece, index)
+        if block[KIND] != SCALED_FLOAT or (is_common and not get_stream(block, EXCEPTIONS)[COUNT]):
             continue
-        for limb in range(limb_count):
-            stream = get_stream(block, VALUES + limb)
-            take_values(stream, indices[start:stop], values[limb * value_count + start :])
-        if block[KIND] != SCALED_FLOAT:
+        values, source = column.values[bounds[piece] : bounds[piece + 1]], read_exceptions(block)
+        if not is_common:
+            unscale_floats(block, values, source)
             continue
-        source_exceptions, base = read_stream(get_stream(block, EXCEPTIONS)), block[EXCEPTION_BASE]
-        for index in range(start, stop if len(source_exceptions) else start):
-            number = unsigned(values[unsigned(index)] - base)
-            if number < unsigned(len(source_exceptions)):
-                bits = source_exceptions[number]
-                exception_count = append_exception(exceptions, exception_count, bits)
-                values[index] = EXCEPTION_MARKER + exception_count - 1
-    return build_number_block(output, size, header, validity, values, exceptions[:exception_count])
-
-
-@subroutine
-def _have_equal_dictionaries(left: Words, right: Words) -> bool:
-    difference = 0
-    for stream_index in range(PREFIX_OFFSETS, PREFIX_TEXT + 1):
-        left_stream, right_stream = get_stream(left, stream_index), get_stream(right, stream_index)
-        # Streams of different lengths already differ in their headers.
-        for index in range(min(len(left_stream), len(right_stream))):
-            difference |= left_stream[index] ^ right_stream[index]
-    return difference == 0
+        base = block[EXCEPTION_BASE]
+        for slot in range(len(values)):
+            if unsigned(values[slot] - base) < unsigned(len(source)):
+                count = append_exception(exceptions, count, source[values[slot] - base])
+                values[slot] = EXCEPTION_MARKER + count - 1
+    if is_common:
+        return exceptions[:count]
+    values, exceptions = choose_float_format(header, column.values[: bounds[-1]])
+    copy_elements(values, column.values)
+    return exceptions
 
 
 @expanded_subroutine
-def _merge_dictionaries(sources: _Sources, bounds: Words, codes: Words) -> tuple[Words, Bytes, int]:
-    """Renumber codes for one dictionary of the entries in use. Returns offsets, text and flags."""
-    piece_count = len(bounds) - 1
-    # A piece's entries are numbered from its base. Runs of equal dictionaries share one.
-    bases = allocate_words(piece_count)
-    entry_count = text_bytes = base = 0
-    flags = KEEPS_DICTIONARY
-    for piece in range(piece_count):
-        block = _get_source(sources, piece)
-        flags &= block[FLAGS]
-        if piece == 0 or not _have_equal_dictionaries(block, _get_source(sources, piece - 1)):
-            base = entry_count
-            entry_count += get_stream(block, PREFIX_OFFSETS)[COUNT]
-            text_bytes += get_stream(block, PREFIX_TEXT)[COUNT]
-        bases[piece] = base
-
-    is_used = allocate_words(entry_count)
-    fill_elements(is_used, 1 if flags else 0)
-    for piece in range(piece_count):
-        piece_base = bases[piece]
-        for index in range(bounds[piece], bounds[piece + 1]):
-            is_used[unsigned(piece_base + codes[unsigned(index)])] = 1
-
-    text, new_codes = allocate_padded(text_bytes), allocate_words(entry_count)
-    starts, lengths = allocate_words(entry_count), allocate_words(entry_count)
-    target = view_unaligned(text)
-    count = position = 0
-    for piece in range(piece_count):
-        if piece and bases[piece] == bases[piece - 1]:
-            continue
-        block, piece_base = _get_source(sources, piece), bases[piece]
-        offsets = read_stream(get_stream(block, PREFIX_OFFSETS))
-        source = view_unaligned(get_data(get_stream(block, PREFIX_TEXT)))
-        is_used[piece_base + len(offsets) - 1] = 0  # The last offset starts no entry.
-        for entry in range(len(offsets) - 1):
-            if is_used[piece_base + entry]:
-                length = offsets[entry + 1] - offsets[entry]
-                copy_span(source, offsets[entry], target, position, length)
-                new_codes[piece_base + entry], starts[count], lengths[count] = (
-                    count,
-                    position,
-                    length,
-                )
-                count += 1
-                position += length
-
-    starts[count] = position
-    offsets = starts[: count + 1]
-    if base > 0:
-        unique_codes = allocate_words(count)
-        starts, lengths = intern_spans(text, starts[:count], lengths[:count], count, unique_codes)
-        offsets, text = concatenate_spans(text, starts, lengths)
-        for entry in range(entry_count):
-            if is_used[entry]:
-                new_codes[entry] = unique_codes[new_codes[entry]]
-    if base > 0 or count < entry_count - 1:
-        for piece in range(piece_count):
-            piece_base = bases[piece]
-            for index in range(bounds[piece], bounds[piece + 1]):
-                codes[unsigned(index)] = new_codes[unsigned(piece_base + codes[unsigned(index)])]
-    return offsets, text, flags if offsets[-1] <= MAX_KEPT_DICTIONARY_BYTES else 0
-
-
-@expanded_subroutine
-def _gather_strings(
-    sources: _Sources, indices: Indices, bounds: Words, validity: Words, output: Words, size: int
+def _write_strings(
+    table: BlockTable, group: _Group, index: int, column: _Column, output: Words, size: int
 ) -> tuple[Words, int]:
-    piece_count, value_count = len(bounds) - 1, bounds[-1]
-    suffix_count = 0
-    for piece in range(piece_count):
-        if get_stream(_get_source(sources, piece), SUFFIX_TEXT)[COUNT]:
-            suffix_count = value_count
-    codes, starts = allocate_words(value_count), allocate_words(suffix_count)
-    offsets = allocate_words(suffix_count + 1)
-    for piece in range(piece_count):
-        source, start = _get_source(sources, piece), bounds[piece]
-        selected = indices[start : bounds[piece + 1]]
-        take_values(get_stream(source, VALUES), selected, codes[start:])
-        if suffix_count:
-            stream = get_stream(source, SUFFIX_OFFSETS)
-            take_spans(stream, selected, starts[start:], offsets[start + 1 :])
+    header, bounds, run_size = column.header, column.value_bounds, len(group.rows) + 1
+    suffix_count = bounds[-1] if header[TEXT_BYTES] else 0
+    codes, starts = column.values[: bounds[-1]], column.values[run_size:]
+    offsets = column.values[2 * run_size : 2 * run_size + suffix_count + 1]
     offsets[0] = position = 0
-    for index in range(suffix_count):
-        position += offsets[index + 1] - starts[index]
-        offsets[index + 1] = position
-
-    prefix_offsets, prefix_text, flags = _merge_dictionaries(sources, bounds, codes)
-    grown, end = build_string_block(
-        output, size, validity, codes, prefix_offsets, prefix_text, offsets
+    for piece in range(len(bounds) - 1 if suffix_count else 0):
+        block = get_block(table, group.first_extent + piece, index)
+        mask = -1 if get_stream(block, SUFFIX_TEXT)[COUNT] else 0
+        for slot in range(bounds[piece], bounds[piece + 1]):
+            position += (offsets[unsigned(slot + 1)] - starts[unsigned(slot)]) & mask
+            offsets[unsigned(slot + 1)] = position
+    prefix_offsets, prefix_text, header[FLAGS], prefix_bytes = merge_dictionaries(
+        table, group.first_extent, index, bounds, codes
     )
-    block = grown[size:]
-    block[FLAGS] = flags
-    stream = get_stream(block, SUFFIX_TEXT)
-    for piece in range(piece_count if suffix_count else 0):
-        text = get_data(get_stream(_get_source(sources, piece), SUFFIX_TEXT))
-        start, stop = bounds[piece], bounds[piece + 1]
-        copy_spans(text, starts[start:stop], offsets[start:], get_data(stream))
+    header[TEXT_BYTES] = prefix_bytes + position
+    grown, end = build_string_block(
+        output,
+        size,
+        header,
+        column.validity,
+        codes,
+        prefix_offsets,
+        prefix_text,
+        offsets,
+        column.steps[1],
+    )
+    stream = get_stream(grown[size:], SUFFIX_TEXT)
+    for piece in range(len(bounds) - 1 if suffix_count else 0):
+        text = get_stream(get_block(table, group.first_extent + piece, index), SUFFIX_TEXT)
+        if text[COUNT]:
+            start, stop = bounds[piece], bounds[piece + 1]
+            copy_spans(get_data(text), starts[start:stop], offsets[start:], get_data(stream))
     clear_padding(stream)
     return grown, end
 
 
 @subroutine
-def _find_common_format(sources: _Sources, bounds: Words, header: Words) -> bool:
-    """Copy the header of a piece that contributes values. Returns whether all such agree."""
-    copy_elements(_get_source(sources, 0)[:HEADER_WORDS], header)
-    is_common = True
-    for piece in range(len(bounds) - 1):
-        block = _get_source(sources, piece)
-        is_common &= (block[KIND] == STRING) == (header[KIND] == STRING)
-        if bounds[piece] == bounds[piece + 1]:
-            continue
-        if bounds[piece] == 0:
-            copy_elements(block[:HEADER_WORDS], header)
-        for field in (KIND, VALUE_BITS, EXPONENT):
-            is_common &= block[field] == header[field]
-    return is_common
+def _gather_group(
+    table: BlockTable,
+    selections: Selections,
+    first_extent: int,
+    ranges: Words2D,
+    is_verified: bool,
+    buffer: Words,
+    output: Words,
+    size: int,
+    max_size: int,
+    entries: Words2D,
+) -> tuple[Words, int, int]:
+    """Append an extent and fill its entries, unless the size exceeds max_size.
+
+    Returns output, the size, and the index of a corrupt block or -1.
+    """
+    buffer, piece_count = borrow_array(buffer), len(ranges)
+    words, buffer = split_words(buffer, SCRATCH_WORDS)
+    row_bounds, buffer = split_words(buffer, piece_count + 1)
+    value_bounds, buffer = split_words(buffer, piece_count + 1)
+    row_bounds[0] = value_bounds[0] = 0
+    for piece in range(piece_count):
+        row_bounds[piece + 1] = row_bounds[piece] + ranges[piece, 1] - ranges[piece, 0]
+    row_count = row_bounds[-1]
+    header, buffer = split_words(buffer, HEADER_WORDS)
+    steps, buffer = split_words(buffer, MAX_LIMB_COUNT)
+    values, buffer = split_words(buffer, MAX_LIMB_COUNT * (row_count + 1))
+    index_words, buffer = split_words(buffer, row_count + 1)
+    validity, buffer = split_words(buffer, count_bitmap_words(row_count + 1))
+    row_bitmap, value_bitmap = split_words(buffer, len(buffer) // 2)
+    indices = index_words.view(np.int32)
+    for piece in range(piece_count):
+        extent, start, stop = first_extent + piece, ranges[piece, 0], ranges[piece, 1]
+        if start < stop:
+            first, last = (
+                find_row(selections, extent, start),
+                find_row(selections, extent, stop - 1),
+            )
+            bitmap = copy_selection(selections, extent, first, last, row_bitmap)
+            write_set_bits(bitmap, indices[row_bounds[piece] :], words)
+    stride = measure_stride(selections, first_extent) if piece_count == 1 else 0.0
+    group = _Group(first_extent, indices[:row_count], row_bounds, stride)
+    column = _Column(header, validity, value_bounds, values, steps)
+    scratch = _Scratch(indices[row_count:], row_bitmap, value_bitmap, words)
+
+    for index in range(len(entries)):
+        fill_elements(validity, -1)
+        fill_elements(steps, 0)
+        for piece in range(piece_count):
+            extent = first_extent + piece
+            block = get_block(table, extent, index)
+            if len(block) < HEADER_WORDS or (is_verified and not is_intact(table, extent, index)):
+                return output, size, extent * len(entries) + index
+            kind = FLOAT if block[KIND] == SCALED_FLOAT else block[KIND]
+            if piece == 0:
+                write_header(header, kind, block[VALUE_BITS], row_count, 0)
+            if (kind, block[VALUE_BITS], block[ROW_COUNT]) != (
+                header[KIND],
+                header[VALUE_BITS],
+                selections.row_counts[extent],
+            ):
+                return output, size, extent * len(entries) + index
+            _take_piece(block, selections, group, piece, column, scratch)
+        header[NULL_COUNT], start = row_count - value_bounds[-1], size
+        if header[KIND] == STRING:
+            output, size = _write_strings(table, group, index, column, output, size)
+        else:
+            exceptions = values[:0]
+            if header[KIND] == FLOAT:
+                exceptions = _merge_floats(table, group, index, column)
+            output, size = build_number_block(
+                output, size, header, validity, values, row_count + 1, steps, exceptions
+            )
+        if size > max_size:
+            break
+        entries[index, OFFSET], entries[index, SIZE] = 8 * start, 8 * (size - start)
+        entries[index, CHECKSUM] = hash_bytes(view_bytes(output[start:size])) if is_verified else 0
+    return output, size, -1
 
 
-@subroutine
-def _estimate_output_words(blocks: BufferList, bounds: Words) -> int:
-    """Return a capacity with which the output rarely has to grow."""
-    word_count = 0
-    for index in range(len(blocks)):
-        block, piece = borrow_words(blocks, index), index % (len(bounds) - 1)
-        word_count += len(block) * (bounds[piece + 1] - bounds[piece]) // max(block[ROW_COUNT], 1)
-    # A number block reserves a word per value before its width is known.
-    return int(word_count * 3 // 2 + bounds[-1])
+@expanded_subroutine
+def _copy_extent(
+    table: BlockTable, extent: int, output: Words, size: int, entries: Words2D
+) -> tuple[Words, int, int]:
+    """Like _gather_group, for all rows of one extent."""
+    grown, end = output, size
+    for index in range(len(entries)):
+        block = get_block(table, extent, index)
+        grown = reserve_words(grown, end, len(block))
+        copy = grown[end : end + len(block)]
+        copy_elements(block, copy)
+        entries[index, OFFSET], entries[index, SIZE] = 8 * end, 8 * len(block)
+        entries[index, CHECKSUM] = hash_bytes(view_bytes(copy))
+        if entries[index, CHECKSUM] != table.entries[extent, index, CHECKSUM]:
+            return grown, end, extent * len(entries) + index
+        end += len(block)
+    return grown, end, -1
 
 
 @kernel
-def gather_columns(blocks: BufferList, rows: Indices, row_bounds: Words) -> tuple[Bytes, Words]:
-    """Return one block per column, concatenated, and their byte offsets.
+def _gather_pieces(
+    table: BlockTable,
+    selections: Selections,
+    ranges: Words2D,
+    max_bytes: Words,
+    is_verified: bool,
+    target: BlockTable,
+    row_counts: Words,
+) -> tuple[Bytes, int, int]:
+    """Fill target and row_counts. Without max_bytes for each piece, all pieces form one group.
 
-    blocks is ordered by column, then by piece. A column whose pieces have different number formats
-    gets an empty block.
+    Returns the memory of the blocks, the number of extents, and the index of a corrupt block or -1.
     """
-    piece_count, row_count = len(row_bounds) - 1, len(rows)
-    row_validity, header = allocate_words(row_count), allocate_words(HEADER_WORDS)
-    value_indices, value_bounds = np.empty(row_count, np.int32), allocate_words(piece_count + 1)
-    output = allocate_words(_estimate_output_words(blocks, row_bounds))
-    block_offsets = allocate_words(len(blocks) // piece_count + 1)
-    value_bounds[0] = block_offsets[0] = size = 0
-    for first in range(0, len(blocks), piece_count):
-        sources = (blocks, first)
-        indices, bounds = rows, row_bounds
-        null_count = 0
-        for piece in range(piece_count):
-            null_count += _get_source(sources, piece)[NULL_COUNT]
-        if null_count:
-            indices, bounds = value_indices, value_bounds
-            for piece in range(piece_count):
-                start, stop = row_bounds[piece], row_bounds[piece + 1]
-                bounds[piece + 1] = bounds[piece] + locate_values(
-                    _get_source(sources, piece),
-                    rows[start:stop],
-                    row_validity[start:],
-                    indices[bounds[piece] :],
-                )
-        validity = row_validity[: row_count if bounds[-1] < row_count else 0]
-        is_common = _find_common_format(sources, bounds, header)
-        if is_common and header[KIND] == STRING:
-            output, size = _gather_strings(sources, indices, bounds, validity, output, size)
-        elif is_common:
-            exponent = header[EXPONENT]
-            write_header(
-                header, header[KIND], header[VALUE_BITS], row_count, row_count - bounds[-1]
+    output, buffer = view_words(borrow_array(target.memory)), allocate_words(0)
+    bitmap_words = count_bitmap_words(find_range(selections.row_counts, 0)[1]) + 2
+    size = extent_count = first = 0
+    max_piece_count = len(ranges)
+    while first < len(ranges):
+        stop, row_count, max_size = first, 0, size
+        while stop < min(len(ranges), first + max_piece_count):
+            count = ranges[stop, 1] - ranges[stop, 0]
+            if len(max_bytes):
+                if stop > first and row_count + count > _MAX_MERGED_ROWS:
+                    break
+                max_size += max_bytes[stop] >> 3
+            row_count += count
+            stop += 1
+        is_single, entries = stop == first + 1, target.entries[extent_count]
+        if is_single or len(max_bytes) == 0:
+            max_size = INT64_MAX
+        if is_single and is_verified and row_count == selections.row_counts[first]:
+            output, end, corrupt_index = _copy_extent(table, first, output, size, entries)
+        else:
+            fixed_words = SCRATCH_WORDS + HEADER_WORDS + 2 * (stop - first + bitmap_words)
+            buffer = reserve_words(buffer, 0, fixed_words + (MAX_LIMB_COUNT + 2) * (row_count + 3))
+            output, end, corrupt_index = _gather_group(
+                table,
+                selections,
+                first,
+                ranges[first:stop],
+                is_verified,
+                buffer,
+                output,
+                size,
+                max_size,
+                entries,
             )
-            header[EXPONENT] = exponent
-            output, size = _gather_numbers(sources, indices, bounds, header, validity, output, size)
-        block_offsets[first // piece_count + 1] = 8 * size
-    return view_bytes(output[:size]), block_offsets
+        if corrupt_index >= 0:
+            return target.memory, 0, corrupt_index
+        if end > max_size:
+            # Merging widened the fields by more than it saved.
+            max_piece_count = max((stop - first) // 4, 1)
+        else:
+            row_counts[extent_count], size, first = row_count, end, stop
+            extent_count += 1
+    memory = view_bytes(output) if 8 * len(output) > len(target.memory) else target.memory
+    return memory[: 8 * size], extent_count, -1
+
+
+def _run_gather(
+    table: BlockTable,
+    selections: Selections,
+    ranges: Words2D,
+    max_bytes: Words,
+    is_verified: bool,
+    buffer: Bytes,
+) -> tuple[BlockTable, Words]:
+    extents = np.flatnonzero(ranges[:, 0] < ranges[:, 1])
+    source, column_count = table, table.entries.shape[1]
+    if len(extents) < len(ranges):
+        # An extent without rows still needs a block of each column for its type.
+        extents = extents if len(extents) or len(max_bytes) else np.zeros(1, np.int64)
+        source, ranges = BlockTable(table.memory, table.entries[extents]), ranges[extents]
+        words, offsets, extent_rows = selections
+        selections = Selections(words, offsets[extents], extent_rows[extents])
+        max_bytes = max_bytes[extents[: len(max_bytes)]]
+    row_counts = np.empty(max(len(max_bytes), 1), np.int64)
+    target = BlockTable(buffer, np.empty((len(row_counts), column_count, ENTRY_WORDS), np.int64))
+    memory, count, index = _gather_pieces(
+        source, selections, ranges, max_bytes, is_verified, target, row_counts
+    )
+    if index >= 0:
+        piece, column = divmod(index, column_count)
+        check_block_index(table, int(extents[piece]) * column_count + column)
+    return BlockTable(memory, target.entries[:count]), row_counts[:count]
+
+
+def gather_chunk(
+    table: BlockTable,
+    selections: Selections,
+    ranges: Words2D | None = None,
+    buffer: Bytes | None = None,
+    sizes: Words2D | None = None,
+) -> tuple[BlockTable, Words]:
+    """Return extents with the rows of the pieces, and their row counts.
+
+    The blocks have checksums and fill the result's memory, which is the start of buffer if that is
+    large enough. Pieces are merged where that takes at most the sum of their STORED_BYTES in sizes,
+    which defaults to measure_selections. Raises CorruptBlockError.
+    """
+    ranges = resolve_ranges(table, selections, ranges)
+    if sizes is None:
+        sizes = measure_selections(table, selections, ranges)
+    max_bytes = np.ascontiguousarray(sizes[:, STORED_BYTES]).reshape(len(ranges))
+    if buffer is None or len(buffer) < max_bytes.sum():
+        buffer = np.empty(max_bytes.sum(), np.uint8)
+    return _run_gather(table, selections, ranges, max_bytes, True, buffer)
+
+
+def gather_extent(
+    table: BlockTable,
+    selections: Selections,
+    ranges: Words2D | None = None,
+    is_verified: bool = True,
+) -> BlockTable:
+    """Like gather_chunk, but return one extent whatever its size.
+
+    Unless is_verified, checksums are neither read nor written.
+    """
+    ranges = resolve_ranges(table, selections, ranges)
+    counts = ranges[:, 1] - ranges[:, 0]
+    if not len(counts) or counts.sum() > MAX_ROW_COUNT:
+        raise ValueError(f"expected at least one extent and at most {MAX_ROW_COUNT} selected rows")
+    source_bytes = table.entries[..., SIZE].sum(axis=1)
+    estimate = source_bytes @ (counts / np.maximum(selections.row_counts, 1))
+    buffer = np.empty(int(1.5 * estimate), np.uint8)
+    return _run_gather(table, selections, ranges, counts[:0], is_verified, buffer)[0]

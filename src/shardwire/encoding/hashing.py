@@ -3,6 +3,7 @@
 import numpy as np
 
 from shardwire.encoding.bits import (
+    add_wrapping,
     allocate_words,
     shift_right,
     signed,
@@ -46,12 +47,6 @@ def _multiply(left: int, right: int) -> int:
 
 
 @subroutine
-def _add(left: int, right: int) -> int:
-    total: int = signed(unsigned(left) + unsigned(right))
-    return total
-
-
-@subroutine
 def _multiply_halves(word: int) -> int:
     return _multiply(word & _LOW_HALF, shift_right(word, 32))
 
@@ -61,9 +56,13 @@ def _fold_product(left: int, right: int) -> int:
     """Return the exclusive or of both words of the unsigned 128-bit product."""
     left_low, left_high = left & _LOW_HALF, shift_right(left, 32)
     right_low, right_high = right & _LOW_HALF, shift_right(right, 32)
-    first = _add(_multiply(left_high, right_low), shift_right(_multiply(left_low, right_low), 32))
-    second = _add(_multiply(left_low, right_high), first & _LOW_HALF)
-    high = _add(_multiply(left_high, right_high), shift_right(first, 32) + shift_right(second, 32))
+    first = add_wrapping(
+        _multiply(left_high, right_low), shift_right(_multiply(left_low, right_low), 32)
+    )
+    second = add_wrapping(_multiply(left_low, right_high), first & _LOW_HALF)
+    high = add_wrapping(
+        _multiply(left_high, right_high), shift_right(first, 32) + shift_right(second, 32)
+    )
     return high ^ _multiply(left, right)
 
 
@@ -87,7 +86,9 @@ def _hash_up_to_16_bytes(data: Bytes) -> int:
         swapped = 0
         for shift in range(0, 64, 8):
             swapped = swapped << 8 | low >> shift & 0xFF
-        return _mix_bits(_add(_add(size, swapped), _add(high, _fold_product(low, high))))
+        return _mix_bits(
+            add_wrapping(add_wrapping(size, swapped), add_wrapping(high, _fold_product(low, high)))
+        )
     if size >= 4:
         state = _KEYS[8] ^ _KEYS[16]
         for index in range(4):
@@ -111,14 +112,16 @@ def _hash_up_to_240_bytes(data: Bytes) -> int:
     state = _multiply(size, _PRIME64_1)
     if size <= 128:
         for key_start in range(0, size, 32):
-            state = _add(state, _mix_pair(source, key_start >> 1, key_start))
-            state = _add(state, _mix_pair(source, size - 16 - (key_start >> 1), key_start + 16))
+            state = add_wrapping(state, _mix_pair(source, key_start >> 1, key_start))
+            state = add_wrapping(
+                state, _mix_pair(source, size - 16 - (key_start >> 1), key_start + 16)
+            )
         return _mix_bits(state)
     for start in range(0, size - 15, 16):
-        state = _add(state, _mix_pair(source, start, start if start < 128 else start - 125))
+        state = add_wrapping(state, _mix_pair(source, start, start if start < 128 else start - 125))
         if start == 112:
             state = _mix_bits(state)
-    return _mix_bits(_add(state, _mix_pair(source, size - 16, 119)))
+    return _mix_bits(add_wrapping(state, _mix_pair(source, size - 16, 119)))
 
 
 @subroutine
@@ -143,13 +146,15 @@ def hash_bytes(data: Bytes) -> int:
                 index = pair * _PAIR_WORDS + lane
                 word = words[unsigned(round_index * _ROUND_WORDS + index)]
                 key = _ROUND_KEYS[unsigned(index)]
-                product_sum = _add(product_sum, _multiply_halves(word ^ key))
-                word_sum = _add(word_sum, word)
+                product_sum = add_wrapping(product_sum, _multiply_halves(word ^ key))
+                word_sum = add_wrapping(word_sum, word)
             state[products + lane], state[sums + lane] = product_sum, word_sum
         for lane in range(_LANE_COUNT):
             value = state[lane]
             for half in (lane, lane + _LANE_COUNT):
-                value = _add(value, _add(state[products + half], state[sums + (half ^ 1)]))
+                value = add_wrapping(
+                    value, add_wrapping(state[products + half], state[sums + (half ^ 1)])
+                )
             value ^= shift_right(value, 47) ^ _KEYS[128 + 8 * lane]
             state[lane] = _multiply(value, _PRIME32_1)
     for lane in range(_LANE_COUNT):
@@ -157,12 +162,12 @@ def hash_bytes(data: Bytes) -> int:
         product_sum = _multiply_halves(word_sum ^ _KEYS[121 + 8 * lane])
         for index in range((striped_count & -_ROUND_WORDS) + lane, striped_count, _LANE_COUNT):
             word, key = words[unsigned(index)], _ROUND_KEYS[index & (_ROUND_WORDS - 1)]
-            product_sum = _add(product_sum, _multiply_halves(word ^ key))
-            word_sum = _add(word_sum, word)
-        state[lane] = _add(state[lane], product_sum)
-        state[lane ^ 1] = _add(state[lane ^ 1], word_sum)
+            product_sum = add_wrapping(product_sum, _multiply_halves(word ^ key))
+            word_sum = add_wrapping(word_sum, word)
+        state[lane] = add_wrapping(state[lane], product_sum)
+        state[lane ^ 1] = add_wrapping(state[lane ^ 1], word_sum)
     digest = _multiply(size, _PRIME64_1)
     for lane in range(0, _LANE_COUNT, 2):
         low, high = state[lane] ^ _KEYS[11 + 8 * lane], state[lane + 1] ^ _KEYS[19 + 8 * lane]
-        digest = _add(digest, _fold_product(low, high))
+        digest = add_wrapping(digest, _fold_product(low, high))
     return _mix_bits(digest)

@@ -1,118 +1,394 @@
-"""The kernel that sizes a selection for the count phase without gathering it."""
+"""The kernel that sizes pieces without gathering them.
+
+The stored size is an upper bound, mostly from headers. Values are read only until they show that
+reading the rest could lower it little. Blocks are not verified, so every access is checked.
+"""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
+from shardwire.encoding.bitmaps import (
+    compact_bits,
+    count_bitmap_bits,
+    count_bitmap_words,
+    write_set_bits,
+)
 from shardwire.encoding.bits import (
+    INT64_MAX,
+    INT64_MIN,
+    MAX_PACKED_WIDTH,
+    PADDING_BYTES,
+    allocate_padded,
     allocate_words,
-    borrow_words,
-    copy_elements,
+    count_set_bits,
+    count_trailing_zeros,
+    fill_elements,
+    find_range,
     get_bit_length,
-    take_sample,
+    get_range_width,
+    make_mask,
+    signed,
+    split_words,
     unsigned,
 )
 from shardwire.encoding.jit import (
-    BufferList,
     Indices,
     Words,
+    Words2D,
+    borrow_array,
     expanded_subroutine,
     kernel,
     subroutine,
 )
 from shardwire.encoding.layout import (
+    EXCEPTION_BASE,
+    EXCEPTIONS,
     FLAGS,
     HEADER_WORDS,
     KEEPS_DICTIONARY,
     KIND,
+    NULL_COUNT,
     PREFIX_OFFSETS,
     PREFIX_TEXT,
     ROW_COUNT,
+    SCALED_FLOAT,
     STRING,
     SUFFIX_OFFSETS,
     SUFFIX_TEXT,
     TEXT_BYTES,
+    VALUE_BITS,
     VALUES,
     count_fixed_bytes,
+    count_limbs,
     count_streams,
     get_stream,
 )
-from shardwire.encoding.nulls import locate_values
+from shardwire.encoding.nulls import get_validity
+from shardwire.encoding.packing import SCRATCH_WORDS, TILE_SIZE
+from shardwire.encoding.pieces import (
+    copy_selection,
+    find_row,
+    measure_stride,
+    resolve_ranges,
+    scale_step,
+)
 from shardwire.encoding.streams import (
     COUNT,
     STEP,
+    STREAM_HEADER_WORDS,
     WIDTH,
     count_stream_words,
     read_stream,
-    take_spans,
+    read_tile_start,
+    read_tiles,
     take_values,
 )
+from shardwire.encoding.tables import SIZE, BlockTable, Selections, check_block_index, get_block
+from shardwire.encoding.validation import find_structural_defect
 
-_SAMPLE_SIZE = 256
-_MAX_EXACT_ROW_COUNT = 2048
-# The value range of a chunk grows when it joins the sorted values of several extents.
-_EXTRA_TREND_BITS = 3
+# The columns of a piece's size. Cutting a piece in two adds at most FIXED_BYTES to STORED_BYTES.
+SELECTED_ROWS, LOGICAL_BYTES, STORED_BYTES, FIXED_BYTES = range(4)
+# A column's range is measured if that can save this share of a row.
+_MIN_RANGE_SAVING = 0.02
+# The same for dictionaries and exceptions in bits per value, since many columns may have them.
+_MIN_TABLE_SAVING_BITS = 2.0
+_MIN_SAMPLE_SIZE = 256
+# A stream's header, its largest padding, its last partial word and the last of its offsets.
+_STREAM_OVERHEAD_WORDS = STREAM_HEADER_WORDS + PADDING_BYTES // 8 + 2
+
+
+class _Piece(NamedTuple):
+    bitmap: Words
+    row_count: int
+    stride: float
+    deviation: float
+    # In bits per value.
+    min_saving: float
+
+
+class _Scratch(NamedTuple):
+    bitmap: Words
+    indices: Indices
+    values: Words
+    words: Words
 
 
 @subroutine
-def _measure_strings(block: Words, rows: Indices) -> tuple[int, int, float]:
-    """Return the rows' prefix bytes, suffix bytes and sum of squared lengths."""
-    codes, indices = allocate_words(len(rows)), np.empty(len(rows), np.int32)
-    indices = indices[: locate_values(block, rows, codes, indices)]
-    starts, stops = allocate_words(len(indices)), allocate_words(len(indices))
-    take_values(get_stream(block, VALUES), indices, codes)
-    take_spans(get_stream(block, SUFFIX_OFFSETS), indices, starts, stops)
-    offsets = read_stream(get_stream(block, PREFIX_OFFSETS))
-    prefix_bytes, suffix_bytes, square_sum = 0, 0, 0.0
-    for index in range(len(indices)):
-        prefix_length = offsets[unsigned(codes[index] + 1)] - offsets[unsigned(codes[index])]
-        suffix_length = stops[index] - starts[index]
-        prefix_bytes += prefix_length
-        suffix_bytes += suffix_length
-        square_sum += float(prefix_length + suffix_length) * (prefix_length + suffix_length)
-    return prefix_bytes, suffix_bytes, square_sum
+def _bound_stream(count: int, width: int) -> int:
+    """Return the most words that count fields of up to width bits take."""
+    width = 64 if width > MAX_PACKED_WIDTH else width
+    return max(count_stream_words(count, width), count_stream_words(count, min(width, 8)))
+
+
+@subroutine
+def _measure_deviation(bitmap: Words, stride: float) -> float:
+    """Return a bound on the range of position - stride * rank over the set bits."""
+    low, high, rank = math.inf, -math.inf, 0
+    for index in range(len(bitmap)):
+        word = bitmap[index]
+        if word:
+            others = count_set_bits(word) - 1
+            first, last = count_trailing_zeros(word), get_bit_length(word) - 1
+            low = min(low, 64 * index + first + others - stride * (rank + others))
+            high = max(high, 64 * index + last - others - stride * rank)
+            rank += others + 1
+    return max(high - low, 0.0)
+
+
+@subroutine
+def _take_tile(stream: Words, bitmap: Words, start: int, scratch: _Scratch) -> Words:
+    """Return the selected values of the tile at index start."""
+    words = bitmap[start >> 6 : (start + TILE_SIZE) >> 6]
+    indices = scratch.indices[: write_set_bits(words, scratch.indices, scratch.words)]
+    for slot in range(len(indices)):
+        indices[slot] += start
+    if len(indices):
+        take_values(stream, indices, scratch.values, scratch.words)
+    return scratch.values[: len(indices)]
 
 
 @expanded_subroutine
-def _estimate_strings(block: Words, rows: Indices) -> tuple[int, int]:
-    """Return the rows' prefix and suffix bytes: prorated if a sample agrees, otherwise exact."""
-    if len(rows) > _MAX_EXACT_ROW_COUNT:
-        sample = np.empty(_SAMPLE_SIZE, np.int32)
-        copy_elements(take_sample(rows, _SAMPLE_SIZE), sample)
-        prefix_bytes, suffix_bytes, square_sum = _measure_strings(block, sample)
-        mean = (prefix_bytes + suffix_bytes) / _SAMPLE_SIZE
-        standard_error = math.sqrt(abs(square_sum / _SAMPLE_SIZE - mean * mean) / _SAMPLE_SIZE)
-        if abs(mean - block[TEXT_BYTES] / block[ROW_COUNT]) <= min(3 * standard_error, mean / 4):
-            share = len(rows) / block[ROW_COUNT]
-            suffix_bytes = int(get_stream(block, SUFFIX_TEXT)[COUNT] * share + 0.5)
-            return int(block[TEXT_BYTES] * share + 0.5) - suffix_bytes, suffix_bytes
-    prefix_bytes, suffix_bytes, _ = _measure_strings(block, rows)
-    return prefix_bytes, suffix_bytes
+def _bound_trend_width(stream: Words, count: int, stride: float, deviation: float) -> int:
+    """Return the most bits that count selected values need with the step from scale_step."""
+    step, width = stream[STEP], stream[WIDTH]
+    # One more step covers the rounding of floats.
+    spread = abs(float(step)) * (deviation + (stride != 1))
+    spread += abs(step * (stride - 1) - (scale_step(step, stride) - step)) * count
+    if width > MAX_PACKED_WIDTH or spread > 2.0**MAX_PACKED_WIDTH:
+        return 64
+    return get_bit_length(make_mask(width) + math.ceil(spread))
+
+
+@expanded_subroutine
+def _bound_numbers(
+    block: Words, stream: Words, bitmap: Words, count: int, piece: _Piece, scratch: _Scratch
+) -> tuple[int, int]:
+    """Return the words of a stream and of any exceptions, and those that each cut repeats."""
+    width, exception_count, exception_width = stream[WIDTH], 0, 0
+    if block[KIND] == SCALED_FLOAT:
+        exceptions = get_stream(block, EXCEPTIONS)
+        exception_count = exceptions[COUNT]
+        exception_width = 64 if exceptions[STEP] else exceptions[WIDTH]
+    if stream[STEP]:
+        deviation = piece.deviation
+        if exception_count:
+            deviation = float(stream[COUNT])  # Renumbered exceptions leave the trend.
+        elif block[NULL_COUNT]:
+            deviation = _measure_deviation(bitmap, piece.stride)
+        width = _bound_trend_width(stream, count, piece.stride, deviation)
+
+    min_saving = piece.min_saving
+    if exception_count * exception_width > _MIN_TABLE_SAVING_BITS * count:
+        min_saving = min(min_saving, _MIN_TABLE_SAVING_BITS)
+    minimum, maximum, used_width, used_count, start = INT64_MAX, INT64_MIN, 0, 0, 0
+    while len(bitmap) and (
+        max(width - used_width, 0) * count + (exception_count - used_count) * exception_width
+        >= min_saving * count
+    ):
+        if start >= 64 * len(bitmap):
+            width, exception_count = min(width, used_width), used_count
+            break
+        values = _take_tile(stream, bitmap, start, scratch)
+        start += TILE_SIZE
+        if len(values):
+            low, high = find_range(values, 0)
+            minimum, maximum = min(minimum, low), max(maximum, high)
+            used_width = get_range_width(minimum, maximum)
+            for slot in range(len(values) if exception_count else 0):
+                used_count += values[slot] >= block[EXCEPTION_BASE]
+            used_count = min(used_count, exception_count)
+    exception_words = _bound_stream(exception_count, exception_width) * (
+        block[KIND] == SCALED_FLOAT
+    )
+    return _bound_stream(count, width) + exception_words, exception_words
+
+
+@expanded_subroutine
+def _measure_suffixes(
+    block: Words, bitmap: Words, count: int, scratch: _Scratch
+) -> tuple[int, int]:
+    """Return the bytes of the selected suffixes, and the most bits that their offsets need."""
+    stream, text_bytes = get_stream(block, SUFFIX_OFFSETS), get_stream(block, SUFFIX_TEXT)[COUNT]
+    step, offsets = stream[STEP], scratch.values
+    if len(bitmap) == 0 or stream[WIDTH] == 0:
+        return text_bytes * count // max(stream[COUNT] - 1, 1), stream[WIDTH]
+    total = rank = low = high = 0
+    for start in range(0, 64 * len(bitmap), TILE_SIZE):
+        words = bitmap[start >> 6 : (start + TILE_SIZE) >> 6]
+        if not count_bitmap_bits(words):
+            continue
+        read_tiles(stream, start, offsets[:TILE_SIZE])
+        if start + TILE_SIZE < stream[COUNT]:
+            offsets[TILE_SIZE] = read_tile_start(stream, start + TILE_SIZE)
+        for index in range(len(words)):
+            word = words[index]
+            if word:
+                before, trend = total, step * rank
+                for bit in range(64):
+                    slot = 64 * index + bit
+                    length = offsets[unsigned(slot + 1)] - offsets[unsigned(slot)]
+                    total += length if word & 1 << bit else 0
+                rank += count_set_bits(word)
+                low, high = min(low, before - step * rank), max(high, total - trend)
+    total = max(min(total, text_bytes), 0)
+    return total, min(get_bit_length(total), get_range_width(low, high))
+
+
+@expanded_subroutine
+def _measure_prefixes(
+    block: Words, bitmap: Words, count: int, min_saving: float, scratch: _Scratch
+) -> tuple[int, int, int]:
+    """Return the estimated bytes of the selected prefixes, or -1 if a code is out of range.
+
+    Also returns bounds on the number and the bytes of the dictionary entries that they keep.
+    """
+    stream = get_stream(block, PREFIX_OFFSETS)
+    entry_count, entry_bytes = stream[COUNT] - 1, get_stream(block, PREFIX_TEXT)[COUNT]
+    block_bytes = max(block[TEXT_BYTES] - get_stream(block, SUFFIX_TEXT)[COUNT], 0)
+    block_mean = min(block_bytes / max(block[ROW_COUNT] - block[NULL_COUNT], 1), entry_bytes)
+    if len(bitmap) == 0 or entry_count <= 1:
+        return round(block_mean * count), entry_count, entry_bytes
+    offsets, is_unused = read_stream(stream), allocate_padded(entry_count)
+    fill_elements(is_unused, 1)
+    used_count = used_bytes = sample_size = total = square_sum = start = 0
+    while True:
+        narrowing = get_bit_length(entry_count - 1) - get_bit_length(max(used_count - 1, 0))
+        saving = narrowing * count + 8 * (entry_bytes - used_bytes)
+        is_pruned = saving >= min_saving * count and not block[FLAGS] & KEEPS_DICTIONARY
+        if start >= 64 * len(bitmap):
+            break
+        if not is_pruned and sample_size >= _MIN_SAMPLE_SIZE:
+            mean = total / sample_size
+            standard_error = math.sqrt(abs(square_sum / sample_size - mean * mean) / sample_size)
+            if abs(mean - block_mean) <= min(3 * standard_error, mean / 4):
+                break
+        codes = _take_tile(get_stream(block, VALUES), bitmap, start, scratch)
+        for slot in range(len(codes)):
+            code = codes[slot]
+            if unsigned(code) >= unsigned(entry_count):
+                return -1, 0, 0
+            length = offsets[unsigned(code + 1)] - offsets[unsigned(code)]
+            total += length
+            square_sum += length * length
+            used_count += signed(is_unused[unsigned(code)])
+            used_bytes += signed(is_unused[unsigned(code)]) * length
+            is_unused[unsigned(code)] = 0
+        sample_size += len(codes)
+        start += TILE_SIZE
+    if is_pruned:
+        entry_count, entry_bytes = used_count, max(min(used_bytes, entry_bytes), 0)
+    return total + round(block_mean * (count - sample_size)), entry_count, entry_bytes
+
+
+@expanded_subroutine
+def _measure_block(block: Words, piece: _Piece, scratch: _Scratch) -> tuple[int, int, int]:
+    """Return the logical bytes, which are negative if block is corrupt, stored and fixed words."""
+    # An empty bitmap stands for values that are not read.
+    is_whole = piece.row_count == block[ROW_COUNT]
+    bitmap, count = piece.bitmap[: 0 if is_whole else len(piece.bitmap)], piece.row_count
+    value_count = block[ROW_COUNT] - block[NULL_COUNT]
+    if is_whole or value_count == 0:
+        bitmap, count = bitmap[:0], value_count
+    elif block[NULL_COUNT]:
+        validity = get_validity(block)[: len(bitmap)]
+        end = compact_bits(bitmap, validity, scratch.bitmap, 0, scratch.words)
+        if end > value_count:
+            return -1, 0, 0
+        bitmap = scratch.bitmap[: (end >> 6) + 1]
+        count = count_bitmap_bits(bitmap)
+    logical_bytes = count_fixed_bytes(block, piece.row_count)
+    words = HEADER_WORDS + _bound_stream(piece.row_count, int(0 < count < piece.row_count))
+    fixed_words = HEADER_WORDS + count_streams(block) * _STREAM_OVERHEAD_WORDS
+    if block[KIND] == STRING:
+        prefix_bytes, entry_count, entry_bytes = _measure_prefixes(
+            block, bitmap, count, min(piece.min_saving, _MIN_TABLE_SAVING_BITS), scratch
+        )
+        suffix_bytes, width = _measure_suffixes(block, bitmap, count, scratch)
+        if piece.stride == 1:
+            width = min(width, get_stream(block, SUFFIX_OFFSETS)[WIDTH])
+        dictionary_words = _bound_stream(entry_count + 1, get_bit_length(entry_bytes))
+        dictionary_words += _bound_stream(entry_bytes, 8)
+        words += _bound_stream(count, get_bit_length(max(entry_count - 1, 0))) + dictionary_words
+        words += _bound_stream(count + 1, width) + _bound_stream(suffix_bytes, 8)
+        fixed_words += dictionary_words
+        logical_bytes = logical_bytes + prefix_bytes + suffix_bytes if prefix_bytes >= 0 else -1
+    else:
+        for limb in range(count_limbs(block[VALUE_BITS])):
+            stream = get_stream(block, VALUES + limb)
+            added, repeated = _bound_numbers(block, stream, bitmap, count, piece, scratch)
+            words += added
+            fixed_words += repeated
+    if is_whole:
+        return logical_bytes, len(block), fixed_words + max(words - len(block), 0)
+    return logical_bytes, words, fixed_words
+
+
+@subroutine
+def _measure_piece(
+    table: BlockTable,
+    selections: Selections,
+    extent: int,
+    start: int,
+    sizes: Words2D,
+    buffer: Words,
+) -> int:
+    """Add the columns to sizes[extent]. Returns the first corrupt column, or -1."""
+    buffer, count = borrow_array(buffer), sizes[extent, SELECTED_ROWS]
+    row_count, column_count = selections.row_counts[extent], table.entries.shape[1]
+    words, buffer = split_words(buffer, SCRATCH_WORDS)
+    values, buffer = split_words(buffer, TILE_SIZE + 1)
+    indices, buffer = split_words(buffer, TILE_SIZE // 2)
+    value_bitmap, buffer = split_words(buffer, len(buffer) // 2)
+    scratch = _Scratch(value_bitmap, indices.view(np.int32), values, words)
+    first = find_row(selections, extent, start)
+    last = find_row(selections, extent, start + count - 1)
+    bitmap = copy_selection(selections, extent, first, last, buffer)
+    stride, extent_bytes = measure_stride(selections, extent), 0
+    for column in range(column_count):
+        extent_bytes += table.entries[extent, column, SIZE]
+    deviation = _measure_deviation(bitmap, stride) if stride != 1 else 0.0
+    piece = _Piece(
+        bitmap, count, stride, deviation, _MIN_RANGE_SAVING * 8 * extent_bytes / row_count
+    )
+    for column in range(column_count):
+        block = get_block(table, extent, column)
+        if find_structural_defect(block, row_count):
+            return column
+        logical_bytes, stored_words, fixed_words = _measure_block(block, piece, scratch)
+        if logical_bytes < 0:
+            return column
+        sizes[extent, LOGICAL_BYTES] += logical_bytes
+        sizes[extent, STORED_BYTES] += 8 * stored_words
+        sizes[extent, FIXED_BYTES] += 8 * fixed_words
+    return -1
 
 
 @kernel
-def measure_columns(blocks: BufferList, rows: Indices) -> tuple[int, int]:
-    """Return the logical and stored bytes of the rows, summed over blocks."""
-    logical_bytes = stored_bytes = 0
-    for column in range(len(blocks)):
-        block = borrow_words(blocks, column)
-        logical_bytes += count_fixed_bytes(block, len(rows))
-        stored_bytes += 8 * HEADER_WORDS
-        prefix_bytes = suffix_bytes = 0
-        if block[KIND] == STRING:
-            prefix_bytes, suffix_bytes = _estimate_strings(block, rows)
-            logical_bytes += prefix_bytes + suffix_bytes
-        for stream_index in range(count_streams(block)):
-            stream = get_stream(block, stream_index)
-            count, width = stream[COUNT], stream[WIDTH]
-            if stream[STEP]:
-                trend_width = get_bit_length(abs(stream[STEP]) * count) + _EXTRA_TREND_BITS
-                width = min(max(width, trend_width), 64)
-            if block[KIND] != STRING or stream_index <= VALUES or stream_index == SUFFIX_OFFSETS:
-                count = count * len(rows) // max(block[ROW_COUNT], 1) + 1
-            elif stream_index == SUFFIX_TEXT:
-                count = suffix_bytes
-            elif not block[FLAGS] & KEEPS_DICTIONARY:
-                count = min(count, prefix_bytes if stream_index == PREFIX_TEXT else len(rows) + 1)
-            stored_bytes += 8 * count_stream_words(count, width)
-    return logical_bytes, stored_bytes
+def _measure_pieces(
+    table: BlockTable, selections: Selections, ranges: Words2D, sizes: Words2D
+) -> int:
+    bitmap_words = count_bitmap_words(find_range(selections.row_counts, 0)[1]) + 1
+    buffer = allocate_words(SCRATCH_WORDS + 2 * TILE_SIZE + 2 * bitmap_words)
+    for extent in range(len(ranges)):
+        sizes[extent, SELECTED_ROWS] = ranges[extent, 1] - ranges[extent, 0]
+        if sizes[extent, SELECTED_ROWS]:
+            column = _measure_piece(table, selections, extent, ranges[extent, 0], sizes, buffer)
+            if column >= 0:
+                return int(extent * table.entries.shape[1] + column)
+    return -1
+
+
+def measure_selections(
+    table: BlockTable, selections: Selections, ranges: Words2D | None = None
+) -> Words2D:
+    """Return each piece's SELECTED_ROWS, LOGICAL_BYTES, STORED_BYTES and FIXED_BYTES.
+
+    gather_chunk stores at most the sum of STORED_BYTES. The logical bytes of dictionary strings may
+    come from a sample. A corrupt block gives wrong sizes or raises CorruptBlockError.
+    """
+    ranges = resolve_ranges(table, selections, ranges)
+    sizes = np.zeros((len(ranges), FIXED_BYTES + 1), np.int64)
+    check_block_index(table, _measure_pieces(table, selections, ranges, sizes))
+    return sizes

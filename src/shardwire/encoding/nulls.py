@@ -6,11 +6,14 @@ from shardwire.encoding.bits import (
     count_set_bits,
     fill_elements,
     make_mask,
+    reserve_words,
     unsigned,
+    view_bytes,
 )
-from shardwire.encoding.jit import Indices, Words, subroutine
-from shardwire.encoding.layout import NULL_COUNT, ROW_COUNT, VALIDITY, get_stream
-from shardwire.encoding.streams import STREAM_HEADER_WORDS
+from shardwire.encoding.jit import Indices, Words, expanded_subroutine, subroutine
+from shardwire.encoding.layout import HEADER_WORDS, NULL_COUNT, ROW_COUNT, VALIDITY, get_stream
+from shardwire.encoding.packing import pack_values
+from shardwire.encoding.streams import STREAM_HEADER_WORDS, clear_padding, create_stream
 
 
 @subroutine
@@ -41,33 +44,56 @@ def insert_nulls(rows: Words, value_count: int, bitmap: Words) -> None:
 
 
 @subroutine
-def get_bitmap(block: Words) -> Words:
+def get_validity(block: Words) -> Words:
     """Return the validity bitmap. Only a block with both nulls and values has one."""
     return get_stream(block, VALIDITY)[STREAM_HEADER_WORDS:]
 
 
 @subroutine
-def locate_values(block: Words, rows: Indices, validity: Words, value_indices: Indices) -> int:
-    """Write each row's validity and the value index of each valid row. Returns their count."""
-    if block[NULL_COUNT] == 0:
-        fill_elements(validity[: len(rows)], 1)
-        copy_elements(rows, value_indices)
-        return len(rows)
-    if block[NULL_COUNT] == block[ROW_COUNT]:
-        fill_elements(validity[: len(rows)], 0)
-        return 0
-    bitmap = get_bitmap(block)
-    ranks = allocate_words(len(bitmap))
-    rank = 0
-    for word_index in range(len(bitmap)):
-        ranks[word_index] = rank
-        rank += count_set_bits(bitmap[word_index])
-    count = 0
-    for position in range(len(rows)):
-        word_index, bit = unsigned(rows[position] >> 6), rows[position] & 63
-        word = bitmap[word_index]
+def pack_validity(validity: Words) -> Words:
+    bitmap = allocate_words((len(validity) >> 6) + 2)
+    pack_values(validity, 1, 0, 0, view_bytes(bitmap))
+    return bitmap
+
+
+@subroutine
+def start_block(output: Words, size: int, header: Words, bitmap: Words) -> tuple[Words, int]:
+    """Write a block's header and validity after size words of output, like append_stream."""
+    row_count, null_count = header[ROW_COUNT], header[NULL_COUNT]
+    output = reserve_words(output, size, HEADER_WORDS)
+    copy_elements(header, output[size:])
+    width = int(0 < null_count < row_count)
+    output, stream = create_stream(
+        output, size + HEADER_WORDS, row_count if null_count else 0, width
+    )
+    copy_elements(bitmap[: (row_count * width + 63) >> 6], stream[STREAM_HEADER_WORDS:])
+    clear_padding(stream)
+    return output, size + HEADER_WORDS + len(stream)
+
+
+@expanded_subroutine
+def locate_values(
+    block: Words,
+    rows: Indices,
+    validity: Words,
+    position: int,
+    value_indices: Indices,
+    ranks: Words,
+) -> int:
+    """Write the value index of each valid row, and return their count. block must have nulls.
+
+    Clears bit position + i of validity if rows[i] is null. ranks is scratch of a bitmap's size.
+    """
+    bitmap, has_values = get_validity(block), block[NULL_COUNT] < block[ROW_COUNT]
+    rank = count = 0
+    for index in range((rows[-1] >> 6) + 1 if has_values else 0):
+        ranks[index] = rank
+        rank += count_set_bits(bitmap[index])
+    for slot in range(len(rows)):
+        word_index, bit = unsigned(rows[slot] >> 6), rows[slot] & 63
+        word = bitmap[word_index] if has_values else 0
         value_indices[unsigned(count)] = ranks[word_index] + count_set_bits(word & make_mask(bit))
         is_valid = (word >> bit) & 1
-        validity[position] = is_valid
+        validity[unsigned(position + slot >> 6)] ^= (is_valid ^ 1) << (position + slot & 63)
         count += is_valid
     return count

@@ -1,16 +1,14 @@
 """Kernels that build, decode and filter blocks of fixed-width values."""
 
 from shardwire.encoding.bits import (
-    PADDING_BYTES,
     allocate_words,
     copy_elements,
-    reserve_words,
+    fill_elements,
     view_words,
 )
 from shardwire.encoding.floats import (
-    choose_exponent,
+    choose_float_format,
     rebase_exceptions,
-    scale_floats,
     unscale_floats,
     write_float_statistics,
 )
@@ -18,7 +16,6 @@ from shardwire.encoding.jit import Bytes, Words, expanded_subroutine, subroutine
 from shardwire.encoding.layout import (
     EXCEPTION_BASE,
     EXCEPTIONS,
-    EXPONENT,
     FLAGS,
     FLOAT,
     HAS_RANGE,
@@ -36,59 +33,64 @@ from shardwire.encoding.layout import (
     get_stream,
     write_header,
 )
-from shardwire.encoding.nulls import drop_nulls, get_bitmap, insert_nulls
+from shardwire.encoding.nulls import (
+    drop_nulls,
+    get_validity,
+    insert_nulls,
+    pack_validity,
+    start_block,
+)
 from shardwire.encoding.packing import TILE_SIZE, pack_values
 from shardwire.encoding.streams import (
-    count_stream_words,
+    append_stream,
     read_stream,
     read_tiles,
-    write_stream,
 )
 
 
 @subroutine
 def build_number_block(
-    output: Words, start: int, header: Words, validity: Words, values: Words, exceptions: Words
+    output: Words,
+    start: int,
+    header: Words,
+    bitmap: Words,
+    values: Words,
+    run_size: int,
+    steps: Words,
+    exceptions: Words,
 ) -> tuple[Words, int]:
-    """Write a block with statistics at output[start:]. values has one run per limb.
+    """Write a block with statistics at output[start:], and return output and its size.
 
-    Returns output, which is reallocated if it is too short, and the end of the block.
+    Each limb has a run of run_size words in values, and a known step in steps.
     """
-    kind, limb_count = header[KIND], count_limbs(header[VALUE_BITS])
-    value_count = len(values) // limb_count
-    max_size = (
-        HEADER_WORDS
-        + count_stream_words(len(validity), 1)
-        + limb_count * count_stream_words(value_count + PADDING_BYTES, 64)
-        + count_stream_words(len(exceptions) + PADDING_BYTES, 64)
-    )
-    output = reserve_words(output, start, max_size)
-    block = output[start:]
-    copy_elements(header, block)
-    if kind == SCALED_FLOAT:
-        block[EXCEPTION_BASE] = rebase_exceptions(values)
-    size = HEADER_WORDS + write_stream(block[HEADER_WORDS:], validity)[0]
-    for limb in range(limb_count):
-        limbs = values[limb * value_count : (limb + 1) * value_count]
-        word_count, minimum, maximum = write_stream(block[size:], limbs)
-        size += word_count
+    kind, value_count = header[KIND], header[ROW_COUNT] - header[NULL_COUNT]
+    if len(exceptions):
+        header[EXCEPTION_BASE] = rebase_exceptions(values[:value_count])
+    output, size = start_block(output, start, header, bitmap)
+    for limb in range(count_limbs(header[VALUE_BITS])):
+        limbs = values[limb * run_size : limb * run_size + value_count]
+        output, size, minimum, maximum = append_stream(output, size, limbs, steps[limb])
         if limb == 0 and value_count:
             if kind == UNSIGNED and minimum < 0 <= maximum:
                 minimum, maximum = 0, -1  # Values on both sides of 2**63: the whole uint64 range.
-            block[FLAGS], block[MINIMUM], block[MAXIMUM] = HAS_RANGE, minimum, maximum
+            header[FLAGS], header[MINIMUM], header[MAXIMUM] = HAS_RANGE, minimum, maximum
         elif minimum != 0 or maximum != 0:
-            block[FLAGS] = 0
+            header[FLAGS] = 0
+    floats = values[:value_count]
     if kind == SCALED_FLOAT:
-        size += write_stream(block[size:], exceptions)[0]
+        if value_count and not len(exceptions):
+            header[EXCEPTION_BASE] = header[MAXIMUM] + 1
+        output, size, _, _ = append_stream(output, size, exceptions, 0)
         # Scaling preserves order, so only the extremes and the exceptions affect statistics.
-        values = allocate_words(len(exceptions) + 2)
-        values[0] = block[MINIMUM]
-        values[1] = max(block[MINIMUM], block[EXCEPTION_BASE] - 1)
-        unscale_floats(block, values[:2], exceptions)
-        copy_elements(exceptions, values[2:])
+        floats = allocate_words(len(exceptions) + 2)
+        floats[0] = header[MINIMUM]
+        floats[1] = max(header[MINIMUM], header[EXCEPTION_BASE] - 1)
+        unscale_floats(header, floats[:2], exceptions)
+        copy_elements(exceptions, floats[2:])
     if value_count and (kind == FLOAT) | (kind == SCALED_FLOAT):
-        write_float_statistics(block, values)
-    return output, start + size
+        write_float_statistics(header, floats)
+    copy_elements(header, output[start:])
+    return output, size
 
 
 @expanded_subroutine
@@ -113,13 +115,15 @@ def encode_numbers(
         values = values[:count]
     header, exceptions = allocate_words(HEADER_WORDS), values[:0]
     write_header(header, kind, value_bits, row_count, row_count - len(values) // limb_count)
-    exponent = choose_exponent(values, value_bits) if kind == FLOAT else -1
-    if exponent >= 0:
-        scaled, unscalable = scale_floats(values, exponent, value_bits)
-        if 4 * len(unscalable) <= len(values):
-            header[KIND], header[EXPONENT] = SCALED_FLOAT, exponent
-            values, exceptions = scaled, unscalable
-    return build_number_block(output, start, header, validity, values, exceptions)
+    if kind == FLOAT:
+        values, exceptions = choose_float_format(header, values)
+    bitmap, run_size, steps = (
+        pack_validity(validity),
+        len(values) // limb_count,
+        allocate_words(limb_count),
+    )
+    fill_elements(steps, 0)
+    return build_number_block(output, start, header, bitmap, values, run_size, steps, exceptions)
 
 
 @expanded_subroutine
@@ -141,7 +145,7 @@ def decode_numbers(block: Words, value_bits: int, output: Bytes) -> None:
             if block[KIND] == SCALED_FLOAT:
                 unscale_floats(block, values, exceptions)
             if block[NULL_COUNT]:
-                insert_nulls(rows, len(values), get_bitmap(block))
+                insert_nulls(rows, len(values), get_validity(block))
             if limb_count > 1:
                 for row in range(start, start + len(rows)):
                     sign = output_words[row * limb_count] >> 63 if limb else 0

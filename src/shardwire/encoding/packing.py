@@ -10,10 +10,8 @@ from typing import Any
 import numpy as np
 
 from shardwire.encoding.bits import (
-    allocate_words,
     fill_elements,
     make_mask,
-    prefetch_words,
     shift_right,
     signed,
     unsigned,
@@ -29,7 +27,9 @@ _BATCH_SIZE = 512
 # Masks that change no value let LLVM use 32-bit vector elements.
 _MAX_LANE_LENGTH = 2**20 - 1
 # Unpacking whole tiles is faster than single fields if at least one in this many is selected.
-_MAX_DENSE_STRIDE = 4
+_MAX_DENSE_STRIDE = 8
+# The size of the scratch argument of any subroutine.
+SCRATCH_WORDS = TILE_SIZE
 
 
 @subroutine
@@ -77,6 +77,49 @@ def _add_trend(source: Any, count: int, base: int, step: int, target: Any) -> No
         base += step
 
 
+@expanded_subroutine
+def _pack_tiles(values: Words, width: int, base: int, step: int, words: Words, depth: int) -> None:
+    """Pack depth fields of each lane at a time. depth is a constant."""
+    mask = make_mask(width)
+    # With range, LLVM would peel one of the 32 iterations off the loop over lanes.
+    for start in range(0, len(values), depth * _LANE_COUNT):
+        position = (start >> _LANE_BITS) * width
+        first, last = _get_lane_start(position), _get_lane_start(position + depth * width - 1)
+        shift, trend, lane = position & 63, base + step * start, 0
+        while lane < _LANE_COUNT:
+            fields = row = 0
+            while row < depth:
+                value = values[unsigned(start + row * _LANE_COUNT + lane)] - step * lane
+                fields |= (value - (trend + step * row * _LANE_COUNT) & mask) << row * width
+                row += 1
+            words[unsigned(first + lane)] = (
+                words[unsigned(first + lane)] & ((1 << shift) - 1) | fields << shift
+            )
+            if first != last:
+                words[unsigned(first + _LANE_COUNT + lane)] = shift_right(fields, 64 - shift)
+            lane += 1
+
+
+@expanded_subroutine
+def _unpack_tiles(
+    words: Words, width: int, base: int, step: int, values: Words, depth: int
+) -> None:
+    mask = make_mask(width)
+    for start in range(0, len(values), depth * _LANE_COUNT):
+        position, trend, lane = (start >> _LANE_BITS) * width, base + step * start, 0
+        first, last = _get_lane_start(position), _get_lane_start(position + depth * width - 1)
+        while lane < _LANE_COUNT:
+            low, high = words[unsigned(first + lane)], words[unsigned(last + lane)]
+            fields, row = _join_words(low, high, position & 63), 0
+            while row < depth:
+                value = (fields >> row * width & mask) + trend + step * lane
+                values[unsigned(start + row * _LANE_COUNT + lane)] = (
+                    value + step * row * _LANE_COUNT
+                )
+                row += 1
+            lane += 1
+
+
 @subroutine
 def pack_values(values: Words, width: int, base: int, step: int, data: Bytes) -> None:
     """Store the low width bits of each field. May zero up to 8 bytes past the end."""
@@ -90,21 +133,13 @@ def pack_values(values: Words, width: int, base: int, step: int, data: Bytes) ->
     elif width == 8:
         _add_trend(values, count, -base, -step, data)
     elif width > 0:
-        done, trend = _count_interleaved(count, width), base
-        for start in range(0, done, _LANE_COUNT):
-            position = (start >> _LANE_BITS) * width
-            first, shift = _get_lane_start(position), position & 63
-            kept = (1 << shift) - 1
-            for lane in range(_LANE_COUNT):
-                field = (values[unsigned(start + lane)] - trend - step * lane) & mask
-                words[unsigned(first + lane)] = (
-                    words[unsigned(first + lane)] & kept | field << shift
-                )
-            # A trip count that LLVM cannot see makes it vectorize this short loop, not unroll it.
-            for lane in range(min(count - start, _LANE_COUNT) if shift + width > 64 else 0):
-                field = (values[unsigned(start + lane)] - trend - step * lane) & mask
-                words[unsigned(first + _LANE_COUNT + lane)] = field >> (64 - shift)
-            trend += step * _LANE_COUNT
+        done = _count_interleaved(count, width)
+        if width <= 16:
+            _pack_tiles(values[:done], width, base, step, words, 4)
+        elif width <= 32:
+            _pack_tiles(values[:done], width, base, step, words, 2)
+        else:
+            _pack_tiles(values[:done], width, base, step, words, 1)
         if width == 1 and step == 0:
             done = count & -64
             for word_index in range(count >> 6):
@@ -137,15 +172,13 @@ def unpack_values(data: Bytes, width: int, base: int, step: int, values: Words) 
                 values[unsigned(start + bit)] = (word >> bit & mask) + base
                 base += step
     else:
-        done, trend = _count_interleaved(count, width), base
-        for start in range(0, done, _LANE_COUNT):
-            position = (start >> _LANE_BITS) * width
-            first, last = _get_lane_start(position), _get_lane_start(position + width - 1)
-            for lane in range(_LANE_COUNT):
-                low, high = words[unsigned(first + lane)], words[unsigned(last + lane)]
-                field = _join_words(low, high, position & 63) & mask
-                values[unsigned(start + lane)] = field + trend + step * lane
-            trend += step * _LANE_COUNT
+        done = _count_interleaved(count, width)
+        if width <= 16:
+            _unpack_tiles(words, width, base, step, values[:done], 4)
+        elif width <= 32:
+            _unpack_tiles(words, width, base, step, values[:done], 2)
+        else:
+            _unpack_tiles(words, width, base, step, values[:done], 1)
         source = view_unaligned(data)
         for index in range(done, count):
             values[unsigned(index)] = (
@@ -154,15 +187,18 @@ def unpack_values(data: Bytes, width: int, base: int, step: int, values: Words) 
 
 
 @expanded_subroutine
-def _unpack_dense(data: Bytes, width: int, base: int, indices: Indices, values: Words) -> None:
-    tile = allocate_words(TILE_SIZE)
+def _unpack_dense(
+    data: Bytes, width: int, base: int, indices: Indices, values: Words, tile: Words
+) -> None:
     done = 0
     while done < len(indices):
         start = indices[done] & -TILE_SIZE
-        unpack_values(data[start * width >> 3 :], width, base, 0, tile)
         count = _count_below(indices[done : done + TILE_SIZE], start + TILE_SIZE)
-        for output in range(done, done + count):
-            values[unsigned(output)] = tile[unsigned(indices[unsigned(output)] - start)]
+        target, positions = values[done:], indices[done:]
+        unpacked = target[:TILE_SIZE] if count == TILE_SIZE else tile
+        unpack_values(data[start * width >> 3 :], width, base, 0, unpacked)
+        for slot in range(count if count < TILE_SIZE else 0):
+            target[slot] = tile[unsigned(positions[slot] - start)]
         done += count
 
 
@@ -188,8 +224,12 @@ def _unpack_sparse(
 @subroutine
 def _unpack_plain(data: Bytes, width: int, base: int, indices: Indices, values: Words) -> None:
     source, mask = view_unaligned(data), make_mask(width)
-    for slot in range(len(indices)):
-        values[slot] = (load_bits(source, indices[slot] * width) & mask) + base
+    if width & 7:
+        for slot in range(len(indices)):
+            values[slot] = (load_bits(source, indices[slot] * width) & mask) + base
+    else:
+        for slot in range(len(indices)):
+            values[slot] = (source[unsigned(indices[slot] * (width >> 3))] & mask) + base
 
 
 @subroutine
@@ -204,7 +244,14 @@ def _count_below(indices: Indices, limit: int) -> int:
 
 @expanded_subroutine
 def unpack_selected(
-    data: Bytes, count: int, width: int, base: int, step: int, indices: Indices, values: Words
+    data: Bytes,
+    count: int,
+    width: int,
+    base: int,
+    step: int,
+    indices: Indices,
+    values: Words,
+    scratch: Words,
 ) -> None:
     """Unpack the values at the strictly increasing indices, out of count packed values."""
     split, done = _count_below(indices, _count_interleaved(count, width)), 0
@@ -213,12 +260,10 @@ def unpack_selected(
         fill_elements(values[:done], base)
     elif split and indices[split - 1] - indices[0] < _MAX_DENSE_STRIDE * split:
         done = split
-        _unpack_dense(data, width, base, indices[:split], values)
-    words, scratch = view_words(data), allocate_words(2 * _BATCH_SIZE)
+        _unpack_dense(data, width, base, indices[:split], values, scratch)
+    words = view_words(data)
     while done < len(indices):
         batch = indices[done : min(done + _BATCH_SIZE, split if done < split else len(indices))]
-        accessed_words = words[batch[0] * width >> 6 : batch[-1] * width >> 6]
-        values[done] = prefetch_words(accessed_words, len(batch))
         if done < split:
             _unpack_sparse(words, width, base, batch, values[done:], scratch)
         else:

@@ -4,8 +4,6 @@ Value i is BASE + STEP * i + (the i-th field of WIDTH bits). Unused bits are zer
 header and values determine its bytes.
 """
 
-import numpy as np
-
 from shardwire.encoding.bits import (
     MAX_PACKED_WIDTH,
     PADDING_BYTES,
@@ -14,9 +12,10 @@ from shardwire.encoding.bits import (
     find_range,
     get_range_width,
     make_mask,
+    reserve_words,
     view_bytes,
 )
-from shardwire.encoding.jit import Bytes, Indices, Words, borrow_array, subroutine
+from shardwire.encoding.jit import Bytes, Indices, Words, subroutine
 from shardwire.encoding.packing import pack_values, unpack_selected, unpack_values
 
 COUNT, WIDTH, BASE, STEP = range(4)
@@ -55,30 +54,42 @@ def clear_padding(stream: Words) -> None:
 
 
 @subroutine
-def create_stream(buffer: Words, count: int, width: int, base: int, step: int) -> Words:
-    """Return a stream at the start of buffer. The caller writes its data, then clears padding."""
-    buffer[COUNT], buffer[WIDTH], buffer[BASE], buffer[STEP] = count, width, base, step
-    return buffer[: count_stream_words(count, width)]
+def create_stream(output: Words, size: int, count: int, width: int) -> tuple[Words, Words]:
+    """Add a stream after size words of output. The caller writes its data, then clears padding.
+
+    Returns output, which is replaced by a longer copy if it is too short, and the stream.
+    """
+    word_count = count_stream_words(count, width)
+    output = reserve_words(output, size, word_count)
+    stream = output[size : size + word_count]
+    stream[COUNT], stream[WIDTH], stream[BASE], stream[STEP] = count, width, 0, 0
+    return output, stream
 
 
 @subroutine
-def write_stream(buffer: Words, values: Words) -> tuple[int, int, int]:
-    """Pack values at the start of buffer. Returns the word count, minimum and maximum."""
-    count = len(values)
+def append_stream(
+    output: Words, size: int, values: Words, known_step: int
+) -> tuple[Words, int, int, int]:
+    """Pack values after size words of output, in at most the width that known_step gives.
+
+    Returns output as create_stream does, its new size, and the minimum and maximum of values.
+    """
+    count, slope = len(values), 0
     minimum, maximum = find_range(values, 0)
     width, base, step = get_range_width(minimum, maximum), minimum, 0
     # A linear trend can only help if the end points span most of the range.
     if count > 2 and 1 < width < 63 and abs(values[-1] - values[0]) > (maximum - minimum) // 4 * 3:
         slope = (values[-1] - values[0] + (count - 1) // 2) // (count - 1)
-        low, high = find_range(values, slope)
-        if get_range_width(low, high) < width:
-            width, base, step = get_range_width(low, high), low, slope
-    if width > MAX_PACKED_WIDTH:
-        width = 64
-    stream = create_stream(buffer, count, width, base, step)
-    pack_values(values, width, base, step, get_data(stream))
+    for candidate in (slope, 0 if known_step == slope else known_step):
+        if candidate:
+            low, high = find_range(values, candidate)
+            if get_range_width(low, high) < width:
+                width, base, step = get_range_width(low, high), low, candidate
+    output, stream = create_stream(output, size, count, 64 if width > MAX_PACKED_WIDTH else width)
+    stream[BASE], stream[STEP] = base, step
+    pack_values(values, stream[WIDTH], base, step, get_data(stream))
     clear_padding(stream)
-    return len(stream), minimum, maximum
+    return output, size + len(stream), minimum, maximum
 
 
 @subroutine
@@ -101,18 +112,14 @@ def read_tiles(stream: Words, start: int, buffer: Words) -> Words:
 
 
 @subroutine
-def take_values(stream: Words, indices: Indices, values: Words) -> None:
-    """Set values[i] to the stream's value at indices[i]. indices are sorted."""
-    count, width, base, step = stream[COUNT], stream[WIDTH], stream[BASE], stream[STEP]
-    data = get_data(borrow_array(stream))
-    unpack_selected(data, count, width, base, step, borrow_array(indices), borrow_array(values))
+def read_tile_start(stream: Words, start: int) -> int:
+    """Return the value at index start, a multiple of TILE_SIZE."""
+    field = stream[STREAM_HEADER_WORDS + (start * stream[WIDTH] >> 6)] & make_mask(stream[WIDTH])
+    return int(field + stream[BASE] + stream[STEP] * start)
 
 
 @subroutine
-def take_spans(offsets: Words, indices: Indices, starts: Words, stops: Words) -> None:
-    """Like take_values, for both ends of the spans that the offsets stream delimits."""
-    next_indices = np.empty(len(indices), np.int32)
-    for position in range(len(indices)):
-        next_indices[position] = indices[position] + 1
-    take_values(offsets, indices, starts)
-    take_values(offsets, next_indices, stops)
+def take_values(stream: Words, indices: Indices, values: Words, scratch: Words) -> None:
+    """Set values[i] to the stream's value at indices[i]. indices are sorted."""
+    count, width, base, step = stream[COUNT], stream[WIDTH], stream[BASE], stream[STEP]
+    unpack_selected(get_data(stream), count, width, base, step, indices, values, scratch)

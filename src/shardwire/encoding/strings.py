@@ -12,9 +12,7 @@ from shardwire.encoding.bits import (
     copy_elements,
     copy_padded,
     copy_span,
-    get_bit_length,
     prefetch_words,
-    reserve_words,
     unsigned,
     view_bytes,
     view_unaligned,
@@ -43,16 +41,21 @@ from shardwire.encoding.layout import (
     get_stream,
     write_header,
 )
-from shardwire.encoding.nulls import drop_nulls, get_bitmap, insert_nulls
+from shardwire.encoding.nulls import (
+    drop_nulls,
+    get_validity,
+    insert_nulls,
+    pack_validity,
+    start_block,
+)
 from shardwire.encoding.prefixes import choose_prefixes, sort_spans
 from shardwire.encoding.streams import (
     COUNT,
+    append_stream,
     clear_padding,
-    count_stream_words,
     create_stream,
     get_data,
     read_stream,
-    write_stream,
 )
 
 # Larger Arrow dictionaries lose their unused entries, since each block holds its own copy.
@@ -125,46 +128,36 @@ def sum_prefix_lengths(codes: Words, prefix_lengths: Words) -> int:
 def build_string_block(
     output: Words,
     start: int,
-    validity: Words,
+    header: Words,
+    bitmap: Words,
     codes: Words,
     prefix_offsets: Words,
     prefix_text: Bytes,
     suffix_offsets: Words,
+    suffix_step: int,
 ) -> tuple[Words, int]:
-    """Write a block at output[start:]. The caller fills in the text of any suffixes.
-
-    Returns output, which is reallocated if it is too short, and the end of the block.
-    """
-    prefix_bytes, suffix_bytes = prefix_offsets[-1], suffix_offsets[-1]
-    max_size = (
-        HEADER_WORDS
-        + count_stream_words(len(validity), 1)
-        + count_stream_words(len(codes), get_bit_length(len(prefix_offsets)))
-        + count_stream_words(len(prefix_offsets), get_bit_length(prefix_bytes))
-        + count_stream_words(prefix_bytes, 8)
-        + count_stream_words(len(suffix_offsets), get_bit_length(suffix_bytes))
-        + count_stream_words(suffix_bytes, 8)
-        + 3 * PADDING_BYTES // 8  # An integer stream has more padding if its width turns out as 8.
-    )
-    output = reserve_words(output, start, max_size)
-    block, row_count = output[start:], max(len(validity), len(codes))
-    write_header(block, STRING, STRING_VALUE_BITS, row_count, row_count - len(codes))
-    size = HEADER_WORDS
-    for values in (validity, codes, prefix_offsets):
-        size += write_stream(block[size:], values)[0]
-    stream = create_stream(block[size:], prefix_bytes, 8, 0, 0)
-    copy_elements(prefix_text[:prefix_bytes], get_data(stream))
+    """Like build_number_block. The caller fills in the text of any suffixes."""
+    output, size = start_block(output, start, header, bitmap)
+    output, size, _, _ = append_stream(output, size, codes, 0)
+    output, size, _, _ = append_stream(output, size, prefix_offsets, 0)
+    output, stream = create_stream(output, size, prefix_offsets[-1], 8)
+    copy_elements(prefix_text[: prefix_offsets[-1]], get_data(stream))
     clear_padding(stream)
-    size += len(stream)
-    offsets_start = size
-    size += write_stream(block[size:], suffix_offsets)[0]
+    offsets_start = size + len(stream)
+    output, size, _, _ = append_stream(output, offsets_start, suffix_offsets, suffix_step)
     # A caller without suffixes passes a single offset, and a stream of zeros has no data.
-    block[offsets_start + COUNT] = len(codes) + 1
-    stream = create_stream(block[size:], suffix_bytes, 8, 0, 0)
+    output[offsets_start + COUNT] = len(codes) + 1
+    output, stream = create_stream(output, size, suffix_offsets[-1], 8)
     clear_padding(stream)
-    size += len(stream)
-    block[TEXT_BYTES] = sum_prefix_lengths(codes, measure_spans(prefix_offsets)) + suffix_bytes
-    return output, start + size
+    return output, size + len(stream)
+
+
+@subroutine
+def _build_header(validity: Words, value_count: int, text_bytes: int) -> Words:
+    header, row_count = allocate_words(HEADER_WORDS), max(len(validity), value_count)
+    write_header(header, STRING, STRING_VALUE_BITS, row_count, row_count - value_count)
+    header[TEXT_BYTES] = text_bytes
+    return header
 
 
 @expanded_subroutine
@@ -191,9 +184,12 @@ def encode_strings(
     )
     count, first_offset = len(valid_starts), offsets[0]
     codes, starts, lengths = allocate_words(count), allocate_words(count), allocate_words(count)
+    text_bytes = 0
     for index in range(count):
         starts[index] = valid_starts[index] - first_offset
         lengths[index] = valid_stops[index] - valid_starts[index]
+        text_bytes += lengths[index]
+    header, bitmap = _build_header(validity, count, text_bytes), pack_validity(validity)
     prefix_starts, prefix_lengths = choose_prefixes(text, starts, lengths, codes)
     if 1 < len(prefix_starts) <= _MAX_SORTED_ENTRY_COUNT:
         prefix_starts, prefix_lengths = _sort_prefixes(text, prefix_starts, prefix_lengths, codes)
@@ -206,7 +202,7 @@ def encode_strings(
     prefix_offsets, prefix_text = concatenate_spans(text, prefix_starts, prefix_lengths)
     suffix_offsets = accumulate_lengths(lengths[: count if suffix_bytes else 0])
     grown, end = build_string_block(
-        output, start, validity, codes, prefix_offsets, prefix_text, suffix_offsets
+        output, start, header, bitmap, codes, prefix_offsets, prefix_text, suffix_offsets, 0
     )
     if suffix_bytes:
         stream = get_stream(grown[start:], SUFFIX_TEXT)
@@ -218,7 +214,11 @@ def encode_strings(
 @kernel
 def encode_dictionary(validity: Words, codes: Words, offsets: Words, text: Bytes) -> Bytes:
     """Return the block of strings that are entries of the given dictionary."""
-    block, size = build_string_block(codes[:0], 0, validity, codes, offsets, text, offsets[:1])
+    header = _build_header(validity, len(codes), sum_prefix_lengths(codes, measure_spans(offsets)))
+    bitmap = pack_validity(validity)
+    block, size = build_string_block(
+        codes[:0], 0, header, bitmap, codes, offsets, text, offsets[:1], 0
+    )
     return view_bytes(block[:size])
 
 
@@ -249,7 +249,7 @@ def decode_strings(block: Words, offsets: Words, text: Bytes) -> None:
             position += length
         offsets[index + 1] = position
     if block[NULL_COUNT]:
-        insert_nulls(offsets[1:], len(codes), get_bitmap(block))
+        insert_nulls(offsets[1:], len(codes), get_validity(block))
 
 
 @short_kernel

@@ -4,10 +4,23 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.lib.stride_tricks import as_strided
 
-from shardwire.encoding.bits import allocate_words, count_set_bits, view_words
+from shardwire.encoding.bitmaps import count_bitmap_bits
+from shardwire.encoding.bits import INT64_MAX, allocate_words, signed, view_words
 from shardwire.encoding.hashing import hash_bytes
-from shardwire.encoding.jit import Bytes, Words, Words3D, borrow_array, kernel, subroutine
+from shardwire.encoding.jit import (
+    BufferList,
+    Bytes,
+    Words,
+    Words2D,
+    Words3D,
+    borrow_array,
+    build_buffer_list,
+    kernel,
+    short_kernel,
+    subroutine,
+)
 from shardwire.errors import CorruptDataError
 
 # The fields of a block's entry. OFFSET and SIZE are in bytes.
@@ -109,6 +122,34 @@ def build_table(extents: Sequence[Sequence[Bytes]]) -> BlockTable:
     return table
 
 
+@short_kernel
+def _locate_blocks(blocks: BufferList, entries: Words2D) -> tuple[int, int]:
+    """Fill entries relative to the lowest block. Returns its index and the end of the highest."""
+    lowest, start, stop = 0, INT64_MAX, 0
+    for index in range(len(blocks)):
+        address, size = signed(blocks[index].ctypes.data), len(blocks[index])
+        entries[index, OFFSET], entries[index, SIZE] = address, size
+        if address < start:
+            lowest, start = index, address
+        stop = max(stop, address + size)
+    for index in range(len(blocks)):
+        entries[index, OFFSET] -= start
+    return lowest, stop - start
+
+
+def borrow_table(extents: Sequence[Sequence[Bytes]]) -> BlockTable:
+    """Like build_table, without copies or checksums. The caller must keep the blocks alive."""
+    blocks = [block for blocks in extents for block in blocks]
+    if len(set(map(len, extents))) != 1:
+        raise ValueError("expected one or more extents with the same number of blocks")
+    entries = np.zeros((len(extents), len(extents[0]), ENTRY_WORDS), np.int64)
+    if not blocks:
+        return BlockTable(np.empty(0, np.uint8), entries)
+    lowest, size = _locate_blocks(build_buffer_list(blocks), entries.reshape(-1, ENTRY_WORDS))
+    # Only the blocks may be read, not the addresses between them.
+    return BlockTable(as_strided(blocks[lowest], (size,), (1,)), entries)
+
+
 def list_blocks(table: BlockTable, extent: int) -> list[Bytes]:
     """Return views of one extent's blocks."""
     return [table.memory[start : start + size] for start, size, _ in table.entries[extent].tolist()]
@@ -129,11 +170,9 @@ def get_bitmap(selections: Selections, extent: int) -> Words:
 
 @subroutine
 def count_selected(selections: Selections, extent: int) -> int:
-    count = selections.row_counts[extent] if selections.offsets[extent] == ALL_ROWS else 0
-    bitmap = get_bitmap(selections, extent)
-    for index in range(len(bitmap)):
-        count += count_set_bits(bitmap[index])
-    return int(count)
+    if selections.offsets[extent] == ALL_ROWS:
+        return int(selections.row_counts[extent])
+    return count_bitmap_bits(get_bitmap(selections, extent))
 
 
 @kernel

@@ -2,20 +2,19 @@
 
 from collections.abc import Sequence
 
+import numpy as np
 import pyarrow as pa
 
 from shardwire.encoding.arrow import validate_type
 from shardwire.encoding.bits import (
-    INT64_MAX,
     allocate_words,
-    borrow_words,
     count_set_bits,
+    view_words,
 )
 from shardwire.encoding.floats import MAX_EXPONENT
+from shardwire.encoding.hashing import hash_bytes
 from shardwire.encoding.jit import (
-    BufferList,
     Words,
-    build_buffer_list,
     expanded_subroutine,
     kernel,
     subroutine,
@@ -44,6 +43,7 @@ from shardwire.encoding.layout import (
     VALUES,
     VERSION,
     Block,
+    count_fixed_bytes,
     count_limbs,
     count_streams,
     get_row_count,
@@ -63,6 +63,13 @@ from shardwire.encoding.streams import (
     read_tiles,
 )
 from shardwire.encoding.strings import measure_spans, sum_prefix_lengths
+from shardwire.encoding.tables import (
+    CHECKSUM,
+    BlockTable,
+    borrow_table,
+    get_block_bytes,
+    list_blocks,
+)
 from shardwire.errors import CorruptDataError
 
 _DEFECTS = (
@@ -169,30 +176,45 @@ def _are_valid_codes(stream: Words, prefix_lengths: Words, prefix_bytes: int) ->
     return total == prefix_bytes
 
 
-@expanded_subroutine
-def _find_defect(block: Words) -> int:
-    if not has_valid_header(block):
+@subroutine
+def find_structural_defect(block: Words, row_count: int) -> int:
+    """Return zero if the headers of the block and of its streams agree. Reads no values."""
+    if (
+        len(block) < HEADER_WORDS
+        or (block[VERSION], block[ROW_COUNT]) != (FORMAT_VERSION, row_count)
+        or not has_valid_header(block)
+    ):
         return _BAD_HEADER
     if not _has_valid_streams(block):
         return _BAD_STREAMS
-    if not has_valid_bitmap(block):
-        return _BAD_COUNTS
-    value_count = block[ROW_COUNT] - block[NULL_COUNT]
+    value_count, validity = row_count - block[NULL_COUNT], get_stream(block, VALIDITY)
+    is_valid = not block[NULL_COUNT] or (
+        validity[COUNT] == row_count and validity[WIDTH] == min(value_count, 1)
+    )
     for limb in range(count_limbs(block[VALUE_BITS])):
-        if get_stream(block, VALUES + limb)[COUNT] != value_count:
-            return _BAD_COUNTS
-    if block[KIND] == SCALED_FLOAT and get_stream(block, EXCEPTIONS)[COUNT] > value_count:
+        is_valid &= get_stream(block, VALUES + limb)[COUNT] == value_count
+    if block[KIND] == SCALED_FLOAT:
+        is_valid &= get_stream(block, EXCEPTIONS)[COUNT] <= value_count
+    elif block[KIND] == STRING and (
+        get_stream(block, SUFFIX_OFFSETS)[COUNT] != value_count + 1
+        or get_stream(block, PREFIX_OFFSETS)[COUNT] == 0
+    ):
+        return _BAD_OFFSETS
+    return _NO_DEFECT if is_valid else _BAD_COUNTS
+
+
+@expanded_subroutine
+def _find_content_defect(block: Words) -> int:
+    if not has_valid_bitmap(block):
         return _BAD_COUNTS
     if block[KIND] != STRING:
         return _NO_DEFECT
 
     prefix_offsets = get_stream(block, PREFIX_OFFSETS)
     stream, suffix_bytes = get_stream(block, SUFFIX_OFFSETS), get_stream(block, SUFFIX_TEXT)[COUNT]
-    if (
-        stream[COUNT] != value_count + 1
-        or not are_valid_offsets(prefix_offsets, get_stream(block, PREFIX_TEXT)[COUNT])
-        or not are_valid_offsets(stream, suffix_bytes)
-    ):
+    if not are_valid_offsets(
+        prefix_offsets, get_stream(block, PREFIX_TEXT)[COUNT]
+    ) or not are_valid_offsets(stream, suffix_bytes):
         return _BAD_OFFSETS
     lengths = measure_spans(read_stream(prefix_offsets))
     if not _are_valid_codes(get_stream(block, VALUES), lengths, block[TEXT_BYTES] - suffix_bytes):
@@ -201,33 +223,56 @@ def _find_defect(block: Words) -> int:
 
 
 @kernel
-def _find_first_defect(blocks: BufferList, row_count: int) -> tuple[int, int]:
-    for index in range(len(blocks)):
-        block = borrow_words(blocks, index)
-        if (
-            len(block) < HEADER_WORDS
-            or block[VERSION] != FORMAT_VERSION
-            or block[ROW_COUNT] != row_count
-        ):
-            return index, _BAD_HEADER
-        defect = _BAD_STREAMS if len(blocks[index]) & 7 else _find_defect(block)
-        if defect != _NO_DEFECT:
-            return index, defect
-    return 0, _NO_DEFECT
+def _find_first_defect(
+    table: BlockTable, row_counts: Words, writes_checksums: bool, logical_bytes: Words
+) -> tuple[int, int, int]:
+    for extent in range(len(row_counts)):
+        for column in range(table.entries.shape[1]):
+            data = get_block_bytes(table, extent, column)
+            if writes_checksums:
+                table.entries[extent, column, CHECKSUM] = hash_bytes(data)
+            block = view_words(data)
+            defect = (
+                _BAD_STREAMS if len(data) & 7 else find_structural_defect(block, row_counts[extent])
+            )
+            if defect == _NO_DEFECT:
+                defect = _find_content_defect(block)
+            if defect != _NO_DEFECT:
+                return extent, column, defect
+            logical_bytes[extent] += count_fixed_bytes(block, block[ROW_COUNT]) + block[TEXT_BYTES]
+    return 0, 0, _NO_DEFECT
+
+
+def validate_chunk(
+    table: BlockTable, row_counts: Sequence[int] | Words, writes_checksums: bool = True
+) -> Words:
+    """Set the checksum of each entry, and return the logical bytes of each extent.
+
+    Raises CorruptDataError unless every block is well-formed and has its extent's row count, and
+    VersionMismatchError for a block in another format version.
+    """
+    if len(row_counts) != len(table.entries) or not all(
+        0 <= n <= MAX_ROW_COUNT for n in row_counts
+    ):
+        raise CorruptDataError(f"expected {len(table.entries)} row counts of 0 to {MAX_ROW_COUNT}")
+    logical_bytes = np.zeros(len(row_counts), np.int64)
+    extent, column, defect = _find_first_defect(
+        table, np.array(row_counts, np.int64), writes_checksums, logical_bytes
+    )
+    if defect != _NO_DEFECT:
+        block = list_blocks(table, extent)[column]
+        if (actual := get_row_count(block)) != row_counts[extent]:
+            raise CorruptDataError(
+                f"block {column} has {actual} rows, expected {row_counts[extent]}"
+            )
+        raise CorruptDataError(
+            f"block {column} of {len(block)} bytes is malformed: {_DEFECTS[defect]}"
+        )
+    return logical_bytes
 
 
 def validate_blocks(blocks: Sequence[Block], row_count: int) -> None:
-    """Raise CorruptDataError unless every block is well-formed and has row_count rows.
-
-    Raises VersionMismatchError for a block in another format version.
-    """
-    index, defect = _find_first_defect(build_buffer_list(blocks), min(row_count, INT64_MAX))
-    if defect != _NO_DEFECT:
-        if (actual := get_row_count(blocks[index])) != row_count:
-            raise CorruptDataError(f"block {index} has {actual} rows, expected {row_count}")
-        raise CorruptDataError(
-            f"block {index} of {len(blocks[index])} bytes is malformed: {_DEFECTS[defect]}"
-        )
+    validate_chunk(borrow_table([blocks]), [row_count], writes_checksums=False)
 
 
 def validate_block(block: Block, row_count: int, data_type: pa.DataType | None = None) -> None:

@@ -17,7 +17,7 @@ from shardwire.encoding import (
     list_set_bits,
     select_all_rows,
 )
-from shardwire.encoding.filtering.bitmaps import build_bitmap, count_bitmap_words
+from shardwire.encoding.bitmaps import build_bitmap, count_bitmap_words
 from shardwire.encoding.filtering.program import (
     Instruction,
     Operation,

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from shardwire.encoding.bitmaps import compact_bitmap, count_bitmap_bits, count_bitmap_words
 from shardwire.encoding.bits import (
     allocate_words,
     copy_elements,
@@ -19,13 +20,7 @@ from shardwire.encoding.bits import (
     subtract_wrapping,
     unsigned,
 )
-from shardwire.encoding.filtering.bitmaps import (
-    compact_bitmap,
-    count_bitmap_bits,
-    count_bitmap_words,
-    get_tile_bitmap,
-    plan_moves,
-)
+from shardwire.encoding.filtering.bitmaps import get_tile_bitmap
 from shardwire.encoding.filtering.hashing import allocate_slots, generate_seed, mix_word
 from shardwire.encoding.filtering.sections import get_section, pack_sections
 from shardwire.encoding.filtering.strings import keep_member_strings
@@ -42,7 +37,7 @@ from shardwire.encoding.layout import (
     VALUES,
     get_stream,
 )
-from shardwire.encoding.nulls import get_bitmap, insert_nulls
+from shardwire.encoding.nulls import get_validity, insert_nulls
 from shardwire.encoding.numbers import read_exceptions
 from shardwire.encoding.packing import TILE_SIZE
 from shardwire.encoding.streams import read_tiles
@@ -126,13 +121,13 @@ def _decode_lane(
     block: Words, limb: int, strings: Words, bitmap: Words, tile: Words, rows: Words
 ) -> None:
     """Write each candidate's lane to rows. The block has values, and no candidate is null."""
-    values, validity = rows[: len(rows) - block[NULL_COUNT]], get_bitmap(block)[: len(bitmap)]
+    values, validity = rows[: len(rows) - block[NULL_COUNT]], get_validity(block)[: len(bitmap)]
     if block[KIND] == STRING:
         candidates = bitmap
         if block[NULL_COUNT]:
             candidates = allocate_words(len(bitmap))
             copy_elements(bitmap, candidates)
-            candidates = compact_bitmap(candidates, validity, plan_moves(validity))
+            candidates = compact_bitmap(candidates, validity)
         fill_elements(values, -1)
         keep_member_strings(
             block, strings, candidates[: count_bitmap_words(len(values))], tile, values

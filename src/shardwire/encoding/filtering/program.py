@@ -11,15 +11,14 @@ from typing import NamedTuple
 import numpy as np
 
 from shardwire.encoding import tables
-from shardwire.encoding.bits import allocate_words, copy_elements, fill_elements
-from shardwire.encoding.filtering.bitmaps import (
+from shardwire.encoding.bitmaps import (
     compact_bitmap,
     count_bitmap_bits,
     count_bitmap_words,
-    expand_bitmap,
-    keep_table_members,
-    plan_moves,
+    expand_bits,
 )
+from shardwire.encoding.bits import allocate_words, copy_elements, fill_elements
+from shardwire.encoding.filtering.bitmaps import keep_table_members
 from shardwire.encoding.filtering.key_sets import keep_key_rows
 from shardwire.encoding.filtering.ranges import keep_values_in_ranges, may_overlap
 from shardwire.encoding.filtering.row_indices import (
@@ -31,7 +30,7 @@ from shardwire.encoding.filtering.sections import get_section, pack_sections
 from shardwire.encoding.filtering.strings import keep_accepted_strings, keep_member_strings
 from shardwire.encoding.jit import Words, borrow_array, expanded_subroutine, kernel
 from shardwire.encoding.layout import HEADER_WORDS, NULL_COUNT, ROW_COUNT
-from shardwire.encoding.nulls import get_bitmap
+from shardwire.encoding.nulls import get_validity
 from shardwire.encoding.packing import TILE_SIZE
 from shardwire.encoding.tables import (
     ALL_ROWS,
@@ -111,8 +110,7 @@ def _test_row_index(
     operation: int, operand: Words, first_row: int, live: Words, rows: Words
 ) -> None:
     """live is empty if no row is deleted."""
-    moves = plan_moves(live)
-    bitmap = compact_bitmap(rows, live, moves) if len(live) else rows
+    bitmap = compact_bitmap(rows, live) if len(live) else rows
     if operation == Operation.SAMPLE:
         keep_sampled_rows(first_row, operand[0], operand[1], bitmap)
     else:
@@ -120,22 +118,21 @@ def _test_row_index(
         if operand[2] > 1 and count_bitmap_bits(bitmap):
             keep_row_stride(operand[0] - first_row, operand[2], bitmap)
     if len(live):
-        expand_bitmap(bitmap, live, moves, rows)
+        expand_bits(bitmap, live, rows)
 
 
 @expanded_subroutine
 def _test_column(operation: int, operand: Words, block: Words, rows: Words, tile: Words) -> None:
-    value_count, validity = block[ROW_COUNT] - block[NULL_COUNT], get_bitmap(block)[: len(rows)]
+    value_count, validity = block[ROW_COUNT] - block[NULL_COUNT], get_validity(block)[: len(rows)]
     if value_count == 0:
         fill_elements(rows, 0)
     elif operation == Operation.NOT_NULL:
         for index in range(len(rows) if block[NULL_COUNT] else 0):
             rows[index] &= validity[index]
     else:
-        moves = padded = rows
+        padded = rows
         if block[NULL_COUNT]:
-            moves = plan_moves(validity)
-            padded = compact_bitmap(rows, validity, moves)
+            padded = compact_bitmap(rows, validity)
         values = padded[: count_bitmap_words(value_count)]
         if operation == Operation.RANGES:
             keep_values_in_ranges(block, operand, values, tile)
@@ -146,7 +143,7 @@ def _test_column(operation: int, operand: Words, block: Words, rows: Words, tile
         else:
             keep_member_strings(block, operand, values, tile, tile[:0])
         if block[NULL_COUNT]:
-            expand_bitmap(padded, validity, moves, rows)
+            expand_bits(padded, validity, rows)
 
 
 @kernel

@@ -5,6 +5,7 @@ the value: see `convert_ordinal`. Those of NaN are outside the infinities, and t
 beyond 64 bits saturate.
 """
 
+from shardwire.encoding.bitmaps import count_bitmap_bits
 from shardwire.encoding.bits import (
     INT64_MAX,
     INT64_MIN,
@@ -15,7 +16,7 @@ from shardwire.encoding.bits import (
     subtract_wrapping,
     unsigned,
 )
-from shardwire.encoding.filtering.bitmaps import TILE_WORDS, count_bitmap_bits, get_tile_bitmap
+from shardwire.encoding.filtering.bitmaps import TILE_WORDS, get_tile_bitmap
 from shardwire.encoding.floats import unscale_floats
 from shardwire.encoding.jit import Words, subroutine
 from shardwire.encoding.layout import (

@@ -1,5 +1,6 @@
 """Tests on string blocks. Each runs once per dictionary entry, then on undecided suffixes."""
 
+from shardwire.encoding.bitmaps import count_bitmap_bits
 from shardwire.encoding.bits import (
     allocate_padded,
     allocate_words,
@@ -11,11 +12,7 @@ from shardwire.encoding.bits import (
     unsigned,
     view_unaligned,
 )
-from shardwire.encoding.filtering.bitmaps import (
-    count_bitmap_bits,
-    get_tile_bitmap,
-    keep_table_members,
-)
+from shardwire.encoding.filtering.bitmaps import get_tile_bitmap, keep_table_members
 from shardwire.encoding.filtering.patterns import (
     ACCEPTED,
     INITIAL_STATE,

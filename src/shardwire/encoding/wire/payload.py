@@ -8,6 +8,7 @@ import numpy as np
 from shardwire.encoding.bits import PADDING_BYTES
 from shardwire.encoding.jit import Bytes, build_buffer_list, get_buffer
 from shardwire.encoding.layout import Block
+from shardwire.encoding.tables import ENTRY_WORDS, SIZE, BlockTable, borrow_table, list_blocks
 from shardwire.encoding.wire.modes import FRAME
 from shardwire.encoding.wire.reader import read_records
 from shardwire.encoding.wire.writer import Settings, write_records
@@ -61,20 +62,30 @@ def _read_frames(payload: memoryview, max_bytes: int) -> tuple[list[Bytes], int]
     return frames, position
 
 
-def decompress_blocks(payload: memoryview, outputs: Sequence[Block]) -> None:
-    """Restore the stored form into outputs, which must have the original blocks' lengths.
+def compress_chunk(table: BlockTable, effort: int) -> list[memoryview]:
+    extents = range(len(table.entries))
+    return compress_blocks([block for e in extents for block in list_blocks(table, e)], effort)
 
-    Raises CorruptDataError if payload is malformed. The outputs still need validation.
+
+def decompress_blocks(payload: memoryview, outputs: Sequence[Block]) -> None:
+    decompress_chunk(payload, borrow_table([outputs]))
+
+
+def decompress_chunk(payload: memoryview, table: BlockTable) -> None:
+    """Restore the stored form into the blocks of table, which must have the original sizes.
+
+    Raises CorruptDataError if payload is malformed. The blocks still need validation.
     """
-    if not all(output.flags.writeable and output.flags.c_contiguous for output in outputs):
-        raise ValueError("outputs must be writable and contiguous")
+    if not table.memory.flags.writeable:
+        raise ValueError("table.memory must be writable")
+    entries = table.entries.reshape(-1, ENTRY_WORDS)
     try:
-        frames, position = _read_frames(payload, _MAX_FRAME_EXPANSION * sum(map(len, outputs)))
+        frames, position = _read_frames(payload, _MAX_FRAME_EXPANSION * int(entries[:, SIZE].sum()))
     except (struct.error, ValueError) as error:
         raise CorruptDataError(f"payload of {len(payload)} bytes is malformed: {error}") from error
     records = np.frombuffer(payload[position:], np.uint8)
-    index = read_records(records, build_buffer_list(frames), build_buffer_list(outputs))
+    index = read_records(records, build_buffer_list(frames), table.memory, entries)
     if index >= 0:
         raise CorruptDataError(
-            f"payload of {len(payload)} bytes is malformed at block {index} of {len(outputs)}"
+            f"payload of {len(payload)} bytes is malformed at block {index} of {len(entries)}"
         )

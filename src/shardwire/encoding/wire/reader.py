@@ -9,7 +9,16 @@ from shardwire.encoding.bits import (
     signed,
     view_words,
 )
-from shardwire.encoding.jit import BufferList, Bytes, Words, expanded_subroutine, kernel, subroutine
+from shardwire.encoding.jit import (
+    BufferList,
+    Bytes,
+    Words,
+    Words2D,
+    borrow_array,
+    expanded_subroutine,
+    kernel,
+    subroutine,
+)
 from shardwire.encoding.layout import (
     HEADER_WORDS,
     ROW_COUNT,
@@ -32,6 +41,7 @@ from shardwire.encoding.streams import (
     get_data,
     read_stream,
 )
+from shardwire.encoding.tables import OFFSET, SIZE
 from shardwire.encoding.validation import (
     are_valid_offsets,
     has_valid_bitmap,
@@ -62,6 +72,11 @@ from shardwire.encoding.wire.transforms import (
     transpose_text,
 )
 from shardwire.encoding.wire.varint import FAILED, read_bounded, read_varint, read_varints
+
+
+@subroutine
+def view_block(memory: Bytes, entries: Words2D, index: int) -> Words:
+    return view_words(borrow_array(memory)[entries[index, OFFSET] :][: entries[index, SIZE]])
 
 
 @expanded_subroutine
@@ -151,13 +166,13 @@ def _read_integers(
 
 
 @kernel
-def read_records(records: Bytes, frames: BufferList, outputs: BufferList) -> int:
-    """Fill outputs. Returns -1, or the index of the output at which the input is malformed."""
+def read_records(records: Bytes, frames: BufferList, memory: Bytes, entries: Words2D) -> int:
+    """Fill the blocks. Returns -1, or the index of the entry at which the input is malformed."""
     payload = records[: max(len(records) - PADDING_BYTES, 0)]
     position = frame_count = group_count = 0
     key_column, key_groups = -1, allocate_words(0)
-    for column in range(len(outputs)):
-        block = view_words(outputs[column])
+    for column in range(len(entries)):
+        block = view_block(memory, entries, column)
         position = read_varints(payload, position, block[:HEADER_WORDS])
         if len(block) < HEADER_WORDS or not has_valid_header(block):
             return column
@@ -169,7 +184,7 @@ def read_records(records: Bytes, frames: BufferList, outputs: BufferList) -> int
                 return column
             stream, mode = get_stream(block, stream_index), signed(payload[position])
             position += 1
-            # This keeps the work proportional to the size of outputs.
+            # This keeps the work proportional to the size of the blocks.
             if mode > KEYED or (mode != RAW and stream[WIDTH] == 0):
                 return column
             groups = key_groups
@@ -178,7 +193,7 @@ def read_records(records: Bytes, frames: BufferList, outputs: BufferList) -> int
                 if position == FAILED or stream_index != VALUES or not has_valid_bitmap(block):
                     return column
                 if key != key_column:
-                    key_values = read_stream(get_stream(view_words(outputs[key]), VALUES))
+                    key_values = read_stream(get_stream(view_block(memory, entries, key), VALUES))
                     key_groups, distinct = assign_groups(key_values)
                     key_column, group_count = key, len(distinct)
                 if len(key_groups) != block[ROW_COUNT]:
@@ -204,6 +219,6 @@ def read_records(records: Bytes, frames: BufferList, outputs: BufferList) -> int
                 return column
             clear_padding(stream)
             size += len(stream)
-        if 8 * size != len(outputs[column]):
+        if 8 * size != entries[column, SIZE]:
             return column
-    return -1 if position == len(payload) and frame_count == len(frames) else len(outputs)
+    return -1 if position == len(payload) and frame_count == len(frames) else len(entries)
