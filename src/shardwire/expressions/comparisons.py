@@ -146,7 +146,9 @@ def build_in(operand: Expression, candidates: Sequence[Expression]) -> Expressio
     if kind is Kind.NULL or len(constants) <= max_unrolled_length:
         return build_or([build_comparison("equal", operand, each) for each in candidates])
     comparisons = [build_comparison("equal", operand, other) for other in others]
-    return build_or([_build_set_lookup(operand, constants), *comparisons])
+    return build_or(
+        [build_set_lookup(operand, _list_members(constants, operand.type)), *comparisons]
+    )
 
 
 def _make_comparable(operand: Expression, other: Expression) -> Expression:
@@ -224,19 +226,22 @@ def _find_equivalent_bound(
     return above if name in ("less", "greater_equal") else below
 
 
-def _build_set_lookup(operand: Expression, constants: Sequence[Expression]) -> Expression:
+def _list_members(constants: Sequence[Expression], data_type: pa.DataType) -> list[Any]:
+    """Return the physical values of `data_type` that equal one of `constants`."""
+    if get_kind(data_type) not in _NUMERIC_KINDS:
+        return [get_physical_value(constant.constant) for constant in constants]
+    values = (_convert_to_physical(constant, data_type) for constant in constants)
+    bounds = (_find_equivalent_bound("equal", value, data_type) for value in values)
+    return [bound for bound in bounds if bound is not None]
+
+
+def build_set_lookup(operand: Expression, members: list[Any]) -> Expression:
+    """Build IN for physical values of the operand's type."""
     data_type = operand.type
-    members: list[Any]
-    if get_kind(data_type) in _NUMERIC_KINDS:
-        values = (_convert_to_physical(constant, data_type) for constant in constants)
-        bounds = (_find_equivalent_bound("equal", value, data_type) for value in values)
-        members = sorted(bound for bound in bounds if bound is not None)
-        # The lookup compares bits, which differ between the two zeros.
-        zeros = [0.0, -0.0] if pa.types.is_floating(data_type) and 0 in members else []
-        value_set = build_physical_array([*members, *zeros], data_type)
-    else:
-        members = [get_physical_value(constant.constant) for constant in constants]
-        value_set = pa.array([constant.constant for constant in constants], data_type)
+    # The lookup compares bits, which differ between the two zeros.
+    zeros = [0.0, -0.0] if pa.types.is_floating(data_type) and 0 in members else []
+    values = list(map(bool, members)) if data_type == pa.bool_() else members
+    value_set = build_physical_array([*values, *zeros], data_type)
 
     def look_up_values(values: pa.Array) -> pa.Array:
         is_member = pc.is_in(values, value_set)

@@ -17,6 +17,7 @@ from shardwire.expressions.comparisons import (
     build_comparison,
     build_in,
     build_not_distinct,
+    build_set_lookup,
 )
 from shardwire.expressions.data_types import (
     MAX_DECIMAL_PRECISION,
@@ -33,6 +34,7 @@ from shardwire.expressions.expression import (
     build_constant,
     reuse_operand,
 )
+from shardwire.expressions.literal_lists import parse_members, split_literal_list
 from shardwire.expressions.parsing import (
     BOUND_TIME_KEY,
     build_unsupported_error,
@@ -155,10 +157,7 @@ class Compiler:
             case exp.Between():
                 return self._build_between(node)
             case exp.In():
-                if subquery := node.args.get("query"):
-                    raise build_unsupported_error(subquery)
-                check_arguments(node, "this", "expressions")
-                return build_in(compile_node(node.this), list(map(compile_node, node.expressions)))
+                return self._build_in(node)
             case exp.Like() | exp.ILike():
                 return self._build_like(node, None)
             case exp.Escape(this=exp.Like() | exp.ILike()):
@@ -209,6 +208,18 @@ class Compiler:
         return times.build_month_addition(
             self.compile_node(time), month_count if is_sum else -month_count
         )
+
+    def _build_in(self, node: exp.In) -> Expression:
+        if subquery := node.args.get("query"):
+            raise build_unsupported_error(subquery)
+        check_arguments(node, "this", "expressions")
+        operand, candidates = self.compile_node(node.this), node.expressions
+        if literal_list := split_literal_list(node):
+            texts, are_strings = literal_list
+            if (members := parse_members(texts, are_strings, operand.type)) is not None:
+                return build_set_lookup(operand, members)
+            candidates = [exp.Literal(this=text, is_string=are_strings) for text in texts]
+        return build_in(operand, list(map(self.compile_node, candidates)))
 
     def _build_is(self, node: exp.Is) -> Expression:
         operand = self.compile_node(node.this)

@@ -1,6 +1,7 @@
 """Row filters. A kernel evaluates what it can on packed fields, and Arrow evaluates the rest."""
 
 from collections.abc import Sequence
+from copy import copy
 
 import numpy as np
 import pyarrow as pa
@@ -25,6 +26,7 @@ from shardwire.encoding.filtering.program import (
     run_program,
 )
 from shardwire.encoding.jit import Words
+from shardwire.expressions.caching import cache_compilation
 from shardwire.expressions.compiler import Compiler, split_terms
 from shardwire.expressions.conditions import And, Condition, HasKey, InRows, InSample
 from shardwire.expressions.expression import report_evaluation_errors
@@ -35,34 +37,42 @@ from shardwire.expressions.rows import BlockRows, GetBlock
 from shardwire.expressions.simplification import (
     GetStatistics,
     Simplifier,
+    intersect_tests,
     is_exact,
     may_have_outcome,
 )
 from shardwire.limits import MAX_FILTER_LENGTH
 
-# In characters of filter text, to which a compiled filter's memory is about proportional.
-_CACHE_SIZE = 8 * MAX_FILTER_LENGTH
-_MIN_CACHE_ENTRY_SIZE = 1024
-
 
 class Filter:
-    """The conjunction of a `where` condition and `tests`. Threads can share it."""
+    """A compiled `where` condition. It is immutable, so threads can share it."""
 
-    def __init__(
-        self, condition: exp.Expr | None, schema: pa.Schema, tests: Sequence[Condition] = ()
-    ) -> None:
+    def __init__(self, condition: exp.Expr, schema: pa.Schema) -> None:
         compiler = Compiler(schema)
-        nodes = [] if condition is None else split_terms(condition, exp.And)
-        terms = [compiler.compile_node(node, pa.bool_()) for node in nodes]
-        key_columns = [test.columns for test in tests if isinstance(test, HasKey)]
-        self.column_indices = sorted(compiler.column_indices.union(*key_columns))
+        terms = [
+            compiler.compile_node(node, pa.bool_()) for node in split_terms(condition, exp.And)
+        ]
+        self.column_indices = sorted(compiler.column_indices)
         # If set, an extent's selection depends on its position in the version.
-        self.uses_row_index = any(isinstance(test, InRows | InSample) for test in tests)
+        self.uses_row_index = False
         self._schema = schema
         self._arrow_terms = [term for term in terms if not is_exact(term.condition)]
-        conjunction = And((*tests, *(term.condition for term in terms)))
-        self.test = Simplifier(schema).select_outcome(conjunction, True, is_superset=True)
-        instructions = lower_test(self.test, schema)
+        conjunction = And(tuple(term.condition for term in terms))
+        self._assemble(Simplifier(schema).select_outcome(conjunction, True, is_superset=True))
+
+    def restrict_rows(self, tests: Sequence[HasKey | InRows | InSample]) -> "Filter":
+        """Return a filter for the rows that also pass `tests`."""
+        restricted = copy(self)
+        key_columns = [test.columns for test in tests if isinstance(test, HasKey)]
+        restricted.column_indices = sorted(set(self.column_indices).union(*key_columns))
+        restricted.uses_row_index |= len(key_columns) < len(tests)
+        restricted._assemble(intersect_tests([self.test, *tests]))
+        return restricted
+
+    def _assemble(self, test: Condition) -> None:
+        # Two-valued, and true on at least the matching rows.
+        self.test = test
+        instructions = lower_test(self.test, self._schema)
         if self._arrow_terms:
             instructions += [Instruction(Operation.VERIFY, each) for each in self.column_indices]
         self._program = assemble_program(instructions, self.column_indices)
@@ -139,6 +149,8 @@ def list_selected_rows(selections: Selections, extent: int) -> Indices | None:
     return list_set_bits(words.view(np.uint8), row_count)
 
 
+# A filter refers to its schema, so a cached identity cannot be reused.
+@cache_compilation(get_schema_key=id)
 def compile_filter(where: str, schema: pa.Schema) -> Filter:
     """Parse and type-check `where`. Raises InvalidRequestError with the cause."""
     return Filter(parse_sql(where, "filter", MAX_FILTER_LENGTH), schema)

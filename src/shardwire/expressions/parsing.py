@@ -9,6 +9,7 @@ from sqlglot.parsers.duckdb import DuckDBParser
 from sqlglot.tokenizer_core import Token, TokenType
 
 from shardwire.errors import InvalidRequestError
+from shardwire.expressions.literal_lists import tokenize_sql
 from shardwire.limits import MAX_FILTER_DEPTH, check_limit
 from shardwire.statement_time import split_time
 
@@ -52,7 +53,7 @@ def parse_sql(text: str, kind: str, max_length: int) -> exp.Expr:
     text, bound_time = split_time(text)
     check_limit(f"{kind} length", len(text), max_length)
     try:
-        tokens = _DIALECT.tokenize(text)
+        tokens = tokenize_sql(text, _DIALECT)
         _check_nesting(tokens, kind)
         parser = _Parser(dialect=_DIALECT, max_nodes=_MAX_BACKTRACKED_NODE_COUNT + 2 * len(tokens))
         statements = [node for node in parser.parse(tokens, text) if node is not None]

@@ -72,7 +72,7 @@ class Simplifier:
             case And(operands) | Or(operands):
                 tests = [self.select_outcome(each, outcome, is_superset) for each in operands]
                 is_intersection = isinstance(condition, And) == outcome
-                return _intersect_tests(tests) if is_intersection else self._unite_tests(tests)
+                return intersect_tests(tests) if is_intersection else self._unite_tests(tests)
             case MatchesPattern(ignores_case=True) if is_superset != outcome:
                 return TRUE if is_superset else FALSE
             case Opaque():
@@ -115,7 +115,7 @@ class Simplifier:
         return others[0] if len(others) == 1 else Or(tuple(others))
 
 
-def _intersect_tests(tests: Sequence[Condition]) -> Condition:
+def intersect_tests(tests: Sequence[Condition]) -> Condition:
     ranges: dict[int, list[tuple[ValueRange, ...]]] = defaultdict(list)
     others: list[Condition] = []
     for test in _flatten_tests(tests, And):
