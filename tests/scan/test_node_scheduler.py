@@ -47,7 +47,7 @@ class PausedScheduler:
 @pytest.fixture
 def paused(monkeypatch):
     paused = PausedScheduler()
-    clock = SimpleNamespace(thread_time=lambda: paused.cpu_seconds)
+    clock = SimpleNamespace(thread_time=lambda: paused.cpu_seconds, monotonic=lambda: 0.0)
     monkeypatch.setattr(scheduler_module, "time", clock)
     return paused
 
@@ -98,6 +98,13 @@ def test_first_task_of_a_job_does_not_wait_for_the_pool(paused):
 
     assert job.run_task(threading.get_ident) == threading.get_ident()
     paused.run_tasks()
+
+
+def test_overrunning_task_does_not_block_other_jobs():
+    scheduler, has_finished = Scheduler(1, 0), threading.Event()
+    scheduler.get_job("lab", "slow").submit_task(has_finished.wait)
+
+    scheduler.get_job(LOCAL_TENANT, "query").submit_task(has_finished.set).result(30)
 
 
 def test_memory_is_refused_until_it_is_released():

@@ -10,6 +10,9 @@ import socket
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
+from functools import partial
+from typing import Any
 
 from shardwire.rpc.admission import EXPIRY_INTERVAL, ConnectionTable
 from shardwire.rpc.connection import Connection
@@ -24,6 +27,7 @@ logger = logging.getLogger(__name__)
 _THREAD_IDLE_TIMEOUT = 30.0
 _MIN_IDLE_THREAD_COUNT = 3
 _ONE_READ = select.EPOLLIN | select.EPOLLONESHOT
+_ONE_WRITE = select.EPOLLOUT | select.EPOLLONESHOT
 _ACCEPT_RETRY_DELAY = 0.05
 
 
@@ -31,6 +35,9 @@ class AcceptedConnection(Connection):
     has_handshake = False
     caller: Caller | None = None
     token: str | None = None
+    # While this is set and not done, the request has no thread. A thread then calls `send_reply`.
+    pending_result: Future[Any] | None = None
+    send_reply: Callable[[], None]
 
 
 class DataListener:
@@ -112,7 +119,7 @@ class DataListener:
         while connection := self._wait_for_request():
             try:
                 if self._serve_connection(connection):
-                    self._add_idle(connection, self._selector.modify)
+                    self._release_connection(connection)
                     continue
             except OSError as error:
                 logger.debug("data connection ended: %s", error)
@@ -145,18 +152,36 @@ class DataListener:
         if not connection.has_handshake:
             connection.perform_handshake()
             connection.has_handshake = True
-        while self._serve_request(connection):
+        if connection.pending_result is not None:
+            connection.pending_result = None
+            connection.send_reply()
+            del connection.send_reply
             if not connection.stream.pending():
+                return True
+        while self._serve_request(connection):
+            if connection.pending_result is not None or not connection.stream.pending():
                 return True
         return False
 
-    def _add_idle(self, connection: AcceptedConnection, arm: Callable[[int, int], None]) -> None:
+    def _release_connection(self, connection: AcceptedConnection) -> None:
+        add_idle = partial(self._add_idle, connection, self._selector.modify)
+        if connection.pending_result is None:
+            add_idle()
+        else:
+            connection.pending_result.add_done_callback(lambda _: add_idle(_ONE_WRITE))
+
+    def _add_idle(
+        self,
+        connection: AcceptedConnection,
+        arm: Callable[[int, int], None],
+        events: int = _ONE_READ,
+    ) -> None:
         with self._lock:
             if self._is_closed:
                 self._close_connection(connection)
                 return
             self._idle[connection.stream.fileno()] = (connection, time.monotonic())
-            arm(connection.stream.fileno(), _ONE_READ)
+            arm(connection.stream.fileno(), events)
 
     def _abort_idle_before(self, cutoff: float) -> None:
         """An aborted connection becomes readable, and the thread that takes it closes it."""

@@ -1,11 +1,17 @@
-"""Authenticates data-port requests and dispatches them to blocking handlers."""
+"""Authenticates data-port requests and dispatches them to handlers."""
 
+import asyncio
 import select
 import socket
-from collections.abc import Callable
+import threading
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass, field
-from typing import Any
+from functools import partial
+from typing import Any, cast
+
+import uvloop
 
 from shardwire.errors import InvalidRequestError, PermissionDeniedError, ShardwireError
 from shardwire.rpc.admission import ConnectionTable, PayloadBudget
@@ -25,6 +31,9 @@ from shardwire.rpc.protocol import (
 from shardwire.rpc.sockets import create_listener
 
 _MAX_UNAUTHENTICATED_MESSAGE_BYTES = 16 << 10
+_DISCONNECTION_POLL_SECONDS = 0.5
+# For the blocking calls of asynchronous handlers.
+_LOOP_THREAD_COUNT = 16
 
 
 @dataclass(slots=True)
@@ -51,7 +60,9 @@ class DataServer:
         self, credentials: NodeCredentials, authenticate_token: Callable[[str], Caller]
     ) -> None:
         self.endpoints: dict[str, Endpoint[Any, Any]] = {}
-        self._handlers: dict[str, Callable[[Any, DataCall], object]] = {}
+        self._handlers: dict[str, Callable[[Any, DataCall], Any]] = {}
+        self._async_names: set[str] = set()
+        self._loop: asyncio.AbstractEventLoop | None = None
         self._credentials = credentials
         self._authenticate_token = authenticate_token
         self._table = ConnectionTable()
@@ -67,6 +78,23 @@ class DataServer:
             raise ValueError(f"data endpoint {endpoint.name!r} is already registered")
         self.endpoints[endpoint.name] = endpoint
         self._handlers[endpoint.name] = handler
+
+    def register_async(
+        self,
+        endpoint: Endpoint[Request, Response],
+        handler: Callable[[Request, DataCall], Awaitable[Response]],
+    ) -> None:
+        """Register a handler whose requests hold no thread while they wait.
+
+        `handler` is called on the connection's thread. Its result is awaited on the server's event
+        loop, and cancelled if the caller disconnects.
+        """
+        self.register(endpoint, cast(Callable[[Request, DataCall], Response], handler))
+        self._async_names.add(endpoint.name)
+        if self._loop is None:
+            self._loop = uvloop.new_event_loop()
+            self._loop.set_default_executor(ThreadPoolExecutor(_LOOP_THREAD_COUNT, "blocking"))
+            threading.Thread(target=self._loop.run_forever, name="loop", daemon=True).start()
 
     def listen(self, host: str, port: int) -> DataListener:
         """Serve on background threads until the returned listener is closed."""
@@ -93,7 +121,11 @@ class DataServer:
                 reader.discard()
                 connection.send_frame(FAILURE, describe_error(frame.name, error))
                 return connection.caller is not None
-            self._run_handler(connection, frame.name, request, call)
+            run_handler = partial(self._handlers[frame.name], request, call)
+            if frame.name in self._async_names:
+                self._start_handler(connection, frame.name, call, run_handler)
+            else:
+                _send_response(connection, frame.name, call, run_handler)
         return True
 
     def _receive_frame(self, connection: AcceptedConnection) -> Frame:
@@ -134,19 +166,52 @@ class DataServer:
         reader.read_into(payload)
         return payload
 
-    def _run_handler(
-        self, connection: AcceptedConnection, name: str, request: object, call: DataCall
+    def _start_handler(
+        self,
+        connection: AcceptedConnection,
+        name: str,
+        call: DataCall,
+        run_handler: Callable[[], Awaitable[object]],
     ) -> None:
         try:
-            response = self._handlers[name](request, call)
+            response = run_handler()
         except Exception as error:
             connection.send_frame(FAILURE, describe_error(name, error))
             return
-        try:
-            connection.send_frame(SUCCESS, response, call.reply_payload)
-            if call.reply_payload:
-                # A socket buffer holds a whole chunk, whose slot must cover its time on the link.
-                connection.wait_until_sent()
-        except InvalidRequestError as error:
-            # The response is above a size limit, and no byte of it was sent.
-            connection.send_frame(FAILURE, describe_error(name, error))
+        call.resources = call.resources.pop_all()
+        assert self._loop is not None
+        result = asyncio.run_coroutine_threadsafe(_wait_for_response(response, call), self._loop)
+
+        def send_reply() -> None:
+            with call.resources:
+                _send_response(connection, name, call, result.result)
+
+        connection.pending_result, connection.send_reply = result, send_reply
+
+
+async def _wait_for_response(response: Awaitable[object], call: DataCall) -> object:
+    task = asyncio.ensure_future(response)
+    while not (await asyncio.wait([task], timeout=_DISCONNECTION_POLL_SECONDS))[0]:
+        if call.is_abandoned():
+            task.cancel()
+    if task.cancelled():
+        raise ShardwireError("the caller has disconnected")
+    return task.result()
+
+
+def _send_response(
+    connection: AcceptedConnection, name: str, call: DataCall, get_response: Callable[[], object]
+) -> None:
+    try:
+        response = get_response()
+    except Exception as error:
+        connection.send_frame(FAILURE, describe_error(name, error))
+        return
+    try:
+        connection.send_frame(SUCCESS, response, call.reply_payload)
+        if call.reply_payload:
+            # A socket buffer holds a whole chunk, whose slot must cover its time on the link.
+            connection.wait_until_sent()
+    except InvalidRequestError as error:
+        # The response is above a size limit, and no byte of it was sent.
+        connection.send_frame(FAILURE, describe_error(name, error))

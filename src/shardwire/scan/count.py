@@ -1,208 +1,158 @@
-"""Counts the selected rows of a shard, using other holders for extents that are not local."""
+"""Counts the selected rows of a shard, and lists them as pieces."""
 
-import threading
+import asyncio
 import time
-from array import array
-from collections import defaultdict
-from collections.abc import Collection, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor, wait
 from functools import partial
-from itertools import accumulate, islice
-from operator import length_hint
+from itertools import starmap
 
-from shardwire.arrays.manifests import load_manifest
-from shardwire.context import WorkerContext
-from shardwire.errors import DataUnavailableError
-from shardwire.model import Extent
-from shardwire.scan.fetch import get_count_timeout
-from shardwire.scan.messages import (
-    COUNT_EXTENTS,
-    COUNT_POLL_SECONDS,
-    CountExtentsRequest,
-    CountRequest,
-    CountResponse,
-    Piece,
-    RowRange,
-    Size,
-)
-from shardwire.scan.pieces import merge_runs, slice_pieces
-from shardwire.scan.selection import Selection
+import numpy as np
+
+from shardwire.encoding import SELECTED_ROWS
+from shardwire.encoding.jit import Words2D
+from shardwire.manifest.pages import NO_HOLDER
+from shardwire.manifest.pruning import select_extents
+from shardwire.manifest.storage import load_manifest
+from shardwire.manifest.table import Manifest
+from shardwire.scan import messages
+from shardwire.scan.dispatcher import BatchResult, Indices
+from shardwire.scan.engine import Scan, ScanEngine, ShardScan, build_batch
+from shardwire.scan.failover import discard_task
+from shardwire.scan.messages import CountRequest, CountResponse, ExtentBatch, Piece, RowRange, Size
+from shardwire.scan.pieces import merge_runs, select_pieces
+from shardwire.scan.selection import SIZE_FIELD_COUNT, Selection
 from shardwire.scan.tickets import compute_object_tag
 
-_BATCH_EXTENT_COUNT = 64
-# Fewer extents than this do not repay the start of another thread.
-_MIN_THREAD_EXTENT_COUNT = 16
-# Other transfers' chunks interleave with a long count after this time.
-_TIME_SLICE_SECONDS = 0.05
 _MAX_RUN_COUNT = 64
 _MAX_SPLIT_EXTENT_COUNT = 8
-_MAX_REMOTE_CALL_COUNT = 16
+# A count pauses if nobody has polled it for this long.
+_ABANDONMENT_SECONDS = 5 * messages.COUNT_POLL_SECONDS
+
+
+async def count_extents(
+    engine: ScanEngine, selection: Selection, batch: ExtentBatch
+) -> messages.CountExtentsResponse:
+    sizes = np.zeros((len(batch.ids), SIZE_FIELD_COUNT), np.int64)
+    first_rows = np.array(batch.first_rows)
+
+    def measure_extents(extents: ExtentBatch) -> None:
+        sizes[first_rows.searchsorted(extents.first_rows)] = selection.measure_extents(extents)
+
+    scan = engine.get_scan(selection.job, await selection.wait_for_filter())
+    report = await scan.run_batch(batch, measure_extents)
+    return messages.CountExtentsResponse(report, sizes.tobytes())
 
 
 class ShardCounter:
-    """One shard's count under one ticket. A failed count resumes on the next request."""
+    """One shard's count under one ticket. A failed or paused count resumes on the next request."""
 
-    def __init__(self, context: WorkerContext, selection: Selection) -> None:
-        self._context = context
+    def __init__(self, engine: ScanEngine, selection: Selection, start_row: int) -> None:
+        self._engine = engine
         self._selection = selection
-        self._lock = threading.Lock()
-        self._result: Future[None] | None = None
-        self._extents: Sequence[Extent] = ()
-        # One for each extent. None until it is counted.
-        self._sizes: list[Size | None] = []
-        self._scanned_count = self._piece_count = 0
-        # The position of each extent's first row among the shard's selected rows.
-        self._offsets: Sequence[int] = (0,)
-        self._runs: tuple[Size, ...] = ()
-        self._failure_count = 0
-        self._progress_time = time.monotonic()
+        self._start_row = start_row
+        self._task: asyncio.Task[tuple[Size, ...]] | None = None
+        self._pause_timer: asyncio.TimerHandle | None = None
+        self._manifest = Manifest()
+        self._is_loading_manifest = False
+        # The start time of the running call to each other holder.
+        self._call_times: dict[int, float] = {}
+        # These have a row for each extent.
+        self._sizes: Words2D = np.zeros((0, SIZE_FIELD_COUNT), np.int64)
+        self._is_counted = np.zeros(0, np.bool_)
 
-    def poll_count(self, request: CountRequest) -> CountResponse:
-        with self._lock:
-            if self._result is None:
-                self._result = Future()
-                threading.Thread(
-                    target=self._run, args=(request, self._result), daemon=True
-                ).start()
-            result = self._result
-        is_complete = bool(wait([result], COUNT_POLL_SECONDS).done)
-        idle_seconds = time.monotonic() - self._progress_time
-        if not is_complete:
-            return CountResponse(False, self._scanned_count, idle_seconds=idle_seconds)
-        if error := result.exception():
-            with self._lock:
-                if self._result is result:
-                    self._result = None
-                    self._failure_count += 1
-            raise error
-        limit = request.max_piece_count
-        pieces: tuple[Piece, ...] = ()
-        if limit is None or self._piece_count <= limit:
-            pieces = slice_pieces(self._offsets, self._build_piece, request.start, request.stop)
-        return CountResponse(True, self._scanned_count, self._runs, pieces, idle_seconds)
+    async def poll_count(self, request: CountRequest) -> CountResponse:
+        task = self._task = self._task or asyncio.create_task(self._count_shard(request))
+        if not task.done():
+            if self._pause_timer is not None:
+                self._pause_timer.cancel()
+            self._pause_timer = task.get_loop().call_later(_ABANDONMENT_SECONDS, self._pause_count)
+            await asyncio.wait([task], timeout=messages.COUNT_POLL_SECONDS)
+        scanned_count = int(np.count_nonzero(self._is_counted))
+        if not task.done() or task.cancelled():
+            return CountResponse(False, scanned_count, is_progressing=self._is_progressing())
+        if task.exception() and self._task is task:
+            self._task = None
+        return CountResponse(True, scanned_count, task.result(), self._list_pieces(request))
 
-    def _build_piece(self, index: int) -> Piece:
-        extent, size = self._extents[index], self._sizes[index]
-        assert size is not None
-        tag = compute_object_tag(self._context.signer, self._selection.ticket.id, extent.id)
-        rows = RowRange(extent.id, tag, 0, size.row_count)
-        return Piece(rows, size.logical_bytes, size.stored_bytes, extent.holders)
+    def _is_progressing(self) -> bool:
+        calls, peers = self._call_times.items(), self._engine.peers
+        if self._selection.job.is_busy or any(starmap(peers.has_answered_probe, calls)):
+            return True
+        return not (calls or self._is_loading_manifest)
 
-    def _run(self, request: CountRequest, result: Future[None]) -> None:
-        try:
-            self._extents = load_manifest(self._context, request.shard.shard)
-            self._sizes = self._sizes or [None] * len(self._extents)
-            self._count_local_extents()
-            self._count_remote_extents(request.ticket, set(request.suspects))
-            self._summarize_sizes()
-        except Exception as error:
-            result.set_exception(error)
+    def _pause_count(self) -> None:
+        if self._task is not None and (not self._task.done() or self._task.exception()):
+            discard_task(self._task)
+            self._task = None
+
+    async def _count_shard(self, request: CountRequest) -> tuple[Size, ...]:
+        selection, context = self._selection, self._engine.context
+        row_filter = await selection.wait_for_filter()
+        if not self._manifest:
+            self._is_loading_manifest, shard = True, request.shard.shard
+            self._manifest = await asyncio.to_thread(load_manifest, context, shard)
+            self._is_loading_manifest = False
+            self._sizes = np.zeros((len(self._manifest), SIZE_FIELD_COUNT), np.int64)
+            self._is_counted = np.zeros(len(self._manifest), np.bool_)
+        indices = select_extents(self._manifest, row_filter)
+        scan = self._engine.get_scan(selection.job, row_filter)
+        await ShardScan(
+            scan,
+            self._manifest,
+            indices[~self._is_counted[indices]],
+            self._start_row,
+            partial(self._count_batch, request.ticket),
+            request.suspects,
+        ).run(selection.ticket.array)
+        return merge_runs(await self._list_runs(scan), _MAX_RUN_COUNT)
+
+    async def _count_batch(
+        self, ticket: bytes, node: int, batch: ExtentBatch, indices: Indices
+    ) -> BatchResult:
+        if node == self._engine.context.config.node:
+            response = await count_extents(self._engine, self._selection, batch)
         else:
-            result.set_result(None)
+            request = messages.CountExtentsRequest(ticket, batch)
+            self._call_times[node] = time.monotonic()
+            try:
+                response = await self._engine.peers.call_node(node, messages.COUNT_EXTENTS, request)
+            finally:
+                self._call_times.pop(node, None)
 
-    def _summarize_sizes(self) -> None:
-        sizes = [size for size in self._sizes if size is not None]
-        row_counts = [size.row_count for size in sizes]
-        self._offsets = array("q", accumulate(row_counts, initial=0))
-        self._piece_count = len(sizes) - row_counts.count(0)
-        if self._piece_count <= _MAX_SPLIT_EXTENT_COUNT:
-            # With few extents, skew inside one of them would unbalance the receivers.
-            sizes = [
-                run
-                for extent, size in zip(self._extents, sizes, strict=True)
-                if size.row_count
-                for run in self._selection.split_run(extent.id, size)
-            ]
-        self._runs = merge_runs(sizes, _MAX_RUN_COUNT)
+        async def accept_sizes() -> None:
+            self._sizes[indices] = np.frombuffer(response.sizes, np.int64).reshape(len(indices), -1)
+            self._is_counted[np.delete(indices, response.report.missing)] = True
 
-    def _list_uncounted(self) -> Sequence[int]:
-        if not self._scanned_count:
-            return range(len(self._sizes))
-        return [index for index, size in enumerate(self._sizes) if size is None]
+        return BatchResult(response.report, accept_sizes)
 
-    def _count_local_extents(self) -> None:
-        ticket, core_count = self._selection.ticket, self._context.config.core_count
-        job = self._context.scheduler.get_job(ticket.holder, ticket.id)
-        # The threads share this iterator.
-        indices = iter(self._list_uncounted())
-        thread_count = min(core_count, length_hint(indices) // _MIN_THREAD_EXTENT_COUNT)
-        count_slice = partial(self._count_time_slice, indices)
-        futures = [job.submit_task(count_slice) for _ in range(thread_count - 1)]
-        # A small count must not queue behind bulk work, so this thread takes the first batch.
-        first_batch = islice(indices, _BATCH_EXTENT_COUNT)
-        try:
-            while self._count_time_slice(first_batch):
-                pass
-        finally:
-            wait([future for future in futures if not future.cancel()])
-        for future in futures:
-            if not future.cancelled():
-                future.result()
-        while length_hint(indices):
-            for future in [job.submit_task(count_slice) for _ in range(core_count)]:
-                future.result()
+    async def _list_runs(self, scan: Scan) -> Words2D:
+        indices = np.flatnonzero(self._sizes[:, SELECTED_ROWS])
+        if not 0 < len(indices) <= _MAX_SPLIT_EXTENT_COUNT:
+            return self._sizes[indices]
+        # With few extents, skew inside one of them would unbalance the receivers.
+        batch = build_batch(self._manifest, indices, self._start_row)
+        return await scan.run_task(partial(self._selection.split_runs, batch, self._sizes[indices]))
 
-    def _count_time_slice(self, indices: Iterator[int]) -> bool:
-        """Count the local extents among `indices`. Return whether the time ran out first."""
-        node, end_time = self._context.config.node, time.monotonic() + _TIME_SLICE_SECONDS
-        counted_indices, sizes, is_expired = [], [], False
-        for index in indices:
-            extent = self._extents[index]
-            if node in extent.holders:
-                counted_indices.append(index)
-                sizes.append(self._selection.count_extent(extent.id))
-                if is_expired := time.monotonic() > end_time:
-                    break
-        self._record_sizes(counted_indices, sizes)
-        return is_expired
-
-    def _count_remote_extents(self, ticket: bytes, suspects: Collection[int]) -> None:
-        context = self._context
-
-        def is_suspect(node: int) -> bool:
-            return node in suspects or not context.directory.is_alive(node)
-
-        def count_on_node(node: int, indices: list[int]) -> None:
-            for start in range(0, len(indices), _BATCH_EXTENT_COUNT):
-                batch = indices[start : start + _BATCH_EXTENT_COUNT]
-                try:
-                    response, _ = context.rpc.call(
-                        context.directory.get_address(node),
-                        COUNT_EXTENTS,
-                        CountExtentsRequest(ticket, tuple(self._extents[i].id for i in batch)),
-                        timeout=get_count_timeout(self._failure_count),
-                    )
-                except DataUnavailableError:
-                    return
-                self._record_sizes(batch, response.sizes)
-
-        untried = {
-            index: sorted(set(self._extents[index].holders) - {context.config.node}, key=is_suspect)
-            for index in self._list_uncounted()
-        }
-        while indices := [index for index in untried if self._sizes[index] is None]:
-            assignments = defaultdict(list)
-            for index in indices:
-                if not untried[index]:
-                    raise self._build_loss_error(index)
-                assignments[untried[index].pop(0)].append(index)
-            with ThreadPoolExecutor(_MAX_REMOTE_CALL_COUNT) as pool:
-                list(pool.map(count_on_node, assignments, assignments.values()))
-
-    def _record_sizes(self, indices: Sequence[int], sizes: Sequence[Size | None]) -> None:
-        with self._lock:
-            earlier_count = self._scanned_count
-            for index, size in zip(indices, sizes, strict=True):
-                self._sizes[index] = size
-                self._scanned_count += size is not None
-            if self._scanned_count > earlier_count:
-                self._progress_time = time.monotonic()
-
-    def _build_loss_error(self, index: int) -> DataUnavailableError:
-        extent = self._extents[index]
-        start = sum(other.row_count for other in self._extents[:index])
-        return DataUnavailableError(
-            f"shard rows [{start}, {start + extent.row_count}) of array "
-            f"{self._selection.ticket.array!r} are unreachable or lost on all their holders, "
-            f"nodes {list(extent.holders)}"
-        )
+    def _list_pieces(self, request: CountRequest) -> tuple[Piece, ...]:
+        row_counts = self._sizes[:, SELECTED_ROWS]
+        limit = request.max_piece_count
+        if limit is not None and np.count_nonzero(row_counts) > limit:
+            return ()
+        stops = row_counts.cumsum()
+        stop = int(stops[-1]) if request.stop is None else request.stop
+        is_listed = (row_counts > 0) & (stops > request.start) & (stops - row_counts < stop)
+        if not len(indices := np.flatnonzero(is_listed)):
+            return ()
+        batch, pieces = build_batch(self._manifest, indices, self._start_row), []
+        sign = partial(compute_object_tag, self._engine.context.signer, self._selection.ticket.id)
+        for extent_id, tag, (row_count, logical_bytes, stored_bytes, fixed_bytes), nodes in zip(
+            batch.ids,
+            map(sign, batch.ids, batch.first_rows, batch.row_counts),
+            self._sizes[indices].tolist(),
+            self._manifest.holders[indices].tolist(),
+            strict=True,
+        ):
+            rows = RowRange(extent_id, tag, 0, row_count)
+            holders = tuple(node for node in nodes if node != NO_HOLDER)
+            pieces.append(Piece(rows, logical_bytes, stored_bytes, holders, fixed_bytes))
+        offset = int(stops[indices[0]] - row_counts[indices[0]])
+        return select_pieces(pieces, request.start - offset, stop - offset)

@@ -1,5 +1,7 @@
 """Data-port messages that count and fetch the selected rows of one version."""
 
+from collections.abc import Sequence
+
 from msgspec import Struct
 
 from shardwire.model import Shard
@@ -53,6 +55,8 @@ class Piece(Struct, frozen=True, array_like=True, gc=False):
     logical_bytes: int
     stored_bytes: int
     holders: tuple[int, ...]
+    # The most that each cut through the piece adds to stored_bytes.
+    fixed_bytes: int = 0
 
 
 class CountRequest(Struct, frozen=True):
@@ -77,16 +81,44 @@ class CountResponse(Struct, frozen=True):
     pieces: tuple[Piece, ...] = ()
     # The time since scanned_extent_count last rose.
     idle_seconds: float = 0.0
+    # False if an incomplete count waits only for nodes that do not answer.
+    is_progressing: bool = True
+
+
+class ExtentBatch(Struct, frozen=True, array_like=True):
+    """Extents of one shard, in row order."""
+
+    ids: Sequence[str]
+    # These include the deleted rows.
+    row_counts: Sequence[int]
+    # The index in the version of each extent's first live row.
+    first_rows: Sequence[int]
+    # If set, the caller can scan the extents itself, so a busy node declines them.
+    is_offer: bool = False
+
+    def take_extents(self, positions: Sequence[int]) -> "ExtentBatch":
+        return ExtentBatch(
+            [self.ids[position] for position in positions],
+            [self.row_counts[position] for position in positions],
+            [self.first_rows[position] for position in positions],
+        )
+
+
+class BatchReport(Struct, frozen=True, array_like=True):
+    # The positions in the batch of the extents of which the node has no intact copy.
+    missing: list[int]
+    seconds_per_row: float
 
 
 class CountExtentsRequest(Struct, frozen=True):
     ticket: bytes
-    extent_ids: tuple[str, ...]
+    batch: ExtentBatch
 
 
 class CountExtentsResponse(Struct, frozen=True):
-    # None for an extent that the node does not hold.
-    sizes: tuple[Size | None, ...]
+    report: BatchReport
+    # The int64 matrix of Selection.measure_extents.
+    sizes: bytes
 
 
 class ChunkRequest(Struct, frozen=True):
@@ -140,6 +172,7 @@ COUNT_SHARD = Endpoint("count_shard", CountRequest, CountResponse, _READERS)
 COUNT_EXTENTS = Endpoint("count_extents", CountExtentsRequest, CountExtentsResponse, Access.NODE)
 FETCH_CHUNK = Endpoint("fetch_chunk", ChunkRequest, ChunkHeader, _READERS)
 FETCH_BATCH = Endpoint("fetch_batch", BatchRequest, BatchResponse, _READERS)
+PROBE_WORKER = Endpoint("probe_worker", Empty, Empty, Access.NODE)
 REVOKE_TICKET = Endpoint("revoke_ticket", RevokeRequest, Empty, Access.NODE)
 
 # A node answers COUNT_SHARD within this time, so a longer silence indicates a fault.

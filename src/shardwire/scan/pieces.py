@@ -3,6 +3,10 @@
 from collections.abc import Callable, Sequence
 from itertools import accumulate
 
+import numpy as np
+
+from shardwire.encoding import FIXED_BYTES
+from shardwire.encoding.jit import Words2D
 from shardwire.planning import intersect_range
 from shardwire.scan.messages import Piece, RowRange, Size
 
@@ -23,6 +27,7 @@ def slice_piece(piece: Piece, start: int, stop: int) -> Piece:
         piece.logical_bytes * (stop - start) // row_count,
         piece.stored_bytes * (stop - start) // row_count,
         piece.holders,
+        piece.fixed_bytes,
     )
 
 
@@ -51,8 +56,7 @@ def sum_sizes(sizes: Sequence[Size]) -> Size:
     )
 
 
-def merge_runs(sizes: Sequence[Size], max_run_count: int) -> tuple[Size, ...]:
-    """Merge consecutive non-empty sizes into at most max_run_count runs."""
-    selected = [size for size in sizes if size.row_count]
-    step = max(1, -(-len(selected) // max_run_count))
-    return tuple(sum_sizes(selected[i : i + step]) for i in range(0, len(selected), step))
+def merge_runs(sizes: Words2D, max_run_count: int) -> tuple[Size, ...]:
+    """Merge consecutive rows of measure_selections into at most max_run_count runs."""
+    starts = np.arange(0, len(sizes), max(1, -(-len(sizes) // max_run_count)))
+    return tuple(Size(*run) for run in np.add.reduceat(sizes, starts)[:, :FIXED_BYTES].tolist())

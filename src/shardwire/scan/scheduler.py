@@ -5,6 +5,7 @@ job with the lowest virtual time. A task advances both by its CPU time divided b
 The weight decays as the job uses CPU time, so short jobs go first and long ones share equally.
 """
 
+import math
 import threading
 import time
 from collections import deque
@@ -34,6 +35,10 @@ _INITIAL_WEIGHT = 64
 _WEIGHT_HALF_LIFE_SECONDS = 0.025
 # Until a job has used this much CPU time, run_task neither queues nor changes threads.
 _INLINE_CPU_SECONDS = 0.005
+# One extent under a costly filter can take seconds. After this time, a spare thread takes the place
+# of such a task's thread, for jobs that have no running task.
+_OVERRUN_SECONDS = 0.05
+_SPARE_THREAD_COUNT = 8
 _RETAINED_JOB_COUNT = 4096
 
 _get_virtual_time = attrgetter("virtual_time")
@@ -43,7 +48,7 @@ class JobCancelledError(ShardwireError):
     """The request was cancelled, or its caller has disconnected."""
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _QueuedTask:
     function: Callable[[], Any]
     is_abandoned: Callable[[], bool] | None
@@ -76,6 +81,11 @@ class Job:
     is_cancelled: bool = False
     expected_task_seconds: float = _INLINE_CPU_SECONDS
     tasks: deque[_QueuedTask] = field(default_factory=deque)
+    running_count: int = 0
+
+    @property
+    def is_busy(self) -> bool:
+        return bool(self.tasks or self.running_count)
 
     def submit_task(
         self, function: Callable[[], Result], is_abandoned: Callable[[], bool] | None = None
@@ -110,7 +120,9 @@ class Scheduler:
         """`memory_bytes` bounds the buffers that requests hold outside the block store."""
         self.thread_count = thread_count
         self.memory = MemoryBudget(memory_bytes)
-        self._lock = threading.Condition(threading.Lock())
+        lock = threading.Lock()
+        self._lock, self._spare_wakeup = threading.Condition(lock), threading.Condition(lock)
+        self._start_times: dict[_QueuedTask, float] = {}
         self._inline_slots = threading.Semaphore(thread_count)
         self._tenants = WeakValueDictionary[str, _Tenant]()
         self._jobs = WeakValueDictionary[str, Job]()
@@ -154,22 +166,42 @@ class Scheduler:
                 tenant.waiting_jobs.append(job)
             job.tasks.append(task)
             self._lock.notify()
-            if self._started_thread_count == self.thread_count:
+            if self._start_times and not job.running_count:
+                self._spare_wakeup.notify()
+            if (index := self._started_thread_count) == self.thread_count + _SPARE_THREAD_COUNT:
                 return
             self._started_thread_count += 1
-        threading.Thread(target=self._run_tasks, name="scheduler", daemon=True).start()
+        wait_for_job = self._wait_for_job if index < self.thread_count else self._wait_for_overrun
+        threading.Thread(None, self._run_tasks, "scheduler", [wait_for_job], daemon=True).start()
 
-    def _run_tasks(self) -> None:
+    def _run_tasks(self, wait_for_job: Callable[[], Job]) -> None:
         lower_thread_priority()
         while True:
-            self._run_next_task()
+            self._run_next_task(wait_for_job)
 
-    def _run_next_task(self) -> None:
+    def _wait_for_job(self) -> Job:
+        self._lock.wait_for(lambda: self._waiting_tenants)
+        tenant = min(self._waiting_tenants, key=_get_virtual_time)
+        return min(tenant.waiting_jobs, key=_get_virtual_time)
+
+    def _wait_for_overrun(self) -> Job:
+        """Return a job that waits although no task has started for _OVERRUN_SECONDS."""
+        while True:
+            self._spare_wakeup.wait_for(lambda: self._waiting_tenants)
+            latest_time = max(self._start_times.values(), default=math.inf)
+            if time.monotonic() - latest_time > _OVERRUN_SECONDS:
+                for tenant in sorted(self._waiting_tenants, key=_get_virtual_time):
+                    if jobs := [job for job in tenant.waiting_jobs if not job.running_count]:
+                        return min(jobs, key=_get_virtual_time)
+            self._spare_wakeup.wait(_OVERRUN_SECONDS)
+
+    def _run_next_task(self, wait_for_job: Callable[[], Job]) -> None:
         with self._lock:
-            self._lock.wait_for(lambda: self._waiting_tenants)
-            tenant = min(self._waiting_tenants, key=_get_virtual_time)
-            job = min(tenant.waiting_jobs, key=_get_virtual_time)
+            job = wait_for_job()
+            tenant = job.tenant
             task = job.tasks.popleft()
+            job.running_count += 1
+            self._start_times[task] = time.monotonic()
             if not job.tasks:
                 self._remove_waiting_job(job)
             self._virtual_time = max(self._virtual_time, tenant.virtual_time)
@@ -180,6 +212,9 @@ class Scheduler:
         start_time = time.thread_time()
         _execute_task(job, task)
         self._record_task(job, time.thread_time() - start_time, charged_seconds)
+        with self._lock:
+            job.running_count -= 1
+            del self._start_times[task]
 
     def _remove_waiting_job(self, job: Job) -> None:
         job.tenant.waiting_jobs.remove(job)

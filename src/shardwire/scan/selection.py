@@ -1,26 +1,45 @@
 """Applies one ticket's filter and projection to the extents in the local store."""
 
+import asyncio
 import math
 import threading
-from collections.abc import Sequence
-from contextlib import ExitStack
+from collections.abc import Hashable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from functools import lru_cache
 
 import numpy as np
-from cachetools import LRUCache, cached
-from numpy.typing import NDArray
 
 from shardwire.checksum import compute_checksum
-from shardwire.encoding import Block, gather_blocks, get_row_count, measure_selection
+from shardwire.context import WorkerContext
+from shardwire.encoding import (
+    FIXED_BYTES,
+    LOGICAL_BYTES,
+    NO_ROWS,
+    SELECTED_ROWS,
+    STORED_BYTES,
+    Block,
+    BlockTable,
+    Selections,
+    gather_blocks,
+    list_blocks,
+    measure_selections,
+    verify_blocks,
+)
+from shardwire.encoding.jit import Words, Words2D
+from shardwire.encoding.tables import count_selected_rows
 from shardwire.errors import DataUnavailableError, InvalidRequestError
 from shardwire.expressions import Filter, compile_filter
-from shardwire.scan.messages import MAX_CHUNK_LOGICAL_BYTES, RowRange, ScanTicket, Size
+from shardwire.expressions.filters import list_selected_rows
+from shardwire.manifest.deletions import load_live_rows
+from shardwire.scan.bitmap_cache import BitmapCache, join_bitmaps
+from shardwire.scan.messages import MAX_CHUNK_LOGICAL_BYTES, ExtentBatch, RowRange, ScanTicket
+from shardwire.scan.tickets import get_tagged_rows
 from shardwire.schema import deserialize_schema
-from shardwire.store import BlockStore, StoredObject
+from shardwire.store import BlockStore
+from shardwire.store.segment import PAGE_BYTES
 
-Indices = NDArray[np.int32] | None
+SIZE_FIELD_COUNT = FIXED_BYTES + 1
 
-_INDEX_CACHE_BYTES = 16 << 20
 _MAX_SPLIT_DEPTH = 7
 _SKEW_TOLERANCE = 0.1
 
@@ -30,106 +49,152 @@ def _compile_filter(where: str, schema: bytes) -> Filter:
     return compile_filter(where, deserialize_schema(schema))
 
 
-@cached(
-    LRUCache(_INDEX_CACHE_BYTES, lambda indices: 512 + (0 if indices is None else indices.nbytes)),
-    key=lambda row_filter, extent_id, *_: (row_filter, extent_id),
-    lock=threading.Lock(),
-)
-def _apply_filter(
-    row_filter: Filter, extent_id: str, stored: StoredObject, row_count: int
-) -> Indices:
-    """Cached, because the count and several chunks select from the same extent."""
-    indices = row_filter.select_rows(stored.get_block, row_count)
-    # A view would keep a buffer for all rows alive.
-    return None if indices is None else np.require(indices, requirements="O")
+def select_rows(
+    store: BlockStore, extents: ExtentBatch, column_count: int, row_filter: Filter | None
+) -> Selections:
+    """Return the live rows that match, or raise DataUnavailableError if an extent is not intact."""
+    live_rows = load_live_rows(store, extents.ids, column_count, extents.row_counts)
+    if row_filter is None:
+        return live_rows
+    with store.open_table(extents.ids, row_filter.column_indices) as table:
+        return row_filter.select_batch(table, live_rows, extents.first_rows)[0]
 
 
 class Selection:
-    def __init__(self, store: BlockStore, ticket: ScanTicket) -> None:
+    def __init__(self, context: WorkerContext, ticket: ScanTicket, cache: BitmapCache) -> None:
         self.ticket = ticket
-        self._store = store
-        self._filter = (
-            None if ticket.where is None else _compile_filter(ticket.where, ticket.schema)
-        )
+        self.job = context.scheduler.get_job(ticket.holder, ticket.id)
+        self._store = context.store
+        self._cache = cache
+        self._column_count = len(deserialize_schema(ticket.schema))
+        self._filter: Filter | None = None
+        self._has_filter_loaded = ticket.where is None
+        self._filter_lock = threading.Lock()
+        self._filter_wait_lock = asyncio.Lock()
 
-    def count_extent(self, extent_id: str) -> Size | None:
-        """Return the size of the extent's selection, or None if there is no intact local copy."""
-        try:
-            with self._store.open(extent_id) as stored:
-                if self.ticket.where is not None and stored.is_excluded_by(self.ticket.where):
-                    # Collection has freed the blocks, because the pin does not need them.
-                    return Size(0, 0, 0)
-                indices, selected_count = self._select_rows(extent_id, stored)
-                if not selected_count:
-                    return Size(0, 0, 0)
-                return Size(selected_count, *measure_selection(self._get_blocks(stored), indices))
-        except DataUnavailableError:
-            return None
+    def load_filter(self) -> Filter | None:
+        """The first call compiles the filter, which can take seconds."""
+        with self._filter_lock:
+            if not self._has_filter_loaded:
+                self._filter = _compile_filter(self.ticket.where, self.ticket.schema)
+                self._has_filter_loaded = True
+        return self._filter
 
-    def split_run(self, extent_id: str, size: Size) -> list[Size]:
-        """Bisect an extent's selection until the rows within each run have similar sizes."""
+    async def wait_for_filter(self) -> Filter | None:
+        """Like load_filter. All waiters together occupy one thread."""
+        async with self._filter_wait_lock:
+            if not self._has_filter_loaded:
+                await asyncio.to_thread(self.load_filter)
+        return self._filter
 
-        def bisect_run(indices: NDArray[np.int32], run: Size, depth: int) -> list[Size]:
-            if depth == _MAX_SPLIT_DEPTH or len(indices) < 2:
+    def measure_extents(self, extents: ExtentBatch) -> Words2D:
+        """Return the fields of measure_selections for each extent, with the store's overhead."""
+        sizes = np.zeros((len(extents.ids), SIZE_FIELD_COUNT), np.int64)
+        positions = np.arange(len(sizes))
+        where = self.ticket.where
+        if where is not None and (excluded := self._store.filter_excluded(extents.ids, where)):
+            # Collection has freed their blocks, because the pin does not need them.
+            positions = np.flatnonzero([extent_id not in excluded for extent_id in extents.ids])
+            extents = extents.take_extents(positions.tolist())
+        words, offsets, row_counts = self._select_rows(extents)
+        if len(matches := np.flatnonzero(offsets != NO_ROWS)):
+            extent_ids = [extents.ids[position] for position in matches.tolist()]
+            with self._store.open_table(extent_ids, self.ticket.column_indices) as table:
+                selections = Selections(words, offsets[matches], row_counts[matches])
+                sizes[positions[matches]] = _measure_pieces(table, selections)
+        return sizes
+
+    def split_runs(self, extents: ExtentBatch, sizes: Words2D) -> Words2D:
+        """Bisect the extents' selections until the rows within each run have similar sizes."""
+
+        def bisect_run(start: int, run: Words, depth: int) -> list[Words]:
+            middle, stop = start + run[SELECTED_ROWS] // 2, start + run[SELECTED_ROWS]
+            if depth == _MAX_SPLIT_DEPTH or middle == start:
                 return [run]
-            halves = indices[: len(indices) // 2], indices[len(indices) // 2 :]
-            left, right = (Size(len(half), *measure_selection(blocks, half)) for half in halves)
-            if math.isclose(left.logical_bytes, right.logical_bytes, rel_tol=_SKEW_TOLERANCE):
+            left, right = (
+                _measure_pieces(table, selections, np.array([half], np.int64))[0]
+                for half in ((start, middle), (middle, stop))
+            )
+            if math.isclose(left[LOGICAL_BYTES], right[LOGICAL_BYTES], rel_tol=_SKEW_TOLERANCE):
                 return [run]
-            return bisect_run(halves[0], left, depth + 1) + bisect_run(halves[1], right, depth + 1)
+            return bisect_run(start, left, depth + 1) + bisect_run(middle, right, depth + 1)
 
-        try:
-            with self._store.open(extent_id) as stored:
-                blocks = self._get_blocks(stored)
-                indices, row_count = self._select_rows(extent_id, stored)
-                rows = np.arange(row_count, dtype=np.int32) if indices is None else indices
-                return bisect_run(rows, size, 0)
-        except DataUnavailableError:
-            return [size]
+        runs = []
+        for position, size in enumerate(sizes):
+            try:
+                with self._open_extents(extents.take_extents([position])) as (table, selections):
+                    runs += bisect_run(0, size, 0)
+            except DataUnavailableError:
+                runs.append(size)
+        return np.array(runs)
+
+    @contextmanager
+    def open_rows(self, ranges: Sequence[RowRange]) -> Iterator[tuple[BlockTable, Selections]]:
+        """Provide the unverified blocks and the whole selection of each range's extent.
+
+        The caller must have verified the tags of `ranges`.
+        """
+        first_rows, row_counts = zip(*(get_tagged_rows(rows.tag) for rows in ranges), strict=True)
+        extent_ids = [rows.extent_id for rows in ranges]
+        with self._open_extents(ExtentBatch(extent_ids, row_counts, first_rows)) as opened:
+            for rows, count in zip(ranges, count_selected_rows(opened[1]).tolist(), strict=True):
+                if not 0 <= rows.start < rows.stop <= count:
+                    raise InvalidRequestError(
+                        f"range [{rows.start}, {rows.stop}) is outside the {count} selected rows"
+                    )
+            yield opened
 
     def gather_ranges(
         self, ranges: Sequence[RowRange], resources: ExitStack
     ) -> tuple[Sequence[Block], list[int]]:
         """Return blocks and checksums for the ranges. They are valid until `resources` closes."""
+        table, selections = resources.enter_context(self.open_rows(ranges))
+        with self._store.open_table([r.extent_id for r in ranges], self.ticket.column_indices):
+            verify_blocks(table)
+        bounds = np.array([(rows.start, rows.stop) for rows in ranges], np.int64)
+        logical_bytes = int(measure_selections(table, selections, bounds)[:, LOGICAL_BYTES].sum())
+        if len(ranges) > 1 and logical_bytes > MAX_CHUNK_LOGICAL_BYTES:
+            raise InvalidRequestError(
+                f"the chunk has {logical_bytes=}; the limit is {MAX_CHUNK_LOGICAL_BYTES}"
+            )
         pieces = []
-        for rows in ranges:
-            stored = resources.enter_context(self._store.open(rows.extent_id))
-            pieces.append((self._get_blocks(stored), self._select_range(stored, rows)))
-        if len(pieces) == 1 and pieces[0][1] is None:
-            # Reusing the stored checksums also detects corruption of the sender's memory.
-            checksums = stored.checksums
-            return pieces[0][0], [int(checksums[i]) for i in self.ticket.column_indices]
-        extent_bytes = sum(measure_selection(blocks, None)[0] for blocks, _ in pieces)
-        if len(pieces) > 1 and extent_bytes > MAX_CHUNK_LOGICAL_BYTES:
-            logical_bytes = sum(measure_selection(*piece)[0] for piece in pieces)
-            if logical_bytes > MAX_CHUNK_LOGICAL_BYTES:
-                raise InvalidRequestError(
-                    f"the chunk has {logical_bytes=}; the limit is {MAX_CHUNK_LOGICAL_BYTES}"
-                )
+        for position, rows in enumerate(ranges):
+            if (indices := list_selected_rows(selections, position)) is not None:
+                indices = indices[rows.start : rows.stop]
+            elif rows.stop - rows.start < selections.row_counts[position]:
+                indices = np.arange(rows.start, rows.stop, dtype=np.int32)
+            pieces.append((list_blocks(table, position), indices))
         blocks = gather_blocks(pieces)
         return blocks, [compute_checksum(block) for block in blocks]
 
-    def _get_blocks(self, stored: StoredObject) -> list[Block]:
-        return [stored.get_block(index) for index in self.ticket.column_indices]
+    @contextmanager
+    def _open_extents(self, extents: ExtentBatch) -> Iterator[tuple[BlockTable, Selections]]:
+        selections = self._select_rows(extents)
+        with self._store.open_table(extents.ids, self.ticket.column_indices) as table:
+            yield table, selections
 
-    def _select_rows(self, extent_id: str, stored: StoredObject) -> tuple[Indices, int]:
-        # A pin keeps only the blocks of the filter's and the ticket's columns.
-        filter_columns = self._filter.column_indices if self._filter else ()
-        any_column = next(iter(filter_columns or self.ticket.column_indices), 0)
-        row_count = get_row_count(stored.get_block(any_column))
-        if self._filter is None:
-            return None, row_count
-        indices = _apply_filter(self._filter, extent_id, stored, row_count)
-        return indices, row_count if indices is None else len(indices)
+    def _select_rows(self, extents: ExtentBatch) -> Selections:
+        if (row_filter := self.load_filter()) is None:
+            return select_rows(self._store, extents, self._column_count, None)
+        keys: Sequence[Hashable] = extents.ids
+        if row_filter.uses_row_index:
+            keys = list(zip(extents.ids, extents.first_rows, strict=True))
+        cached = self._cache.get_bitmaps(row_filter, keys)
+        added = []
+        if misses := [position for position, bitmap in enumerate(cached) if bitmap is None]:
+            missed = extents.take_extents(misses)
+            selections = select_rows(self._store, missed, self._column_count, row_filter)
+            added = self._cache.add_selections(row_filter, [keys[i] for i in misses], selections)
+            if len(misses) == len(keys):
+                return selections
+        added.reverse()
+        bitmaps = [added.pop() if bitmap is None else bitmap for bitmap in cached]
+        return join_bitmaps(bitmaps, extents.row_counts)
 
-    def _select_range(self, stored: StoredObject, rows: RowRange) -> Indices:
-        indices, selected_count = self._select_rows(rows.extent_id, stored)
-        if not 0 <= rows.start < rows.stop <= selected_count:
-            raise InvalidRequestError(
-                f"range [{rows.start}, {rows.stop}) is outside the {selected_count} selected rows"
-            )
-        if indices is not None:
-            return indices[rows.start : rows.stop]
-        if rows.stop - rows.start == selected_count:
-            return None
-        return np.arange(rows.start, rows.stop, dtype=np.int32)
+
+def _measure_pieces(
+    table: BlockTable, selections: Selections, ranges: Words2D | None = None
+) -> Words2D:
+    sizes = measure_selections(table, selections, ranges)
+    sizes[:, [STORED_BYTES, FIXED_BYTES]] += PAGE_BYTES
+    return sizes

@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import MutableMapping
+from collections.abc import Awaitable, MutableMapping
 from functools import partial
 
 from cachetools import LRUCache, TTLCache
@@ -17,11 +17,13 @@ from shardwire.scan import messages
 from shardwire.scan.admission import DEFERRAL_SECONDS, SenderBusyError, Slot
 from shardwire.scan.bandwidth import BandwidthLimiter, ThrottledError
 from shardwire.scan.batches import send_batch
-from shardwire.scan.count import ShardCounter
+from shardwire.scan.bitmap_cache import BitmapCache
+from shardwire.scan.count import ShardCounter, count_extents
+from shardwire.scan.engine import get_engine
 from shardwire.scan.fetch import compute_chunk_checksum
 from shardwire.scan.pieces import count_rows
 from shardwire.scan.selection import Selection
-from shardwire.scan.tickets import verify_object_tag
+from shardwire.scan.tickets import get_tagged_rows, verify_object_tag
 from shardwire.scan.tuning import compute_stream_factor
 
 # A small chunk does not queue behind bulk work, and compression would only delay it.
@@ -32,31 +34,40 @@ _MIN_COMPRESSED_BYTES = 8 << 10
 class Sender:
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
+        self._engine = get_engine(context)
+        self._bitmaps = BitmapCache(context.config.memory_bytes)
         self._gate = context.gate
         self._limiter = BandwidthLimiter()
         self._lock = threading.Lock()
-        self._selections: MutableMapping[bytes, Selection] = LRUCache(64)
+        self._selections: MutableMapping[bytes, Selection] = LRUCache(512)
         # Receivers list their pieces shortly after the coordinator's count.
-        self._counters: MutableMapping[tuple[str, str], ShardCounter] = TTLCache(128, ttl=60)
+        self._counters: MutableMapping[tuple[str, str], ShardCounter] = TTLCache(16384, ttl=60)
         self._revoked_tickets: MutableMapping[str, bool] = LRUCache(4096)
 
-    def count_shard(self, request: messages.CountRequest, call: DataCall) -> messages.CountResponse:
+    def count_shard(
+        self, request: messages.CountRequest, call: DataCall
+    ) -> Awaitable[messages.CountResponse]:
         selection = self._get_selection(request.ticket, call.caller)
-        manifest_id = request.shard.shard.manifest_id
-        if manifest_id is None:
-            return messages.CountResponse(True, 0)
-        key = (selection.ticket.id, manifest_id)
-        verify_object_tag(self._context.signer, *key, request.shard.tag)
-        with self._lock:
-            counter = self._counters.get(key) or ShardCounter(self._context, selection)
-            self._counters[key] = counter
-        return counter.poll_count(request)
+        shard, tag = request.shard.shard, request.shard.tag
+        if shard.manifest_id is not None:
+            verify_object_tag(self._context.signer, selection.ticket.id, shard.manifest_id, tag)
+        return self._poll_count(selection, request)
 
     def count_extents(
         self, request: messages.CountExtentsRequest, call: DataCall
-    ) -> messages.CountExtentsResponse:
+    ) -> Awaitable[messages.CountExtentsResponse]:
         selection = self._get_selection(request.ticket, call.caller)
-        return messages.CountExtentsResponse(tuple(map(selection.count_extent, request.extent_ids)))
+        return count_extents(self._engine, selection, request.batch)
+
+    async def _poll_count(
+        self, selection: Selection, request: messages.CountRequest
+    ) -> messages.CountResponse:
+        if (manifest_id := request.shard.shard.manifest_id) is None:
+            return messages.CountResponse(True, 0)
+        key, (start_row, _) = (selection.ticket.id, manifest_id), get_tagged_rows(request.shard.tag)
+        counter = self._counters.get(key) or ShardCounter(self._engine, selection, start_row)
+        self._counters[key] = counter
+        return await counter.poll_count(request)
 
     def send_chunk(self, request: messages.ChunkRequest, call: DataCall) -> messages.ChunkHeader:
         try:
@@ -117,6 +128,7 @@ class Sender:
     def revoke_ticket(self, request: messages.RevokeRequest, call: DataCall) -> Empty:
         with self._lock:
             self._revoked_tickets[request.ticket_id] = True
+        self._context.scheduler.cancel_job(request.ticket_id)
         return Empty()
 
     def _get_selection(self, signed_ticket: bytes, caller: Caller) -> Selection:
@@ -124,7 +136,7 @@ class Sender:
             selection = self._selections.get(signed_ticket)
         if selection is None:
             ticket = self._context.signer.verify(signed_ticket, messages.ScanTicket)
-            selection = Selection(self._context.store, ticket)
+            selection = Selection(self._context, ticket, self._bitmaps)
             with self._lock:
                 self._selections[signed_ticket] = selection
         if caller.kind is not Access.NODE and caller.name != selection.ticket.holder:
@@ -137,8 +149,9 @@ class Sender:
 
 def register_worker(context: WorkerContext) -> None:
     sender = Sender(context)
-    context.server.register(messages.COUNT_SHARD, sender.count_shard)
-    context.server.register(messages.COUNT_EXTENTS, sender.count_extents)
+    context.server.register_async(messages.COUNT_SHARD, sender.count_shard)
+    context.server.register_async(messages.COUNT_EXTENTS, sender.count_extents)
     context.server.register(messages.FETCH_CHUNK, sender.send_chunk)
     context.server.register(messages.FETCH_BATCH, partial(send_batch, sender.send_chunk))
     context.server.register(messages.REVOKE_TICKET, sender.revoke_ticket)
+    context.server.register(messages.PROBE_WORKER, lambda request, call: Empty())

@@ -1,0 +1,71 @@
+"""Keeps the bitmaps of a count for the chunks that follow, and for pulls with the same filter."""
+
+import threading
+from collections import deque
+from collections.abc import Hashable, Sequence
+from weakref import WeakKeyDictionary
+
+import numpy as np
+
+from shardwire.encoding import Selections
+from shardwire.encoding.jit import Words
+from shardwire.expressions import Filter
+
+# An extent's words, or ALL_ROWS or NO_ROWS.
+Bitmap = Words | int
+
+_MIN_BUDGET_BYTES = 64 << 20
+# A bitmap of a whole table with 80 bytes a row takes 1/640 of the table's memory.
+_MEMORY_SHARE = 1 / 128
+_ENTRY_BYTES = 256
+
+
+class BitmapCache:
+    """Thread-safe. It evicts the oldest batches first."""
+
+    def __init__(self, node_memory_bytes: int) -> None:
+        self._free_bytes = max(_MIN_BUDGET_BYTES, int(node_memory_bytes * _MEMORY_SHARE))
+        self._lock = threading.Lock()
+        self._bitmaps = WeakKeyDictionary[Filter, dict[Hashable, Bitmap]]()
+        self._batches: deque[tuple[dict[Hashable, Bitmap], Sequence[Hashable], int]] = deque()
+
+    def get_bitmaps(self, row_filter: Filter, keys: Sequence[Hashable]) -> list[Bitmap | None]:
+        with self._lock:
+            return list(map(self._bitmaps.get(row_filter, {}).get, keys))
+
+    def add_selections(
+        self, row_filter: Filter, keys: Sequence[Hashable], selections: Selections
+    ) -> list[Bitmap]:
+        stops = selections.offsets + (selections.row_counts + 63) // 64
+        # The kernel's buffer may have space for extents that need no bitmap.
+        words = selections.words[: stops[selections.offsets >= 0].max(initial=0)].copy()
+        bitmaps: list[Bitmap] = [
+            start if start < 0 else words[start:stop]
+            for start, stop in zip(selections.offsets.tolist(), stops.tolist(), strict=True)
+        ]
+        byte_count = words.nbytes + _ENTRY_BYTES * len(keys)
+        with self._lock:
+            entries = self._bitmaps.setdefault(row_filter, {})
+            entries.update(zip(keys, bitmaps, strict=True))
+            self._batches.append((entries, keys, byte_count))
+            self._free_bytes -= byte_count
+            while self._free_bytes < 0:
+                entries, keys, byte_count = self._batches.popleft()
+                self._free_bytes += byte_count
+                for key in keys:
+                    entries.pop(key, None)
+        return bitmaps
+
+
+def join_bitmaps(bitmaps: Sequence[Bitmap], row_counts: Sequence[int]) -> Selections:
+    parts, offsets, word_count = [np.empty(0, np.int64)], [], 0
+    for bitmap in bitmaps:
+        if isinstance(bitmap, int):
+            offsets.append(bitmap)
+        else:
+            offsets.append(word_count)
+            parts.append(bitmap)
+            word_count += len(bitmap)
+    return Selections(
+        np.concatenate(parts), np.array(offsets, np.int64), np.array(row_counts, np.int64)
+    )

@@ -1,0 +1,223 @@
+"""Has each extent of a shard scanned exactly once, by the holders that have capacity.
+
+The local node works from the first extent. Once a scan has proved to be long, the other holders
+take batches from the last one. A holder that has nothing left repeats an overdue batch, and the
+first result wins.
+"""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterator
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardwire.errors import DataUnavailableError, OverloadedError
+from shardwire.manifest.pages import NO_HOLDER
+from shardwire.scan.failover import POLL_SECONDS, discard_task
+from shardwire.scan.messages import BatchReport
+
+Indices = NDArray[np.int64]
+
+# The second batch keeps the local threads busy while the first one ends.
+_LOCAL_BATCH_COUNT = 2
+# Each offer that a holder accepts permits this many offers to further holders.
+_OFFER_GROWTH = 4
+# A batch is overdue after this multiple of its expected time.
+_HEDGE_FACTOR = 3
+
+
+@dataclass(frozen=True)
+class BatchResult:
+    report: BatchReport
+    # Takes the result into the caller's total. If it raises, it must have had no effect.
+    accept: Callable[[], Awaitable[None]]
+
+
+# Takes a node, extent indices and whether this is an offer, which OverloadedError declines.
+RunBatch = Callable[[int, Indices, bool], Coroutine[Any, Any, BatchResult]]
+
+
+class Workload(Protocol):
+    """What a dispatcher needs to know about a request."""
+
+    # If set, a batch is repeated only if its holder is unresponsive.
+    has_side_effects: bool
+
+    def get_batch_cost(self) -> float:
+        """Return the cost that keeps a node busy for a few tasks."""
+
+    def get_min_batch_size(self) -> int:
+        """Return the number of extents that keeps a node busy if each fills a task."""
+
+    def estimate_seconds(self, costs: Indices) -> float:
+        """Return the time in which an idle node scans extents with these costs."""
+
+    def is_admitted(self) -> bool:
+        """Return whether batches may start. Raises if the request was cancelled."""
+
+
+class ExtentsUnavailableError(Exception):
+    """No holder is left for the extents at `indices`."""
+
+    def __init__(self, indices: Indices, node_errors: dict[int, str]) -> None:
+        self.indices = indices
+        # Holders that are not listed have answered that they have no intact copy.
+        self.node_errors = node_errors
+
+
+@dataclass(frozen=True, eq=False)
+class _Batch:
+    node: int
+    indices: Indices
+    is_offer: bool
+    start_time: float
+
+
+class Dispatcher:
+    def __init__(
+        self,
+        workload: Workload,
+        local_node: int,
+        holders: NDArray[np.int32],
+        costs: Indices,
+        list_suspects: Callable[[], Collection[int]],
+    ) -> None:
+        self.is_done = np.zeros(len(costs), np.bool_)
+        self._workload = workload
+        self._local_node = local_node
+        self._holders = holders.T.copy()
+        self._costs = costs
+        self._list_suspects = list_suspects
+        self._run_counts = np.zeros(len(costs), np.int8)
+        self._batches: dict[asyncio.Task[BatchResult], _Batch] = {}
+        self._node_errors: dict[int, str] = {}
+        self._start_time = time.monotonic()
+        # In a scan of the whole array every holder is busy, so offers start one at a time.
+        self._offer_balance = 0
+        self._decline_counts = Counter[int]()
+        self._helpers: set[int] = set()
+
+    async def run(self, run_batch: RunBatch) -> None:
+        """Return once a result has been accepted for each extent that is not in `is_done`."""
+        try:
+            while not self.is_done.all():
+                if self._workload.is_admitted():
+                    for batch in self._assign_batches():
+                        self._run_counts[batch.indices] += 1
+                        call = run_batch(batch.node, batch.indices, batch.is_offer)
+                        self._batches[asyncio.create_task(call)] = batch
+                if not self._batches:
+                    await asyncio.sleep(POLL_SECONDS)
+                    continue
+                finished, _ = await asyncio.wait(
+                    self._batches, timeout=POLL_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in finished:
+                    if task in self._batches:
+                        await self._finish_batch(task)
+        finally:
+            for task in self._batches:
+                discard_task(task)
+
+    def _assign_batches(self) -> Iterator[_Batch]:
+        local_node, now = self._local_node, time.monotonic()
+        batch_counts = Counter(batch.node for batch in self._batches.values())
+        is_pending = ~self.is_done & (self._run_counts == 0)
+        is_local = self._find_held(local_node)
+        for _ in range(_LOCAL_BATCH_COUNT - batch_counts[local_node]):
+            if len(indices := np.flatnonzero(is_pending & is_local)):
+                yield (batch := self._build_batch(local_node, indices))
+                is_pending[batch.indices] = False
+                batch_counts[local_node] += 1
+        poll_count = int((now - self._start_time) / POLL_SECONDS)
+        if not poll_count and is_local.all():
+            return
+
+        suspects = self._list_suspects()
+        is_overdue = self._find_overdue(suspects, now)
+        nodes = set(self._holders[:, is_pending | is_overdue].ravel().tolist()) - {NO_HOLDER}
+        is_trusted = ~np.isin(self._holders, [NO_HOLDER, *suspects]).all(axis=0)
+        offer_size = np.count_nonzero(is_pending) // (len(nodes) + 1) + 1
+        for node in sorted(nodes - set(batch_counts), key=self._decline_counts.__getitem__):
+            is_held = self._find_held(node)
+            if node in suspects and node != local_node:
+                is_held &= ~(is_trusted | is_local)
+            is_candidate = is_held & is_pending
+            if not is_candidate.any():
+                is_candidate = is_held & is_overdue
+            is_required = is_candidate if node == local_node else is_candidate & ~is_local
+            may_offer = node in self._helpers or poll_count + self._offer_balance > 0
+            if len(indices := np.flatnonzero(is_required)):
+                batch = self._build_batch(node, indices)
+            elif may_offer and len(indices := np.flatnonzero(is_candidate)):
+                self._offer_balance -= node not in self._helpers
+                batch = self._build_batch(node, indices[::-1][:offer_size], is_offer=True)
+            else:
+                continue
+            is_pending[batch.indices] = is_overdue[batch.indices] = False
+            yield batch
+
+    def _find_held(self, node: int) -> NDArray[np.bool_]:
+        return np.asarray((self._holders == node).any(axis=0))
+
+    def _find_overdue(self, suspects: Collection[int], now: float) -> NDArray[np.bool_]:
+        is_overdue = ~self.is_done & (self._run_counts > 0)
+        for batch in self._batches.values():
+            seconds = POLL_SECONDS + self._workload.estimate_seconds(self._costs[batch.indices])
+            is_slow = now - batch.start_time > _HEDGE_FACTOR * seconds
+            is_silent = batch.node in suspects and batch.node != self._local_node
+            if not is_silent and (self._workload.has_side_effects or not is_slow):
+                is_overdue[batch.indices] = False
+        return is_overdue
+
+    def _build_batch(self, node: int, indices: Indices, is_offer: bool = False) -> _Batch:
+        """Return a batch with the first of `indices`."""
+        size = int(self._costs[indices].cumsum().searchsorted(self._workload.get_batch_cost())) + 1
+        size = max(size, self._workload.get_min_batch_size())
+        return _Batch(node, np.sort(indices[:size]), is_offer, time.monotonic())
+
+    def _remove_batch(self, task: asyncio.Task[BatchResult]) -> _Batch:
+        batch = self._batches.pop(task)
+        self._run_counts[batch.indices] -= 1
+        discard_task(task)
+        return batch
+
+    async def _finish_batch(self, task: asyncio.Task[BatchResult]) -> None:
+        batch = self._remove_batch(task)
+        try:
+            result = task.result()
+            await result.accept()
+        except OverloadedError:
+            if not batch.is_offer or task.exception() is None:
+                raise
+            self._helpers.discard(batch.node)
+            self._decline_counts[batch.node] += 1
+            return
+        except DataUnavailableError as error:
+            if batch.node == self._local_node:
+                raise
+            self._node_errors[batch.node] = str(error)
+            self._remove_holder(batch.node, np.flatnonzero(~self.is_done))
+            return
+        if batch.is_offer:
+            self._helpers.add(batch.node)
+            self._offer_balance += _OFFER_GROWTH
+        self.is_done[np.delete(batch.indices, result.report.missing)] = True
+        for other_task, other in list(self._batches.items()):
+            # A result covers its whole batch, so it would count the common extents twice.
+            if self.is_done[other.indices].any():
+                self._remove_batch(other_task)
+        if result.report.missing:
+            self._remove_holder(batch.node, batch.indices[result.report.missing])
+
+    def _remove_holder(self, node: int, indices: Indices) -> None:
+        holders = self._holders[:, indices]
+        holders[holders == node] = NO_HOLDER
+        self._holders[:, indices] = holders
+        is_unavailable = (holders == NO_HOLDER).all(axis=0) & ~self.is_done[indices]
+        if is_unavailable.any():
+            raise ExtentsUnavailableError(indices[is_unavailable], self._node_errors)

@@ -1,0 +1,218 @@
+"""The two roles of a worker in a count, a query or an update.
+
+A shard's leader dispatches its extents in batches. A holder divides each batch into tasks for its
+scheduler. Everything but the tasks runs on the data server's event loop.
+"""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import Callable, Collection, Coroutine, MutableMapping
+from functools import cache, partial
+from itertools import islice, pairwise
+from typing import Any, TypeVar
+
+import numpy as np
+from cachetools import LRUCache
+
+from shardwire.context import WorkerContext
+from shardwire.errors import DataUnavailableError, OverloadedError
+from shardwire.expressions import Filter
+from shardwire.manifest.table import Manifest
+from shardwire.scan.dispatcher import BatchResult, Dispatcher, ExtentsUnavailableError, Indices
+from shardwire.scan.failover import run_all
+from shardwire.scan.messages import BatchReport, ExtentBatch
+from shardwire.scan.peers import PeerCaller
+from shardwire.scan.scheduler import Job
+
+Result = TypeVar("Result")
+
+_TASK_SECONDS = 0.008
+# An extent's cost is its row count plus this.
+_EXTENT_OVERHEAD_ROWS = 8192
+# Bounds a task whose rows cost far more than earlier ones did, and the size of its bitmaps.
+_MIN_SECONDS_PER_ROW = 2.5e-10
+_INITIAL_SECONDS_PER_ROW = 2e-9
+_INITIAL_ARROW_SECONDS_PER_ROW = 1e-7
+# A scan is long once it has used all cores for this time. Only a few of a tenant run at once.
+_LONG_SCAN_SECONDS = 0.25
+_MAX_LONG_SCAN_COUNT = 4
+_RETAINED_SCAN_COUNT = 4096
+
+
+class ScanEngine:
+    def __init__(self, context: WorkerContext) -> None:
+        self.context = context
+        self.peers = PeerCaller(context)
+        # The number of shards that this node leads for each scan, in order of arrival.
+        self.led_shard_counts = Counter["Scan"]()
+        self._scans: MutableMapping[str, Scan] = LRUCache(_RETAINED_SCAN_COUNT)
+
+    def get_scan(
+        self, job: Job, row_filter: Filter | None, *, has_side_effects: bool = False
+    ) -> "Scan":
+        if job.id not in self._scans:
+            uses_arrow = row_filter is not None and bool(row_filter._arrow_terms)
+            estimate = _INITIAL_ARROW_SECONDS_PER_ROW if uses_arrow else _INITIAL_SECONDS_PER_ROW
+            self._scans[job.id] = Scan(self, job, estimate, has_side_effects)
+        return self._scans[job.id]
+
+
+@cache
+def get_engine(context: WorkerContext) -> ScanEngine:
+    return ScanEngine(context)
+
+
+class Scan:
+    """One request's scan on this node. It sizes tasks and batches by the measured cost of a row."""
+
+    def __init__(
+        self, engine: ScanEngine, job: Job, seconds_per_row: float, has_side_effects: bool
+    ) -> None:
+        self.engine = engine
+        self.job = job
+        self.seconds_per_row = seconds_per_row
+        self.has_side_effects = has_side_effects
+        self._thread_count = job.scheduler.thread_count
+
+    def get_batch_cost(self) -> float:
+        return self._thread_count * _TASK_SECONDS / self.seconds_per_row
+
+    def get_min_batch_size(self) -> int:
+        return self._thread_count
+
+    def estimate_seconds(self, costs: Indices) -> float:
+        return float(self.seconds_per_row * costs.sum() / min(len(costs), self._thread_count))
+
+    def is_admitted(self) -> bool:
+        self.job.require_active()
+        if not self._is_long():
+            return True
+        scans = self.engine.led_shard_counts
+        long_scans = (s for s in scans if s.job.tenant is self.job.tenant and s._is_long())
+        return self in islice(long_scans, _MAX_LONG_SCAN_COUNT)
+
+    def run_task(self, function: Callable[[], Result]) -> asyncio.Future[Result]:
+        return asyncio.wrap_future(self.job.submit_task(function))
+
+    async def run_batch(
+        self, batch: ExtentBatch, consume_extents: Callable[[ExtentBatch], None]
+    ) -> BatchReport:
+        """Pass the intact extents of `batch` to `consume_extents`, on several threads.
+
+        That function must have no effect if it raises DataUnavailableError.
+        """
+        if batch.is_offer and self in self.engine.led_shard_counts:
+            raise OverloadedError("the node is still scanning its own shards")
+        costs = np.array(batch.row_counts, np.int64) + _EXTENT_OVERHEAD_ROWS
+        task_count = max(1, round(int(costs.sum()) * self.seconds_per_row / _TASK_SECONDS))
+        cuts = []
+        if task_count > 1:
+            task_indices = (costs.cumsum() - costs / 2) * task_count // costs.sum()
+            cuts = (np.flatnonzero(np.diff(task_indices)) + 1).tolist()
+        missing_lists = await run_all(
+            self.run_task(partial(self._scan_extents, batch, range(*bounds), consume_extents))
+            for bounds in pairwise([0, *cuts, len(costs)])
+        )
+        missing = [position for positions in missing_lists for position in positions]
+        return BatchReport(missing, self.seconds_per_row)
+
+    def _is_long(self) -> bool:
+        return self.job.cpu_seconds > _LONG_SCAN_SECONDS * self._thread_count
+
+    def _scan_extents(
+        self, batch: ExtentBatch, positions: range, consume_extents: Callable[[ExtentBatch], None]
+    ) -> list[int]:
+        """Return the positions of the absent and corrupt extents."""
+        start_time, extents = time.thread_time(), batch.take_extents(positions)
+        try:
+            consume_extents(extents)
+        except OverloadedError:
+            raise
+        except DataUnavailableError:
+            if len(positions) == 1:
+                return list(positions)
+            halves = positions[: len(positions) // 2], positions[len(positions) // 2 :]
+            return [p for half in halves for p in self._scan_extents(batch, half, consume_extents)]
+        cost = sum(extents.row_counts) + _EXTENT_OVERHEAD_ROWS * len(positions)
+        measured = max((time.thread_time() - start_time) / cost, _MIN_SECONDS_PER_ROW)
+        # Concurrent tasks may overwrite each other's sample, which is harmless.
+        self.seconds_per_row = (self.seconds_per_row + measured) / 2
+        return []
+
+
+def build_batch(
+    manifest: Manifest, indices: Indices, start_row: int, is_offer: bool = False
+) -> ExtentBatch:
+    return ExtentBatch(
+        manifest.ids[indices].tolist(),
+        (manifest.row_counts[indices] + manifest.deleted_counts[indices]).tolist(),
+        (manifest.row_offsets[indices] + start_row).tolist(),
+        is_offer,
+    )
+
+
+class ShardScan:
+    """A leader's scan of the extents at `indices` of a manifest that begins at `start_row`."""
+
+    def __init__(
+        self,
+        scan: Scan,
+        manifest: Manifest,
+        indices: Indices,
+        start_row: int,
+        run_batch: Callable[[int, ExtentBatch, Indices], Coroutine[Any, Any, BatchResult]],
+        suspects: Collection[int] = (),
+    ) -> None:
+        """`run_batch` takes a node, a batch and the batch's indices in the manifest."""
+        self._scan = scan
+        self._manifest = manifest
+        self._indices = indices
+        self._start_row = start_row
+        self._run_batch = run_batch
+        row_counts = manifest.row_counts[indices] + manifest.deleted_counts[indices]
+        self._dispatcher = Dispatcher(
+            scan,
+            scan.engine.context.config.node,
+            manifest.holders[indices],
+            row_counts + _EXTENT_OVERHEAD_ROWS,
+            lambda: scan.engine.peers.list_suspects().union(suspects),
+        )
+
+    def skip_extents_after(self, index: int) -> None:
+        self._dispatcher.is_done[self._indices > index] = True
+
+    async def run(self, array: str) -> None:
+        counts = self._scan.engine.led_shard_counts
+        counts[self._scan] += 1
+        try:
+            await self._dispatcher.run(self._send_batch)
+        except ExtentsUnavailableError as error:
+            raise self._describe_unavailable_rows(array, error) from None
+        finally:
+            counts[self._scan] -= 1
+            if not counts[self._scan]:
+                del counts[self._scan]
+
+    async def _send_batch(self, node: int, positions: Indices, is_offer: bool) -> BatchResult:
+        indices = self._indices[positions]
+        batch = build_batch(self._manifest, indices, self._start_row, is_offer)
+        result = await self._run_batch(node, batch, indices)
+        self._scan.seconds_per_row = result.report.seconds_per_row
+        return result
+
+    def _describe_unavailable_rows(
+        self, array: str, error: ExtentsUnavailableError
+    ) -> DataUnavailableError:
+        """Name the first run of unavailable extents that have the same holders."""
+        indices = set(self._indices[error.indices].tolist())
+        start = stop = min(indices)
+        holders = self._manifest[start].holders
+        while stop in indices and self._manifest[stop].holders == holders:
+            stop += 1
+        start_row, stop_row = self._manifest.row_offsets[[start, stop]] + self._start_row
+        state = "lost" if error.node_errors.keys().isdisjoint(holders) else "unreachable"
+        causes = (error.node_errors.get(n, f"node {n} has no intact copy") for n in holders)
+        return DataUnavailableError(
+            f"rows [{start_row}, {stop_row}) of array {array!r} are {state}: {'; '.join(causes)}"
+        )
