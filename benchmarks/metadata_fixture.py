@@ -17,7 +17,6 @@ from shardwire.cluster.members import Member
 from shardwire.manifest.storage import encode_manifest
 from shardwire.manifest.table import build_manifest
 from shardwire.model import Extent, generate_id
-from shardwire.scan.messages import Size
 from shardwire.scan.selection import Selection
 from shardwire.store import BlockStore
 from shardwire.store.index import Index, Record
@@ -32,19 +31,19 @@ COLUMN_COUNT = 12
 # The period of choose_holders for a large shard: 16 nodes with runs of 16 extents.
 _PLACEMENT_PERIOD = 256
 _EXTENT_SIZE = (EXTENT_ROW_COUNT, EXTENT_LOGICAL_BYTES, EXTENT_STORED_BYTES)
-_SELECTED_SIZE = Size(*(int(value * SELECTIVITY) for value in _EXTENT_SIZE))
+_SELECTED_SIZE = (*(int(value * SELECTIVITY) for value in _EXTENT_SIZE), 0)
 ARRAY_NAME = "without_payload"
 
-_count_extent = Selection.count_extent
+_measure_extents = Selection.measure_extents
 
 
-def _count_extent_without_payload(selection, extent_id):
+def _measure_extents_without_payload(selection, extents):
     if selection.ticket.array == ARRAY_NAME:
-        return _SELECTED_SIZE
-    return _count_extent(selection, extent_id)
+        return [_SELECTED_SIZE] * len(extents.ids)
+    return _measure_extents(selection, extents)
 
 
-Selection.count_extent = _count_extent_without_payload
+Selection.measure_extents = _measure_extents_without_payload
 
 
 def populate_stores(configs, logical_bytes):

@@ -2,6 +2,7 @@
 
 import random
 from contextlib import closing
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
@@ -18,7 +19,9 @@ from shardwire.maintenance.messages import (
     Reference,
 )
 from shardwire.model import Extent, Shard
-from shardwire.scan.messages import ScanTicket
+from shardwire.scan.bitmap_cache import BitmapCache
+from shardwire.scan.messages import ExtentBatch, ScanTicket
+from shardwire.scan.scheduler import Scheduler
 from shardwire.scan.selection import Selection
 from shardwire.schema import serialize_schema
 from shardwire.store import BlockStore
@@ -76,8 +79,12 @@ class CollectorHarness:
             column_indices=(1,),
             where=where,
         )
-        size = Selection(self.store, ticket).count_extent(extent_id)
-        return None if size is None else size.row_count
+        context = SimpleNamespace(store=self.store, scheduler=Scheduler(1, 0))
+        selection = Selection(context, ticket, BitmapCache(0))
+        try:
+            return selection.measure_extents(ExtentBatch([extent_id], [10_000], [0]))[0, 0]
+        except DataUnavailableError:
+            return None
 
 
 @pytest.fixture

@@ -36,6 +36,7 @@ NODE_ONLY = [
     "cluster.restore_catalog",
     "cluster.save_checkpoint",
     "count_extents",
+    "probe_worker",
     "discard_attempt",
     "fetch_principals",
     "get_capacity",

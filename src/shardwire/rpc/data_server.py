@@ -44,6 +44,8 @@ class DataCall:
     resources: ExitStack
     # For the kernel's statistics only. Handlers do no I/O on it.
     stream: socket.socket
+    # Resets the inactivity timeout of a caller that uses DataClient.
+    send_heartbeat: Callable[[], None]
     reply_payload: list[Buffer] = field(default_factory=list)
 
     def is_abandoned(self) -> bool:
@@ -115,7 +117,9 @@ class DataServer:
                 caller = self._authenticate(connection, frame)
                 request = self._decode_request(frame, caller)
                 payload = self._receive_payload(reader, resources)
-                call = DataCall(caller, payload, resources, connection.stream)
+                call = DataCall(
+                    caller, payload, resources, connection.stream, connection.send_heartbeat
+                )
             except ShardwireError as error:
                 # The caller reads the error only after it has sent its whole payload.
                 reader.discard()
