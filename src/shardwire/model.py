@@ -63,12 +63,17 @@ class Shard(Struct, frozen=True, array_like=True):
     # The fewest holders that any extent has.
     copy_count: int = 0
     bounds: Bounds = ()
+    # Zero for a manifest of format 1.
+    extent_count: int = 0
+    # Whether every extent has bounds and no deletion vector.
+    is_clean: bool = False
 
 
 class Version(Struct, frozen=True, kw_only=True):
     """One immutable state of an array. Repair changes `shards` but never the rows."""
 
     array: str
+    # Compaction publishes the same rows and shard boundaries as ID+SUFFIX. Users see only ID.
     id: str
     # The output of shardwire.schema.serialize_schema.
     schema: bytes

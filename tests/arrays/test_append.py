@@ -9,6 +9,7 @@ from shardwire.arrays import messages
 from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
 from shardwire.schema import serialize_schema
 from tests.arrays.helpers import build_table, read_table
+from tests.polling import wait_until
 
 
 def test_concurrent_appends_lose_nothing_and_keep_each_writer_order(platform, lab, array_name):
@@ -49,8 +50,9 @@ def test_small_extents_are_compacted(lab, array_name):
     for batch in table[1:].to_batches(1):
         lab.write(array_name, batch, mode="append")
 
+    max_bytes = 8 * one_extent_bytes + 2 * table.nbytes
+    wait_until(lambda: lab.describe(array_name).stored_bytes < max_bytes)
     assert read_table(lab, array_name) == table
-    assert lab.describe(array_name).stored_bytes < 8 * one_extent_bytes + 2 * table.nbytes
 
 
 def test_large_append_is_spread_over_all_nodes(lab, array_name):

@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from shardwire.arrays import layout
 from shardwire.client.splitting import BatchCursor, measure_batches, split_batches
-from shardwire.model import Extent, Shard
+from shardwire.model import Shard
 from tests.arrays.helpers import build_table
 
 
@@ -34,18 +34,6 @@ def test_grouping_keeps_row_order(sizes, existing_count):
 
     assert [s for group in groups for s in group.shards] == [s for s in shards if s.row_count]
     assert len(groups) <= 2 * layout.MAX_SHARDS_PER_NODE
-
-
-def test_compaction_bounds_the_extent_count():
-    extents = []
-    for _ in range(10_000):
-        extents.append(Extent("", 1, 1000, 1000, ()))
-        for run in reversed(layout.plan_compaction(extents)):
-            row_count = sum(extent.row_count for extent in extents[run])
-            extents[run] = [Extent("", row_count, 1000 * row_count, 1000 * row_count, ())]
-
-    assert sum(extent.row_count for extent in extents) == 10_000
-    assert len(extents) <= 28
 
 
 def test_shard_of_32_mb_has_at_least_16_extents():

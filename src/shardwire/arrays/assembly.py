@@ -5,6 +5,8 @@ from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 
+from cachetools import LRUCache
+
 from shardwire.arrays import layout, messages
 from shardwire.arrays.messages import (
     CheckStoreRequest,
@@ -20,7 +22,7 @@ from shardwire.errors import (
     PermissionDeniedError,
 )
 from shardwire.maintenance.repair import repair_all_shards
-from shardwire.model import Shard, Version
+from shardwire.model import Shard, Version, generate_id
 
 # The first check bypasses a paused holder quickly. Later ones wait for a holder that is busy.
 _CHECK_TIMEOUTS = (0.5, 1.0, 2.0, 4.0, 8.0)
@@ -32,6 +34,10 @@ _BULK_WRITE_BYTES = 32 << 20
 _MAX_CHECK_DELAY_SECONDS = 1.0
 # A paused node delays a merge by the first timeout. Large manifests need the later ones.
 _MERGE_TIMEOUTS = (1.0, 4.0, 16.0)
+
+# The origin and the next row index of this process's appends, by array name. Consecutive appends
+# therefore merge into one lineage run.
+_append_origins: LRUCache[str, tuple[str, int]] = LRUCache(65_536)
 
 
 async def verify_staged_shards(
@@ -61,7 +67,7 @@ async def _replace_lost_copies(
     context: ControlContext, ticket: WriteTicket, proofs: Sequence[ShardProof], timeout: float
 ) -> tuple[Shard, ...]:
     shards = tuple(proof.shard for proof in proofs)
-    if not (failed_nodes := await _find_failed_holders(context, proofs, timeout)):
+    if not (failed_nodes := await find_failed_holders(context, proofs, timeout)):
         return shards
     version = Version(
         array=ticket.array,
@@ -86,7 +92,7 @@ def _verify_proof(context: ControlContext, ticket: WriteTicket, staged: StagedSh
     return proof
 
 
-async def _find_failed_holders(
+async def find_failed_holders(
     context: ControlContext, proofs: Sequence[ShardProof], timeout: float
 ) -> set[int]:
     """Return the holders that are unreachable or have lost their memory."""
@@ -124,11 +130,16 @@ async def assemble_shards(
     if not any(shard.row_count for shard in added):
         return existing or (added[0],)
     groups = layout.group_shards(existing, added, len(context.membership.list_members()))
+    added_set = set(added)
 
     async def merge_group(group: layout.ShardGroup) -> list[Shard]:
         group_rows = list(rows) if group is groups[-1] else []
+        added_count = sum(shard.row_count for shard in group.shards if shard in added_set)
+        run = _reserve_run(ticket.array, added_count) if ticket.mode == "append" else None
         try:
-            return [await _merge_shards(context, ticket, group.owner, group.shards, group_rows)]
+            return [
+                await _merge_shards(context, ticket, group.owner, group.shards, group_rows, run)
+            ]
         except DataUnavailableError:
             if not existing or len(group.shards) == 1:
                 raise
@@ -146,12 +157,19 @@ async def assemble_shards(
     return tuple(shard for part in parts for shard in part)
 
 
+def _reserve_run(array: str, row_count: int) -> tuple[str, int, int]:
+    origin, start = _append_origins.get(array) or (generate_id(), 0)
+    _append_origins[array] = origin, start + row_count
+    return origin, start, start + row_count
+
+
 async def _merge_shards(
     context: ControlContext,
     ticket: WriteTicket,
     owner: int,
     shards: list[Shard],
     rows: list[InlineRows],
+    appended_run: tuple[str, int, int] | None = None,
 ) -> Shard:
     membership, suspects = context.membership, context.rpc.suspects
     # The holders of the newest shard are the most likely to have its extents too.
@@ -165,7 +183,7 @@ async def _merge_shards(
                 n for n in nodes if n != node and not membership.is_responsive(n, suspects)
             ]
             request = messages.MergeShardsRequest(
-                context.signer.sign(ticket), owner, shards, rows, silent_nodes
+                context.signer.sign(ticket), owner, shards, rows, silent_nodes, appended_run
             )
             try:
                 address = membership.get_address(node)

@@ -13,7 +13,7 @@ from shardwire.arrays.records import ArrayState
 from shardwire.arrays.version_records import get_part_keys
 from shardwire.catalog import Catalog
 from shardwire.errors import ArrayNotFoundError
-from shardwire.model import Shard, Version, generate_id
+from shardwire.model import Shard, Version, generate_id, get_original_id
 
 
 class Successor(NamedTuple):
@@ -29,9 +29,11 @@ def require_version(array: str, version: Version | None) -> Version:
     return version
 
 
-def derive_version(current: Version, shards: tuple[Shard, ...]) -> Version:
+def derive_version(current: Version, shards: tuple[Shard, ...], changes_rows: bool) -> Version:
     if shards == current.shards:
         return current
+    if not changes_rows:
+        return replace(current, id=f"{get_original_id(current.id)}+{generate_id()}", shards=shards)
     return replace(current, id=generate_id(), shards=shards, published_row_counts=())
 
 
@@ -71,7 +73,7 @@ async def commit_successor(
         transaction = records.build_publish(state, version)
     receipts = {}
     for intent_id, row_count in successor.row_counts.items():
-        receipts[intent_id] = Receipt(version.id if version else None, row_count)
+        receipts[intent_id] = Receipt(get_original_id(version.id) if version else None, row_count)
         transaction |= intents.build_commit_intent(
             state.name, intent_id, intent_revisions[intent_id], receipts[intent_id]
         )

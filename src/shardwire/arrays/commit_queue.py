@@ -67,6 +67,8 @@ class CommitQueue:
         self._context = context
         # Array name to intent ID to entry. A queue exists while a task drains it.
         self._queues: dict[str, dict[str, _Entry]] = {}
+        # Called with the array's name after a commit that changed rows.
+        self.observers: list[Callable[[str], None]] = []
 
     async def commit_change(
         self,
@@ -132,6 +134,9 @@ class CommitQueue:
             if current != state or len(states.open_revisions) < len(revisions):
                 raise CommitConflictError
             revisions = states.open_revisions
+        if any(successor.row_counts.values()):
+            for observe_change in self.observers:
+                observe_change(state.name)
         return receipts
 
 
@@ -167,7 +172,7 @@ async def _build_successor(base: Version, group: Sequence[_Entry]) -> Successor:
                 _fail_batch(batch, error)
             break
         row_counts.update(zip((request.intent_id for request in requests), counts, strict=True))
-    return Successor(derive_version(base, shards), row_counts)
+    return Successor(derive_version(base, shards, any(row_counts.values())), row_counts)
 
 
 def _fail_batch(batch: Sequence[_Entry], error: Exception) -> None:

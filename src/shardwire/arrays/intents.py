@@ -7,17 +7,19 @@ one's result, and a request that arrives after an abort has no effect.
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from shardwire.arrays.messages import MutationRequest, Receipt
+from shardwire.arrays.messages import LEASE_TTL_SECONDS, MutationRequest, Receipt
 from shardwire.arrays.records import (
     ANNOUNCE_GARBAGE,
     Intent,
     build_close_intent,
+    build_open_intent,
     get_intent_key,
     renew_intent,
 )
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
-from shardwire.errors import DataUnavailableError
+from shardwire.errors import CatalogUnavailableError, DataUnavailableError, OutcomeUnknownError
+from shardwire.model import generate_id
 
 RECEIPT_PREFIX = "receipts/"
 
@@ -37,6 +39,17 @@ class IntentStates:
 
 def _get_receipt_key(array: str, intent_id: str) -> str:
     return f"{RECEIPT_PREFIX}{array}/{intent_id}"
+
+
+async def create_intent(catalog: Catalog, array: str) -> MutationRequest:
+    """Every attempt gets a new ID, so a delayed duplicate cannot reopen a closed intent."""
+    intent_id = generate_id()
+    try:
+        await catalog.commit(build_open_intent(intent_id, array, LEASE_TTL_SECONDS))
+    except OutcomeUnknownError as error:
+        # No client learns the ID, so the intent can only expire.
+        raise CatalogUnavailableError(f"the catalog is unavailable: {error}") from error
+    return MutationRequest(array, intent_id)
 
 
 async def load_intents(catalog: Catalog, array: str, intent_ids: Sequence[str]) -> IntentStates:

@@ -1,4 +1,4 @@
-"""Pure policies for the sizes of extents and shards, and for merging small ones."""
+"""Pure policies for the sizes of extents and shards, and for merging small shards."""
 
 from bisect import bisect_left
 from collections import Counter
@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import accumulate, pairwise
 
-from shardwire.model import Extent, Shard
+from shardwire.model import Shard
 
 MAX_EXTENT_ROWS = 524_288
 MAX_EXTENT_BYTES = 48 << 20
@@ -23,10 +23,6 @@ _MIN_BLOCK_BYTES = 4096
 # An append rewrites the last shard's manifest, so a shard that is growing stays small.
 _MIN_GROWING_SHARD_BYTES = 16 << 10
 _MAX_GROWING_SHARD_BYTES = 256 << 20
-_SMALL_EXTENT_ROWS = 65_536
-_SMALL_EXTENT_BYTES = 512 << 10
-_MAX_SMALL_EXTENT_RUN = 8
-_MAX_COMPACTIONS_PER_COMMIT = 4
 
 
 def choose_extent_bytes(shard_bytes: float, column_count: int, min_bytes: int) -> float:
@@ -106,28 +102,3 @@ def _merge_smallest_pairs(groups: list[ShardGroup], max_pair_count: int) -> list
             result[index] = ShardGroup(owner, left.shards + right.shards, logical_bytes)
             del result[index + 1]
     return list(result.values())
-
-
-def plan_compaction(extents: Sequence[Extent]) -> list[slice]:
-    """Return runs of small extents to rewrite as one extent each. The work is bounded."""
-    runs = []
-    start = row_count = logical_bytes = 0
-    for index, extent in enumerate(extents):
-        row_count += extent.row_count
-        logical_bytes += extent.logical_bytes
-        if not _is_small(extent.row_count, extent.logical_bytes):
-            if index - start > 1:
-                runs.append(slice(start, index))
-        elif not _is_small(row_count, logical_bytes):
-            runs.append(slice(start, index + 1))
-        else:
-            continue
-        start, row_count, logical_bytes = index + 1, 0, 0
-    # The trailing run still grows, so rewriting it on every append would be wasted work.
-    if len(extents) - start >= _MAX_SMALL_EXTENT_RUN:
-        runs.append(slice(start, len(extents)))
-    return runs[-_MAX_COMPACTIONS_PER_COMMIT:]
-
-
-def _is_small(row_count: int, logical_bytes: int) -> bool:
-    return row_count < _SMALL_EXTENT_ROWS and logical_bytes < _SMALL_EXTENT_BYTES

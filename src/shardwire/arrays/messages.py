@@ -5,12 +5,13 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from shardwire.cluster.members import Member
-from shardwire.model import Bounds, Extent, Shard, Version
+from shardwire.model import Extent, Shard, Version
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.scan.messages import SignedShard
 
 WriteMode = Literal["create", "append", "replace"]
 Identifier = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
+VersionId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}(\+[0-9a-f]{32})?\Z")]
 
 # The ttl of an intent or a reader's pin, and how often its holder renews it.
 LEASE_TTL_SECONDS = 20.0
@@ -69,6 +70,9 @@ class WriteTicket(Struct, frozen=True, kw_only=True):
     mode: WriteMode
     schema: bytes
     replicas: int
+    # A background writer leaves half of a node's free memory to other writers.
+    is_background: bool = False
+    uses_headroom: bool = False
 
 
 class WritePlan(Struct, frozen=True, kw_only=True):
@@ -106,7 +110,6 @@ class ExtentProof(Struct, frozen=True, array_like=True):
     extent: Extent
     incarnation: str
     is_temporary: bool
-    bounds: Bounds = ()
 
 
 class StagedExtent(Struct, frozen=True):
@@ -179,13 +182,15 @@ class MergeShardsRequest(Struct, frozen=True):
     rows: list[InlineRows]
     # Nodes that did not answer an earlier attempt.
     silent_nodes: list[int]
+    # The lineage run of the last rows, which are being appended.
+    appended_run: tuple[str, int, int] | None = None
 
 
 class OpenReadRequest(Struct, frozen=True):
     array: str
     columns: list[str] | None = None
     where: str | None = None
-    version_id: Identifier | None = None
+    version_id: VersionId | None = None
     shard_index: int | None = None
 
 
@@ -204,7 +209,7 @@ class ReadPlan(Struct, frozen=True, kw_only=True):
 
 class ReadPinRequest(Struct, frozen=True):
     array: str
-    version_id: Identifier
+    version_id: VersionId
     read_id: Identifier
 
 

@@ -95,17 +95,21 @@ async def _run_mutation(
         renewal.cancel()
 
 
+def choose_commit_node(context: ControlContext, array: str) -> NodeAddress:
+    return max(
+        (member.address for member in context.membership.list_members() if member.is_alive),
+        key=lambda address: compute_checksum(f"{array}/{address.node}".encode()),
+        default=context.config.address,
+    )
+
+
 async def _route_mutation(
     context: ControlContext,
     endpoint: Endpoint[Mutation, Receipt],
     request: Mutation,
     handler: Callable[[Mutation], Awaitable[Receipt]],
 ) -> Receipt:
-    commit_node = max(
-        (member.address for member in context.membership.list_members() if member.is_alive),
-        key=lambda address: compute_checksum(f"{request.array}/{address.node}".encode()),
-        default=context.config.address,
-    )
+    commit_node = choose_commit_node(context, request.array)
     may_have_executed = False
     if commit_node.node != context.config.node:
         try:

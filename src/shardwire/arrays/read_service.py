@@ -8,12 +8,12 @@ from msgspec import msgpack
 from shardwire.arrays import messages, records
 from shardwire.arrays.access import authorize_array, list_readable_arrays, load_current_version
 from shardwire.arrays.messages import ArrayRequest, OpenReadRequest, ReadPinRequest
-from shardwire.arrays.pins import acquire_pin, release_pin
+from shardwire.arrays.pins import acquire_pin, list_pins, release_pin
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError
 from shardwire.expressions import compile_filter, resolve_columns
 from shardwire.manifest.pruning import list_excluded_shards
-from shardwire.model import Version
+from shardwire.model import Version, get_original_id
 from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.scan.messages import ScanTicket
 from shardwire.scan.tickets import sign_shards
@@ -89,12 +89,22 @@ class ReadService:
     async def _load_version(self, request: OpenReadRequest, caller: Caller) -> Version:
         if request.version_id is None:
             return await load_current_version(self._context, caller, request.array)
-        found = await records.load_version(self._context.catalog, request.array, request.version_id)
-        if found is None:
-            raise ArrayNotFoundError(
-                f"version {request.version_id} of array {request.array!r} no longer exists"
-            )
-        return found[0]
+        catalog, array = self._context.catalog, request.array
+        if found := await records.load_version(catalog, array, request.version_id):
+            return found[0]
+        # Compaction may have given the same rows another record.
+        original_id = get_original_id(request.version_id)
+        prefix, pins = records.get_version_key(array, original_id), await list_pins(catalog)
+        # A transfer's pin retains only its slice.
+        pinned_ids = {pin.version_id for pin in pins if pin.transfer_id is None}
+        while entries := await catalog.list_prefix(prefix, keys_only=True):
+            revisions = {entry.key.rpartition("/")[2]: entry.revision for entry in entries}
+            version_id = max(revisions.items(), key=lambda item: (item[0] in pinned_ids, item[1]))[
+                0
+            ]
+            if found := await records.load_version(catalog, array, version_id):
+                return found[0]
+        raise ArrayNotFoundError(f"version {original_id} of array {array!r} no longer exists")
 
 
 def _select_shards(version: Version, shard_index: int | None) -> slice:

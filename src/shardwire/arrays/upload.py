@@ -66,6 +66,7 @@ class Uploader:
         *,
         is_temporary: bool = False,
         skips_full_nodes: bool = False,
+        preferred_nodes: Sequence[int] = (),
     ) -> StagedExtent:
         """Seal `blocks` in `replicas` failure domains, or raise DataUnavailableError."""
         sizes = [len(block) for block in blocks]
@@ -79,8 +80,14 @@ class Uploader:
         for timeout in self._iterate_timeouts(sum(sizes)):
             while len(copies) < self._replicas:
                 members = self._list_members(avoided)
+                untried = (n for n in preferred_nodes if n not in copies and n not in avoided)
                 holders = choose_holders(
-                    members, owner, extent_index, extent_count, self._replicas, list(copies)
+                    members,
+                    next(untried, owner),
+                    extent_index,
+                    extent_count,
+                    self._replicas,
+                    list(copies),
                 )
                 if len(holders) == len(copies):
                     break

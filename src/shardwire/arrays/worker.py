@@ -2,15 +2,13 @@
 
 import hashlib
 from collections.abc import Sequence
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from functools import partial
 
 import msgspec
 from msgspec.structs import replace
 
 from shardwire.arrays import layout, messages
-from shardwire.arrays.bounds import measure_bounds, merge_bounds
-from shardwire.arrays.manifests import is_responsive, load_manifest, save_manifest
 from shardwire.arrays.messages import ExtentProof, StagedExtent, StagedShard, WriteTicket
 from shardwire.arrays.received_blocks import split_payload, validate_inline_rows, verify_checksums
 from shardwire.arrays.upload import Uploader
@@ -29,7 +27,10 @@ from shardwire.errors import (
     InvalidRequestError,
     PermissionDeniedError,
 )
-from shardwire.maintenance.messages import READ_OBJECT, ReadObjectRequest
+from shardwire.manifest.bounds import measure_block_bounds
+from shardwire.manifest.lineage import assign_lineage
+from shardwire.manifest.storage import load_manifest, save_manifest
+from shardwire.manifest.table import build_manifest
 from shardwire.model import Extent, Shard
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
@@ -38,8 +39,6 @@ from shardwire.schema import deserialize_schema
 _TEMPORARY_METADATA = b"temporary"
 _MOVE_TIMEOUT_SECONDS = 30.0
 _INLINE_TIMEOUT_SECONDS = 1.0
-# Compaction is optional and delays a commit, so its timeout is short.
-_COMPACTION_TIMEOUT_SECONDS = 0.4
 
 
 class ExtentWriter:
@@ -54,39 +53,14 @@ class ExtentWriter:
                 f"an extent needs {len(schema)} blocks and 1 to {layout.MAX_EXTENT_ROWS} rows, "
                 f"got {len(sizes)} blocks and row_count={request.row_count}"
             )
-        return self._store_extent(ticket, request, split_payload(call.payload, sizes))
-
-    def _store_extent(
-        self, ticket: WriteTicket, request: messages.PutExtentRequest, received: Sequence[Block]
-    ) -> StagedExtent:
-        context = self._context
-        schema, sizes = deserialize_schema(ticket.schema), request.block_sizes
-        # The client cannot choose the ID, so it cannot address another write's objects.
-        identity = (ticket.intent_id, request.nonce, request.checksums, request.is_temporary)
-        extent_id = hashlib.sha256(msgspec.msgpack.encode(identity)).hexdigest()[:32]
-        with context.store.allocate(ticket.intent_id, sizes) as allocation:
-            for block, source in zip(allocation.blocks, received, strict=True):
-                block[:] = source
-            verify_checksums(allocation.blocks, request.checksums)
-            for block, data_type in zip(allocation.blocks, schema.types, strict=True):
-                validate_block(block, request.row_count, data_type)
-            logical_bytes = sum(map(get_logical_bytes, allocation.blocks))
-            bounds = measure_bounds(allocation.blocks)
-            metadata = _TEMPORARY_METADATA if request.is_temporary else b""
-            context.store.seal(allocation, extent_id, request.checksums, metadata)
-        holders = (context.config.node,)
-        extent = Extent(extent_id, request.row_count, logical_bytes, sum(sizes), holders)
-        proof = ExtentProof(
-            ticket.intent_id, extent, context.store.incarnation, request.is_temporary, bounds
-        )
-        return StagedExtent(extent, [context.signer.sign(proof)])
+        return _store_extent(self._context, ticket, request, split_payload(call.payload, sizes))
 
     def move_extent(self, request: messages.MoveExtentRequest, call: DataCall) -> StagedExtent:
         ticket = self._verify_ticket(request.ticket, call.caller)
         if not self._is_temporary(ticket, request.extent_id):
             raise DataUnavailableError(f"node {self._context.config.node} has lost a staged extent")
         blocks = self._open_blocks(request.extent_id, call.resources)
-        return self._create_uploader(ticket, _MOVE_TIMEOUT_SECONDS).upload_extent(
+        return create_uploader(self._context, ticket, _MOVE_TIMEOUT_SECONDS).upload_extent(
             blocks, request.owner, request.extent_index, request.extent_count
         )
 
@@ -115,7 +89,6 @@ class ExtentWriter:
         if len({extent.id for extent in extents}) < len(extents):
             raise InvalidRequestError("a shard lists the same extent more than once")
         shard = save_manifest(context, ticket.intent_id, request.owner, extents, ticket.replicas)
-        shard = replace(shard, bounds=merge_bounds(copies[0].bounds for copies in proofs))
         incarnations = {(p.extent.holders[0], p.incarnation) for copies in proofs for p in copies}
         proof = messages.ShardProof(ticket.intent_id, shard, sorted(incarnations))
         return StagedShard(request.owner, context.signer.sign(proof))
@@ -133,29 +106,19 @@ class ExtentWriter:
         for node in request.silent_nodes:
             if member := context.directory.get_member(node):
                 context.rpc.suspects.add(member.address)
-        extents = [extent for shard in request.shards for extent in load_manifest(context, shard)]
-        bounds = [shard.bounds for shard in request.shards if shard.manifest_id]
-
-        def upload_pieces(pieces: list[list[Block]], start: int, timeout: float) -> StagedExtent:
-            blocks = gather_blocks([(p, None) for p in pieces]) if len(pieces) > 1 else pieces[0]
-            # Consecutive small extents have the same holders, and so reuse their connections.
-            index = sum(e.logical_bytes for e in extents[:start]) // layout.MIN_EXTENT_BYTES
-            uploader = self._create_uploader(ticket, timeout)
-            return uploader.upload_extent(blocks, request.owner, index, skips_full_nodes=True)
-
+        parts: list[Sequence[Extent]] = [load_manifest(context, shard) for shard in request.shards]
         if request.rows:
             pieces = [validate_inline_rows(rows, ticket) for rows in request.rows]
-            staged = upload_pieces(pieces, len(extents), _INLINE_TIMEOUT_SECONDS)
-            extents.append(staged.extent)
-            bounds.append(context.signer.verify(staged.proofs[0], ExtentProof).bounds)
-        with suppress(DataUnavailableError, InsufficientMemoryError):
-            for run in reversed(layout.plan_compaction(extents)):
-                pieces = [self._load_blocks(extent, call.resources) for extent in extents[run]]
-                extents[run] = [
-                    upload_pieces(pieces, run.start, _COMPACTION_TIMEOUT_SECONDS).extent
-                ]
-        merged = save_manifest(context, ticket.intent_id, request.owner, extents, ticket.replicas)
-        return replace(merged, bounds=merge_bounds(bounds))
+            blocks = gather_blocks([(p, None) for p in pieces]) if len(pieces) > 1 else pieces[0]
+            # Consecutive small extents have the same holders, and so reuse their connections.
+            index = sum(shard.logical_bytes for shard in request.shards) // layout.MIN_EXTENT_BYTES
+            uploader = create_uploader(context, ticket, _INLINE_TIMEOUT_SECONDS)
+            staged = uploader.upload_extent(blocks, request.owner, index, skips_full_nodes=True)
+            parts.append([staged.extent])
+        if request.appended_run:
+            parts = assign_lineage(parts, *request.appended_run)
+        manifest = build_manifest(*parts)
+        return save_manifest(context, ticket.intent_id, request.owner, manifest, ticket.replicas)
 
     def _verify_ticket(self, signed_ticket: bytes, caller: Caller) -> WriteTicket:
         ticket = self._context.signer.verify(signed_ticket, WriteTicket)
@@ -168,39 +131,52 @@ class ExtentWriter:
         expected = (ticket.intent_id, _TEMPORARY_METADATA)
         return any((info.intent_id, info.metadata) == expected for info in found)
 
-    def _create_uploader(self, ticket: WriteTicket, timeout: float) -> Uploader:
-        context = self._context
-        members = context.directory.list_members()
-        local_stores = {context.config.node: partial(self._store_extent, ticket)}
-        return Uploader(
-            context.rpc,
-            members,
-            context.signer.sign(ticket),
-            ticket.replicas,
-            timeout,
-            local_stores,
-        )
-
     def _open_blocks(self, extent_id: str, resources: ExitStack) -> list[Block]:
         stored = resources.enter_context(self._context.store.open(extent_id))
         # The copy gets new checksums, which must not cover corrupt bytes.
         stored.verify_blocks()
         return [stored.get_block(index) for index in range(stored.block_count)]
 
-    def _load_blocks(self, extent: Extent, resources: ExitStack) -> list[Block]:
-        context = self._context
-        if context.store.contains(extent.id):
-            return self._open_blocks(extent.id, resources)
-        holders = sorted(extent.holders, key=lambda node: node == context.config.node)
-        header, payload = context.rpc.call(
-            context.directory.get_address(max(holders, key=partial(is_responsive, context))),
-            READ_OBJECT,
-            ReadObjectRequest(extent.id, effort=0),
-            timeout=_COMPACTION_TIMEOUT_SECONDS,
-        )
-        blocks = split_payload(payload, header.block_sizes)
-        verify_checksums(blocks, header.checksums)
-        return blocks
+
+def create_uploader(context: WorkerContext, ticket: WriteTicket, timeout: float) -> Uploader:
+    members, signed_ticket = context.directory.list_members(), context.signer.sign(ticket)
+    local_stores = {context.config.node: partial(_store_extent, context, ticket)}
+    return Uploader(context.rpc, members, signed_ticket, ticket.replicas, timeout, local_stores)
+
+
+def _store_extent(
+    context: WorkerContext,
+    ticket: WriteTicket,
+    request: messages.PutExtentRequest,
+    received: Sequence[Block],
+) -> StagedExtent:
+    schema, sizes = deserialize_schema(ticket.schema), request.block_sizes
+    # The client cannot choose the ID, so it cannot address another write's objects.
+    identity = (ticket.intent_id, request.nonce, request.checksums, request.is_temporary)
+    extent_id = hashlib.sha256(msgspec.msgpack.encode(identity)).hexdigest()[:32]
+    if ticket.is_background:
+        _check_background_share(context, ticket)
+    with context.store.allocate(ticket.intent_id, sizes, ticket.uses_headroom) as allocation:
+        for block, source in zip(allocation.blocks, received, strict=True):
+            block[:] = source
+        verify_checksums(allocation.blocks, request.checksums)
+        for block, data_type in zip(allocation.blocks, schema.types, strict=True):
+            validate_block(block, request.row_count, data_type)
+        logical_bytes = sum(map(get_logical_bytes, allocation.blocks))
+        bounds = measure_block_bounds(allocation.blocks)
+        metadata = _TEMPORARY_METADATA if request.is_temporary else b""
+        context.store.seal(allocation, extent_id, request.checksums, metadata)
+    holders = (context.config.node,)
+    extent = Extent(extent_id, request.row_count, logical_bytes, sum(sizes), holders, bounds)
+    proof = ExtentProof(ticket.intent_id, extent, context.store.incarnation, request.is_temporary)
+    return StagedExtent(extent, [context.signer.sign(proof)])
+
+
+def _check_background_share(context: WorkerContext, ticket: WriteTicket) -> None:
+    usage, held_bytes = context.store.get_usage(), context.store.get_held_bytes(ticket.intent_id)
+    free_bytes = max(0, usage.free_bytes + (usage.headroom_bytes if ticket.uses_headroom else 0))
+    if held_bytes > free_bytes:
+        raise InsufficientMemoryError(f"a background writer has {held_bytes=} and {free_bytes=}")
 
 
 def _combine_proofs(

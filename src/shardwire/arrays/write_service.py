@@ -20,8 +20,6 @@ from shardwire.arrays.placement import resolve_replicas
 from shardwire.context import ControlContext
 from shardwire.errors import (
     ArrayExistsError,
-    CatalogUnavailableError,
-    OutcomeUnknownError,
     PermissionDeniedError,
 )
 from shardwire.limits import check_limit
@@ -42,7 +40,7 @@ class WriteService:
 
     async def open_intent(self, request: ArrayRequest, caller: Caller) -> MutationRequest:
         await authorize_array(self._context, caller, "write", request.array)
-        return await self._create_intent(request.array)
+        return await intents.create_intent(self._context.catalog, request.array)
 
     async def open_write(
         self, request: messages.OpenWriteRequest, caller: Caller
@@ -67,7 +65,7 @@ class WriteService:
             min_shard_bytes = 0
             if request.mode == "create" and await context.catalog.get(records.get_array_key(array)):
                 raise _build_exists_error(array)
-        intent = await self._create_intent(array)
+        intent = await intents.create_intent(context.catalog, array)
         ticket = WriteTicket(
             intent_id=intent.intent_id,
             holder=caller.name,
@@ -142,18 +140,6 @@ class WriteService:
             return Successor(None, {request.intent_id: sum(shard.row_count for shard in shards)})
 
         return await publish_successor(self._context.catalog, request, build_successor)
-
-    async def _create_intent(self, array: str) -> MutationRequest:
-        """Every attempt gets a new ID, so a delayed duplicate cannot reopen a closed intent."""
-        intent_id = generate_id()
-        try:
-            await self._context.catalog.commit(
-                records.build_open_intent(intent_id, array, messages.LEASE_TTL_SECONDS)
-            )
-        except OutcomeUnknownError as error:
-            # No client learns the ID, so the intent can only expire.
-            raise CatalogUnavailableError(f"the catalog is unavailable: {error}") from error
-        return MutationRequest(array, intent_id)
 
 
 def _build_exists_error(array: str) -> ArrayExistsError:

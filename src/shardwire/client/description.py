@@ -6,7 +6,7 @@ from itertools import accumulate
 import pyarrow as pa
 
 from shardwire.client.dictionaries import hide_dictionaries
-from shardwire.model import Version
+from shardwire.model import Version, get_original_id
 from shardwire.schema import deserialize_schema
 
 
@@ -39,7 +39,7 @@ def describe_version(version: Version) -> ArrayDescription:
     return ArrayDescription(
         name=version.array,
         schema=hide_dictionaries(deserialize_schema(version.schema)),
-        version=version.id,
+        version=get_original_id(version.id),
         row_count=offsets[-1],
         logical_bytes=sum(shard.logical_bytes for shard in version.shards),
         stored_bytes=sum(shard.stored_bytes for shard in version.shards),

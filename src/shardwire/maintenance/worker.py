@@ -1,4 +1,4 @@
-"""Registers manifests, collection and repair in the worker process."""
+"""Registers manifests, collection, compaction and repair in the worker process."""
 
 import threading
 import time
@@ -7,6 +7,7 @@ from functools import partial
 from shardwire.context import WorkerContext
 from shardwire.maintenance import messages
 from shardwire.maintenance.collector import Collector
+from shardwire.maintenance.compaction.worker import register_compaction
 from shardwire.maintenance.copying import Copier
 from shardwire.maintenance.jobs import JobTable
 from shardwire.maintenance.relocation import relocate_shard
@@ -70,6 +71,7 @@ def register_worker(context: WorkerContext) -> None:
         return messages.RelocateResponse(relocation_jobs.poll_job(request))
 
     register_manifest_endpoints(context)
+    register_compaction(context)
     context.server.register(messages.GET_STORE_STATE, lambda request, call: collector.get_state())
     context.server.register(messages.WAIT_FOR_STORE, wait_for_store)
     context.server.register(messages.COLLECT, collect_garbage)

@@ -37,9 +37,9 @@ def measure_block_bounds(blocks: Sequence[Block]) -> bytes:
 def _encode_bounds(headers: NDArray[np.int64]) -> bytes:
     kinds = headers[:, layout.KIND]
     is_float = (kinds == layout.FLOAT) | (kinds == layout.SCALED_FLOAT)
-    # Rows are more often ordered by a time or an integer than by a float.
-    candidates = [np.flatnonzero(kinds <= layout.UNSIGNED), np.flatnonzero(is_float)]
-    columns = np.concatenate(candidates)[:MAX_EXTENT_COLUMN_COUNT]
+    # Rows are more often ordered by a time or an integer than by a float. Strings have no range.
+    priorities = is_float + 2 * (kinds >= layout.STRING)
+    columns = np.argsort(priorities, kind="stable")[:MAX_EXTENT_COLUMN_COUNT]
     headers, is_float = headers[columns], is_float[columns]
     ranges = headers[:, [layout.MINIMUM, layout.MAXIMUM]]
     for value_bits in set(headers[is_float, layout.VALUE_BITS].tolist()) - {64}:

@@ -5,9 +5,10 @@ repair and the deletion of other rows. An update makes its extent a new origin, 
 change after which an extent would need more than MAX_RUN_COUNT runs.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from shardwire.encoding import Indices
 from shardwire.model import Extent, Lineage
@@ -18,6 +19,18 @@ MAX_RUN_COUNT = 32
 def get_lineage(extent: Extent) -> Lineage:
     """Return runs that tile the extent's live rows, in row order."""
     return extent.lineage or ((extent.id, 0, extent.row_count),)
+
+
+def assign_lineage(
+    parts: Sequence[Sequence[Extent]], origin: str, start: int, stop: int
+) -> list[Sequence[Extent]]:
+    """Number the rows of the last parts from `start` to `stop`. No version may have them yet."""
+    earlier, numbered = list(parts), []
+    while stop > start:
+        for extent in reversed(list(earlier.pop())):
+            numbered.append(replace(extent, lineage=((origin, stop - extent.row_count, stop),)))
+            stop -= extent.row_count
+    return [*earlier, numbered[::-1]]
 
 
 def concatenate_lineages(extents: Iterable[Extent]) -> Lineage:

@@ -41,6 +41,7 @@ class Page:
         self.sizes = np.frombuffer(record.sizes, "<i8").reshape(len(self), -1)
         self.holders = np.frombuffer(record.holders, "<i4").reshape(len(self), -1)
         self.bounds = np.frombuffer(record.bounds, BOUND_DTYPE).reshape(len(self), -1)
+        self.is_clean = self.bounds["flags"].any(axis=1) & (self.sizes[:, DELETED_COUNT] == 0)
         self._encoded_lineages = record.lineages
         self._column_bounds: dict[int, BoundRecords] = {}
 

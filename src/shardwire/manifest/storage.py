@@ -250,8 +250,9 @@ def _read_remote(
 def _write_local(
     context: WorkerContext, intent_id: str, manifest_id: str, base_id: str | None, blocks: _Blocks
 ) -> None:
+    # A full node must be able to record a delete.
     if base_id is None:
-        context.store.put(intent_id, manifest_id, list(blocks.values()))
+        context.store.put(intent_id, manifest_id, list(blocks.values()), uses_headroom=True)
         return
     base_page_ids = _decode_page_ids(_read_local(context, base_id, [0])[0])
     indices = {page_id: index for index, page_id in enumerate(base_page_ids, 1)}
@@ -259,7 +260,7 @@ def _write_local(
         0 if index in blocks else indices[page_id]
         for index, page_id in enumerate(_decode_page_ids(blocks[0]), 1)
     ]
-    context.store.derive(intent_id, manifest_id, base_id, blocks, base_indices)
+    context.store.derive(intent_id, manifest_id, base_id, blocks, base_indices, uses_headroom=True)
 
 
 def _write_blocks(

@@ -69,6 +69,11 @@ class Manifest(Sequence[Extent]):
         return self._concatenate_sizes(pages.DELETED_COUNT)
 
     @cached_property
+    def is_clean(self) -> NDArray[np.bool_]:
+        """Whether each extent has bounds and no deletion vector."""
+        return np.concatenate([np.empty(0, np.bool_), *(page.is_clean for page in self.pages)])
+
+    @cached_property
     def holders(self) -> NDArray[np.int32]:
         """A matrix whose rows are padded with NO_HOLDER."""
         width = max((page.holders.shape[1] for page in self.pages), default=1)
@@ -108,6 +113,8 @@ class Manifest(Sequence[Extent]):
             tuple(sorted(set[int]().union(*holder_sets))),
             min(map(len, holder_sets)),
             merge_bounds(page.shard_bounds for page in self.pages),
+            len(self),
+            bool(self.is_clean.all()),
         )
 
     def list_holder_sets(self) -> set[tuple[int, ...]]:

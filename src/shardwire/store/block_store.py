@@ -54,7 +54,13 @@ _MAX_ADDRESS_SPACE_BYTES = 16 << 40
 class BlockStore:
     """Thread-safe. Opening a directory re-attaches the objects that it holds."""
 
-    def __init__(self, directory: str | Path, budget_bytes: int, preallocate: bool = False) -> None:
+    def __init__(
+        self,
+        directory: str | Path,
+        budget_bytes: int,
+        preallocate: bool = False,
+        headroom_bytes: int = 0,
+    ) -> None:
         directory = Path(directory)
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         capacity = min(_ADDRESS_SPACE_FACTOR * budget_bytes + (1 << 30), _MAX_ADDRESS_SPACE_BYTES)
@@ -74,7 +80,8 @@ class BlockStore:
         # Readers take only `_lock`, so they never wait for the index file.
         self._index_lock = threading.Lock()
         self._lock = threading.Lock()
-        self._budget = Budget(budget_bytes, sum(stop - start for start, stop in used_ranges))
+        used_bytes = sum(stop - start for start, stop in used_ranges)
+        self._budget = Budget(budget_bytes, used_bytes, headroom_bytes)
         self._objects = {record.id: ObjectState(record) for record in records}
         self._ids_by_intent: defaultdict[str, dict[str, None]] = defaultdict(dict)
         # The pages of each intent's objects and unsealed allocations.
@@ -150,7 +157,9 @@ class BlockStore:
             return dict(self._reservation_sequences)
 
     @contextmanager
-    def allocate(self, intent_id: str, block_sizes: ArrayLike) -> Iterator[Allocation]:
+    def allocate(
+        self, intent_id: str, block_sizes: ArrayLike, uses_headroom: bool = False
+    ) -> Iterator[Allocation]:
         """Provide uninitialized blocks, which are freed on exit unless they were sealed.
 
         For several extents, `block_sizes` is indexed by extent and column.
@@ -159,7 +168,7 @@ class BlockStore:
         size, memory = round_up(byte_count, PAGE_BYTES), self._segment.memory
         with self._lock:
             self._check_intent(intent_id)
-            drawn_bytes = self._budget.charge(intent_id, size)
+            drawn_bytes = self._budget.charge(intent_id, size, uses_headroom)
             self._add_held_bytes(intent_id, size)
         allocation = Allocation(intent_id, BlockTable(memory[:0], entries), ())
         try:
@@ -213,9 +222,15 @@ class BlockStore:
         self._insert(states, allocation, retag)
 
     def put(
-        self, intent_id: str, object_id: str, blocks: Sequence[Block], metadata: bytes = b""
+        self,
+        intent_id: str,
+        object_id: str,
+        blocks: Sequence[Block],
+        metadata: bytes = b"",
+        *,
+        uses_headroom: bool = False,
     ) -> None:
-        with self.allocate(intent_id, [len(block) for block in blocks]) as allocation:
+        with self.allocate(intent_id, list(map(len, blocks)), uses_headroom) as allocation:
             self.seal(allocation, object_id, _copy_blocks(blocks, allocation), metadata)
 
     def derive(
@@ -225,6 +240,8 @@ class BlockStore:
         base_id: str,
         replacements: Mapping[int, Block],
         base_indices: Sequence[int] | None = None,
+        *,
+        uses_headroom: bool = False,
     ) -> None:
         """Create an object that shares the base's blocks, apart from `replacements`.
 
@@ -233,7 +250,7 @@ class BlockStore:
         blocks = list(replacements.values())
         with (
             self.open(base_id) as base,
-            self.allocate(intent_id, [len(block) for block in blocks]) as allocation,
+            self.allocate(intent_id, list(map(len, blocks)), uses_headroom) as allocation,
         ):
             entries = unpack_blocks(base.record)
             if base_indices is not None:

@@ -9,23 +9,32 @@ class Usage(Struct, frozen=True):
     used_bytes: int
     reserved_bytes: int
     budget_bytes: int
+    # The part of the budget that only deletes, their compaction and manifests may use.
+    headroom_bytes: int = 0
 
     @property
     def free_bytes(self) -> int:
-        """Negative if the budget is below the used and reserved bytes."""
-        return self.budget_bytes - self.used_bytes - self.reserved_bytes
+        """Negative if the headroom is in use, or the budget is exceeded."""
+        return self.budget_bytes - self.headroom_bytes - self.used_bytes - self.reserved_bytes
+
+
+def compute_headroom(budget_bytes: int) -> int:
+    """Allow for a bit per row of every extent, and for the rewrite of a few extents."""
+    return min(budget_bytes // 32, budget_bytes // 64 + (256 << 20))
 
 
 class Budget:
     """Not thread-safe."""
 
-    def __init__(self, budget_bytes: int, used_bytes: int) -> None:
+    def __init__(self, budget_bytes: int, used_bytes: int, headroom_bytes: int) -> None:
+        self._headroom_bytes = headroom_bytes
         self._budget_bytes = budget_bytes
         self._used_bytes = used_bytes
         self._reservations: dict[str, int] = {}
 
     def get_usage(self) -> Usage:
-        return Usage(self._used_bytes, sum(self._reservations.values()), self._budget_bytes)
+        reserved_bytes = sum(self._reservations.values())
+        return Usage(self._used_bytes, reserved_bytes, self._budget_bytes, self._headroom_bytes)
 
     def get_reserved_bytes(self, intent_id: str) -> int:
         return self._reservations.get(intent_id, 0)
@@ -46,11 +55,11 @@ class Budget:
     def release_reservation(self, intent_id: str) -> None:
         self._reservations.pop(intent_id, None)
 
-    def charge(self, intent_id: str, byte_count: int) -> int:
+    def charge(self, intent_id: str, byte_count: int, uses_headroom: bool) -> int:
         """Count bytes as used, and return how many of them came from the reservation."""
         drawn_bytes = min(byte_count, self._reservations.get(intent_id, 0))
         if byte_count > drawn_bytes:
-            self._require_free_bytes(byte_count - drawn_bytes)
+            self._require_free_bytes(byte_count - drawn_bytes, uses_headroom)
         if drawn_bytes:
             self._reservations[intent_id] -= drawn_bytes
         self._used_bytes += byte_count
@@ -64,12 +73,12 @@ class Budget:
         if intent_id in self._reservations:
             self._reservations[intent_id] += drawn_bytes
 
-    def _require_free_bytes(self, requested_bytes: int) -> None:
+    def _require_free_bytes(self, requested_bytes: int, uses_headroom: bool = False) -> None:
         usage = self.get_usage()
-        available_bytes = max(0, usage.free_bytes)
+        available_bytes = max(0, usage.free_bytes + (usage.headroom_bytes if uses_headroom else 0))
         if requested_bytes > available_bytes:
             raise InsufficientMemoryError(
                 f"memory budget exceeded: {requested_bytes=}, {available_bytes=}, "
                 f"used_bytes={usage.used_bytes}, reserved_bytes={usage.reserved_bytes}, "
-                f"budget_bytes={usage.budget_bytes}"
+                f"headroom_bytes={usage.headroom_bytes}, budget_bytes={usage.budget_bytes}"
             )

@@ -1,0 +1,188 @@
+"""Decides when to compact. Each node compacts the arrays whose changes it commits."""
+
+import asyncio
+import logging
+import random
+from collections.abc import Collection
+
+from cachetools import LRUCache
+
+from shardwire.arrays import records
+from shardwire.arrays.commit_queue import get_commit_queue
+from shardwire.arrays.expiry import RETIREMENT_DELAY_SECONDS
+from shardwire.arrays.layout import MAX_EXTENT_BYTES
+from shardwire.arrays.mutations import choose_commit_node
+from shardwire.arrays.pins import list_pins
+from shardwire.cluster.periodic import run_periodically
+from shardwire.context import ControlContext
+from shardwire.errors import ShardwireError
+from shardwire.maintenance.compaction import policy
+from shardwire.maintenance.compaction.messages import PLAN_RUNS, PlanRequest, Run
+from shardwire.maintenance.compaction.rounds import CompactionRound, call_manifest_holder
+from shardwire.maintenance.health import needs_repair
+from shardwire.maintenance.snapshot import get_snapshot_reader
+from shardwire.model import Shard, Version
+
+logger = logging.getLogger(__name__)
+
+ROUND_INTERVAL_SECONDS = 1.0
+AUDIT_INTERVAL_SECONDS = 30.0
+# Limits on a shard's extent count, relative to the least. The second spares a pulled array.
+_CHANGED_EXTENT_RATIO = 1.1
+_AUDITED_EXTENT_RATIO = 8.0
+_MAX_ROUND_SHARD_COUNT = 64
+_MAX_CONCURRENT_ARRAYS = 4
+# A pin keeps the extents that compaction replaces, so those may total this share of the array.
+_MAX_PINNED_SHARE = 1 / 64
+# Appends have only just filled this many shards at the end, so that limit does not apply to them.
+_RECENT_SHARD_COUNT = 2
+
+
+def start_compaction(context: ControlContext) -> None:
+    compactor = _Compactor(context)
+    get_commit_queue(context).observers.append(compactor.request_compaction)
+    interval = AUDIT_INTERVAL_SECONDS * context.config.poll_interval_scale
+    context.start_task(run_periodically(compactor.audit_arrays, interval))
+
+
+class _Compactor:
+    def __init__(self, context: ControlContext) -> None:
+        self._context = context
+        self._slots = asyncio.Semaphore(_MAX_CONCURRENT_ARRAYS)
+        # An array has an entry while its task runs. The value requests another round.
+        self._requests: dict[str, bool] = {}
+        self._arrays: LRUCache[str, _ArrayCompactor] = LRUCache(1024)
+
+    def request_compaction(self, array: str) -> None:
+        if array not in self._requests:
+            self._context.start_task(self._compact_array(array))
+        self._requests[array] = True
+
+    async def audit_arrays(self) -> None:
+        """Find the work that a fault, a pin, a lack of memory or an earlier release has left."""
+        context = self._context
+        snapshot = await get_snapshot_reader(context.catalog).read_snapshot()
+        for key in snapshot.records.keys() - snapshot.retired_keys:
+            version = snapshot.records[key].version
+            target_bytes = _choose_target_bytes(context, version)
+            ratio = (
+                _CHANGED_EXTENT_RATIO if version.array in self._arrays else _AUDITED_EXTENT_RATIO
+            )
+            if (
+                any(policy.needs_compaction(shard, target_bytes, ratio) for shard in version.shards)
+                and choose_commit_node(context, version.array).node == context.config.node
+            ):
+                self.request_compaction(version.array)
+            await asyncio.sleep(0)
+
+    async def _compact_array(self, array: str) -> None:
+        compactor = self._arrays.setdefault(array, _ArrayCompactor(self._context, array))
+        try:
+            while self._requests[array]:
+                await asyncio.sleep(ROUND_INTERVAL_SECONDS)
+                self._requests[array] = False
+                async with self._slots:
+                    if await compactor.run_round():
+                        self._requests[array] = True
+                if compactor.lacks_memory:
+                    await asyncio.sleep(RETIREMENT_DELAY_SECONDS)
+        except ShardwireError as error:
+            logger.info("compaction of array %r was interrupted: %s", array, error)
+        finally:
+            del self._requests[array]
+
+
+class _ArrayCompactor:
+    def __init__(self, context: ControlContext, array: str) -> None:
+        self._context = context
+        self._array = array
+        self.lacks_memory = False
+        # The plan requests that found no run, by shard.
+        self._empty_plans: dict[Shard, PlanRequest] = {}
+        # The stored bytes that were rewritten since each pin was first seen.
+        self._pinned_bytes: dict[str, int] = {}
+
+    async def run_round(self) -> bool:
+        """Return whether another round may make progress."""
+        context = self._context
+        lacked_memory, self.lacks_memory = self.lacks_memory, False
+        version = (await records.load_array(context.catalog, self._array)).version
+        if version is None or version.pending_transfer is not None:
+            return False
+        if not (requests := self._list_plan_requests(version)):
+            return False
+        pin_ids = [pin.id for pin in await list_pins(context.catalog) if pin.array == self._array]
+        self._pinned_bytes = {key: self._pinned_bytes.get(key, 0) for key in pin_ids}
+        stored_bytes = sum(shard.stored_bytes for shard in version.shards)
+        limit = max(_MAX_PINNED_SHARE * stored_bytes, MAX_EXTENT_BYTES) if pin_ids else stored_bytes
+        recent_shards = version.shards[-_RECENT_SHARD_COUNT:]
+        runs = _limit_runs(
+            await self._plan_runs(requests),
+            recent_shards,
+            limit - max(self._pinned_bytes.values(), default=0),
+        )
+        if not runs:
+            return False
+        frees_memory = any(e.deleted_count for each in runs.values() for run in each for e in run)
+        compaction = CompactionRound(context, version, runs)
+        await compaction.compact_runs(frees_memory and not pin_ids, is_sequential=lacked_memory)
+        self.lacks_memory = compaction.lacks_memory
+        rewritten_bytes = sum(each.extent.stored_bytes for each in compaction.rewrites.values())
+        for pin_id in pin_ids:
+            self._pinned_bytes[pin_id] += rewritten_bytes
+        if compaction.rewrites and (frees_memory or self.lacks_memory):
+            await context.catalog.commit(records.ANNOUNCE_GARBAGE)
+        return bool(compaction.rewrites) or (self.lacks_memory and not lacked_memory)
+
+    def _list_plan_requests(self, version: Version) -> list[PlanRequest]:
+        target_bytes = _choose_target_bytes(self._context, version)
+        members = self._context.membership.list_members()
+        usable_nodes = frozenset(m.node for m in members if m.is_alive and not m.is_draining)
+        self._empty_plans = {
+            shard: request
+            for shard in version.shards
+            if (request := self._empty_plans.get(shard))
+            and request.is_growing == (shard is version.shards[-1])
+            and target_bytes < _CHANGED_EXTENT_RATIO * request.target_bytes
+        }
+        requests = [
+            PlanRequest(shard, target_bytes, is_growing=shard is version.shards[-1])
+            for shard in version.shards
+            if shard not in self._empty_plans
+            and policy.needs_compaction(shard, target_bytes, _CHANGED_EXTENT_RATIO)
+            # Repair starts again whenever its shard changes.
+            and (
+                shard is version.shards[-1]
+                or not needs_repair(shard, version.replicas, usable_nodes)
+            )
+        ]
+        requests.sort(key=lambda request: (not request.is_growing, random.random()))
+        return requests[:_MAX_ROUND_SHARD_COUNT]
+
+    async def _plan_runs(self, requests: list[PlanRequest]) -> dict[Shard, list[Run]]:
+        plans = await asyncio.gather(
+            *(call_manifest_holder(self._context, each.shard, PLAN_RUNS, each) for each in requests)
+        )
+        runs = {}
+        for request, plan in zip(requests, plans, strict=True):
+            if plan and plan.runs:
+                runs[request.shard] = plan.runs
+            elif plan:
+                self._empty_plans[request.shard] = request
+        return runs
+
+
+def _choose_target_bytes(context: ControlContext, version: Version) -> int:
+    return policy.choose_target_bytes(version, max(1, len(context.membership.list_members())))
+
+
+def _limit_runs(
+    runs: dict[Shard, list[Run]], recent_shards: Collection[Shard], max_bytes: float
+) -> dict[Shard, list[Run]]:
+    """Keep about `max_bytes` of runs, and all merges in `recent_shards`."""
+    limited: dict[Shard, list[Run]] = {}
+    for shard, run in ((shard, run) for shard, each in runs.items() for run in each):
+        if max_bytes > 0 or (len(run) > 1 and shard in recent_shards):
+            limited.setdefault(shard, []).append(run)
+            max_bytes -= sum(extent.stored_bytes for extent in run)
+    return limited

@@ -1,0 +1,56 @@
+"""The three steps of a compaction. Only nodes of the same cluster send these messages."""
+
+from msgspec import Struct
+
+from shardwire.arrays.messages import WriteTicket
+from shardwire.model import Extent, Shard
+from shardwire.rpc.endpoint import Access, Endpoint
+
+# Consecutive extents that become one.
+Run = tuple[Extent, ...]
+
+
+class PlanRequest(Struct, frozen=True):
+    shard: Shard
+    target_bytes: int
+    # Whether appends continue after the shard's last extent.
+    is_growing: bool
+
+
+class Plan(Struct, frozen=True):
+    runs: list[Run]
+
+
+class RewriteRequest(Struct, frozen=True):
+    ticket: WriteTicket
+    runs: tuple[Run, ...]
+
+
+class Rewrite(Struct, frozen=True):
+    replaced_ids: list[str]
+    extent: Extent
+
+
+class RewriteResult(Struct):
+    rewrites: list[Rewrite] = []
+    # The (node, store incarnation) pairs in which the new extents were sealed.
+    incarnations: set[tuple[int, str]] = set()
+    lacks_memory: bool = False
+
+
+class RewriteResponse(Struct, frozen=True):
+    # None while the job is running.
+    result: RewriteResult | None
+
+
+class ReplaceRequest(Struct, frozen=True):
+    intent_id: str
+    shard: Shard
+    replicas: int
+    # Those whose extents are no longer in the shard are ignored.
+    rewrites: list[Rewrite]
+
+
+PLAN_RUNS = Endpoint("compaction.plan_runs", PlanRequest, Plan, Access.NODE)
+REWRITE_RUNS = Endpoint("compaction.rewrite_runs", RewriteRequest, RewriteResponse, Access.NODE)
+REPLACE_RUNS = Endpoint("compaction.replace_runs", ReplaceRequest, Shard, Access.NODE)

@@ -1,0 +1,101 @@
+"""Pure functions that choose the extents to rewrite, and apply the results to a manifest."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from shardwire.arrays import layout
+from shardwire.arrays.layout import MAX_EXTENT_BYTES, MAX_EXTENT_ROWS
+from shardwire.maintenance.compaction.messages import Rewrite
+from shardwire.manifest.table import Manifest
+from shardwire.model import Extent, Shard, Version
+from shardwire.schema import deserialize_schema
+
+MAX_PLANNED_EXTENT_COUNT = 1024
+# The fewest extents that are merged while appends still follow them.
+MIN_TAIL_EXTENT_COUNT = 8
+# An extent above this share of the target size or of the row limit is not merged.
+_SMALL_SHARE = 2 / 3
+
+
+def choose_target_bytes(version: Version, node_count: int) -> int:
+    """Return the logical size that one write of all rows would give its extents."""
+    shard_bytes = sum(shard.logical_bytes for shard in version.shards) / node_count
+    column_count = len(deserialize_schema(version.schema))
+    return int(layout.choose_extent_bytes(shard_bytes, column_count, layout.MIN_EXTENT_BYTES))
+
+
+def needs_compaction(shard: Shard, target_bytes: int, max_extent_ratio: float) -> bool:
+    """`max_extent_ratio` is relative to the number of extents of the target size."""
+    least_count = max(1, shard.logical_bytes / target_bytes, shard.row_count / MAX_EXTENT_ROWS)
+    is_fragmented = shard.extent_count > max_extent_ratio * least_count
+    return shard.row_count > 0 and (is_fragmented or not shard.is_clean)
+
+
+def plan_runs(manifest: Manifest, target_bytes: int, is_growing: bool) -> list[range]:
+    """Return disjoint ranges of extents to rewrite as one extent each. Their total is bounded."""
+    is_small = (manifest.logical_bytes < _SMALL_SHARE * target_bytes) & (
+        manifest.row_counts < _SMALL_SHARE * MAX_EXTENT_ROWS
+    )
+    groups: list[range] = []
+    group_bytes = group_rows = 0
+    for index, size, row_count in zip(
+        np.flatnonzero(is_small).tolist(),
+        manifest.logical_bytes[is_small].tolist(),
+        manifest.row_counts[is_small].tolist(),
+        strict=True,
+    ):
+        start = index
+        if (
+            groups
+            and groups[-1].stop == index
+            and len(groups[-1]) < MAX_PLANNED_EXTENT_COUNT
+            and group_bytes < min(target_bytes, MAX_EXTENT_BYTES - size)
+            and group_rows + row_count <= MAX_EXTENT_ROWS
+        ):
+            start = groups.pop().start
+        else:
+            group_bytes = group_rows = 0
+        groups.append(range(start, index + 1))
+        group_bytes, group_rows = group_bytes + size, group_rows + row_count
+    if is_growing and groups and groups[-1].stop == len(manifest) and group_bytes < target_bytes:
+        groups[-1] = _select_tail(manifest, groups[-1])
+    runs = [group for group in groups if len(group) > 1]
+    is_pending = ~manifest.is_clean
+    for run in runs:
+        is_pending[run.start : run.stop] = False
+    # The extents that free the most memory come first.
+    pending = np.flatnonzero(is_pending)
+    pending = pending[np.argsort(-manifest.deleted_counts[pending], kind="stable")]
+    runs += [range(index, index + 1) for index in pending[:MAX_PLANNED_EXTENT_COUNT].tolist()]
+    totals = np.cumsum(list(map(len, runs)))
+    return runs[: np.searchsorted(totals, MAX_PLANNED_EXTENT_COUNT, "right")]
+
+
+def _select_tail(manifest: Manifest, group: range) -> range:
+    """Return the longest suffix whose merge at least doubles its first extent.
+
+    A row is therefore rewritten only a logarithmic number of times.
+    """
+    sizes = manifest.stored_bytes[group.start :]
+    starts = np.flatnonzero(2 * sizes <= sizes[::-1].cumsum()[::-1])
+    tail = group[starts[0] :] if len(starts) else range(0)
+    return tail if len(tail) >= MIN_TAIL_EXTENT_COUNT else range(0)
+
+
+def apply_rewrites(manifest: Manifest, rewrites: Sequence[Rewrite]) -> Manifest:
+    """Return `manifest` itself if writers have changed the extents of every rewrite."""
+    ids = manifest.ids.tolist()
+    indices = dict(zip(ids, range(len(ids)), strict=True))
+    replacements: dict[int, Sequence[Extent]] = {}
+    for rewrite in rewrites:
+        extent, start = rewrite.extent, indices.get(rewrite.replaced_ids[0], len(ids))
+        stop = start + len(rewrite.replaced_ids)
+        if ids[start:stop] == rewrite.replaced_ids:
+            if extent.id == ids[start]:
+                # Repair may have changed its holders.
+                extent = replace(manifest[start], bounds=extent.bounds)
+            replacements |= dict.fromkeys(range(start, stop), ())
+            replacements[start] = [extent]
+    return manifest.replace_extents(replacements) if replacements else manifest

@@ -1,0 +1,142 @@
+"""One round of an array's compaction: plan runs, rewrite them, and commit like any other writer.
+
+The commit replaces extents by ID in whichever version is current, so it never conflicts with an
+append. It publishes a new record with the same rows, and leaves pinned records as they are.
+"""
+
+import asyncio
+import random
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from functools import partial
+
+from msgspec.structs import replace
+
+from shardwire.arrays import intents
+from shardwire.arrays.assembly import find_failed_holders
+from shardwire.arrays.commit_queue import Change, get_commit_queue
+from shardwire.arrays.messages import LEASE_RENEWAL_SECONDS, MutationRequest, ShardProof
+from shardwire.arrays.mutations import build_node_ticket
+from shardwire.cluster.periodic import run_periodically
+from shardwire.context import ControlContext
+from shardwire.errors import DataUnavailableError, InsufficientMemoryError, ShardwireError
+from shardwire.maintenance.compaction import messages
+from shardwire.maintenance.compaction.messages import Rewrite, RewriteRequest, RewriteResult, Run
+from shardwire.maintenance.messages import JOB_POLL_TIMEOUT
+from shardwire.model import Shard, Version
+from shardwire.rpc.endpoint import Endpoint, Request, Response
+
+# The array's writers wait while manifests are replaced.
+_REPLACE_TIMEOUT_SECONDS = 1.0
+
+
+async def call_manifest_holder(
+    context: ControlContext,
+    shard: Shard,
+    endpoint: Endpoint[Request, Response],
+    request: Request,
+    timeout_seconds: float = JOB_POLL_TIMEOUT,
+) -> Response | None:
+    """Make one attempt, and return None if it fails."""
+    for node in _list_responsive(context, shard.manifest_holders)[:1]:
+        with suppress(DataUnavailableError, InsufficientMemoryError):
+            address = context.membership.get_address(node)
+            return await context.rpc.call_data(address, endpoint, request, timeout=timeout_seconds)
+    return None
+
+
+def _list_responsive(context: ControlContext, nodes: Sequence[int]) -> list[int]:
+    return [node for node in nodes if context.membership.is_responsive(node, context.rpc.suspects)]
+
+
+class CompactionRound:
+    def __init__(
+        self, context: ControlContext, version: Version, runs: Mapping[Shard, Sequence[Run]]
+    ) -> None:
+        self._context = context
+        self._version = version
+        self._runs = runs
+        # By the ID of the first extent that each replaces.
+        self.rewrites: dict[str, Rewrite] = {}
+        self.lacks_memory = False
+
+    async def compact_runs(self, uses_headroom: bool, is_sequential: bool) -> None:
+        """Concurrent jobs on full nodes can each take the memory for the other's second copy."""
+        context, catalog = self._context, self._context.catalog
+        intent = await intents.create_intent(catalog, self._version.array)
+        ticket = build_node_ticket(context, self._version, intent.intent_id)
+        ticket = replace(ticket, is_background=True, uses_headroom=uses_headroom)
+        renew_intent = partial(intents.renew_open_intent, catalog, intent)
+        renewal = context.start_task(run_periodically(renew_intent, LEASE_RENEWAL_SECONDS))
+        assignments = self._assign_runs()
+        slots = asyncio.Semaphore(1 if is_sequential else len(assignments))
+
+        async def run_job(node: int, runs: list[Run]) -> None:
+            async with slots:
+                with suppress(DataUnavailableError):
+                    await self._rewrite_runs(node, RewriteRequest(ticket, tuple(runs)))
+
+        is_committed = False
+        try:
+            await asyncio.gather(*map(run_job, assignments, assignments.values()))
+            if self.rewrites:
+                await get_commit_queue(context).commit_change(intent, self._build_change)
+                is_committed = True
+        finally:
+            renewal.cancel()
+            if not is_committed:
+                with suppress(ShardwireError):
+                    await intents.abort_intent(catalog, intent)
+
+    def _assign_runs(self) -> dict[int, list[Run]]:
+        """Give each run to the node that has the first copy of most of its bytes."""
+        assignments = defaultdict(list)
+        for run in (run for runs in self._runs.values() for run in runs):
+            sizes = Counter[tuple[int, ...]]()
+            for extent in run:
+                sizes[extent.holders[:1]] += extent.stored_bytes
+            if nodes := _list_responsive(
+                self._context, sizes.most_common(1)[0][0] + run[0].holders
+            ):
+                assignments[nodes[0]].append(run)
+        return dict(random.sample(list(assignments.items()), len(assignments)))
+
+    async def _rewrite_runs(self, node: int, request: RewriteRequest) -> None:
+        context, address = self._context, self._context.membership.get_address(node)
+        result: RewriteResult | None = None
+        while result is None:
+            response = await context.rpc.call_data(
+                address, messages.REWRITE_RUNS, request, timeout=JOB_POLL_TIMEOUT
+            )
+            result = response.result
+        proof = ShardProof(request.ticket.intent_id, Shard(node), sorted(result.incarnations))
+        failed_nodes = await find_failed_holders(context, [proof], JOB_POLL_TIMEOUT)
+        self.lacks_memory |= result.lacks_memory
+        for rewrite in result.rewrites:
+            if failed_nodes.isdisjoint(rewrite.extent.holders):
+                self.rewrites[rewrite.replaced_ids[0]] = rewrite
+
+    def list_rewrites(self, shard: Shard) -> list[Rewrite]:
+        first_ids = (run[0].id for run in self._runs.get(shard, ()))
+        return [self.rewrites[key] for key in first_ids if key in self.rewrites]
+
+    async def _build_change(self, current: Version, requests: Sequence[MutationRequest]) -> Change:
+        planned_shards = set(self._version.shards)
+        # The extents of a shard that a writer has replaced can be in any new shard.
+        replaced_shards = self._runs.keys() - current.shards
+        moved = [rewrite for shard in replaced_shards for rewrite in self.list_rewrites(shard)]
+
+        async def replace_runs(shard: Shard) -> Shard:
+            rewrites = self.list_rewrites(shard) if shard in planned_shards else moved
+            if not rewrites or current.schema != self._version.schema:
+                return shard
+            request = messages.ReplaceRequest(
+                requests[0].intent_id, shard, current.replicas, rewrites
+            )
+            replaced = await call_manifest_holder(
+                self._context, shard, messages.REPLACE_RUNS, request, _REPLACE_TIMEOUT_SECONDS
+            )
+            return replaced or shard
+
+        return Change(tuple(await asyncio.gather(*map(replace_runs, current.shards))), [0])

@@ -1,0 +1,142 @@
+"""The worker's part of compaction."""
+
+import logging
+import random
+import time
+from collections.abc import Sequence
+from contextlib import ExitStack
+from functools import partial
+
+import numpy as np
+from msgspec.structs import replace
+
+from shardwire.arrays.layout import partition_sizes
+from shardwire.arrays.messages import ExtentProof
+from shardwire.arrays.placement import SCATTER_WIDTH
+from shardwire.arrays.received_blocks import split_payload, verify_checksums
+from shardwire.arrays.worker import create_uploader
+from shardwire.context import WorkerContext
+from shardwire.encoding import Block, Indices, gather_blocks
+from shardwire.errors import CorruptDataError, DataUnavailableError, InsufficientMemoryError
+from shardwire.maintenance.compaction import messages, policy
+from shardwire.maintenance.compaction.messages import Rewrite, RewriteRequest, RewriteResult, Run
+from shardwire.maintenance.jobs import JobTable, Lease
+from shardwire.maintenance.messages import JOB_POLL_TIMEOUT, READ_OBJECT, ReadObjectRequest
+from shardwire.manifest.bounds import measure_block_bounds
+from shardwire.manifest.deletions import decode_deletion_vector
+from shardwire.manifest.lineage import concatenate_lineages
+from shardwire.manifest.storage import is_responsive, load_manifest, save_manifest
+from shardwire.model import Extent, Shard
+from shardwire.rpc.data_server import DataCall
+from shardwire.scan.scheduler import COMPACTION_TENANT
+
+logger = logging.getLogger(__name__)
+
+# A job starts no further run after this time, so that its results are committed soon.
+_MAX_JOB_SECONDS = 2.0
+_TASK_STORED_BYTES = 2 << 20
+
+
+def register_compaction(context: WorkerContext) -> None:
+    jobs = JobTable[RewriteRequest, RewriteResult](
+        lambda request, lease: _Rewriter(context, request).rewrite_runs(lease)
+    )
+
+    def plan_runs(request: messages.PlanRequest, call: DataCall) -> messages.Plan:
+        manifest = load_manifest(context, request.shard)
+        ranges = policy.plan_runs(manifest, request.target_bytes, request.is_growing)
+        runs = (manifest[each.start : each.stop] for each in ranges)
+        return messages.Plan([tuple(replace(extent, bounds=b"") for extent in run) for run in runs])
+
+    def poll_rewrite(request: RewriteRequest, call: DataCall) -> messages.RewriteResponse:
+        return messages.RewriteResponse(jobs.poll_job(request))
+
+    def replace_runs(request: messages.ReplaceRequest, call: DataCall) -> Shard:
+        shard, manifest = request.shard, load_manifest(context, request.shard)
+        if (compacted := policy.apply_rewrites(manifest, request.rewrites)) is manifest:
+            return shard
+        return save_manifest(context, request.intent_id, shard.node, compacted, request.replicas)
+
+    context.server.register(messages.PLAN_RUNS, plan_runs)
+    context.server.register(messages.REWRITE_RUNS, poll_rewrite)
+    context.server.register(messages.REPLACE_RUNS, replace_runs)
+
+
+class _Rewriter:
+    def __init__(self, context: WorkerContext, request: RewriteRequest) -> None:
+        self._context = context
+        self._runs = request.runs
+        self._job = context.scheduler.get_job(COMPACTION_TENANT, "compaction")
+        self._uploader = create_uploader(context, request.ticket, 3 * JOB_POLL_TIMEOUT)
+        self._result = RewriteResult()
+
+    def rewrite_runs(self, lease: Lease) -> RewriteResult:
+        deadline, result = time.monotonic() + _MAX_JOB_SECONDS, self._result
+        for run in self._runs:
+            lease.require_valid()
+            try:
+                result.rewrites.append(Rewrite([each.id for each in run], self._rewrite_run(run)))
+            except InsufficientMemoryError:
+                result.lacks_memory = True
+            except DataUnavailableError as error:
+                logger.info("cannot compact extent %s: %s", run[0].id, error)
+            if result.lacks_memory or time.monotonic() > deadline:
+                break
+        return result
+
+    def _rewrite_run(self, run: Run) -> Extent:
+        context = self._context
+        with ExitStack() as resources:
+            byte_count = 3 * sum(extent.stored_bytes for extent in run)
+            resources.enter_context(
+                context.scheduler.memory.reserve_bytes(byte_count, _MAX_JOB_SECONDS)
+            )
+            pieces = [_split_blocks(each, self._load_blocks(each, resources)) for each in run]
+            if len(run) == 1 and not run[0].deleted_count:
+                return replace(run[0], bounds=measure_block_bounds(pieces[0][0]))
+            # A merge scatters its further copies, so that many nodes can serve appended rows.
+            staged = self._uploader.upload_extent(
+                self._gather_pieces(pieces),
+                context.config.node,
+                random.randrange(SCATTER_WIDTH * len(context.directory.list_members())),
+                preferred_nodes=run[0].holders if len(run) == 1 else (),
+            )
+        if staged.extent.row_count != sum(extent.row_count for extent in run):
+            raise CorruptDataError("the blocks do not have the manifest's row counts")
+        for proof in (context.signer.verify(each, ExtentProof) for each in staged.proofs):
+            self._result.incarnations.add((proof.extent.holders[0], proof.incarnation))
+        return replace(staged.extent, lineage=concatenate_lineages(run))
+
+    def _gather_pieces(self, pieces: Sequence[tuple[list[Block], Indices | None]]) -> list[Block]:
+        sizes = np.sum([list(map(len, blocks)) for blocks, _ in pieces], axis=0).tolist()
+        gathered: list[Block] = []
+        for columns in partition_sizes(sizes, sum(sizes) // _TASK_STORED_BYTES + 1):
+            if columns.start < columns.stop:
+                sources = [(blocks[columns], indices) for blocks, indices in pieces]
+                gathered += self._job.run_task(partial(gather_blocks, sources))
+        return gathered
+
+    def _load_blocks(self, extent: Extent, resources: ExitStack) -> list[Block]:
+        """Return verified blocks, because the new extent's checksums would hide corruption."""
+        context = self._context
+        if context.config.node in extent.holders and context.store.contains(extent.id):
+            stored = resources.enter_context(context.store.open(extent.id))
+            return list(map(stored.get_block, range(stored.block_count)))
+        holders = sorted(extent.holders, key=lambda node: node == context.config.node)
+        header, payload = context.rpc.call(
+            context.directory.get_address(max(holders, key=partial(is_responsive, context))),
+            READ_OBJECT,
+            ReadObjectRequest(extent.id, effort=0),
+            timeout=JOB_POLL_TIMEOUT,
+        )
+        blocks = split_payload(payload, header.block_sizes)
+        verify_checksums(blocks, header.checksums)
+        return blocks
+
+
+def _split_blocks(extent: Extent, blocks: list[Block]) -> tuple[list[Block], Indices | None]:
+    """Return the column blocks, and the indices of the live rows unless all rows are live."""
+    if not extent.deleted_count:
+        return blocks, None
+    is_deleted = decode_deletion_vector(blocks[-1], extent.row_count + extent.deleted_count)
+    return blocks[:-1], np.flatnonzero(~is_deleted).astype(np.int32)
