@@ -1,6 +1,5 @@
 """The configuration of one node."""
 
-import os
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
 
@@ -8,6 +7,7 @@ from msgspec import Meta, Struct, field
 from msgspec.structs import asdict, replace
 
 from shardwire.errors import InvalidRequestError
+from shardwire.host_limits import count_cores
 from shardwire.limits import suggest_name, validate_name
 from shardwire.model import NodeAddress
 from shardwire.toml_files import load_toml, save_toml
@@ -20,10 +20,6 @@ ALL_CORES = 0
 Section = TypeVar("Section", bound=Struct)
 Port = Annotated[int, Meta(ge=1, le=65535)]
 PositiveInt = Annotated[int, Meta(ge=1)]
-
-
-def count_cores() -> int:
-    return len(os.sched_getaffinity(0))
 
 
 class CatalogConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -63,6 +59,8 @@ class PeerConfig(Struct, frozen=True, kw_only=True):
     addresses: Annotated[tuple[str, ...], Meta(min_length=1)]
     # Patterns that the peer may read until the catalog has a record of its grants.
     initial_read_grants: tuple[str, ...] = ()
+    # Grants belong to this ID, so another cluster with the same name does not inherit them.
+    id: str = ""
 
     def __post_init__(self) -> None:
         validate_name("cluster", self.cluster)
@@ -73,7 +71,10 @@ class PeerConfig(Struct, frozen=True, kw_only=True):
 class NodeConfig(Struct, frozen=True, kw_only=True):
     cluster: str
     node: Annotated[int, Meta(ge=0)]
+    # The name or address at which clients and other nodes reach this node.
     host: str
+    # The local address to listen on, if it differs from `host`.
+    bind_host: str | None = None
     control_port: Port
     data_port: Port
     failure_domain: str

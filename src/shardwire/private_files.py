@@ -1,8 +1,37 @@
 """Files that only their owner can read."""
 
 import os
+import stat
 import tempfile
+from contextlib import suppress
 from pathlib import Path
+
+from shardwire.errors import InvalidRequestError
+
+
+def ensure_private_directory(directory: Path) -> None:
+    """Create `directory` with mode 0700. Refuse one in which another user owns anything."""
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    _check_owner(directory)
+    for ancestor in {*directory.absolute().parents, *directory.resolve().parents}:
+        # Anyone can claim a name in /dev/shm or /tmp, and later replace what is below it.
+        if ancestor.parent.stat().st_mode & stat.S_IWOTH and ancestor.lstat().st_uid != 0:
+            _check_owner(ancestor)
+    directory.chmod(0o700)
+    for path in directory.iterdir():
+        # mkfs creates lost+found, and a process that is still exiting may rename a file.
+        if path.name != "lost+found":
+            with suppress(FileNotFoundError):
+                _check_owner(path)
+
+
+def _check_owner(path: Path) -> None:
+    for read_status in (path.lstat, path.stat):
+        if (uid := read_status().st_uid) != os.geteuid():
+            raise InvalidRequestError(
+                f"{path} is owned by uid {uid}, but the node runs as uid {os.geteuid()}: "
+                "remove it, or change its owner if you trust its contents"
+            )
 
 
 def write_private_file(path: Path, content: str) -> None:

@@ -1,55 +1,16 @@
 """The operator's commands, from `init` to a granted pull between separately started nodes."""
 
-import json
 import shutil
-import socket
 import stat
-import subprocess
 import sys
-from contextlib import ExitStack
 
 import pyarrow as pa
-import pytest
 
 import shardwire
-from shardwire.cli.main import main
+from shardwire.config import load_config
 from shardwire.local.etcd import find_etcd
-from shardwire.local.resources import choose_loopback_subnet
 
 TABLE = pa.table({"value": range(10)})
-
-
-@pytest.fixture
-def run_command(capsys, monkeypatch, tmp_path):
-    monkeypatch.chdir(tmp_path)
-
-    def run(command, expected_code=0):
-        assert main([*command.split(), "--json"]) == expected_code, capsys.readouterr().err
-        output = capsys.readouterr()
-        return json.loads((output.err if expected_code else output.out).splitlines()[-1])
-
-    return run
-
-
-@pytest.fixture
-def start_process():
-    with ExitStack() as processes:
-
-        def start(*command, cwd=None):
-            process = processes.enter_context(subprocess.Popen(command, cwd=cwd))
-            processes.callback(process.kill)
-            return process
-
-        yield start
-
-
-@pytest.fixture
-def hosts():
-    """Loopback addresses on which nothing else uses the default ports."""
-    hosts = [str(host) for host in list(choose_loopback_subnet().hosts())[:2]]
-    for port in (7400, 7401, 7402, 7403):
-        socket.create_server((hosts[0], port)).close()
-    return hosts
 
 
 def test_operator_deploys_two_clusters(run_command, start_process, hosts, tmp_path):
@@ -100,6 +61,16 @@ def test_init_refuses_unsafe_requests(run_command):
     run_command(command)
     assert "not empty" in run_command(command, expected_code=2)["message"]
     assert "distinct names" in run_command("trust mother mother", expected_code=2)["message"]
+
+
+def test_added_nodes_use_the_ports_of_init(run_command):
+    run_command("init mother --memory 1GB --hosts first --etcd-hosts first --port 9000")
+    for arguments in ("second", "second", "third", "second --replace 2", "first --replace 3"):
+        run_command(f"add-node mother {arguments}")
+    configs = [load_config(f"mother/node-{node}/node.toml") for node in range(4)]
+    assert [config.control_port for config in configs] == [9000, 9000, 9002, 9002]
+    error = run_command("add-node mother first --port 9001", expected_code=2)
+    assert "port=9001" in error["message"]
 
 
 def test_operator_adds_drains_and_moves_nodes(run_command, start_process, hosts, tmp_path):

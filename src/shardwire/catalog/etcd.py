@@ -45,11 +45,13 @@ class EtcdBackend:
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
         self._gateway = EtcdGateway(ssl_context)
         self._client = EtcdClient(self._endpoints, self._gateway)
-        self.ssl_context = ssl_context
         self._new_slots = (
             _WriterSlot(f"{INTERNAL_PREFIX}writers/{writer_name}/{index}") for index in count()
         )
         self._idle_slots: list[_WriterSlot] = []
+
+    def set_ssl_context(self, ssl_context: ssl.SSLContext) -> None:
+        self._gateway.ssl_context = ssl_context
 
     def check_responsive(self) -> None:
         self._client.check_responsive()

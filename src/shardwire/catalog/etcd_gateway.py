@@ -35,21 +35,22 @@ class _ErrorResponse(msgspec.Struct):
 
 class EtcdGateway:
     def __init__(self, ssl_context: ssl.SSLContext) -> None:
-        self._ssl_context = ssl_context
+        self.ssl_context = ssl_context
         self._session: aiohttp.ClientSession | None = None
 
     async def post(self, endpoint: str, path: str, body: bytes, timeout_seconds: float) -> bytes:
         """Return the response body, or raise EtcdError."""
         if self._session is None:
-            connector = aiohttp.TCPConnector(
-                ssl=self._ssl_context, limit=0, limit_per_host=_MAX_CONNECTIONS_PER_MEMBER
-            )
+            connector = aiohttp.TCPConnector(limit=0, limit_per_host=_MAX_CONNECTIONS_PER_MEMBER)
             self._session = aiohttp.ClientSession(
                 connector=connector, headers=_HEADERS, cookie_jar=aiohttp.DummyCookieJar()
             )
         try:
             async with self._session.post(
-                f"{endpoint}/v3/{path}", data=body, timeout=aiohttp.ClientTimeout(timeout_seconds)
+                f"{endpoint}/v3/{path}",
+                data=body,
+                ssl=self.ssl_context,
+                timeout=aiohttp.ClientTimeout(timeout_seconds),
             ) as response:
                 content = await response.read()
         except aiohttp.ClientConnectorError as error:

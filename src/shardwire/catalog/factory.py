@@ -10,7 +10,7 @@ from shardwire.catalog.etcd import EtcdBackend
 from shardwire.catalog.sqlite import SqliteBackend
 from shardwire.config import CatalogConfig, NodeConfig
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
-from shardwire.rpc.credentials import select_key_exchange
+from shardwire.rpc.credentials import create_tls_context, load_key_pair, read_credential
 
 logger = logging.getLogger(__name__)
 
@@ -21,11 +21,21 @@ _OPEN_RETRY_COUNT = 100
 def create_backend(config: CatalogConfig, writer_name: str) -> Backend:
     if config.sqlite_path:
         return SqliteBackend(Path(config.sqlite_path))
-    ssl_context = ssl.create_default_context(cafile=config.ca_file)
-    select_key_exchange(ssl_context)
-    if config.certificate_file:
-        ssl_context.load_cert_chain(config.certificate_file, config.key_file)
-    return EtcdBackend(config.etcd_endpoints, ssl_context, writer_name)
+    return EtcdBackend(config.etcd_endpoints, _create_etcd_context(config), writer_name)
+
+
+def reload_backend_credentials(backend: Backend, config: CatalogConfig) -> None:
+    if isinstance(backend, EtcdBackend):
+        backend.set_ssl_context(_create_etcd_context(config))
+
+
+def _create_etcd_context(config: CatalogConfig) -> ssl.SSLContext:
+    assert config.ca_file and config.certificate_file and config.key_file
+    context = create_tls_context(ssl.PROTOCOL_TLS_CLIENT, read_credential(config.ca_file))
+    # Some etcd releases do not offer TLS 1.3.
+    context.minimum_version = ssl.TLSVersion.TLSv1_2
+    load_key_pair(context, config.certificate_file, config.key_file)
+    return context
 
 
 async def open_catalog(config: NodeConfig) -> Catalog:

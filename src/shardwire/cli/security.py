@@ -2,6 +2,7 @@
 
 import argparse
 import dataclasses
+from functools import partial
 from pathlib import Path
 
 from shardwire.cli.command import (
@@ -13,9 +14,16 @@ from shardwire.cli.command import (
     parse_names,
 )
 from shardwire.cli.output import format_table, print_result
-from shardwire.client.profiles import Profile, save_profile
+from shardwire.client.profiles import Profile, load_profile, save_profile
 from shardwire.security.principals import PERMISSIONS
 from shardwire.security.tokens import get_token_id, hash_token
+
+_ROTATION_INSTRUCTIONS = {
+    "start": "Give cluster.toml to trusted clusters, for `shardwire trust --rotated`, and put its "
+    "ca_certificate in every user's profile. Then run the step `issue`.",
+    "issue": "Then run the step `finish`.",
+    "finish": "Give cluster.toml to trusted clusters and users again, to drop the old CA.",
+}
 
 
 def register_commands(commands: Commands) -> None:
@@ -47,6 +55,7 @@ def _register_provisioning_commands(commands: Commands) -> None:
     add("--preallocate", action="store_true", help="keep each budget resident, on dedicated hosts")
     add("--etcd-hosts", type=parse_names, default=[], help="default: SQLite, for one host only")
     add("--port", type=int, default=7400, help="control port; the next is the data port")
+    add("--bind-host", help="the address to listen on, such as 0.0.0.0; default: the node's host")
     add("--etcd-port", type=int, default=2379, help="client port; the next is the peer port")
     add("--store-root", type=Path, default="/dev/shm", help="a tmpfs mount on every host")
     add("--no-tls", action="store_true", help="leave bulk data unencrypted on a trusted fabric")
@@ -56,7 +65,7 @@ def _register_provisioning_commands(commands: Commands) -> None:
     parser = add_command(commands, "add-node", add_node, summary, uses_client=False)
     parser.add_argument("directory", type=Path, help="the output directory of init")
     parser.add_argument("host")
-    parser.add_argument("--port", type=int, default=7400, help="control port")
+    parser.add_argument("--port", type=int, help="control port; default: as in init")
     parser.add_argument("--replace", type=int, metavar="NODE", help="move this node ID to the host")
 
     summary = "let two clusters authenticate each other"
@@ -65,6 +74,16 @@ def _register_provisioning_commands(commands: Commands) -> None:
     parser.add_argument(
         "peer", type=Path, help="another such directory, or its cluster.toml to change one side"
     )
+    add = partial(parser.add_mutually_exclusive_group().add_argument, action="store_const")
+    add("--rotated", dest="change", const="rotated", help="accept a new CA, and keep the grants")
+    add("--replace", dest="change", const="replaced", help="accept a new CA, without grants")
+
+    summary = "replace a cluster's CA and certificates, in three steps"
+    parser = add_command(
+        commands, "rotate-certificates", rotate_certificates, summary, uses_client=False
+    )
+    parser.add_argument("directory", type=Path, help="the output directory of init")
+    parser.add_argument("step", choices=list(_ROTATION_INSTRUCTIONS))
 
 
 def _register_user_commands(commands: Commands) -> None:
@@ -118,19 +137,37 @@ def add_node(arguments: argparse.Namespace) -> None:
 
 
 def trust_cluster(arguments: argparse.Namespace) -> None:
-    from shardwire.security.provisioning import add_peer, load_description
+    from shardwire.security.provisioning import load_description
+    from shardwire.security.trust import add_peers
 
     own, peer = load_description(arguments.directory), load_description(arguments.peer)
-    add_peer(arguments.directory, peer)
-    changed = [own.cluster]
+    peers, changed = {arguments.directory: peer}, [own.cluster]
     if arguments.peer.is_dir():
-        add_peer(arguments.peer, own)
+        peers[arguments.peer] = own
         changed.append(peer.cluster)
+    add_peers(peers, arguments.change)
     text = (
-        f"Copy the node directories of {' and '.join(changed)} again and restart their nodes.\n"
+        f"Copy the node directories of {' and '.join(changed)} again, and reload running nodes "
+        "with `systemctl reload shardwire` or SIGHUP.\n"
         "Then run on the source: shardwire grant read ARRAY --cluster DESTINATION"
     )
     print_result(arguments, {"changed_clusters": changed}, text)
+
+
+def rotate_certificates(arguments: argparse.Namespace) -> None:
+    from shardwire.security import rotation
+
+    directory, step = arguments.directory, arguments.step
+    ca_certificate = rotation.rotate_certificates(directory, step)
+    if (profile_path := directory / "admin.toml").exists():
+        profile = load_profile(profile_path)
+        credentials = dataclasses.replace(profile.credentials, ca_certificate=ca_certificate)
+        save_profile(profile_path, Profile(profile.addresses, credentials))
+    text = (
+        f"Copy the node and etcd directories of {directory} again, reload the nodes, and restart "
+        f"the etcd members one at a time.\n{_ROTATION_INSTRUCTIONS[step]}"
+    )
+    print_result(arguments, {"directory": directory, "step": step}, text)
 
 
 def create_token(arguments: argparse.Namespace) -> None:

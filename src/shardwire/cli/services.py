@@ -18,6 +18,7 @@ from shardwire.cli.output import print_result
 from shardwire.client.profiles import load_profile
 from shardwire.config import load_config
 from shardwire.local import daemon
+from shardwire.node.host_checks import check_memory_budget
 
 _DEFAULT_CLUSTERS = {"mother": 8, "lab": 3}
 _LOOPBACK_HOSTS = ("127.0.0.1", "localhost")
@@ -83,11 +84,12 @@ def stop_platform(arguments: argparse.Namespace) -> None:
 
 def serve_node(arguments: argparse.Namespace) -> None:
     config = load_config(arguments.config)
+    check_memory_budget(config)
     # Nodes do no linear algebra, and OpenBLAS starts one thread per core on import.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from shardwire.node.main import run_node
 
-    run_node(config)
+    run_node(config, arguments.config.absolute())
 
 
 def serve_flight(arguments: argparse.Namespace) -> None:

@@ -29,6 +29,7 @@ from numba.core.registry import CPUDispatcher
 from numba.typed import List
 
 from shardwire.checksum import compute_checksum
+from shardwire.host_limits import count_cores
 
 Bytes = npt.NDArray[np.uint8]
 Words = npt.NDArray[np.int64]
@@ -269,7 +270,7 @@ def _load_kernels(lock_operation: int = fcntl.LOCK_EX | fcntl.LOCK_NB) -> None:
 def warm_up() -> None:
     """Load every kernel. If the cache is cold, several processes each compile different ones."""
     is_cold = not all(entry.list_cache_files() for entry in _KERNELS)
-    process_count = min(len(os.sched_getaffinity(0)), _MAX_COMPILER_COUNT)
+    process_count = min(count_cores(), _MAX_COMPILER_COUNT)
     modules = ", ".join({entry.__module__: None for entry in _KERNELS})
     command = [sys.executable, "-P", "-c", f"import {modules}; {__name__}._load_kernels()"]
     with ExitStack() as stack:

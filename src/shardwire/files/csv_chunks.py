@@ -14,8 +14,8 @@ import pyarrow as pa
 from pyarrow import csv
 
 from shardwire.client.parallel import map_parallel
-from shardwire.config import count_cores
 from shardwire.files.csv_checks import CsvChecker, QuoteError
+from shardwire.host_limits import count_cores
 
 _MAX_THREAD_COUNT = 12
 _MAX_SEARCHED_LINE_COUNT = 1000

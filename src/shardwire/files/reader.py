@@ -12,7 +12,6 @@ from typing import TypeVar
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from shardwire.config import count_cores
 from shardwire.errors import InvalidRequestError
 from shardwire.files.formats import DELIMITERS, CsvOptions, FileFormat, InferenceError, infer_format
 from shardwire.files.implicit_columns import (
@@ -22,6 +21,7 @@ from shardwire.files.implicit_columns import (
     read_partitions,
 )
 from shardwire.files.parquet_reader import estimate_logical_bytes, open_parquet
+from shardwire.host_limits import count_cores
 from shardwire.limits import suggest_name
 
 logger = logging.getLogger(__name__)

@@ -10,10 +10,10 @@ import pyarrow as pa
 from pyarrow import csv
 
 from shardwire.client.parallel import map_parallel
-from shardwire.config import count_cores
 from shardwire.errors import InvalidRequestError
 from shardwire.files.formats import COMPRESSION_CODECS, DELIMITERS, FileFormat
 from shardwire.files.parquet_concatenation import concatenate_parquet, serialize_parquet
+from shardwire.host_limits import count_cores
 
 # Each thread holds one row group or batch.
 _MAX_THREAD_COUNT = 12

@@ -16,6 +16,7 @@ import urllib3
 
 from shardwire.config import CatalogConfig
 from shardwire.errors import CatalogUnavailableError, InvalidRequestError
+from shardwire.host_limits import count_cores
 from shardwire.local.resources import reserve_port
 from shardwire.security.credentials import ClusterAuthority
 from shardwire.security.provisioning import ETCD_SPACE_OPTIONS
@@ -118,7 +119,7 @@ class EtcdCluster:
         shared_options = self._build_shared_options(peer_urls)
         prefix = ["ip", "netns", "exec", namespace] if namespace else []
         # Idle Go scheduler threads spin, and would take CPU time from the nodes on this machine.
-        max_thread_count = max(1, len(os.sched_getaffinity(0)) // _CORES_PER_THREAD)
+        max_thread_count = max(1, count_cores() // _CORES_PER_THREAD)
         thread_count = min(1 + node_count // _NODES_PER_THREAD, max_thread_count)
         spawn = partial(spawn, env=os.environ | {"GOMAXPROCS": str(thread_count), "GOGC": "400"})
         self.members: list[EtcdMember] = []

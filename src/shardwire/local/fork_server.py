@@ -112,7 +112,8 @@ def _run_forked_node(request: StartNode) -> NoReturn:
         if request.namespace is not None:
             enter_namespace(request.namespace)
         os.environ.update(request.environment)
-        run_node(load_config(request.config_path), on_ready=Path(request.ready_path).touch)
+        path = Path(request.config_path)
+        run_node(load_config(path), config_path=path, on_ready=Path(request.ready_path).touch)
         exit_code = 0
     except BaseException:
         traceback.print_exc()

@@ -1,26 +1,22 @@
 """Division of this machine's memory, cores and ports among local nodes."""
 
-import contextlib
-import os
 import secrets
 import shutil
 import socket
 from ipaddress import IPv4Network
 from pathlib import Path
 
+from shardwire.host_limits import count_cores, get_memory_limit
+
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
-_CGROUP_MEMORY_LIMIT = Path("/sys/fs/cgroup/memory.max")
 _STORE_MEMORY_FRACTION = 0.6
 _MIN_NODE_MEMORY_BYTES = 4 << 30
 
 
 def get_store_capacity() -> int:
     """Return the bytes that all block stores on this machine can use together."""
-    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    with contextlib.suppress(OSError, ValueError):
-        memory_bytes = min(memory_bytes, int(_CGROUP_MEMORY_LIMIT.read_text()))
     shared_memory_bytes = shutil.disk_usage(SHARED_MEMORY_DIRECTORY).total
-    return min(shared_memory_bytes, int(memory_bytes * _STORE_MEMORY_FRACTION))
+    return min(shared_memory_bytes, int(get_memory_limit() * _STORE_MEMORY_FRACTION))
 
 
 def choose_node_memory(node_count: int) -> int:
@@ -31,13 +27,13 @@ def choose_node_memory(node_count: int) -> int:
 
 
 def choose_core_count(node_count: int) -> int:
-    core_count = len(os.sched_getaffinity(0))
+    core_count = count_cores()
     return min(core_count, max(2, core_count // node_count))
 
 
 def choose_poll_interval_scale(node_count: int) -> float:
     """Lengthen polling intervals above 8 nodes per core, where polling starves bulk threads."""
-    return max(1.0, node_count / (8 * len(os.sched_getaffinity(0))))
+    return max(1.0, node_count / (8 * count_cores()))
 
 
 def reserve_port() -> socket.socket:

@@ -18,8 +18,10 @@ from shardwire.config import NodeConfig
 from shardwire.context import ControlContext
 from shardwire.errors import CatalogUnavailableError
 from shardwire.node.logs import configure_logging
+from shardwire.node.reload import reload_config
 from shardwire.node.services import CONTROL_SERVICES
 from shardwire.node.supervisor import WorkerSupervisor
+from shardwire.private_files import ensure_private_directory
 from shardwire.rpc.async_client import AsyncClient
 from shardwire.rpc.control_server import ControlServer
 from shardwire.rpc.node_credentials import NodeCredentials
@@ -32,26 +34,36 @@ from shardwire.security.signer import load_signer
 logger = logging.getLogger(__name__)
 
 
-def run_node(config: NodeConfig, on_ready: Callable[[], object] | None = None) -> None:
-    """Run a node until SIGTERM or SIGINT. The calling process must have no other threads."""
+def run_node(
+    config: NodeConfig, config_path: Path, on_ready: Callable[[], object] | None = None
+) -> None:
+    """Run a node until SIGTERM or SIGINT. The calling process must have no other threads.
+
+    SIGHUP reloads the certificates and peers from `config_path`.
+    """
+    # A reload that is requested during start-up stays pending until the node can apply it.
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
     configure_logging(config, "control")
     os.umask(0o077)
     _, max_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptors, max_descriptors))
-    Path(config.state_directory).mkdir(parents=True, exist_ok=True)
+    ensure_private_directory(Path(config.state_directory))
     # A full collection of the imported modules would pause the process for 150 ms.
     gc.freeze()
     supervisor = WorkerSupervisor(config)
     try:
         with suppress(asyncio.CancelledError):
-            uvloop.run(_serve(config, supervisor, on_ready))
+            uvloop.run(_serve(config, config_path, supervisor, on_ready))
     finally:
         supervisor.stop()
     logger.info("node stopped")
 
 
 async def _serve(
-    config: NodeConfig, supervisor: WorkerSupervisor, on_ready: Callable[[], object] | None
+    config: NodeConfig,
+    config_path: Path,
+    supervisor: WorkerSupervisor,
+    on_ready: Callable[[], object] | None,
 ) -> None:
     main_task = asyncio.current_task()
     assert main_task is not None
@@ -59,7 +71,8 @@ async def _serve(
         asyncio.get_running_loop().add_signal_handler(signal_number, main_task.cancel)
 
     async with AsyncExitStack() as resources:
-        context = await _create_context(config, resources)
+        credentials = NodeCredentials(config)
+        context = await _create_context(config, credentials, resources)
         # A node must start without a catalog, so that an operator can recover the catalog from it.
         try:
             await context.membership.refresh()
@@ -69,7 +82,14 @@ async def _serve(
         await supervisor.wait_until_ready()
         for register_control in CONTROL_SERVICES:
             register_control(context)
-        listener = context.server.listen(config.host, config.control_port)
+        asyncio.get_running_loop().add_signal_handler(
+            signal.SIGHUP,
+            lambda: context.start_task(
+                reload_config(config_path, context, credentials, supervisor)
+            ),
+        )
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])
+        listener = context.server.listen(config.bind_host or config.host, config.control_port)
         serving = context.start_task(listener.serve_forever())
         supervising = context.start_task(supervisor.restart_on_exit())
         await context.membership.start()
@@ -79,8 +99,9 @@ async def _serve(
         await asyncio.gather(serving, supervising)
 
 
-async def _create_context(config: NodeConfig, resources: AsyncExitStack) -> ControlContext:
-    credentials = NodeCredentials(config)
+async def _create_context(
+    config: NodeConfig, credentials: NodeCredentials, resources: AsyncExitStack
+) -> ControlContext:
     signer = load_signer(config.credentials.secret_file)
     catalog = await open_catalog(config)
     resources.push_async_callback(catalog.close)

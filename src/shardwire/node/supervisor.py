@@ -6,6 +6,7 @@ import os
 import signal
 import socket
 import sys
+from contextlib import suppress
 
 import msgspec
 
@@ -61,6 +62,12 @@ class WorkerSupervisor:
                 logger.error("the worker failed to start: %s", error)
                 await asyncio.sleep(_RESTART_RETRY_DELAY)
 
+    async def update_config(self, config: NodeConfig) -> None:
+        """Make the worker, and any replacement, load the credentials that `config` names."""
+        self._config = config
+        with suppress(OSError):
+            await self._send_config()
+
     def stop(self) -> int | None:
         """Kill the worker and return its exit code."""
         pid, self._pid = self._pid, None
@@ -88,5 +95,8 @@ class WorkerSupervisor:
                 os.environ,
                 file_actions=[(os.POSIX_SPAWN_DUP2, worker_channel.fileno(), 0)],
             )
+        await self._send_config()
+
+    async def _send_config(self) -> None:
         line = msgspec.json.encode(self._config) + b"\n"
-        await asyncio.get_running_loop().sock_sendall(channel, line)
+        await asyncio.get_running_loop().sock_sendall(self._channel, line)

@@ -6,7 +6,10 @@ import os
 import signal
 import socket
 import sys
+import threading
 import time
+from collections.abc import Iterator
+from pathlib import Path
 from typing import NoReturn
 
 import msgspec
@@ -15,8 +18,10 @@ from shardwire.cluster.directory import Directory
 from shardwire.config import NodeConfig
 from shardwire.context import WorkerContext
 from shardwire.encoding import warm_up
+from shardwire.errors import ShardwireError
 from shardwire.node.logs import configure_logging
 from shardwire.node.services import WORKER_SERVICES
+from shardwire.private_files import ensure_private_directory
 from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.data_listener import DataListener
 from shardwire.rpc.data_server import DataServer
@@ -44,12 +49,18 @@ def run_worker(config: NodeConfig, channel: socket.socket, control_pid: int) -> 
     """Serve until killed. The store needs no shutdown, so SIGKILL is the only way to stop."""
     try:
         _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
-        # A terminal sends SIGINT to both processes.
+        # A terminal sends these signals to both processes.
+        signal.signal(signal.SIGHUP, signal.SIG_IGN)
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         configure_logging(config, "worker")
         # The control process may have exited before the prctl call.
         if os.getppid() == control_pid:
-            listener = _start_services(config)
+            ensure_private_directory(Path(config.store_directory))
+            credentials = NodeCredentials(config)
+            listener = _start_services(config, credentials)
+            threading.Thread(
+                target=_follow_reloads, args=(channel, credentials), name="reload", daemon=True
+            ).start()
             channel.sendall(READY_LINE)
             _trim_heap_while_idle(listener)
     except Exception as error:
@@ -76,8 +87,21 @@ def _configure_allocator(core_count: int) -> None:
     _libc.mallopt(_M_ARENA_MAX, core_count)
 
 
-def _start_services(config: NodeConfig) -> DataListener:
-    credentials = NodeCredentials(config)
+def _follow_reloads(channel: socket.socket, credentials: NodeCredentials) -> None:
+    for config in _receive_configs(channel):
+        try:
+            credentials.load_files(config)
+        except ShardwireError as error:
+            logging.getLogger(__name__).error("the certificates were not reloaded: %s", error)
+
+
+def _receive_configs(channel: socket.socket) -> Iterator[NodeConfig]:
+    # Without a buffer, a later call receives every line that this one did not yield.
+    with channel.makefile("rb", buffering=0) as lines:
+        yield from (msgspec.json.decode(line, type=NodeConfig) for line in lines)
+
+
+def _start_services(config: NodeConfig, credentials: NodeCredentials) -> DataListener:
     authorizer = WorkerAuthorizer(config, credentials)
     _configure_allocator(config.core_count)
     warm_up()
@@ -95,13 +119,13 @@ def _start_services(config: NodeConfig) -> DataListener:
     )
     for register_worker in WORKER_SERVICES:
         register_worker(context)
-    return context.server.listen(config.host, config.data_port)
+    return context.server.listen(config.bind_host or config.host, config.data_port)
 
 
 def main() -> NoReturn:
     """Start a replacement worker. Standard input is the channel, and carries the configuration."""
-    config = msgspec.json.decode(sys.stdin.buffer.readline(), type=NodeConfig)
-    run_worker(config, socket.socket(fileno=sys.stdin.fileno()), control_pid=int(sys.argv[1]))
+    channel = socket.socket(fileno=sys.stdin.fileno())
+    run_worker(next(_receive_configs(channel)), channel, control_pid=int(sys.argv[1]))
 
 
 if __name__ == "__main__":

@@ -2,19 +2,24 @@
 
 import asyncio
 import re
+import ssl
 from collections.abc import Awaitable, Callable
+from contextlib import closing, suppress
 from http import HTTPStatus
 
-from shardwire.errors import NodeUnreachableError
+from shardwire.errors import NodeUnreachableError, PermissionDeniedError
 from shardwire.model import NodeAddress
 from shardwire.rpc import frames, protocol
-from shardwire.rpc.credentials import get_server_name
+from shardwire.rpc.credentials import create_tls_context, get_server_name
 from shardwire.rpc.endpoint import Endpoint, Request, Response
+from shardwire.rpc.hosts import is_ip_address, resolve_host
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.rpc.sockets import set_socket_options
 from shardwire.rpc.stream_pool import Reply, Stream, StreamPool
 from shardwire.rpc.suspects import Suspects
 
+# In TLS 1.3, a client completes its handshake before the server rejects its certificate.
+_REJECTION_ERRORS = (ConnectionResetError, BrokenPipeError, EOFError, ssl.SSLError)
 # A ControlServer always sends Content-Length.
 _RESPONSE_HEAD = re.compile(
     rb"HTTP/1\.1 (\d{3}) .*?\r\ncontent-length: (\d{1,10})\r\n", re.I | re.S
@@ -44,17 +49,18 @@ class AsyncClient:
         is_mutation: bool = False,
     ) -> Response:
         """A mutation is sent at most once, so an error in the reply describes its only delivery."""
+        deadline = asyncio.get_running_loop().time() + timeout
         path = protocol.get_endpoint_path(endpoint.name)
         content = protocol.encode_http_request(path, protocol.encode_json(request), {})
-        status, body = await self._call_port(
-            address,
-            address.control_port,
-            endpoint.name,
-            content,
-            _read_http_response,
-            timeout,
-            may_resend=not is_mutation,
-        )
+        try:
+            status, body = await self._call_port(
+                address, address.control_port, endpoint.name, content, _read_http_response, timeout
+            )
+        except NodeUnreachableError as error:
+            is_peer = address.cluster != self._credentials.cluster
+            if is_peer and isinstance(error.__cause__, _REJECTION_ERRORS):
+                await self._check_trust(address, deadline)
+            raise
         if status != HTTPStatus.OK:
             raise protocol.decode_json(body, protocol.ErrorMessage).to_exception()
         return protocol.decode_json(body, endpoint.response_type)
@@ -102,18 +108,45 @@ class AsyncClient:
         except (OSError, EOFError, asyncio.LimitOverrunError) as error:
             raise protocol.build_unreachable_error(address, port, endpoint_name, error) from error
 
+    async def _check_trust(self, address: NodeAddress, deadline: float) -> None:
+        """Raise PermissionDeniedError if the node says that it does not trust this node's CA."""
+        issuer = self._credentials.get_issuer()
+        authorities = self._credentials.get_client_context(address.cluster).get_ca_certs(True)
+        pem = "".join(map(ssl.DER_cert_to_PEM_cert, authorities))
+        anonymous_context = create_tls_context(ssl.PROTOCOL_TLS_CLIENT, pem)
+        with suppress(OSError, EOFError, asyncio.LimitOverrunError):
+            async with asyncio.timeout_at(deadline):
+                reader, writer = await _connect(address, address.control_port, anonymous_context)
+                with closing(writer):
+                    headers = {protocol.ISSUER_HEADER: issuer}
+                    writer.write(protocol.encode_http_request("/", b"", headers))
+                    status, _ = await _read_http_response(reader)
+            if status == HTTPStatus.FORBIDDEN:
+                raise PermissionDeniedError(
+                    f"cluster {address.cluster!r} does not trust cluster "
+                    f"{self._credentials.cluster!r}: its node at {address.host} rejects "
+                    f"certificates from {issuer!r}. Its operator must run `shardwire trust` "
+                    "and reload its nodes"
+                )
+
     async def _open_stream(self, target: tuple[NodeAddress, int]) -> Stream:
         address, port = target
-        reader, writer = await asyncio.open_connection(
-            address.host,
-            port,
-            ssl=self._credentials.get_client_context(address.cluster),
-            server_hostname=get_server_name(address.node),
-        )
+        context = self._credentials.get_client_context(address.cluster)
+        reader, writer = await _connect(address, port, context)
         # The socket is None if the node has already closed the connection.
         if (tcp_socket := writer.get_extra_info("socket")) is not None:
             set_socket_options(tcp_socket)
         return Stream(reader, writer)
+
+
+async def _connect(
+    address: NodeAddress, port: int, context: ssl.SSLContext
+) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    host = address.host
+    if not is_ip_address(host):
+        host = await asyncio.to_thread(resolve_host, host)
+    server_name = get_server_name(address.node)
+    return await asyncio.open_connection(host, port, ssl=context, server_hostname=server_name)
 
 
 async def _read_http_response(reader: asyncio.StreamReader) -> tuple[int, bytes]:

@@ -45,12 +45,12 @@ class ControlListener:
     def __init__(
         self,
         listener: socket.socket,
-        context: ssl.SSLContext,
+        get_context: Callable[[], ssl.SSLContext],
         table: ConnectionTable,
         handle_request: HttpHandler,
     ) -> None:
         self._listener = listener
-        self._context = context
+        self._get_context = get_context
         self._table = table
         self._handle_request = handle_request
         self._server = web.Server(self._dispatch_request)
@@ -80,7 +80,7 @@ class ControlListener:
             await asyncio.get_running_loop().connect_accepted_socket(
                 lambda: _HttpConnection(self._server, stream, self._table),
                 stream,
-                ssl=self._context,
+                ssl=self._get_context(),
             )
         except Exception as error:
             logger.debug("control handshake failed: %s", error)

@@ -118,9 +118,11 @@ class ControlServer:
 
     def listen(self, host: str, port: int) -> ControlListener:
         """Bind the port. The caller runs serve_forever on the result."""
-        context = self._credentials.create_server_context()
         return ControlListener(
-            create_listener(host, port), context, self._table, self._handle_request
+            create_listener(host, port),
+            self._credentials.get_server_context,
+            self._table,
+            self._handle_request,
         )
 
     def _add_route(self, path: str, route: Route) -> None:
@@ -147,6 +149,8 @@ class ControlServer:
     async def _route_request(
         self, request: web.BaseRequest, stream: socket.socket, route: Route | None
     ) -> web.Response:
+        if issuer := request.headers.get(protocol.ISSUER_HEADER):
+            return web.Response(status=200 if self._credentials.trusts_issuer(issuer) else 403)
         if protocol.CATALOG_FAILURE_HEADER in request.headers:
             self._check_catalog()
         prediction = self._predict_request(request, route)
@@ -193,7 +197,12 @@ class ControlServer:
             return await self._authenticate_token(token, needs_catalog=needs_catalog)
         session = request.get_extra_info("ssl_object")
         if session is not None and (certificate := session.getpeercert(binary_form=True)):
-            return self._credentials.identify_node(certificate)
+            try:
+                return self._credentials.identify_node(certificate)
+            except ConnectionAbortedError as error:
+                if request.transport is not None:
+                    request.transport.abort()
+                raise PermissionDeniedError(str(error)) from None
         raise PermissionDeniedError("the request has neither a token nor a node certificate")
 
 

@@ -9,6 +9,9 @@ from typing import Protocol
 from shardwire.config import ANY_NODE
 from shardwire.errors import InvalidRequestError
 
+# ssl.OP_ENABLE_KTLS, which Python 3.11 lacks.
+OP_ENABLE_KTLS = 1 << 3
+
 
 class Credentials(Protocol):
     """Implemented by ClientCredentials for users and by NodeCredentials for nodes."""
@@ -49,8 +52,12 @@ def create_tls_context(protocol: int, ca_certificates: str) -> ssl.SSLContext:
     """Create a TLS 1.3 context that trusts only `ca_certificates` (PEM text)."""
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
-    if protocol == ssl.PROTOCOL_TLS_CLIENT:
-        select_key_exchange(context)
+    # openssl.cnf can enable kernel TLS, which would also wrap the payloads that bypass OpenSSL.
+    context.options ^= context.options & OP_ENABLE_KTLS
+    # A system default of P-384 triples a handshake's CPU time. OpenSSL 3.5 defaults to a
+    # post-quantum exchange, which this call would disable.
+    if protocol == ssl.PROTOCOL_TLS_CLIENT and ssl.OPENSSL_VERSION_INFO < (3, 5):
+        context.set_ecdh_curve("prime256v1")
     try:
         context.load_verify_locations(cadata=ca_certificates)
     except (ssl.SSLError, TypeError, ValueError) as error:
@@ -58,11 +65,13 @@ def create_tls_context(protocol: int, ca_certificates: str) -> ssl.SSLContext:
     return context
 
 
-def select_key_exchange(client_context: ssl.SSLContext) -> None:
-    """Use the certificates' curve. A system default of P-384 triples a handshake's CPU time."""
-    # Later versions default to a post-quantum exchange, which this call would disable.
-    if ssl.OPENSSL_VERSION_INFO < (3, 5):
-        client_context.set_ecdh_curve("prime256v1")
+def load_key_pair(context: ssl.SSLContext, certificate_file: str, key_file: str) -> None:
+    try:
+        context.load_cert_chain(certificate_file, key_file)
+    except OSError as error:
+        raise InvalidRequestError(
+            f"cannot load certificate_file {certificate_file} with key_file {key_file}: {error}"
+        ) from None
 
 
 def get_server_name(node: int) -> str:

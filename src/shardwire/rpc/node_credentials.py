@@ -7,71 +7,108 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
 from shardwire.config import ANY_NODE, NodeConfig
-from shardwire.errors import InvalidRequestError, PermissionDeniedError
-from shardwire.rpc.credentials import create_tls_context, get_server_name, read_credential
+from shardwire.errors import PermissionDeniedError
+from shardwire.rpc.credentials import (
+    create_tls_context,
+    get_server_name,
+    load_key_pair,
+    read_credential,
+)
 from shardwire.rpc.endpoint import Access, Caller
 
 
 class NodeCredentials:
+    """Thread-safe. Ask for a context for each new connection, since `load_files` replaces them."""
+
     token = None
 
     def __init__(self, config: NodeConfig) -> None:
         self.tls = config.tls
-        self._config = config
-        self._ca_certificates = {config.cluster: read_credential(config.credentials.ca_file)}
-        for peer in config.peers:
-            self._ca_certificates[peer.cluster] = read_credential(peer.ca_file)
-        self._client_contexts: dict[str, ssl.SSLContext] = {}
-        self.identify_node = lru_cache(maxsize=4096)(self._identify_node)
+        self.cluster = config.cluster
+        self.load_files(config)
 
-    def create_server_context(self) -> ssl.SSLContext:
-        trusted = "\n".join(self._ca_certificates.values())
-        context = self._create_context(ssl.PROTOCOL_TLS_SERVER, trusted)
-        # Users present a token instead of a certificate.
-        context.verify_mode = ssl.CERT_OPTIONAL
-        # No client resumes sessions, so tickets would only add CPU time to each handshake.
-        context.num_tickets = 0
-        return context
+    def load_files(self, config: NodeConfig) -> None:
+        """Switch to the certificates that `config` names, unless one of them is invalid."""
+        self._certificates = _Certificates(config)
+
+    def get_server_context(self) -> ssl.SSLContext:
+        return self._certificates.server_context
 
     def get_client_context(self, cluster: str) -> ssl.SSLContext:
-        """Return a context that trusts only the CA of `cluster`."""
-        if cluster not in self._client_contexts:
-            if cluster not in self._ca_certificates:
-                raise PermissionDeniedError(
-                    f"cluster {self._config.cluster!r} does not trust cluster {cluster!r}"
-                )
-            self._client_contexts[cluster] = self._create_context(
-                ssl.PROTOCOL_TLS_CLIENT, self._ca_certificates[cluster]
-            )
-        return self._client_contexts[cluster]
+        """Return a context that trusts only the CAs of `cluster`."""
+        if context := self._certificates.client_contexts.get(cluster):
+            return context
+        raise PermissionDeniedError(f"cluster {self.cluster!r} does not trust cluster {cluster!r}")
 
-    def _create_context(self, protocol: int, ca_certificates: str) -> ssl.SSLContext:
-        context = create_tls_context(protocol, ca_certificates)
-        files = self._config.credentials
-        try:
-            context.load_cert_chain(files.certificate_file, files.key_file)
-        except OSError as error:
-            raise InvalidRequestError(
-                f"cannot load certificate_file {files.certificate_file} "
-                f"with key_file {files.key_file}: {error}"
-            ) from None
-        return context
-
-    def _identify_node(self, der_certificate: bytes) -> Caller:
+    def identify_node(self, der_certificate: bytes) -> Caller:
         """Identify the owner of a certificate that a TLS handshake has verified.
 
-        Only the signing key determines the cluster: a peer's CA can put any name in a certificate.
+        Raises:
+            ConnectionAbortedError: Its CA has been removed since. The caller may have a newer
+                certificate, so it should reconnect.
         """
+        return self._certificates.identify_node(der_certificate)
+
+    def get_issuer(self) -> str:
+        """Return the name of the CA that signed this node's certificate."""
+        return self._certificates.issuer
+
+    def trusts_issuer(self, issuer: str) -> bool:
+        authorities = self._certificates.authorities
+        return any(authority.subject.rfc4514_string() == issuer for _, authority in authorities)
+
+
+class _Certificates:
+    """The contents of a node's credential files at one time."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        files = config.credentials
+
+        def create_context(protocol: int, ca_certificates: str) -> ssl.SSLContext:
+            context = create_tls_context(protocol, ca_certificates)
+            load_key_pair(context, files.certificate_file, files.key_file)
+            return context
+
+        # A file has two CA certificates while its cluster rotates them.
+        bundles = {config.cluster: read_credential(files.ca_file)}
+        bundles |= {peer.cluster: read_credential(peer.ca_file) for peer in config.peers}
+        self.client_contexts = {
+            cluster: create_context(ssl.PROTOCOL_TLS_CLIENT, bundle)
+            for cluster, bundle in bundles.items()
+        }
+        self.server_context = create_context(ssl.PROTOCOL_TLS_SERVER, "\n".join(bundles.values()))
+        # Users present a token instead of a certificate.
+        self.server_context.verify_mode = ssl.CERT_OPTIONAL
+        # No client resumes sessions, so tickets would only add CPU time to each handshake.
+        self.server_context.num_tickets = 0
+        self.authorities = [
+            (cluster, authority)
+            for cluster, bundle in bundles.items()
+            for authority in x509.load_pem_x509_certificates(bundle.encode())
+        ]
+        pem = read_credential(files.certificate_file).encode()
+        self.issuer = x509.load_pem_x509_certificate(pem).issuer.rfc4514_string()
+        self._cluster = config.cluster
+        self.identify_node = lru_cache(maxsize=4096)(self._identify_node)
+
+    def _identify_node(self, der_certificate: bytes) -> Caller:
+        """Only the signing key determines the cluster: a CA can put any name in a certificate."""
         certificate = x509.load_der_x509_certificate(der_certificate)
-        for cluster, pem in self._ca_certificates.items():
+        subject = certificate.subject.rfc4514_string()
+        for cluster, authority in self.authorities:
             try:
-                certificate.verify_directly_issued_by(x509.load_pem_x509_certificate(pem.encode()))
-                names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
-            except (ValueError, TypeError, InvalidSignature, x509.ExtensionNotFound):
+                certificate.verify_directly_issued_by(authority)
+            except (ValueError, TypeError, InvalidSignature):
                 continue
-            if x509.DNSName(get_server_name(ANY_NODE)) in names.value:
-                kind = Access.NODE if cluster == self._config.cluster else Access.PEER
-                return Caller(kind, cluster)
-        raise PermissionDeniedError(
-            f"certificate {certificate.subject.rfc4514_string()!r} is not a trusted node's"
-        )
+            if not _names_a_node(certificate):
+                raise PermissionDeniedError(f"certificate {subject!r} is not a trusted node's")
+            return Caller(Access.NODE if cluster == self._cluster else Access.PEER, cluster)
+        raise ConnectionAbortedError(f"the CA of certificate {subject!r} is no longer trusted")
+
+
+def _names_a_node(certificate: x509.Certificate) -> bool:
+    try:
+        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
+    except x509.ExtensionNotFound:
+        return False
+    return x509.DNSName(get_server_name(ANY_NODE)) in names.value

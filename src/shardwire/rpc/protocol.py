@@ -35,6 +35,8 @@ HEARTBEAT_INTERVAL = 0.25
 # Sent after another node has reported the catalog as unavailable. A node whose own catalog
 # requests are overdue then confirms that at once, so the client waits for only one timeout.
 CATALOG_FAILURE_HEADER = "Shardwire-Catalog-Failure"
+# Asks, without credentials, whether the node trusts the named CA. The answer is 200 or 403.
+ISSUER_HEADER = "Shardwire-Issuer"
 
 # Clients close idle connections first, so a request rarely races with the server's close.
 SERVER_IDLE_TIMEOUT = RETAINED_IDLE_TIMEOUT + 30

@@ -6,6 +6,7 @@ from contextlib import suppress
 from functools import cache
 
 from shardwire.errors import InvalidRequestError
+from shardwire.rpc.hosts import resolve_host
 
 _LISTEN_BACKLOG = 4096
 _DEFAULT_WINDOW_BYTES = 64 << 10
@@ -33,9 +34,13 @@ _OPTIONS = (
 
 
 def create_listener(host: str, port: int) -> socket.socket:
-    family = _get_family(host)
     try:
-        listener = socket.create_server((host, port), family=family, backlog=_LISTEN_BACKLOG)
+        listener = socket.create_server(
+            (host, port),
+            family=_get_family(host),
+            backlog=_LISTEN_BACKLOG,
+            dualstack_ipv6=host == "::",
+        )
     except OSError as error:
         raise InvalidRequestError(f"cannot listen on {host}:{port}: {error}") from None
     # Accepted sockets inherit the options.
@@ -128,7 +133,7 @@ def _get_tcp_info(stream: socket.socket, field: struct.Struct) -> int:
 
 
 def _get_family(host: str) -> socket.AddressFamily:
-    return socket.AF_INET6 if ":" in host else socket.AF_INET
+    return socket.AF_INET6 if ":" in resolve_host(host) else socket.AF_INET
 
 
 def set_socket_options(stream: socket.socket) -> None:

@@ -43,7 +43,10 @@ class CertificateFiles:
 
 
 class ClusterAuthority:
-    """The credentials of one cluster, as files of mode 0600 in `directory`."""
+    """The credentials of one cluster, as files of mode 0600 in `directory`.
+
+    ca.crt lists the trusted CA certificates. The first belongs to ca.key, which signs.
+    """
 
     def __init__(self, cluster: str, directory: str | Path) -> None:
         self.cluster = cluster
@@ -51,7 +54,7 @@ class ClusterAuthority:
         self.ca_file = str(self.directory / "ca.crt")
         self.ca_certificate = read_credential(self.ca_file)
         self.admin_token = read_credential(self.directory / "admin.token")
-        self._name = x509.load_pem_x509_certificate(self.ca_certificate.encode()).subject
+        self._certificate = parse_certificates(self.ca_certificate)[0]
         key_file = self.directory / "ca.key"
         key = serialization.load_pem_private_key(read_credential(key_file).encode(), None)
         if not isinstance(key, ec.EllipticCurvePrivateKey):
@@ -64,18 +67,32 @@ class ClusterAuthority:
         directory = Path(directory)
         if (directory / "ca.key").exists():
             raise InvalidRequestError(f"{directory} already contains a certificate authority")
-        key = ec.generate_private_key(ec.SECP256R1())
-        name = _build_name(f"Shardwire CA {secrets.token_hex(8)}")
-        certificate = (
-            _start_certificate(name, name, key)
-            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-            .add_extension(_CA_KEY_USAGE, critical=True)
-            .sign(key, hashes.SHA256())
-        )
-        _save_key_pair(directory, "ca", certificate, key)
+        _create_authority_files(directory)
         write_private_file(directory / "cluster.secret", secrets.token_hex(32))
         write_private_file(directory / "admin.token", generate_token(ADMIN_USER))
         return cls(cluster, directory)
+
+    def add_new_key(self) -> Self:
+        """Return an authority that signs with a new key, and still trusts the present one."""
+        _create_authority_files(self.directory)
+        bundle = f"{read_credential(self.ca_file)}\n{self.ca_certificate}"
+        write_private_file(Path(self.ca_file), bundle)
+        return type(self)(self.cluster, self.directory)
+
+    def remove_old_key(self) -> Self:
+        """Return an authority that trusts only its signing key."""
+        pem = self._certificate.public_bytes(serialization.Encoding.PEM)
+        write_private_file(Path(self.ca_file), pem.decode())
+        return type(self)(self.cluster, self.directory)
+
+    def has_issued(self, certificate: x509.Certificate) -> bool:
+        return certificate.issuer == self._certificate.subject
+
+    def reissue_certificate(self, certificate: x509.Certificate) -> CertificateFiles:
+        """Issue a certificate with a new key and the names of `certificate`."""
+        (name,) = certificate.subject
+        hosts = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        return self._issue_certificate(str(name.value), [str(host.value) for host in hosts])
 
     def issue_node_credentials(self, node: int) -> CredentialsConfig:
         """Issue a certificate that names the node ID, so that the node can change hosts."""
@@ -102,7 +119,7 @@ class ClusterAuthority:
         usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
         issuer_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())
         certificate = (
-            _start_certificate(_build_name(name), self._name, key)
+            _start_certificate(_build_name(name), self._certificate.subject, key)
             .add_extension(x509.SubjectAlternativeName(map(_parse_host, hosts)), critical=False)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .add_extension(issuer_id, critical=False)
@@ -111,6 +128,25 @@ class ClusterAuthority:
         return CertificateFiles(
             self.ca_file, *_save_key_pair(self.directory, name, certificate, key)
         )
+
+
+def parse_certificates(pem: str) -> list[x509.Certificate]:
+    try:
+        return x509.load_pem_x509_certificates(pem.encode())
+    except ValueError:
+        raise InvalidRequestError(f"expected a PEM certificate, found {pem[:30]!r}") from None
+
+
+def _create_authority_files(directory: Path) -> None:
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = _build_name(f"Shardwire CA {secrets.token_hex(8)}")
+    certificate = (
+        _start_certificate(name, name, key)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(_CA_KEY_USAGE, critical=True)
+        .sign(key, hashes.SHA256())
+    )
+    _save_key_pair(directory, "ca", certificate, key)
 
 
 def _build_name(common_name: str) -> x509.Name:

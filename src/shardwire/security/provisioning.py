@@ -1,4 +1,4 @@
-"""The files that deploy a cluster, and trust between two clusters.
+"""The files that deploy a cluster.
 
 A cluster directory contains:
     authority/    the CA key and everything that it issued; stays with the operator
@@ -7,7 +7,6 @@ A cluster directory contains:
     etcd-N/       etcd.yaml and the credentials of etcd member N; copied to its host
 """
 
-import ipaddress
 import json
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -20,13 +19,13 @@ from shardwire.config import (
     ALL_CORES,
     CatalogConfig,
     NodeConfig,
-    PeerConfig,
     parse_address,
     save_config,
 )
 from shardwire.errors import InvalidRequestError
 from shardwire.private_files import write_private_file
 from shardwire.rpc.credentials import read_credential
+from shardwire.rpc.hosts import is_ip_address
 from shardwire.security.credentials import ClusterAuthority
 from shardwire.toml_files import load_toml, save_toml
 
@@ -41,8 +40,7 @@ ETCD_SPACE_OPTIONS = {
     "max-wals": 2,
 }
 
-_MAX_SEED_COUNT = 16
-_CERTIFICATE_FILES = {"ca_file": "ca.crt", "certificate_file": "tls.crt", "key_file": "tls.key"}
+CERTIFICATE_FILES = {"ca_file": "ca.crt", "certificate_file": "tls.crt", "key_file": "tls.key"}
 
 
 class ClusterDescription(Struct, frozen=True):
@@ -65,6 +63,7 @@ class ClusterLayout:
     preallocate: bool
     store_root: Path
     tls: bool
+    bind_host: str | None = None
 
 
 def initialize_cluster(
@@ -80,7 +79,7 @@ def initialize_cluster(
     etcd_urls = _list_etcd_urls(layout, port_offset=0)
     authority = ClusterAuthority.create(layout.cluster, directory / "authority")
     if etcd_urls:
-        catalog = CatalogConfig(etcd_endpoints=etcd_urls, **_CERTIFICATE_FILES)
+        catalog = CatalogConfig(etcd_endpoints=etcd_urls, **CERTIFICATE_FILES)
     else:
         catalog = CatalogConfig(sqlite_path="../catalog.sqlite")
     for node, address in enumerate(addresses):
@@ -97,43 +96,30 @@ def load_description(path: Path) -> ClusterDescription:
     return load_toml(path / DESCRIPTION_FILE if path.is_dir() else path, ClusterDescription)
 
 
-def add_peer(directory: Path, peer: ClusterDescription) -> None:
-    """Make every node in the cluster directory trust `peer`, without granting it anything."""
-    for index, path in enumerate(_list_node_configs(directory)):
-        # Rotating the seeds spreads the requests over the peer's nodes.
-        offset = index % len(peer.addresses)
-        entry = PeerConfig(
-            cluster=peer.cluster,
-            ca_file=f"peer-{peer.cluster}.crt",
-            addresses=(peer.addresses[offset:] + peer.addresses[:offset])[:_MAX_SEED_COUNT],
-        )
-        # load_config would make the relative paths absolute.
-        config = load_toml(path, NodeConfig)
-        others = (other for other in config.peers if other.cluster != peer.cluster)
-        config = replace(config, peers=(*others, entry))
-        write_private_file(path.parent / entry.ca_file, peer.ca_certificate)
-        save_config(config, path)
-
-
-def add_node(directory: Path, host: str, port: int, node: int | None = None) -> Path:
+def add_node(directory: Path, host: str, port: int | None = None, node: int | None = None) -> Path:
     """Create a node directory with the settings of the node that has the highest ID.
 
     With the ID of an existing `node`, keep that node's settings and move it to `host`.
+    The default `port` is the first that `host` has free, counting from the port of `init`.
     """
-    paths = {load_toml(path, NodeConfig).node: path for path in _list_node_configs(directory)}
+    paths = {load_toml(path, NodeConfig).node: path for path in list_node_configs(directory)}
     if node is not None and node not in paths:
         raise InvalidRequestError(f"{directory} has no configuration for {node=}")
     template_path = paths[max(paths) if node is None else node]
     template = load_toml(template_path, NodeConfig)
     if template.catalog.sqlite_path and host != template.host:
         raise InvalidRequestError(f"with a SQLite catalog, {host=} must be {template.host!r}")
+    others = [load_toml(path, NodeConfig) for other, path in paths.items() if other != node]
+    if port is None and node is not None and host == template.host:
+        port = template.control_port
+    port = _choose_port(load_description(directory), host, port, others)
     seed = parse_address(template.cluster, _assign_ports([host], port)[0])
     output_directory = template_path.parent
     if node is None:
         node = template.node + 1
         output_directory = directory / f"node-{node}"
         authority = ClusterAuthority(template.cluster, directory / "authority")
-        _copy_certificate_files(authority.issue_node_credentials(node), output_directory)
+        copy_certificate_files(authority.issue_node_credentials(node), output_directory)
         for name in (template.credentials.secret_file, *(peer.ca_file for peer in template.peers)):
             contents = read_credential(template_path.parent / name)
             write_private_file(output_directory / name, contents)
@@ -151,7 +137,25 @@ def add_node(directory: Path, host: str, port: int, node: int | None = None) -> 
     return output_directory
 
 
-def _list_node_configs(directory: Path) -> list[Path]:
+def _choose_port(
+    description: ClusterDescription, host: str, port: int | None, others: Sequence[NodeConfig]
+) -> int:
+    used_ports = {
+        used_port
+        for other in others
+        if other.host == host
+        for used_port in (other.control_port, other.data_port)
+    }
+    if port is None:
+        port = parse_address(description.cluster, description.addresses[0]).control_port
+        while used_ports & {port, port + 1}:
+            port += 2
+    elif used_ports & {port, port + 1}:
+        raise InvalidRequestError(f"another node on {host=} uses {port=} or the port after it")
+    return port
+
+
+def list_node_configs(directory: Path) -> list[Path]:
     paths = sorted(directory.glob("node-*/node.toml"))
     if not paths:
         raise InvalidRequestError(f"{directory} contains no node-*/node.toml")
@@ -177,8 +181,8 @@ def _list_etcd_urls(layout: ClusterLayout, port_offset: int) -> tuple[str, ...]:
     return tuple(f"https://{address}" for address in addresses)
 
 
-def _copy_certificate_files(source: object, directory: Path) -> None:
-    for field, name in _CERTIFICATE_FILES.items():
+def copy_certificate_files(source: object, directory: Path) -> None:
+    for field, name in CERTIFICATE_FILES.items():
         write_private_file(directory / name, read_credential(getattr(source, field)))
 
 
@@ -191,13 +195,14 @@ def _write_node_files(
     directory: Path,
 ) -> None:
     credentials = authority.issue_node_credentials(node)
-    _copy_certificate_files(credentials, directory)
+    copy_certificate_files(credentials, directory)
     write_private_file(directory / "cluster.secret", read_credential(credentials.secret_file))
     seed = parse_address(layout.cluster, address)
     config = NodeConfig(
         cluster=layout.cluster,
         node=node,
         host=seed.host,
+        bind_host=layout.bind_host,
         control_port=seed.control_port,
         data_port=seed.control_port + 1,
         failure_domain=seed.host,
@@ -208,7 +213,7 @@ def _write_node_files(
         state_directory="state",
         tls=layout.tls,
         catalog=catalog,
-        credentials=replace(credentials, secret_file="cluster.secret", **_CERTIFICATE_FILES),
+        credentials=replace(credentials, secret_file="cluster.secret", **CERTIFICATE_FILES),
     )
     save_config(config, directory / "node.toml")
 
@@ -218,14 +223,14 @@ def _write_etcd_files(
 ) -> None:
     host = layout.etcd_hosts[index]
     # Tools on the host, and the member itself, connect through the loopback address.
-    _copy_certificate_files(authority.issue_etcd_certificate(index, [host, "127.0.0.1"]), directory)
+    copy_certificate_files(authority.issue_etcd_certificate(index, [host, "127.0.0.1"]), directory)
     client_url = _list_etcd_urls(layout, port_offset=0)[index]
     peer_urls = _list_etcd_urls(layout, port_offset=1)
     security = {
         "client-cert-auth": True,
-        "trusted-ca-file": _CERTIFICATE_FILES["ca_file"],
-        "cert-file": _CERTIFICATE_FILES["certificate_file"],
-        "key-file": _CERTIFICATE_FILES["key_file"],
+        "trusted-ca-file": CERTIFICATE_FILES["ca_file"],
+        "cert-file": CERTIFICATE_FILES["certificate_file"],
+        "key-file": CERTIFICATE_FILES["key_file"],
     }
     options = {
         "name": f"etcd-{index}",
@@ -250,9 +255,5 @@ def _write_etcd_files(
 
 
 def _get_listen_url(url: str, host: str) -> str:
-    try:
-        ipaddress.ip_address(host)
-    except ValueError:
-        # etcd refuses to bind to a host name.
-        return f"https://0.0.0.0:{url.rpartition(':')[2]}"
-    return url
+    # etcd refuses to bind to a host name. Its wildcard address covers IPv6 too.
+    return url if is_ip_address(host) else f"https://0.0.0.0:{url.rpartition(':')[2]}"

@@ -26,10 +26,15 @@ class PrincipalRegistry:
     ) -> None:
         self.replicator = replicator
         self._catalog = catalog
+        self.set_initial_principals(config)
+
+    def set_initial_principals(self, config: NodeConfig) -> None:
         self._initial = {(item.kind, item.name): item for item in _list_initial_principals(config)}
 
     def get_last_known(self, kind: PrincipalKind, name: str) -> Principal:
-        return self.replicator.replica.get_principal(kind, name) or self._get_initial(kind, name)
+        return self._resolve_principal(
+            kind, name, self.replicator.replica.get_principal(kind, name)
+        )
 
     async def load_principal(self, kind: PrincipalKind, name: str) -> Principal:
         return (await self.load_with_fence(kind, name))[0]
@@ -49,7 +54,10 @@ class PrincipalRegistry:
     async def list_principals(self) -> list[Principal]:
         entries = await self._catalog.list_prefix(PRINCIPAL_PREFIX)
         stored = (decode_record(entry.value, Principal) for entry in entries)
-        principals = self._initial | {(item.kind, item.name): item for item in stored}
+        principals = self._initial | {
+            (item.kind, item.name): self._resolve_principal(item.kind, item.name, item)
+            for item in stored
+        }
         return [principals[key] for key in sorted(principals) if principals[key].exists]
 
     async def check_exists(self, kind: PrincipalKind, name: str, request_id: str) -> None:
@@ -84,11 +92,18 @@ class PrincipalRegistry:
             asyncio.sleep(PRINCIPAL_CACHE_SECONDS + _CACHE_EXPIRY_MARGIN),
         )
 
-    def _get_initial(self, kind: PrincipalKind, name: str) -> Principal:
-        return self._initial.get((kind, name), Principal(kind, name, exists=False))
+    def _resolve_principal(
+        self, kind: PrincipalKind, name: str, stored: Principal | None
+    ) -> Principal:
+        """Ignore the record of a cluster that is no longer trusted under `name`."""
+        initial = self._initial.get((kind, name), Principal(kind, name, exists=False))
+        if stored and (kind == "user" or (initial.exists and stored.id == initial.id)):
+            return stored
+        return initial
 
     def _decode_entry(self, kind: PrincipalKind, name: str, entry: Entry | None) -> Principal:
-        return decode_record(entry.value, Principal) if entry else self._get_initial(kind, name)
+        stored = decode_record(entry.value, Principal) if entry else None
+        return self._resolve_principal(kind, name, stored)
 
 
 def _get_key(kind: PrincipalKind, name: str) -> str:
