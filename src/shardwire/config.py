@@ -86,6 +86,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     core_count: Annotated[int, Meta(ge=0)] = field(default_factory=count_cores)
     store_directory: str
     state_directory: str
+    # None disables backups. Nodes may share the directory.
+    backup_directory: str | None = None
     # False leaves bulk data unencrypted. Every connection still authenticates with TLS.
     tls: bool = True
     log_level: Literal["debug", "info", "warning", "error"] = "info"

@@ -68,7 +68,7 @@ def test_directory_with_a_path_of_another_user_is_refused(tmp_path, name):
     directory = tmp_path / "root/store"
     ensure_private_directory(directory)
     (directory / "segment").touch()
-    (directory / "link").symlink_to("segment")
+    (directory / "link").symlink_to(tmp_path)
     os.lchown(tmp_path / name, OTHER_UID, OTHER_UID)
     with pytest.raises(shardwire.InvalidRequestError, match=f"{name} is owned by uid {OTHER_UID}"):
         ensure_private_directory(directory)

@@ -112,6 +112,7 @@ def initialize_cluster(arguments: argparse.Namespace) -> None:
         preallocate=arguments.preallocate,
         store_root=arguments.store_root,
         tls=not arguments.no_tls,
+        bind_host=arguments.bind_host,
     )
     directory = arguments.output_directory or Path(layout.cluster)
     description, authority = provisioning.initialize_cluster(layout, directory)

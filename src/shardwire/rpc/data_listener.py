@@ -52,7 +52,7 @@ class DataListener:
     ) -> None:
         self._listener = listener
         self._tls = credentials.tls
-        self._context = credentials.create_server_context()
+        self._get_context = credentials.get_server_context
         self._table = table
         self._serve_request = serve_request
         self._lock = threading.Condition(threading.Lock())
@@ -100,7 +100,7 @@ class DataListener:
             time.sleep(_ACCEPT_RETRY_DELAY)
             return
         try:
-            stream = self._context.wrap_socket(
+            stream = self._get_context().wrap_socket(
                 accepted, server_side=True, do_handshake_on_connect=False
             )
         except OSError:

@@ -143,6 +143,9 @@ class DataServer:
     def _authenticate(self, connection: AcceptedConnection, frame: Frame) -> Caller:
         if connection.caller is None and frame.name == AUTHENTICATE.name:
             connection.token = decode_msgpack(frame.message, TokenMessage).token
+        if certificate := connection.stream.getpeercert(binary_form=True):
+            # A reload may have removed the certificate's CA since the last request.
+            self._credentials.identify_node(certificate)
         if connection.token is not None:
             self._assign_caller(connection, self._authenticate_token(connection.token))
         if connection.caller is None:

@@ -116,5 +116,5 @@ def _list_initial_principals(config: NodeConfig) -> list[Principal]:
     principals = [admin]
     for peer in config.peers:
         grants = tuple(Grant("read", pattern) for pattern in peer.initial_read_grants)
-        principals.append(Principal("cluster", peer.cluster, grants=grants))
+        principals.append(Principal("cluster", peer.cluster, grants=grants, id=peer.id))
     return principals
