@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from shardwire.encoding import Value
 from shardwire.encoding.bits import INT64_MAX
-from shardwire.encoding.filtering.patterns import MAX_STEP_COUNT, count_steps
+from shardwire.encoding.filtering.patterns import MAX_STATE_BITS, count_state_bits
 from shardwire.expressions.conditions import (
     OPAQUE,
     Condition,
@@ -89,7 +89,7 @@ def build_pattern_test(
         tuple(None if text is None else text.encode() for text in segment) for segment in segments
     )
     is_ascii = all(text.isascii() for segment in encoded for text in segment if text)
-    if count_steps(encoded) > MAX_STEP_COUNT or (ignores_case and not is_ascii):
+    if count_state_bits(encoded) > MAX_STATE_BITS or (ignores_case and not is_ascii):
         return OPAQUE
     return MatchesPattern(column, encoded, ignores_case)
 

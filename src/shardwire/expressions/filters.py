@@ -57,6 +57,7 @@ class Filter:
         self.uses_row_index = False
         self._schema = schema
         self._arrow_terms = [term for term in terms if not is_exact(term.condition)]
+        self.uses_arrow = bool(self._arrow_terms)
         conjunction = And(tuple(term.condition for term in terms))
         self._assemble(Simplifier(schema).select_outcome(conjunction, True, is_superset=True))
 
@@ -73,7 +74,7 @@ class Filter:
         # Two-valued, and true on at least the matching rows.
         self.test = test
         instructions = lower_test(self.test, self._schema)
-        if self._arrow_terms:
+        if self.uses_arrow:
             instructions += [Instruction(Operation.VERIFY, each) for each in self.column_indices]
         self._program = assemble_program(instructions, self.column_indices)
 
@@ -105,7 +106,7 @@ class Filter:
         selections, counts = run_program(
             self._program, table, live_rows, np.array(first_rows, np.int64)
         )
-        if self._arrow_terms:
+        if self.uses_arrow:
             with report_evaluation_errors("the filter"):
                 selections = self._apply_arrow_terms(table, selections, counts)
         return selections, counts

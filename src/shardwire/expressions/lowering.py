@@ -81,6 +81,8 @@ class _ProgramBuilder:
             case And(operands):
                 for operand in sorted(operands, key=_estimate_cost):
                     self.add_test(operand)
+            case Or((operand,)):
+                self.add_test(operand)
             case Or(operands):
                 self.add_test(Not(And(tuple(map(Not, operands)))))
             case Not(operand):
@@ -95,14 +97,17 @@ class _ProgramBuilder:
                 add(Instruction(Operation.NOT_NULL, column))
             case InRanges():
                 self._add_range_test(test)
-            case InStrings(column, (value,)) if len(value) <= patterns.MAX_STEP_COUNT:
-                self.add_test(MatchesPattern(column, ((value,),)))
+            case InStrings(column, values) if (
+                len(values) + sum(map(len, values)) <= patterns.MAX_STATE_BITS
+            ):
+                automaton = patterns.build_pattern([[[value]] for value in values])
+                add(Instruction(Operation.AUTOMATON, column, automaton))
             case InStrings(column, values):
                 self._add_key_test(HasKey((column,), (pa.array(values, pa.binary()),)))
             case SortsBefore(column, bound):
                 add(Instruction(Operation.AUTOMATON, column, patterns.build_upper_bound(bound)))
             case MatchesPattern(column, segments, ignores_case):
-                automaton = patterns.build_pattern(segments, ignores_case)
+                automaton = patterns.build_pattern([segments], ignores_case)
                 add(Instruction(Operation.AUTOMATON, column, automaton))
             case HasKey():
                 self._add_key_test(test)

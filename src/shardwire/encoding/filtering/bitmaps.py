@@ -6,6 +6,7 @@ Every test narrows a bitmap of candidates in place. Bits past the last row or va
 from shardwire.encoding.bitmaps import count_bitmap_bits
 from shardwire.encoding.bits import (
     shift_right,
+    signed,
     unsigned,
 )
 from shardwire.encoding.jit import Words, subroutine
@@ -19,6 +20,20 @@ TILE_WORDS = TILE_SIZE // 64
 @subroutine
 def get_tile_bitmap(bitmap: Words, start: int) -> Words:
     return bitmap[start >> 6 : (start >> 6) + TILE_WORDS]
+
+
+@subroutine
+def keep_bounded_values(tile: Words, bounds: Words, bitmap: Words) -> None:
+    """Keep the values that are between any inclusive pair of bounds, in wrapping arithmetic."""
+    for index in range(len(bitmap)):
+        word = position = 0
+        while position < len(bounds):
+            low = unsigned(bounds[unsigned(position)])
+            span = unsigned(bounds[unsigned(position + 1)]) - low
+            for bit in range(64):
+                word |= signed(unsigned(tile[unsigned(64 * index + bit)]) - low <= span) << bit
+            position += 2
+        bitmap[index] &= word
 
 
 @subroutine

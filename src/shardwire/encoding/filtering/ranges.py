@@ -10,13 +10,9 @@ from shardwire.encoding.bits import (
     INT64_MAX,
     INT64_MIN,
     allocate_words,
-    fill_elements,
     make_mask,
-    signed,
-    subtract_wrapping,
-    unsigned,
 )
-from shardwire.encoding.filtering.bitmaps import TILE_WORDS, get_tile_bitmap
+from shardwire.encoding.filtering.bitmaps import get_tile_bitmap, keep_bounded_values
 from shardwire.encoding.floats import unscale_floats
 from shardwire.encoding.jit import Words, subroutine
 from shardwire.encoding.layout import (
@@ -40,7 +36,7 @@ from shardwire.encoding.layout import (
 )
 from shardwire.encoding.numbers import read_exceptions
 from shardwire.encoding.packing import TILE_SIZE
-from shardwire.encoding.streams import COUNT, read_tiles
+from shardwire.encoding.streams import BASE, COUNT, STEP, STREAM_HEADER_WORDS, WIDTH, read_tiles
 
 _MAX_SCALED_MAGNITUDE = 1 << 53
 
@@ -113,18 +109,6 @@ def _saturate_limbs(block: Words, start: int, tile: Words) -> None:
 
 
 @subroutine
-def _mark_values(tile: Words, low: int, high: int, marks: Words) -> None:
-    span = unsigned(subtract_wrapping(high, low))
-    for index in range(len(marks)):
-        word = 0
-        for bit in range(64):
-            word |= (
-                signed(unsigned(tile[unsigned(64 * index + bit)]) - unsigned(low) <= span) << bit
-            )
-        marks[index] |= word
-
-
-@subroutine
 def keep_values_in_ranges(block: Words, ranges: Words, bitmap: Words, tile: Words) -> None:
     minimum, maximum = _get_bounds(block)
     ranges, kind, value_bits = _skip_lower_ranges(ranges, minimum), block[KIND], block[VALUE_BITS]
@@ -158,7 +142,20 @@ def keep_values_in_ranges(block: Words, ranges: Words, bitmap: Words, tile: Word
             bounds[count], bounds[count + 1] = low ^ flip, high ^ flip
             count += 2
 
-    stream, marks = get_stream(block, VALUES), allocate_words(TILE_WORDS)
+    stream, marks = get_stream(block, VALUES), allocate_words(1)
+    if stream[WIDTH] == 1 and stream[STEP] == 0 and kind <= UNSIGNED and block[FLAGS] & HAS_RANGE:
+        # The fields are a bitmap already, so only the two possible values need a test.
+        tile[0], tile[1] = stream[BASE], stream[BASE] + 1
+        marks[0] = 3
+        keep_bounded_values(tile, bounds[:count], marks)
+        fields, if_clear, if_set = (
+            stream[STREAM_HEADER_WORDS:],
+            -(marks[0] & 1),
+            -(marks[0] >> 1 & 1),
+        )
+        for index in range(len(bitmap)):
+            bitmap[index] &= fields[index] & if_set | ~fields[index] & if_clear
+        return
     for start in range(0, stream[COUNT], TILE_SIZE):
         words = get_tile_bitmap(bitmap, start)
         if not count_bitmap_bits(words):
@@ -168,8 +165,4 @@ def keep_values_in_ranges(block: Words, ranges: Words, bitmap: Words, tile: Word
             unscale_floats(block, values, exceptions)
         elif value_bits > 64 and not block[FLAGS] & HAS_RANGE:
             _saturate_limbs(block, start, tile)
-        fill_elements(marks, 0)
-        for index in range(0, count, 2):
-            _mark_values(tile, bounds[index], bounds[index + 1], marks[: len(words)])
-        for index in range(len(words)):
-            words[index] &= marks[index]
+        keep_bounded_values(tile, bounds[:count], words)

@@ -12,7 +12,11 @@ from shardwire.encoding.bits import (
     unsigned,
     view_unaligned,
 )
-from shardwire.encoding.filtering.bitmaps import get_tile_bitmap, keep_table_members
+from shardwire.encoding.filtering.bitmaps import (
+    get_tile_bitmap,
+    keep_bounded_values,
+    keep_table_members,
+)
 from shardwire.encoding.filtering.patterns import (
     ACCEPTED,
     INITIAL_STATE,
@@ -39,13 +43,25 @@ def _keep_codes(block: Words, is_kept: Words, bitmap: Words, tile: Words) -> Non
     """Keep the values whose dictionary entry has a 1 in is_kept."""
     table = allocate_words((len(is_kept) >> 6) + 1)
     fill_elements(table, 0)
+    bounds = allocate_words(2)
+    bounds[0], bounds[1] = len(is_kept), 0
     for code in range(len(is_kept)):
         table[code >> 6] |= is_kept[code] << (code & 63)
+        if is_kept[code]:
+            bounds[0], bounds[1] = min(bounds[0], code), code
     kept_count = count_bitmap_bits(table)
     if kept_count == 0:
         fill_elements(bitmap, 0)
-    elif kept_count < len(is_kept):
+    elif kept_count <= bounds[1] - bounds[0]:
         keep_table_members(block, 0, table, bitmap, tile)
+    elif kept_count < len(is_kept):
+        # In a sorted dictionary, an equality, a range or a prefix keeps consecutive codes.
+        stream = get_stream(block, VALUES)
+        for start in range(0, stream[COUNT], TILE_SIZE):
+            words = get_tile_bitmap(bitmap, start)
+            if count_bitmap_bits(words):
+                read_tiles(stream, start, tile)
+                keep_bounded_values(tile, bounds, words)
 
 
 @subroutine
@@ -78,7 +94,7 @@ def keep_accepted_strings(block: Words, automaton: Words, bitmap: Words, codes: 
     states, is_kept = allocate_words(entry_count), allocate_words(entry_count)
     for code in range(entry_count):
         start, stop = prefix_offsets[code], prefix_offsets[code + 1]
-        state = advance_state(automaton, INITIAL_STATE, prefixes, start, stop)
+        state = advance_state(automaton, automaton[INITIAL_STATE], prefixes, start, stop)
         if suffix_stream[COUNT] == 0:
             state = ACCEPTED if is_accepting(automaton, state) else REJECTED
         states[code], is_kept[code] = state, state != REJECTED
