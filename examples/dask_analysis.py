@@ -13,13 +13,12 @@ def read_shard(client: shardwire.Client, name: str, version: str, index: int) ->
     return client.read(name, shard=index, version=version).read_pandas()
 
 
-def read_dask_frame(client: shardwire.Client, name: str) -> dd.DataFrame:
-    """Return one partition for each shard. All partitions come from the same version."""
-    description = client.describe(name)
+def read_dask_frame(client: shardwire.Client, pinned: shardwire.ArrayDescription) -> dd.DataFrame:
+    """Return one partition for each shard. Compute the frame while the version is pinned."""
     return dd.from_map(
-        partial(read_shard, client, name, description.version),
-        range(len(description.shards)),
-        meta=description.schema.empty_table().to_pandas(),
+        partial(read_shard, client, pinned.name, pinned.version),
+        range(len(pinned.shards)),
+        meta=pinned.schema.empty_table().to_pandas(),
     )
 
 
@@ -29,9 +28,12 @@ def main() -> None:
         mother.write("events", generate_events(seed=0, start_row=0, row_count=200_000))
         lab.pull("mother", "events", name="alarms", where="is_alarm").wait()
 
-        alarms = read_dask_frame(lab, "alarms")
-        site_counts = alarms.groupby("site").size().nlargest(3)
-        for site, alarm_count in site_counts.compute(scheduler="processes", num_workers=2).items():
+        with lab.pin_version("alarms") as pinned:
+            site_counts = read_dask_frame(lab, pinned).groupby("site").size().nlargest(3)
+            # Writers do not wait for the pin, and do not affect the result.
+            lab.delete("alarms", where="TRUE")
+            result = site_counts.compute(scheduler="processes", num_workers=2)
+        for site, alarm_count in result.items():
             print(site, alarm_count)
 
 

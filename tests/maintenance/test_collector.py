@@ -18,6 +18,7 @@ from shardwire.maintenance.messages import (
     PinnedSelection,
     Reference,
 )
+from shardwire.manifest.table import build_manifest
 from shardwire.model import Extent, Shard
 from shardwire.scan.bitmap_cache import BitmapCache
 from shardwire.scan.messages import ExtentBatch, ScanTicket
@@ -39,7 +40,7 @@ class CollectorHarness:
     def read_manifest(self, shard):
         if shard.manifest_id not in self.manifests:
             raise DataUnavailableError("no holder answered")
-        return self.manifests[shard.manifest_id]
+        return build_manifest(self.manifests[shard.manifest_id])
 
     def put_objects(self, *object_ids, intent_id="writer"):
         for object_id in object_ids:

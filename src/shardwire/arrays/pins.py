@@ -11,8 +11,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from shardwire.arrays.records import (
+    ArrayPointer,
     ArrayState,
     build_mark_retired,
+    get_array_key,
     get_retired_key,
     get_version_key,
     load_array,
@@ -21,7 +23,7 @@ from shardwire.arrays.version_records import decode_version
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError, PinReleasedError
-from shardwire.model import Version
+from shardwire.model import Version, get_original_id
 
 PIN_PREFIX = "pins/"
 TOMBSTONE_PREFIX = "pin-tombstones/"
@@ -127,11 +129,18 @@ async def _pin_version(catalog: Catalog, pin: Pin) -> SavedPin:
         TOMBSTONE_PREFIX + pin.id,
         get_version_key(pin.array, pin.version_id),
         get_retired_key(pin.array, pin.version_id),
+        get_array_key(pin.array),
     ]
     while True:
-        existing, tombstone, version_entry, retirement = await catalog.get_many(keys)
+        existing, tombstone, version_entry, retirement, pointer = await catalog.get_many(keys)
         if tombstone is not None:
             raise _build_released_error(pin)
+        if pin.transfer_id is not None and (entry := existing or pointer):
+            # A retried transfer counts again, so it can use a compacted record of the same rows.
+            version_id = decode_record(entry.value, ArrayPointer).version_id
+            has_same_rows = get_original_id(version_id) == get_original_id(pin.version_id)
+            if has_same_rows and version_id != pin.version_id:
+                return await _pin_version(catalog, replace(pin, version_id=version_id))
         record = renew_record(decode_record(existing.value, Pin), pin) if existing else pin
         if version_entry is None:
             raise ArrayNotFoundError(

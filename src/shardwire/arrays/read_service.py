@@ -90,18 +90,16 @@ class ReadService:
         if request.version_id is None:
             return await load_current_version(self._context, caller, request.array)
         catalog, array = self._context.catalog, request.array
-        if found := await records.load_version(catalog, array, request.version_id):
-            return found[0]
-        # Compaction may have given the same rows another record.
+        # Compaction may have given the same rows several records.
         original_id = get_original_id(request.version_id)
-        prefix, pins = records.get_version_key(array, original_id), await list_pins(catalog)
-        # A transfer's pin retains only its slice.
-        pinned_ids = {pin.version_id for pin in pins if pin.transfer_id is None}
+        prefix = records.get_version_key(array, original_id)
         while entries := await catalog.list_prefix(prefix, keys_only=True):
-            revisions = {entry.key.rpartition("/")[2]: entry.revision for entry in entries}
-            version_id = max(revisions.items(), key=lambda item: (item[0] in pinned_ids, item[1]))[
-                0
-            ]
+            entries.sort(key=lambda entry: entry.revision)
+            ids = [entry.key.rpartition("/")[2] for entry in entries]
+            pins = await list_pins(catalog) if len(ids) > 1 else []
+            # A transfer's pin retains only its slice.
+            pinned = [p.version_id for p in pins if p.transfer_id is None and p.version_id in ids]
+            version_id = request.version_id if request.version_id in pinned else (pinned or ids)[-1]
             if found := await records.load_version(catalog, array, version_id):
                 return found[0]
         raise ArrayNotFoundError(f"version {original_id} of array {array!r} no longer exists")

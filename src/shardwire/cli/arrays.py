@@ -1,6 +1,10 @@
-"""The `ls`, `describe`, `query` and `drop` commands."""
+"""The `ls`, `describe`, `pin`, `query` and `drop` commands."""
 
 import argparse
+import os
+import signal
+import subprocess
+import sys
 
 from shardwire.cli.command import Commands, add_command, open_client
 from shardwire.cli.output import (
@@ -19,6 +23,13 @@ def register_commands(commands: Commands) -> None:
     add_command(commands, "ls", list_arrays, "list arrays")
     describe = add_command(commands, "describe", describe_array, "show columns and shards")
     describe.add_argument("name", help="array name")
+    pin = add_command(commands, "pin", pin_version, "keep the current version readable")
+    pin.add_argument("name", help="array name")
+    pin.add_argument(
+        "--run",
+        nargs=argparse.REMAINDER,
+        help="run this command with SHARDWIRE_VERSION set (default: wait for an interrupt)",
+    )
     query = add_command(commands, "query", run_query, "run a SQL query")
     query.add_argument("sql", help="SELECT statement")
     drop = add_command(commands, "drop", drop_array, "remove an array")
@@ -63,6 +74,18 @@ def describe_array(arguments: argparse.Namespace) -> None:
         ),
     ]
     print_result(arguments, result, "\n\n".join(sections))
+
+
+def pin_version(arguments: argparse.Namespace) -> int:
+    with open_client(arguments) as client, client.pin_version(arguments.name) as pinned:
+        if arguments.run:
+            environment = os.environ | {"SHARDWIRE_VERSION": pinned.version}
+            return subprocess.call(arguments.run, env=environment)
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        print_result(arguments, {"name": pinned.name, "version": pinned.version}, pinned.version)
+        sys.stdout.flush()
+        while True:
+            signal.pause()
 
 
 def run_query(arguments: argparse.Namespace) -> None:

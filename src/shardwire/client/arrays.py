@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import time
 from collections.abc import Iterable, Sequence
+from contextlib import AbstractContextManager
 from typing import TYPE_CHECKING, Any
 
 from shardwire.arrays import messages
@@ -121,6 +122,16 @@ class ArrayCommands:
         validate_name("array", name)
         version = self._session.control.call(messages.DESCRIBE_ARRAY, ArrayRequest(name))
         return describe_version(version)
+
+    def pin_version(self, name: str) -> AbstractContextManager[ArrayDescription]:
+        """Return a context manager that describes the current version, and keeps it readable.
+
+        Until it exits, any process can pass its `version` to `read`.
+        """
+        from shardwire.client.pinning import pin_version
+
+        validate_name("array", name)
+        return pin_version(self._session, name)
 
     def list_arrays(self) -> list[str]:
         """Return the sorted names of the arrays that the user may read."""

@@ -3,14 +3,15 @@
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.messages import RESTORE_INTENT, CollectRequest, Copy, StoreState
 from shardwire.maintenance.pruning import prune_extent
 from shardwire.maintenance.references import ReferenceTracker, Selections
-from shardwire.model import Extent, Shard, generate_id, get_original_id
+from shardwire.manifest.table import Manifest
+from shardwire.model import Shard, generate_id, get_original_id
 from shardwire.store import BlockStore, ObjectInfo
 
 # Pruning evaluates filters, so it is spread over passes and cannot delay freeing for long.
@@ -26,7 +27,7 @@ class CollectionResult:
 
 class Collector:
     def __init__(
-        self, store: BlockStore, node: int, read_manifest: Callable[[Shard], Sequence[Extent]]
+        self, store: BlockStore, node: int, read_manifest: Callable[[Shard], Manifest]
     ) -> None:
         self._store = store
         self._references = ReferenceTracker(store, node, read_manifest)

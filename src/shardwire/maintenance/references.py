@@ -5,10 +5,13 @@ The cost of an update depends on what changed, not on the size of the store.
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from weakref import WeakKeyDictionary
 
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.messages import MANIFEST_BYTES, Copy, PinnedSelection, Reference
-from shardwire.model import Extent, Shard
+from shardwire.manifest.pages import Page
+from shardwire.manifest.table import Manifest
+from shardwire.model import Shard
 from shardwire.store import BlockStore
 
 Selections = frozenset[PinnedSelection]
@@ -27,18 +30,21 @@ class _LocalShard:
     # None if a version needs every block.
     selections: Selections | None = None
     has_all_objects: bool = False
+    # Retained, so that the shard's next manifest costs only its changed pages.
+    pages: Sequence[Page] = ()
 
 
 class ReferenceTracker:
     """Not thread-safe."""
 
     def __init__(
-        self, store: BlockStore, node: int, read_manifest: Callable[[Shard], Sequence[Extent]]
+        self, store: BlockStore, node: int, read_manifest: Callable[[Shard], Manifest]
     ) -> None:
         self._store = store
         self._node = node
         self._read_manifest = read_manifest
         self._shards: dict[str, _LocalShard] = {}
+        self._page_copies = WeakKeyDictionary[Page, dict[str, Copy]]()
         self._listed_sequence = -1
         # The objects that no resolved manifest needs whole. The caller removes those it frees.
         self.candidate_ids: set[str] = set()
@@ -49,7 +55,9 @@ class ReferenceTracker:
         self._listed_sequence = sequence
 
         required = _merge_references(references)
-        for manifest_id, local in list(self._shards.items()):
+        # Keeps the replaced manifests' pages in memory until their successors are resolved.
+        previous_shards = self._shards.copy()
+        for manifest_id, local in previous_shards.items():
             if local.selections is None and (
                 manifest_id not in required or required[manifest_id][1] is not None
             ):
@@ -117,12 +125,17 @@ class ReferenceTracker:
 
     def _resolve_extents(self, local: _LocalShard) -> None:
         try:
-            extents = self._read_manifest(local.shard)
+            local.pages = self._read_manifest(local.shard).pages
         except DataUnavailableError:
             return
-        for extent in extents:
-            if self._node in extent.holders:
-                local.copies[extent.id] = Copy(extent.id, extent.stored_bytes, extent.holders)
+        for page in local.pages:
+            if page not in self._page_copies:
+                self._page_copies[page] = {
+                    extent.id: Copy(extent.id, extent.stored_bytes, extent.holders)
+                    for extent in page.list_extents()
+                    if self._node in extent.holders
+                }
+            local.copies |= self._page_copies[page]
         local.is_resolved = True
 
 

@@ -1,0 +1,35 @@
+"""Keeps one version readable while other processes read it."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from time import monotonic
+
+from shardwire.arrays import messages
+from shardwire.client.description import ArrayDescription, describe_version
+from shardwire.client.lease import start_renewal
+from shardwire.client.session import RELEASE_TIMEOUT_SECONDS, Session
+from shardwire.errors import ArrayNotFoundError, DataUnavailableError, ShardwireError
+from shardwire.model import generate_id
+
+
+@contextmanager
+def pin_version(session: Session, name: str) -> Iterator[ArrayDescription]:
+    control, deadline = session.control, monotonic() + session.timeout
+    while True:
+        version = control.call(messages.DESCRIBE_ARRAY, messages.ArrayRequest(name))
+        request = messages.ReadPinRequest(name, version.id, generate_id())
+        try:
+            control.call(messages.PIN_READ, request)
+            break
+        except ArrayNotFoundError as error:
+            # A writer replaced the version, and its grace period has ended.
+            if monotonic() >= deadline:
+                raise DataUnavailableError(f"cannot pin {name!r}: {error}") from error
+    stop_event = start_renewal(partial(control.call, messages.PIN_READ, request))
+    try:
+        yield describe_version(version)
+    finally:
+        stop_event.set()
+        with suppress(ShardwireError):
+            control.call(messages.CLOSE_READ, request, timeout=RELEASE_TIMEOUT_SECONDS)
