@@ -164,8 +164,8 @@ async def list_current_versions(catalog: Catalog) -> list[Version]:
 def build_publish(state: ArrayState, version: Version) -> Transaction:
     """Make `version` current and retire its predecessor, if the array still has `state`."""
     version_key = get_version_key(version.array, version.id)
-    splittable = version.shards if version.pending_transfer else ()
-    version = replace(version, published_row_counts=tuple(shard.row_count for shard in splittable))
+    if version.pending_transfer:
+        version = replace(version, published_row_counts=tuple(s.row_count for s in version.shards))
     # Another node's parts are written again, so that recovery does not need that node's log.
     is_own = state.version is not None and state.version.id in _proposed_ids
     _proposed_ids[version.id] = None

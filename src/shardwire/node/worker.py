@@ -33,6 +33,7 @@ from shardwire.scan.scheduler import Scheduler
 from shardwire.security.signer import load_signer
 from shardwire.security.worker_authorizer import WorkerAuthorizer
 from shardwire.store import BlockStore
+from shardwire.store.budget import compute_headroom
 
 # The worker's only message to its control process is this line, or a line with an ErrorMessage.
 READY_LINE = b"ready\n"
@@ -109,7 +110,12 @@ def _start_services(config: NodeConfig, credentials: NodeCredentials) -> DataLis
     gc.freeze()
     context = WorkerContext(
         config=config,
-        store=BlockStore(config.store_directory, config.memory_bytes, config.preallocate),
+        store=BlockStore(
+            config.store_directory,
+            config.memory_bytes,
+            config.preallocate,
+            compute_headroom(config.memory_bytes),
+        ),
         directory=Directory(config),
         rpc=DataClient(credentials),
         authorizer=authorizer,
