@@ -26,7 +26,7 @@ class Source:
 
 
 def open_source(data: Any) -> Source:
-    source = data if isinstance(data, Source) else _convert_data(data)
+    source = data if isinstance(data, Source) else convert_data(data)
     schema, batches = source.schema, source.batches
     validate_schema(schema)
     if not list_dictionary_indices(schema):
@@ -69,7 +69,7 @@ def _is_data_frame(data: Any, package: str) -> bool:
     return any(base.__name__ == "DataFrame" and _get_package(base) == package for base in bases)
 
 
-def _convert_data(data: Any) -> Source:
+def convert_data(data: Any) -> Source:
     try:
         if isinstance(data, Mapping):
             data = pa.table({name: _convert_column(name, data[name]) for name in data})
@@ -119,10 +119,10 @@ def _convert_iterable(data: Any) -> Source:
             "data must be an Arrow table or stream, a dict of arrays, or a non-empty iterable of "
             f"those; got {type(data).__name__}"
         )
-    first = _convert_data(first_part)
+    first = convert_data(first_part)
 
     def convert_part(part: Any) -> Iterable[pa.RecordBatch]:
-        source = _convert_data(part)
+        source = convert_data(part)
         check_schemas_match(first.schema, source.schema, "the first batch")
         return source.batches
 

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from functools import lru_cache
 
-from shardwire.encoding import get_row_count
+from shardwire.encoding import get_row_count, select_all_rows
 from shardwire.errors import ShardwireError
 from shardwire.expressions import Filter, compile_filter, resolve_columns
 from shardwire.maintenance.messages import PinnedSelection
@@ -28,7 +28,7 @@ def prune_extent(
             columns, row_filter = _compile_selection(selection)
             if selection.where is not None and (
                 stored.is_excluded_by(selection.where)
-                or _selects_no_row(stored, row_filter, columns[0])
+                or _selects_no_row(store, stored, row_filter, columns[0])
             ):
                 excluding_filters.append(selection.where)
             else:
@@ -44,8 +44,11 @@ def _compile_selection(selection: PinnedSelection) -> tuple[list[int], Filter | 
     return [*filter_columns, *resolve_columns(schema, selection.columns)] or [0], row_filter
 
 
-def _selects_no_row(stored: StoredObject, row_filter: Filter | None, any_column: int) -> bool:
+def _selects_no_row(
+    store: BlockStore, stored: StoredObject, row_filter: Filter | None, any_column: int
+) -> bool:
     if row_filter is None:
         return False
-    indices = row_filter.select_rows(stored.get_block, get_row_count(stored.get_block(any_column)))
-    return indices is not None and not len(indices)
+    all_rows = select_all_rows([get_row_count(stored.get_block(any_column))])
+    with store.open_table([stored.record.id], row_filter.column_indices) as table:
+        return not row_filter.select_batch(table, all_rows)[1].any()
