@@ -24,7 +24,7 @@ def measure_seconds(function: Callable, items: list, pass_count: int) -> float:
         for item in items:
             function(*item)
         seconds.append(time.thread_time() - start)
-    return float(np.median(seconds))
+    return min(seconds)
 
 
 def benchmark_table(name: str, arguments: argparse.Namespace) -> None:
@@ -52,6 +52,8 @@ def benchmark_table(name: str, arguments: argparse.Namespace) -> None:
         )
         words *= np.random.default_rng(0).random(len(words)) < selectivity / 0.001
         step = max(round(arguments.chunk_mib / (arguments.extent_mib * selectivity)), 1)
+        # A power of two keeps the restart of the copies' row numbers out of small chunks.
+        step = 1 << step.bit_length() - 1
         inputs = [
             (
                 encoding.BlockTable(table.memory, table.entries[first:][:step]),
@@ -118,7 +120,7 @@ def main() -> None:
     parser.add_argument("--chunk-mib", type=int, default=16, help="logical size of a chunk")
     parser.add_argument("--passes", type=int, default=5)
     arguments = parser.parse_args()
-    print("Times are CPU ms per logical GB of the source. The gather includes its own sizing.")
+    print("Times are the least CPU ms per logical GB of the source. gather includes size.")
     for name in arguments.tables:
         benchmark_table(name, arguments)
 

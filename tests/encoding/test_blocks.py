@@ -3,7 +3,6 @@
 import math
 import sys
 import tracemalloc
-import weakref
 from itertools import pairwise
 
 import numpy as np
@@ -136,10 +135,8 @@ def test_kernels_leak_no_memory_and_no_references():
     assert last_bytes - first_bytes < 64 << 10
 
 
-def test_payload_keeps_the_blocks_that_it_aliases_alive():
+def test_payload_does_not_alias_its_blocks():
     values = np.random.default_rng(0).integers(-(2**63), 2**63, 20_000)
     block = encoding.encode_column(pa.array(values))
-    buffers, reference = encoding.compress_blocks([block], 1), weakref.ref(block)
-    assert any(np.shares_memory(buffer, reference()) for buffer in buffers)
-    del block
-    assert reference() is not None
+    [payload] = encoding.compress_blocks([block], 1)
+    assert not np.shares_memory(payload, block)

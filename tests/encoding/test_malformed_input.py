@@ -110,7 +110,7 @@ def test_every_truncation_is_rejected():
 
 def test_oversized_frame_is_rejected_before_decompression():
     frame = compress_frame(bytes(1 << 20))
-    payload = (1).to_bytes(4, "little") + len(frame).to_bytes(8, "little") + frame
+    payload = bytes(8) + len(frame).to_bytes(8, "little") + frame
     with pytest.raises(CorruptDataError, match="declares 1048576 bytes"):
         encoding.decompress_blocks(memoryview(payload), [np.empty(1024, np.uint8)])
 

@@ -3,17 +3,19 @@
 import numpy as np
 
 from shardwire.encoding.bits import (
+    add_wrapping,
     allocate_words,
+    borrow_unaligned,
     count_set_bits,
+    count_trailing_zeros,
     fill_elements,
     make_mask,
     shift_right,
     signed,
+    subtract_wrapping,
     unsigned,
-    view_bytes,
-    view_unaligned,
 )
-from shardwire.encoding.jit import Indices, Words, inline_subroutine, kernel, subroutine
+from shardwire.encoding.jit import Indices, Words, borrow_as, inline_subroutine, kernel, subroutine
 
 # For each byte, the positions of its set bits as eight 16-bit fields.
 _BIT_POSITIONS = (
@@ -23,6 +25,8 @@ _BIT_POSITIONS = (
 )
 _EVERY_FIELD = 0x0001000100010001
 _BATCH_WORDS = 64
+# With fewer set bits a word, finding each is faster than looking up each byte.
+_MAX_SPARSE_BITS = 6
 
 
 @subroutine
@@ -50,13 +54,22 @@ def build_bitmap(indices: Indices, row_count: int) -> Words:
 @subroutine
 def write_set_bits(bitmap: Words, indices: Indices, scratch: Words) -> int:
     """Write the positions of the set bits to indices, and return their count."""
-    fields, total = scratch.view(np.uint16), 0
+    fields, total = borrow_as(scratch, np.uint16), 0
     for first in range(0, len(bitmap), _BATCH_WORDS):
-        words, target = bitmap[first : first + _BATCH_WORDS], view_unaligned(view_bytes(scratch))
-        size = 0
+        words, target = bitmap[first : first + _BATCH_WORDS], borrow_unaligned(scratch)
+        size, is_sparse = 0, count_bitmap_bits(words) < _MAX_SPARSE_BITS * len(words)
         for index in range(len(words)):
             word = words[index]
-            if word:
+            if is_sparse:
+                position = size
+                size += count_set_bits(word)
+                # Writing eight positions regardless of the count makes the branch predictable.
+                while position < size:
+                    for _ in range(8):
+                        fields[unsigned(position)] = 64 * index + count_trailing_zeros(word)
+                        word &= subtract_wrapping(word, 1)
+                        position += 1
+            elif word:
                 for shift in range(0, 64, 8):
                     byte, start = word >> shift & 0xFF, (64 * index + shift) * _EVERY_FIELD
                     target[unsigned(2 * size)] = _BIT_POSITIONS[byte, 0] + start
@@ -69,41 +82,73 @@ def write_set_bits(bitmap: Words, indices: Indices, scratch: Words) -> int:
 
 
 @inline_subroutine
-def _find_moved_bits(mask: int, gaps: int, distance: int) -> tuple[int, int, int]:
-    """Return the bits that one round moves right by distance, and the next mask and gaps."""
-    parity = gaps ^ (gaps << 1)
-    parity ^= parity << 2
-    parity ^= parity << 4
-    parity ^= parity << 8
-    parity ^= parity << 16
-    parity ^= parity << 32
-    moved = parity & mask
-    return moved, (mask ^ moved) | shift_right(moved, distance), gaps & ~parity
+def _repeat_field(field: int, width: int) -> int:
+    repeated: int = signed(unsigned(-1) // unsigned(make_mask(width)) * unsigned(field))
+    return repeated
 
 
 @inline_subroutine
-def _plan_moves(mask: int) -> tuple[int, ...]:
-    """Return the bits that compaction moves in each of six rounds.
-
-    A bit moves by 2**round if that digit is set in the number of zeros below it. This replaces
-    the PEXT and PDEP instructions, which Numba lacks, with arithmetic that vectorizes.
-    """
-    first, mask, gaps = _find_moved_bits(mask, ~mask << 1, 1)
-    second, mask, gaps = _find_moved_bits(mask, gaps, 2)
-    third, mask, gaps = _find_moved_bits(mask, gaps, 4)
-    fourth, mask, gaps = _find_moved_bits(mask, gaps, 8)
-    fifth, mask, gaps = _find_moved_bits(mask, gaps, 16)
-    return first, second, third, fourth, fifth, _find_moved_bits(mask, gaps, 32)[0]
+def _add_halves(counts: int, level: int) -> int:
+    halves = _repeat_field(make_mask(1 << level), 2 << level)
+    return add_wrapping(counts & halves, shift_right(counts, 1 << level) & halves)
 
 
 @inline_subroutine
-def _move_right(word: int, moved: int, distance: int) -> int:
-    return word & ~moved | shift_right(word & moved, distance)
+def _shift_flagged(word: int, counts: int, bit: int, level: int, is_left: bool) -> int:
+    flags = shift_right(counts, bit) & _repeat_field(1, 2 << level) if bit <= level else 0
+    moved = word & subtract_wrapping(flags << (2 << level), flags)
+    return word ^ moved | (moved << (1 << bit) if is_left else shift_right(moved, 1 << bit))
 
 
 @inline_subroutine
-def _move_left(word: int, moved: int, distance: int) -> int:
-    return word & ~moved | word << distance & moved
+def _shift_fields(word: int, mask: int, level: int, is_left: bool) -> int:
+    """Shift each field of 2 << level bits by the number of zeros in its lower half of mask."""
+    # Loops here would keep the callers' loops from vectorizing.
+    counts = _add_halves(~mask, 0) if level > 0 else ~mask
+    counts = _add_halves(counts, 1) if level > 1 else counts
+    counts = _add_halves(counts, 2) if level > 2 else counts
+    word = _shift_flagged(word, counts, 0, level, is_left)
+    word = _shift_flagged(word, counts, 1, level, is_left)
+    word = _shift_flagged(word, counts, 2, level, is_left)
+    return _shift_flagged(word, counts, 3, level, is_left)
+
+
+@inline_subroutine
+def _join_halves(word: int, mask: int, level: int) -> int:
+    low = word & _repeat_field(make_mask(1 << level), 2 << level)
+    return low | _shift_fields(word ^ low, mask, level, False)
+
+
+@inline_subroutine
+def _split_halves(word: int, mask: int, level: int) -> int:
+    word = _shift_fields(word, mask, level, True)
+    low = word & _repeat_field(make_mask(1 << level), 2 << level)
+    return word ^ low | _shift_fields(low, mask, level, False)
+
+
+@inline_subroutine
+def _compact_word(word: int, mask: int) -> int:
+    """Compute the PEXT instruction, which Numba lacks, with arithmetic that vectorizes."""
+    word = _join_halves(_join_halves(word & mask, mask, 0), mask, 1)
+    word = _join_halves(_join_halves(word, mask, 2), mask, 3)
+    result = shift = 0
+    while shift < 64:
+        result |= (word >> shift & 0xFFFF) << count_set_bits(mask & make_mask(shift))
+        shift += 16
+    return result
+
+
+@inline_subroutine
+def _expand_word(word: int, mask: int) -> int:
+    """Like _compact_word, for its inverse, PDEP."""
+    result = shift = 0
+    while shift < 64:
+        count = count_set_bits(mask & 0xFFFF << shift)
+        result |= (word & (1 << count) - 1) << shift
+        word >>= count
+        shift += 16
+    result = _split_halves(_split_halves(result, mask, 3), mask, 2)
+    return _split_halves(_split_halves(result, mask, 1), mask, 0)
 
 
 @subroutine
@@ -116,10 +161,7 @@ def compact_bits(source: Words, mask: Words, target: Words, position: int, scrat
     for first in range(0, len(mask), len(scratch)):
         words, masks = source[first:], mask[first : first + len(scratch)]
         for index in range(len(masks)):
-            moves = _plan_moves(masks[index])
-            word = _move_right(_move_right(words[index] & masks[index], moves[0], 1), moves[1], 2)
-            word = _move_right(_move_right(word, moves[2], 4), moves[3], 8)
-            scratch[index] = _move_right(_move_right(word, moves[4], 16), moves[5], 32)
+            scratch[index] = _compact_word(words[index], masks[index])
         for index in range(len(masks)):
             shift, count = position & 63, count_set_bits(masks[index])
             carry = shift_right(shift_right(scratch[index], 1), 63 - shift)
@@ -149,7 +191,4 @@ def expand_bits(source: Words, mask: Words, target: Words) -> None:
         target[index] = shift_right(low, position & 63) | (high << 1 << (63 - (position & 63)))
         position += count_set_bits(mask[index])
     for index in range(len(target)):
-        moves = _plan_moves(mask[index])
-        word = _move_left(_move_left(target[index], moves[5], 32), moves[4], 16)
-        word = _move_left(_move_left(word, moves[3], 8), moves[2], 4)
-        target[index] = _move_left(_move_left(word, moves[1], 2), moves[0], 1) & mask[index]
+        target[index] = _expand_word(target[index], mask[index])

@@ -13,6 +13,7 @@ from shardwire.encoding.jit import (
     Bytes,
     Words,
     borrow_array,
+    borrow_as,
     inline_subroutine,
     subroutine,
 )
@@ -78,6 +79,12 @@ def allocate_padded(byte_count: int) -> Bytes:
 def view_unaligned(data: Bytes) -> Words:
     """Return a view whose element i is the little-endian word that starts at byte i."""
     return as_strided(data[:0].view(np.int64), (len(data),), (1,))
+
+
+@inline_subroutine
+def borrow_unaligned(data: Any) -> Words:
+    """Like view_unaligned, with the conditions of borrow_array."""
+    return as_strided(borrow_as(data, np.int64), (data.nbytes,), (1,))
 
 
 @subroutine

@@ -4,6 +4,7 @@ A group is a run of pieces that become one extent. A block is appended to the fi
 output, which is replaced by a longer copy if it is too short.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -62,7 +63,13 @@ from shardwire.encoding.layout import (
     get_stream,
     write_header,
 )
-from shardwire.encoding.measure import STORED_BYTES, measure_selections
+from shardwire.encoding.measure import (
+    FIXED_BYTES,
+    SELECTED_ROWS,
+    STORED_BYTES,
+    TRENDING_VALUES,
+    measure_selections,
+)
 from shardwire.encoding.nulls import get_validity, locate_values
 from shardwire.encoding.numbers import build_number_block, read_exceptions
 from shardwire.encoding.packing import SCRATCH_WORDS
@@ -90,7 +97,10 @@ from shardwire.encoding.tables import (
 # Larger groups would save little more, and their scratch arrays would not stay in the cache.
 _MAX_MERGED_ROWS = 1 << 17
 # Below one selected row in this many, locating each row is faster than compacting bitmaps.
-_MAX_COMPACTED_STRIDE = 24
+_MAX_COMPACTED_STRIDE = 16
+# A failed merge doubles the work, so a large piece must save this share of its bytes to try one.
+_MIN_MERGE_SAVING = 0.01
+_LARGE_PIECE_BYTES = 512 << 10
 
 
 class _Group(NamedTuple):
@@ -339,17 +349,36 @@ def _copy_extent(
     return grown, end, -1
 
 
+@expanded_subroutine
+def _count_mergeable(sizes: Words2D) -> int:
+    """Return how many leading pieces are expected to stay within their bounds when merged."""
+    best_count, row_count, trending_count, saved_bytes = 1, 0, 0, 0
+    for piece in range(len(sizes)):
+        stored_bytes, fixed_bytes = sizes[piece, STORED_BYTES], sizes[piece, FIXED_BYTES]
+        row_count += sizes[piece, SELECTED_ROWS]
+        if row_count > _MAX_MERGED_ROWS or stored_bytes > max(
+            _LARGE_PIECE_BYTES, fixed_bytes / _MIN_MERGE_SAVING
+        ):
+            break
+        trending_count += sizes[piece, TRENDING_VALUES]
+        saved_bytes += fixed_bytes if piece else 0
+        # Each doubling adds a bit to a trending value, and its bound has half a bit to spare.
+        if trending_count * (math.log2(piece + 1) - 0.5) <= 8 * saved_bytes:
+            best_count = piece + 1
+    return best_count
+
+
 @kernel
 def _gather_pieces(
     table: BlockTable,
     selections: Selections,
     ranges: Words2D,
-    max_bytes: Words,
+    sizes: Words2D,
     is_verified: bool,
     target: BlockTable,
     row_counts: Words,
 ) -> tuple[Bytes, int, int]:
-    """Fill target and row_counts. Without max_bytes for each piece, all pieces form one group.
+    """Fill target and row_counts. Without sizes, all pieces form one group.
 
     Returns the memory of the blocks, the number of extents, and the index of a corrupt block or -1.
     """
@@ -358,17 +387,17 @@ def _gather_pieces(
     size = extent_count = first = 0
     max_piece_count = len(ranges)
     while first < len(ranges):
-        stop, row_count, max_size = first, 0, size
-        while stop < min(len(ranges), first + max_piece_count):
-            count = ranges[stop, 1] - ranges[stop, 0]
-            if len(max_bytes):
-                if stop > first and row_count + count > _MAX_MERGED_ROWS:
-                    break
-                max_size += max_bytes[stop] >> 3
-            row_count += count
-            stop += 1
+        stop = (
+            first + _count_mergeable(sizes[first : first + max_piece_count])
+            if len(sizes)
+            else len(ranges)
+        )
+        row_count, max_size = 0, size
+        for piece in range(first, stop):
+            row_count += ranges[piece, 1] - ranges[piece, 0]
+            max_size += sizes[piece, STORED_BYTES] >> 3 if len(sizes) else 0
         is_single, entries = stop == first + 1, target.entries[extent_count]
-        if is_single or len(max_bytes) == 0:
+        if is_single or len(sizes) == 0:
             max_size = INT64_MAX
         if is_single and is_verified and row_count == selections.row_counts[first]:
             output, end, corrupt_index = _copy_extent(table, first, output, size, entries)
@@ -403,7 +432,7 @@ def _run_gather(
     table: BlockTable,
     selections: Selections,
     ranges: Words2D,
-    max_bytes: Words,
+    sizes: Words2D,
     is_verified: bool,
     buffer: Bytes,
 ) -> tuple[BlockTable, Words]:
@@ -411,15 +440,15 @@ def _run_gather(
     source, column_count = table, table.entries.shape[1]
     if len(extents) < len(ranges):
         # An extent without rows still needs a block of each column for its type.
-        extents = extents if len(extents) or len(max_bytes) else np.zeros(1, np.int64)
+        extents = extents if len(extents) or len(sizes) else np.zeros(1, np.int64)
         source, ranges = BlockTable(table.memory, table.entries[extents]), ranges[extents]
         words, offsets, extent_rows = selections
         selections = Selections(words, offsets[extents], extent_rows[extents])
-        max_bytes = max_bytes[extents[: len(max_bytes)]]
-    row_counts = np.empty(max(len(max_bytes), 1), np.int64)
+        sizes = sizes[extents[: len(sizes)]]
+    row_counts = np.empty(max(len(sizes), 1), np.int64)
     target = BlockTable(buffer, np.empty((len(row_counts), column_count, ENTRY_WORDS), np.int64))
     memory, count, index = _gather_pieces(
-        source, selections, ranges, max_bytes, is_verified, target, row_counts
+        source, selections, ranges, sizes, is_verified, target, row_counts
     )
     if index >= 0:
         piece, column = divmod(index, column_count)
@@ -443,10 +472,12 @@ def gather_chunk(
     ranges = resolve_ranges(table, selections, ranges)
     if sizes is None:
         sizes = measure_selections(table, selections, ranges)
-    max_bytes = np.ascontiguousarray(sizes[:, STORED_BYTES]).reshape(len(ranges))
-    if buffer is None or len(buffer) < max_bytes.sum():
-        buffer = np.empty(max_bytes.sum(), np.uint8)
-    return _run_gather(table, selections, ranges, max_bytes, True, buffer)
+    if sizes.shape != (len(ranges), TRENDING_VALUES + 1):
+        raise ValueError(f"{sizes.shape=} is not that of measure_selections for these ranges")
+    max_bytes = sizes[:, STORED_BYTES].sum()
+    if buffer is None or len(buffer) < max_bytes:
+        buffer = np.empty(max_bytes, np.uint8)
+    return _run_gather(table, selections, ranges, sizes, True, buffer)
 
 
 def gather_extent(
@@ -466,4 +497,4 @@ def gather_extent(
     source_bytes = table.entries[..., SIZE].sum(axis=1)
     estimate = source_bytes @ (counts / np.maximum(selections.row_counts, 1))
     buffer = np.empty(int(1.5 * estimate), np.uint8)
-    return _run_gather(table, selections, ranges, counts[:0], is_verified, buffer)[0]
+    return _run_gather(table, selections, ranges, ranges[:0], is_verified, buffer)[0]

@@ -5,13 +5,20 @@ import numpy as np
 from shardwire.encoding.bits import (
     add_wrapping,
     allocate_words,
+    borrow_unaligned,
     shift_right,
     signed,
     unsigned,
-    view_unaligned,
-    view_words,
 )
-from shardwire.encoding.jit import Bytes, Words, borrow_array, expanded_subroutine, subroutine
+from shardwire.encoding.jit import (
+    Bytes,
+    Words,
+    borrow_array,
+    borrow_as,
+    expanded_subroutine,
+    inline_subroutine,
+    subroutine,
+)
 
 _SECRET = bytes.fromhex(
     "b8fe6c3923a44bbe7c01812cf721ad1cded46de9839097db7240a4a4b7b3671f"
@@ -36,8 +43,8 @@ _LANE_COUNT = 8
 # The state is scrambled after each round of 16 stripes, which have a word for each lane.
 _ROUND_WORDS = 128
 _ROUND_KEYS = _KEYS[8 * np.add(*np.divmod(np.arange(_ROUND_WORDS), _LANE_COUNT))]
-# LLVM vectorizes no shorter loop that stores, so two stripes are summed side by side.
-_PAIR_WORDS = 2 * _LANE_COUNT
+# The sums of a round are added to the state this many rounds later, when their stores are complete.
+_DELAY = 2
 
 
 @subroutine
@@ -81,7 +88,7 @@ def _mix_pair(source: Words, start: int, key_start: int) -> int:
 def _hash_up_to_16_bytes(data: Bytes) -> int:
     size = len(data)
     if size > 8:
-        source = view_unaligned(data)
+        source = borrow_unaligned(data)
         low, high = source[0] ^ _KEYS[24] ^ _KEYS[32], source[size - 8] ^ _KEYS[40] ^ _KEYS[48]
         swapped = 0
         for shift in range(0, 64, 8):
@@ -108,7 +115,7 @@ def _hash_up_to_16_bytes(data: Bytes) -> int:
 
 @expanded_subroutine
 def _hash_up_to_240_bytes(data: Bytes) -> int:
-    source, size = view_unaligned(data), len(data)
+    source, size = borrow_unaligned(data), len(data)
     state = _multiply(size, _PRIME64_1)
     if size <= 128:
         for key_start in range(0, size, 32):
@@ -125,6 +132,19 @@ def _hash_up_to_240_bytes(data: Bytes) -> int:
 
 
 @subroutine
+def _get_slot(round_index: int) -> int:
+    return _LANE_COUNT + 2 * _LANE_COUNT * (round_index & (2 * _DELAY - 1))
+
+
+@inline_subroutine
+def _add_pair(state: Words, lane: int, even: int, even_key: int, odd: int, odd_key: int) -> None:
+    state[lane] = add_wrapping(state[lane], add_wrapping(_multiply_halves(even ^ even_key), odd))
+    state[lane + 1] = add_wrapping(
+        state[lane + 1], add_wrapping(_multiply_halves(odd ^ odd_key), even)
+    )
+
+
+@subroutine
 def hash_bytes(data: Bytes) -> int:
     """Return the digest as an int64."""
     data, size = borrow_array(data), len(data)
@@ -132,40 +152,52 @@ def hash_bytes(data: Bytes) -> int:
         return _hash_up_to_16_bytes(data)
     if size <= 240:
         return _hash_up_to_240_bytes(data)
-    words, source = view_words(data), view_unaligned(data)
-    # The accumulators, then one round's sums of products, then its sums of words.
-    state = allocate_words(_LANE_COUNT + 2 * _PAIR_WORDS)
-    products, sums = _LANE_COUNT, _LANE_COUNT + _PAIR_WORDS
+    words, source = borrow_as(data, np.int64), borrow_unaligned(data)
+    # The accumulators, then a ring of each round's sums of products and sums of words.
+    state = allocate_words(_LANE_COUNT + 4 * _DELAY * _LANE_COUNT)
     for lane in range(_LANE_COUNT):
         state[lane] = _INITIAL_STATE[lane]
     striped_count = (size - 1) >> 3 & -_LANE_COUNT
-    for round_index in range(striped_count // _ROUND_WORDS):
-        for lane in range(_PAIR_WORDS):
-            product_sum = word_sum = 0
-            for pair in range(_ROUND_WORDS // _PAIR_WORDS):
-                index = pair * _PAIR_WORDS + lane
-                word = words[unsigned(round_index * _ROUND_WORDS + index)]
-                key = _ROUND_KEYS[unsigned(index)]
+    round_count = striped_count // _ROUND_WORDS
+    # A trip count that LLVM cannot see makes it vectorize the loop over lanes, not unroll it.
+    lane_count = min(signed(words.ctypes.data), _LANE_COUNT)
+    for round_index in range(round_count + _DELAY):
+        slot, lane = _get_slot(round_index), 0
+        while lane < (lane_count if round_index < round_count else 0):
+            product_sum = word_sum = start = 0
+            while start < _ROUND_WORDS:
+                word = words[unsigned(round_index * _ROUND_WORDS + start + lane)]
+                key = _ROUND_KEYS[unsigned(start + lane)]
                 product_sum = add_wrapping(product_sum, _multiply_halves(word ^ key))
                 word_sum = add_wrapping(word_sum, word)
-            state[products + lane], state[sums + lane] = product_sum, word_sum
-        for lane in range(_LANE_COUNT):
-            value = state[lane]
-            for half in (lane, lane + _LANE_COUNT):
-                value = add_wrapping(
-                    value, add_wrapping(state[products + half], state[sums + (half ^ 1)])
-                )
-            value ^= shift_right(value, 47) ^ _KEYS[128 + 8 * lane]
-            state[lane] = _multiply(value, _PRIME32_1)
-    for lane in range(_LANE_COUNT):
-        word_sum = source[unsigned(size - 64 + 8 * lane)]
-        product_sum = _multiply_halves(word_sum ^ _KEYS[121 + 8 * lane])
-        for index in range((striped_count & -_ROUND_WORDS) + lane, striped_count, _LANE_COUNT):
-            word, key = words[unsigned(index)], _ROUND_KEYS[index & (_ROUND_WORDS - 1)]
-            product_sum = add_wrapping(product_sum, _multiply_halves(word ^ key))
-            word_sum = add_wrapping(word_sum, word)
-        state[lane] = add_wrapping(state[lane], product_sum)
-        state[lane ^ 1] = add_wrapping(state[lane ^ 1], word_sum)
+                start += _LANE_COUNT
+            state[slot + lane], state[slot + _LANE_COUNT + lane] = product_sum, word_sum
+            lane += 1
+        if round_index >= _DELAY:
+            slot = _get_slot(round_index - _DELAY)
+            for lane in range(_LANE_COUNT):
+                sums = add_wrapping(state[slot + lane], state[slot + _LANE_COUNT + (lane ^ 1)])
+                value = add_wrapping(state[lane], sums)
+                value ^= shift_right(value, 47) ^ _KEYS[128 + 8 * lane]
+                state[lane] = _multiply(value, _PRIME32_1)
+    tail = words[round_count * _ROUND_WORDS : striped_count]
+    for stripe in range(len(tail) // _LANE_COUNT):
+        for lane in range(0, _LANE_COUNT, 2):
+            index = unsigned(stripe * _LANE_COUNT + lane)
+            following = index + unsigned(1)
+            _add_pair(
+                state,
+                lane,
+                tail[index],
+                _ROUND_KEYS[index],
+                tail[following],
+                _ROUND_KEYS[following],
+            )
+    for lane in range(0, _LANE_COUNT, 2):
+        start, key_start = size - 64 + 8 * lane, 121 + 8 * lane
+        _add_pair(
+            state, lane, source[start], _KEYS[key_start], source[start + 8], _KEYS[key_start + 8]
+        )
     digest = _multiply(size, _PRIME64_1)
     for lane in range(0, _LANE_COUNT, 2):
         low, high = state[lane] ^ _KEYS[11 + 8 * lane], state[lane + 1] ^ _KEYS[19 + 8 * lane]

@@ -242,16 +242,23 @@ def _pointer_subroutine(function: _Function) -> _Function:
 
 
 @_pointer_subroutine
+def borrow_as(array: Any, dtype: Any) -> Any:
+    """Like borrow_array, with another element type. It is much faster than array.view."""
+    # Without its own variable, the conversion to a pointer would leak a reference to array.
+    handle = array.ctypes
+    pointer = handle
+    bit_count = len(array) * np.iinfo(array.dtype).bits
+    return numba.carray(pointer, bit_count // np.iinfo(dtype).bits, dtype)
+
+
+@subroutine
 def borrow_array(array: _Array) -> _Array:
     """Return a view whose slices need no atomic reference counting.
 
     It does not keep the memory alive, so array must be an argument of a kernel or a subroutine, and
     the view must not outlive the call.
     """
-    # Without its own variable, the conversion to a pointer would leak a reference to array.
-    handle = array.ctypes
-    pointer = handle
-    view: _Array = numba.carray(pointer, len(array), array.dtype)
+    view: _Array = borrow_as(array, array.dtype)
     return view
 
 

@@ -90,11 +90,15 @@ from shardwire.encoding.validation import find_structural_defect
 
 # The columns of a piece's size. Cutting a piece in two adds at most FIXED_BYTES to STORED_BYTES.
 SELECTED_ROWS, LOGICAL_BYTES, STORED_BYTES, FIXED_BYTES = range(4)
+# The number of values that follow a trend, and so widen as pieces are merged.
+TRENDING_VALUES = 4
 # A column's range is measured if that can save this share of a row.
 _MIN_RANGE_SAVING = 0.02
 # The same for dictionaries and exceptions in bits per value, since many columns may have them.
 _MIN_TABLE_SAVING_BITS = 2.0
 _MIN_SAMPLE_SIZE = 256
+_PREFETCHED_BLOCK_COUNT = 32
+_FIRST_VALUE_WORD = HEADER_WORDS + count_stream_words(0, 0) + STREAM_HEADER_WORDS
 # A stream's header, its largest padding, its last partial word and the last of its offsets.
 _STREAM_OVERHEAD_WORDS = STREAM_HEADER_WORDS + PADDING_BYTES // 8 + 2
 
@@ -325,6 +329,19 @@ def _measure_block(block: Words, piece: _Piece, scratch: _Scratch) -> tuple[int,
     return logical_bytes, words, fixed_words
 
 
+@expanded_subroutine
+def _prefetch_headers(table: BlockTable, extent: int, first_column: int) -> int:
+    """Load both ends of several blocks, so that their cache misses overlap."""
+    combined = 0
+    for column in range(
+        first_column, min(first_column + _PREFETCHED_BLOCK_COUNT, table.entries.shape[1])
+    ):
+        block = get_block(table, extent, column)
+        if len(block) > _FIRST_VALUE_WORD:
+            combined |= block[0] | block[8] | block[16] | block[_FIRST_VALUE_WORD] | block[-8]
+    return combined
+
+
 @subroutine
 def _measure_piece(
     table: BlockTable,
@@ -353,6 +370,8 @@ def _measure_piece(
         bitmap, count, stride, deviation, _MIN_RANGE_SAVING * 8 * extent_bytes / row_count
     )
     for column in range(column_count):
+        if column % _PREFETCHED_BLOCK_COUNT == 0:
+            words[0] = _prefetch_headers(table, extent, column)
         block = get_block(table, extent, column)
         if find_structural_defect(block, row_count):
             return column
@@ -362,6 +381,9 @@ def _measure_piece(
         sizes[extent, LOGICAL_BYTES] += logical_bytes
         sizes[extent, STORED_BYTES] += 8 * stored_words
         sizes[extent, FIXED_BYTES] += 8 * fixed_words
+        stream = get_stream(block, SUFFIX_OFFSETS if block[KIND] == STRING else VALUES)
+        if stream[WIDTH] if block[KIND] == STRING else stream[STEP]:
+            sizes[extent, TRENDING_VALUES] += stream[COUNT] * count // row_count
     return -1
 
 
@@ -389,6 +411,6 @@ def measure_selections(
     come from a sample. A corrupt block gives wrong sizes or raises CorruptBlockError.
     """
     ranges = resolve_ranges(table, selections, ranges)
-    sizes = np.zeros((len(ranges), FIXED_BYTES + 1), np.int64)
+    sizes = np.zeros((len(ranges), TRENDING_VALUES + 1), np.int64)
     check_block_index(table, _measure_pieces(table, selections, ranges, sizes))
     return sizes

@@ -10,15 +10,15 @@ from typing import Any
 import numpy as np
 
 from shardwire.encoding.bits import (
+    MAX_PACKED_WIDTH,
+    borrow_unaligned,
     fill_elements,
     make_mask,
     shift_right,
     signed,
     unsigned,
-    view_unaligned,
-    view_words,
 )
-from shardwire.encoding.jit import Bytes, Indices, Words, expanded_subroutine, subroutine
+from shardwire.encoding.jit import Bytes, Indices, Words, borrow_as, expanded_subroutine, subroutine
 
 _LANE_BITS = 5
 _LANE_COUNT = 1 << _LANE_BITS
@@ -101,6 +101,23 @@ def _pack_tiles(values: Words, width: int, base: int, step: int, words: Words, d
 
 
 @expanded_subroutine
+def _pack_plain(
+    values: Words, start: int, width: int, base: int, step: int, target: Words, depth: int
+) -> tuple[int, int]:
+    """Pack whole groups of depth fields. Returns the next index, and the pending bits."""
+    index, trend, position, pending = start, base + step * start, start * width, 0
+    while index + depth <= len(values):
+        fields = row = 0
+        while row < depth:
+            fields |= (values[unsigned(index + row)] - trend & make_mask(width)) << row * width
+            trend += step
+            row += 1
+        position, pending = append_bits(target, position, pending, fields, depth * width)
+        index += depth
+    return index, pending
+
+
+@expanded_subroutine
 def _unpack_tiles(
     words: Words, width: int, base: int, step: int, values: Words, depth: int
 ) -> None:
@@ -123,13 +140,13 @@ def _unpack_tiles(
 @subroutine
 def pack_values(values: Words, width: int, base: int, step: int, data: Bytes) -> None:
     """Store the low width bits of each field. May zero up to 8 bytes past the end."""
-    count, words, mask = len(values), view_words(data), make_mask(width)
+    count, words, mask = len(values), borrow_as(data, np.int64), make_mask(width)
     if width == 64:
         _add_trend(values, count, -base, -step, words)
     elif width == 32:
-        _add_trend(values, count, -base, -step, words.view(np.uint32))
+        _add_trend(values, count, -base, -step, borrow_as(data, np.uint32))
     elif width == 16:
-        _add_trend(values, count, -base, -step, words.view(np.uint16))
+        _add_trend(values, count, -base, -step, borrow_as(data, np.uint16))
     elif width == 8:
         _add_trend(values, count, -base, -step, data)
     elif width > 0:
@@ -147,7 +164,12 @@ def pack_values(values: Words, width: int, base: int, step: int, data: Bytes) ->
                 for bit in range(64):
                     word |= ((values[unsigned(64 * word_index + bit)] - base) & 1) << bit
                 words[word_index] = word
-        target, position, pending = view_unaligned(data), done * width, 0
+        target, pending = borrow_unaligned(data), 0
+        if 4 * width <= MAX_PACKED_WIDTH:
+            done, pending = _pack_plain(values, done, width, base, step, target, 4)
+        elif 2 * width <= MAX_PACKED_WIDTH:
+            done, pending = _pack_plain(values, done, width, base, step, target, 2)
+        position = done * width
         for index in range(done, count):
             field = (values[unsigned(index)] - base - step * index) & mask
             position, pending = append_bits(target, position, pending, field, width)
@@ -156,13 +178,13 @@ def pack_values(values: Words, width: int, base: int, step: int, data: Bytes) ->
 @subroutine
 def unpack_values(data: Bytes, width: int, base: int, step: int, values: Words) -> None:
     """Invert pack_values, for all values or whole tiles. May read 8 bytes past the end."""
-    count, words, mask = len(values), view_words(data), make_mask(width)
+    count, words, mask = len(values), borrow_as(data, np.int64), make_mask(width)
     if width == 64:
         _add_trend(words, count, base, step, values)
     elif width == 32:
-        _add_trend(words.view(np.uint32), count, base, step, values)
+        _add_trend(borrow_as(data, np.uint32), count, base, step, values)
     elif width == 16:
-        _add_trend(words.view(np.uint16), count, base, step, values)
+        _add_trend(borrow_as(data, np.uint16), count, base, step, values)
     elif width == 8:
         _add_trend(data, count, base, step, values)
     elif width <= 1:
@@ -179,7 +201,7 @@ def unpack_values(data: Bytes, width: int, base: int, step: int, values: Words) 
             _unpack_tiles(words, width, base, step, values[:done], 2)
         else:
             _unpack_tiles(words, width, base, step, values[:done], 1)
-        source = view_unaligned(data)
+        source = borrow_unaligned(data)
         for index in range(done, count):
             values[unsigned(index)] = (
                 (load_bits(source, index * width) & mask) + base + step * index
@@ -208,7 +230,7 @@ def _unpack_sparse(
 ) -> None:
     """Unpack up to _BATCH_SIZE interleaved fields. scratch has 2 * _BATCH_SIZE words."""
     # The loads have their own loop, so that the arithmetic before and after them vectorizes.
-    addresses, mask = scratch[_BATCH_SIZE:].view(np.uint32), make_mask(width)
+    addresses, mask = borrow_as(scratch, np.uint32)[2 * _BATCH_SIZE :], make_mask(width)
     for slot in range(len(indices)):
         position = ((indices[slot] >> _LANE_BITS) & _MAX_LANE_LENGTH) * (width & 63)
         lane = indices[slot] & (_LANE_COUNT - 1)
@@ -223,7 +245,7 @@ def _unpack_sparse(
 
 @subroutine
 def _unpack_plain(data: Bytes, width: int, base: int, indices: Indices, values: Words) -> None:
-    source, mask = view_unaligned(data), make_mask(width)
+    source, mask = borrow_unaligned(data), make_mask(width)
     if width & 7:
         for slot in range(len(indices)):
             values[slot] = (load_bits(source, indices[slot] * width) & mask) + base
@@ -261,7 +283,7 @@ def unpack_selected(
     elif split and indices[split - 1] - indices[0] < _MAX_DENSE_STRIDE * split:
         done = split
         _unpack_dense(data, width, base, indices[:split], values, scratch)
-    words = view_words(data)
+    words = borrow_as(data, np.int64)
     while done < len(indices):
         batch = indices[done : min(done + _BATCH_SIZE, split if done < split else len(indices))]
         if done < split:

@@ -4,6 +4,8 @@ Value i is BASE + STEP * i + (the i-th field of WIDTH bits). Unused bits are zer
 header and values determine its bytes.
 """
 
+import numpy as np
+
 from shardwire.encoding.bits import (
     MAX_PACKED_WIDTH,
     PADDING_BYTES,
@@ -15,7 +17,7 @@ from shardwire.encoding.bits import (
     reserve_words,
     view_bytes,
 )
-from shardwire.encoding.jit import Bytes, Indices, Words, subroutine
+from shardwire.encoding.jit import Bytes, Indices, Words, borrow_as, subroutine
 from shardwire.encoding.packing import pack_values, unpack_selected, unpack_values
 
 COUNT, WIDTH, BASE, STEP = range(4)
@@ -38,6 +40,12 @@ def is_valid_width(width: int) -> bool:
 def get_data(stream: Words) -> Bytes:
     """Return the packed fields and the padding."""
     return view_bytes(stream[STREAM_HEADER_WORDS:])
+
+
+@subroutine
+def _borrow_data(stream: Words) -> Bytes:
+    data: Bytes = borrow_as(stream, np.uint8)[8 * STREAM_HEADER_WORDS :]
+    return data
 
 
 @subroutine
@@ -87,7 +95,7 @@ def append_stream(
                 width, base, step = get_range_width(low, high), low, candidate
     output, stream = create_stream(output, size, count, 64 if width > MAX_PACKED_WIDTH else width)
     stream[BASE], stream[STEP] = base, step
-    pack_values(values, stream[WIDTH], base, step, get_data(stream))
+    pack_values(values, stream[WIDTH], base, step, _borrow_data(stream))
     clear_padding(stream)
     return output, size + len(stream), minimum, maximum
 
@@ -95,7 +103,7 @@ def append_stream(
 @subroutine
 def read_stream(stream: Words) -> Words:
     values = allocate_words(stream[COUNT])
-    unpack_values(get_data(stream), stream[WIDTH], stream[BASE], stream[STEP], values)
+    unpack_values(_borrow_data(stream), stream[WIDTH], stream[BASE], stream[STEP], values)
     return values
 
 
@@ -107,7 +115,7 @@ def read_tiles(stream: Words, start: int, buffer: Words) -> Words:
     """
     width, step = stream[WIDTH], stream[STEP]
     values, base = buffer[: stream[COUNT] - start], stream[BASE] + step * start
-    unpack_values(get_data(stream)[start * width >> 3 :], width, base, step, values)
+    unpack_values(_borrow_data(stream)[start * width >> 3 :], width, base, step, values)
     return values
 
 
@@ -122,4 +130,4 @@ def read_tile_start(stream: Words, start: int) -> int:
 def take_values(stream: Words, indices: Indices, values: Words, scratch: Words) -> None:
     """Set values[i] to the stream's value at indices[i]. indices are sorted."""
     count, width, base, step = stream[COUNT], stream[WIDTH], stream[BASE], stream[STEP]
-    unpack_selected(get_data(stream), count, width, base, step, indices, values, scratch)
+    unpack_selected(_borrow_data(stream), count, width, base, step, indices, values, scratch)

@@ -9,10 +9,10 @@ from shardwire.encoding.bits import (
     PADDING_BYTES,
     allocate_padded,
     allocate_words,
+    borrow_unaligned,
     copy_elements,
     copy_padded,
     copy_span,
-    prefetch_words,
     unsigned,
     view_bytes,
     view_unaligned,
@@ -21,7 +21,6 @@ from shardwire.encoding.bits import (
 from shardwire.encoding.jit import (
     Bytes,
     Words,
-    borrow_array,
     expanded_subroutine,
     kernel,
     short_kernel,
@@ -82,16 +81,11 @@ def accumulate_lengths(lengths: Words) -> Words:
 @subroutine
 def copy_spans(text: Bytes, starts: Words, offsets: Words, output: Bytes) -> None:
     """Copy the span at starts[i] of text to [offsets[i], offsets[i + 1]) of output."""
-    source, target = view_unaligned(text), view_unaligned(output)
-    words = view_words(borrow_array(text))
-    for first in range(0, len(starts), _BATCH_SIZE):
-        last = min(first + _BATCH_SIZE, len(starts)) - 1
-        accessed_words = words[starts[first] >> 3 : starts[last] >> 3]
-        output[offsets[first]] = prefetch_words(accessed_words, last - first)
-        for index in range(first, last + 1):
-            position = offsets[unsigned(index)]
-            length = offsets[unsigned(index + 1)] - position
-            copy_span(source, starts[unsigned(index)], target, position, length)
+    source, target = borrow_unaligned(text), borrow_unaligned(output)
+    for index in range(len(starts)):
+        copy_span(
+            source, starts[index], target, offsets[index], offsets[index + 1] - offsets[index]
+        )
 
 
 @subroutine

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
 from shardwire.encoding.bitmaps import count_bitmap_bits
-from shardwire.encoding.bits import INT64_MAX, allocate_words, signed, view_words
+from shardwire.encoding.bits import INT64_MAX, allocate_words, signed
 from shardwire.encoding.hashing import hash_bytes
 from shardwire.encoding.jit import (
     BufferList,
@@ -16,6 +16,7 @@ from shardwire.encoding.jit import (
     Words2D,
     Words3D,
     borrow_array,
+    borrow_as,
     build_buffer_list,
     kernel,
     short_kernel,
@@ -72,7 +73,8 @@ def get_block_bytes(table: BlockTable, extent: int, column: int) -> Bytes:
 @subroutine
 def get_block(table: BlockTable, extent: int, column: int) -> Words:
     """Like get_block_bytes. Other subroutines trust the result, so check is_intact first."""
-    return view_words(get_block_bytes(table, extent, column))
+    block: Words = borrow_as(get_block_bytes(table, extent, column), np.int64)
+    return block
 
 
 @subroutine

@@ -4,7 +4,7 @@ from shardwire.encoding.jit import subroutine
 
 # The packed data as stored.
 RAW = 0
-# No further bytes: the data is the next zstd frame, with fields widened by get_frame_width.
+# No further bytes: the data is next in the zstd frames, with fields widened by get_frame_width.
 FRAME = 1
 # The packed data as entropy-coded bytes.
 BYTES = 2

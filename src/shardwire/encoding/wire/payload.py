@@ -1,17 +1,17 @@
-"""The wire payload: a frame count, the frames' sizes, the zstd frames, records and padding."""
+"""The wire payload: the padded records, then zstd frames. Each part follows its size."""
 
 import struct
 from collections.abc import Sequence
+from itertools import pairwise
 
 import numpy as np
 
 from shardwire.encoding.bits import PADDING_BYTES
-from shardwire.encoding.jit import Bytes, build_buffer_list, get_buffer
+from shardwire.encoding.jit import Bytes, Words2D
 from shardwire.encoding.layout import Block
-from shardwire.encoding.tables import ENTRY_WORDS, SIZE, BlockTable, borrow_table, list_blocks
-from shardwire.encoding.wire.modes import FRAME
+from shardwire.encoding.tables import SIZE, BlockTable, borrow_table
 from shardwire.encoding.wire.reader import read_records
-from shardwire.encoding.wire.writer import Settings, write_records
+from shardwire.encoding.wire.writer import Settings, replace_records, write_records
 from shardwire.errors import CorruptDataError
 from shardwire.zstd import compress_frame, decompress_frame
 
@@ -25,50 +25,57 @@ _EFFORTS = {
 MAX_EFFORT = max(_EFFORTS)
 # A frame widens 2-bit fields to bytes at most.
 _MAX_FRAME_EXPANSION = 4
-_FRAME_RECORD = memoryview(bytes([FRAME]))
-_PADDING = memoryview(bytes(PADDING_BYTES))
+# Smaller inputs share a frame, so that the number of calls does not grow with the columns.
+_MIN_FRAME_INPUT_BYTES = 32 << 10
+_SIZE = struct.Struct("<Q")
 
 
-def compress_blocks(blocks: Sequence[Block], effort: int) -> list[memoryview]:
-    """Return buffers, which may alias blocks, that concatenate to the payload."""
-    settings, level = _EFFORTS[effort]
-    attachments = build_buffer_list(())
-    records, record_bounds = write_records(build_buffer_list(blocks), settings, attachments)
-    frames, parts, position = [], [], 0
-    for index, (start, stop) in enumerate(record_bounds.reshape(-1, 2).tolist()):
-        raw_data = get_buffer(attachments, 2 * index).data
-        frame_input = get_buffer(attachments, 2 * index + 1).data
-        frame = compress_frame(frame_input, level) if frame_input else b""
-        if 0 < len(frame) < stop - start + len(raw_data) - 8:
-            frames.append(memoryview(frame))
-            parts += [records.data[position:start], _FRAME_RECORD]
-        else:
-            parts += [records.data[position:stop], raw_data]
-        position = stop
-    sizes = memoryview(struct.pack(f"<I{len(frames)}Q", len(frames), *map(len, frames)))
-    return [part for part in (sizes, *frames, *parts, records.data[position:], _PADDING) if part]
-
-
-def _read_frames(payload: memoryview, max_bytes: int) -> tuple[list[Bytes], int]:
-    """Return the decompressed frames, at most max_bytes in total, and where the records start."""
-    (frame_count,) = struct.unpack_from("<I", payload)
-    position = 4 + 8 * frame_count
-    frames = []
-    for size in struct.unpack_from(f"<{frame_count}Q", payload, 4):
-        content = decompress_frame(payload[position : position + size], max_bytes)
-        frames.append(np.frombuffer(content, np.uint8))
-        max_bytes -= len(content)
-        position += size
-    return frames, position
+def _compress_frames(candidates: Words2D, inputs: Bytes, level: int) -> tuple[bytes, Words2D]:
+    """Return the frames that are smaller than their records, and the candidates in them."""
+    input_bounds = np.append(0, candidates[:, 2])
+    # A frame ends on both sides of each input that crosses a multiple of the size.
+    crossings = np.flatnonzero(np.diff(input_bounds // _MIN_FRAME_INPUT_BYTES))
+    cuts = np.unique([0, len(candidates), *crossings, *(crossings + 1)]).tolist()
+    frames, is_replaced = [], np.zeros(len(candidates), bool)
+    for first, stop in pairwise(cuts):
+        frame = compress_frame(inputs[input_bounds[first] : input_bounds[stop]], level)
+        if (
+            _SIZE.size + len(frame)
+            < (candidates[first:stop, 1] - candidates[first:stop, 0] - 1).sum()
+        ):
+            frames += [_SIZE.pack(len(frame)), frame]
+            is_replaced[first:stop] = True
+    return b"".join(frames), candidates[is_replaced]
 
 
 def compress_chunk(table: BlockTable, effort: int) -> list[memoryview]:
-    extents = range(len(table.entries))
-    return compress_blocks([block for e in extents for block in list_blocks(table, e)], effort)
+    """Return the payload for the blocks of table, as a list of one new buffer."""
+    settings, level = _EFFORTS[effort]
+    payload, end, candidates, inputs = write_records(table, settings, _SIZE.size)
+    frames = b""
+    if len(candidates):
+        frames, candidates = _compress_frames(candidates, inputs, level)
+    if frames:
+        records = payload[:end]
+        end -= int((candidates[:, 1] - candidates[:, 0] - 1).sum())
+        payload = np.empty(end + PADDING_BYTES + len(frames), np.uint8)
+        replace_records(records, candidates, payload)
+        payload[end + PADDING_BYTES :] = np.frombuffer(frames, np.uint8)
+    payload[end : end + PADDING_BYTES] = 0
+    _SIZE.pack_into(payload.data, 0, end + PADDING_BYTES - _SIZE.size)
+    return [payload[: end + PADDING_BYTES + len(frames)].data]
 
 
-def decompress_blocks(payload: memoryview, outputs: Sequence[Block]) -> None:
-    decompress_chunk(payload, borrow_table([outputs]))
+def _split_payload(payload: memoryview, max_bytes: int) -> tuple[Bytes, Bytes]:
+    """Return the records, and the frames' contents, which have at most max_bytes in total."""
+    position = _SIZE.size + _SIZE.unpack_from(payload)[0]
+    records, contents = payload[_SIZE.size : position], []
+    while position != len(payload):
+        start = position + _SIZE.size
+        position = start + _SIZE.unpack(payload[position:start])[0]
+        contents.append(decompress_frame(payload[start:position], max_bytes))
+        max_bytes -= len(contents[-1])
+    return np.frombuffer(records, np.uint8), np.frombuffer(b"".join(contents), np.uint8)
 
 
 def decompress_chunk(payload: memoryview, table: BlockTable) -> None:
@@ -78,14 +85,18 @@ def decompress_chunk(payload: memoryview, table: BlockTable) -> None:
     """
     if not table.memory.flags.writeable:
         raise ValueError("table.memory must be writable")
-    entries = table.entries.reshape(-1, ENTRY_WORDS)
     try:
-        frames, position = _read_frames(payload, _MAX_FRAME_EXPANSION * int(entries[:, SIZE].sum()))
+        max_bytes = _MAX_FRAME_EXPANSION * int(table.entries[..., SIZE].sum())
+        records, frames = _split_payload(payload, max_bytes)
     except (struct.error, ValueError) as error:
         raise CorruptDataError(f"payload of {len(payload)} bytes is malformed: {error}") from error
-    records = np.frombuffer(payload[position:], np.uint8)
-    index = read_records(records, build_buffer_list(frames), table.memory, entries)
-    if index >= 0:
-        raise CorruptDataError(
-            f"payload of {len(payload)} bytes is malformed at block {index} of {len(entries)}"
-        )
+    if (index := read_records(records, frames, table)) >= 0:
+        raise CorruptDataError(f"payload of {len(payload)} bytes is malformed at block {index}")
+
+
+def compress_blocks(blocks: Sequence[Block], effort: int) -> list[memoryview]:
+    return compress_chunk(borrow_table([blocks]), effort)
+
+
+def decompress_blocks(payload: memoryview, outputs: Sequence[Block]) -> None:
+    decompress_chunk(payload, borrow_table([outputs]))

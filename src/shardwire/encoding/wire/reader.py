@@ -7,14 +7,10 @@ from shardwire.encoding.bits import (
     copy_elements,
     copy_padded,
     signed,
-    view_words,
 )
 from shardwire.encoding.jit import (
-    BufferList,
     Bytes,
     Words,
-    Words2D,
-    borrow_array,
     expanded_subroutine,
     kernel,
     subroutine,
@@ -41,7 +37,7 @@ from shardwire.encoding.streams import (
     get_data,
     read_stream,
 )
-from shardwire.encoding.tables import OFFSET, SIZE
+from shardwire.encoding.tables import SIZE, BlockTable, get_block
 from shardwire.encoding.validation import (
     are_valid_offsets,
     has_valid_bitmap,
@@ -74,23 +70,18 @@ from shardwire.encoding.wire.transforms import (
 from shardwire.encoding.wire.varint import FAILED, read_bounded, read_varint, read_varints
 
 
-@subroutine
-def view_block(memory: Bytes, entries: Words2D, index: int) -> Words:
-    return view_words(borrow_array(memory)[entries[index, OFFSET] :][: entries[index, SIZE]])
-
-
 @expanded_subroutine
-def _read_frame(frame: Bytes, stream: Words) -> bool:
+def _read_frame(frames: Bytes, start: int, stream: Words) -> int:
+    """Read from the contents of all frames. Returns the next position, which may exceed them."""
     width = get_frame_width(stream[WIDTH])
-    if len(frame) != (stream[COUNT] * width + 7) >> 3:
-        return False
+    stop: int = start + ((stream[COUNT] * width + 7) >> 3)
     if width == stream[WIDTH]:
-        copy_elements(frame, get_data(stream))
-    else:
+        copy_elements(frames[start:stop], get_data(stream))
+    elif stop <= len(frames):
         fields = allocate_words(stream[COUNT])
-        unpack_values(copy_padded(frame), width, 0, 0, fields)
+        unpack_values(copy_padded(frames[start:stop]), width, 0, 0, fields)
         pack_values(fields, stream[WIDTH], 0, 0, get_data(stream))
-    return True
+    return stop
 
 
 @subroutine
@@ -165,48 +156,54 @@ def _read_integers(
     return position
 
 
-@kernel
-def read_records(records: Bytes, frames: BufferList, memory: Bytes, entries: Words2D) -> int:
-    """Fill the blocks. Returns -1, or the index of the entry at which the input is malformed."""
-    payload = records[: max(len(records) - PADDING_BYTES, 0)]
-    position = frame_count = group_count = 0
+@expanded_subroutine
+def _read_extent(
+    payload: Bytes,
+    start_position: int,
+    frames: Bytes,
+    frame_start: int,
+    table: BlockTable,
+    extent: int,
+) -> tuple[int, int]:
+    """Return the next positions in payload and in frames, or FAILED and the malformed column."""
+    position, frame_position, group_count = start_position, frame_start, 0
     key_column, key_groups = -1, allocate_words(0)
-    for column in range(len(entries)):
-        block = view_block(memory, entries, column)
+    for column in range(table.entries.shape[1]):
+        block = get_block(table, extent, column)
         position = read_varints(payload, position, block[:HEADER_WORDS])
         if len(block) < HEADER_WORDS or not has_valid_header(block):
-            return column
+            return FAILED, column
         size = HEADER_WORDS
         for stream_index in range(count_streams(block)):
             position = read_varints(payload, position, block[size : size + STREAM_HEADER_WORDS])
             is_text = is_text_stream(block, stream_index)
             if position >= len(payload) or not starts_with_stream(block[size:], is_text):
-                return column
+                return FAILED, column
             stream, mode = get_stream(block, stream_index), signed(payload[position])
             position += 1
             # This keeps the work proportional to the size of the blocks.
             if mode > KEYED or (mode != RAW and stream[WIDTH] == 0):
-                return column
+                return FAILED, column
             groups = key_groups
             if mode == KEYED:
                 key, position = read_bounded(payload, position, 0, column - 1)
                 if position == FAILED or stream_index != VALUES or not has_valid_bitmap(block):
-                    return column
+                    return FAILED, column
                 if key != key_column:
-                    key_values = read_stream(get_stream(view_block(memory, entries, key), VALUES))
+                    key_values = read_stream(get_stream(get_block(table, extent, key), VALUES))
                     key_groups, distinct = assign_groups(key_values)
                     key_column, group_count = key, len(distinct)
                 if len(key_groups) != block[ROW_COUNT]:
-                    return column
+                    return FAILED, column
                 groups = drop_nulls(key_groups, read_stream(get_stream(block, VALIDITY)))
 
             if mode == RAW:
                 start, position = position, position + count_data_bytes(stream)
                 copy_elements(payload[start:position], get_data(stream))
             elif mode == FRAME:
-                if frame_count == len(frames) or not _read_frame(frames[frame_count], stream):
-                    return column
-                frame_count += 1
+                frame_position = _read_frame(frames, frame_position, stream)
+                if frame_position > len(frames):
+                    return FAILED, column
             elif mode == BYTES:
                 position = _read_bytes(
                     payload, position, get_data(stream)[: count_data_bytes(stream)]
@@ -216,9 +213,25 @@ def read_records(records: Bytes, frames: BufferList, memory: Bytes, entries: Wor
             else:
                 position = _read_integers(payload, position, stream, mode, groups, group_count)
             if position > len(payload):
-                return column
+                return FAILED, column
             clear_padding(stream)
             size += len(stream)
-        if 8 * size != entries[column, SIZE]:
-            return column
-    return -1 if position == len(payload) and frame_count == len(frames) else len(entries)
+        if 8 * size != table.entries[extent, column, SIZE]:
+            return FAILED, column
+    return position, frame_position
+
+
+@kernel
+def read_records(records: Bytes, frames: Bytes, table: BlockTable) -> int:
+    """Fill the blocks. Returns -1, or the index of the block at which the input is malformed."""
+    payload = records[: max(len(records) - PADDING_BYTES, 0)]
+    extent_count, column_count, _ = table.entries.shape
+    position = frame_position = 0
+    for extent in range(extent_count):
+        position, frame_position = _read_extent(
+            payload, position, frames, frame_position, table, extent
+        )
+        if position == FAILED:
+            return int(extent * column_count + frame_position)
+    is_complete = position == len(payload) and frame_position == len(frames)
+    return -1 if is_complete else int(extent_count * column_count)

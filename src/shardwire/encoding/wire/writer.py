@@ -2,17 +2,26 @@
 
 from typing import NamedTuple
 
+import numpy as np
+
 from shardwire.encoding.bits import (
     allocate_padded,
     allocate_words,
-    borrow_words,
     copy_elements,
     fill_elements,
     get_bit_length,
+    reserve_words,
     take_sample,
-    view_words,
+    view_bytes,
 )
-from shardwire.encoding.jit import BufferList, Bytes, Words, expanded_subroutine, kernel, subroutine
+from shardwire.encoding.jit import (
+    Bytes,
+    Words,
+    Words2D,
+    expanded_subroutine,
+    kernel,
+    subroutine,
+)
 from shardwire.encoding.layout import (
     HEADER_WORDS,
     NULL_COUNT,
@@ -35,11 +44,13 @@ from shardwire.encoding.streams import (
     get_data,
     read_stream,
 )
+from shardwire.encoding.tables import BlockTable, get_block
 from shardwire.encoding.wire.binning import estimate_bits, plan_values, write_values
 from shardwire.encoding.wire.entropy import write_symbols
 from shardwire.encoding.wire.modes import (
     BINNED,
     BYTES,
+    FRAME,
     KEYED,
     MAX_CODED_TEXT_BYTES,
     PLANES,
@@ -63,8 +74,6 @@ from shardwire.encoding.wire.varint import FAILED, write_varint, write_varints
 
 _MIN_CODED_BYTES = 64
 _MIN_FRAME_BYTES = 128
-# Larger raw streams are sent from the block itself, without a copy.
-_MIN_ATTACHED_BYTES = 64 << 10
 _MIN_GROUPED_COUNT = 256
 # Room for the frequency tables of a record that is then discarded for being too large.
 _TABLE_BYTES = 1 << 17
@@ -273,73 +282,92 @@ def _write_integer_record(
 
 
 @expanded_subroutine
-def _build_frame_input(stream: Words) -> Bytes:
-    width, data = get_frame_width(stream[WIDTH]), get_data(stream)
+def _append_frame_input(stream: Words, inputs: Words, size: int) -> tuple[Words, int]:
+    """Append after size bytes of inputs. Returns inputs or a longer copy, and the new size."""
+    width = get_frame_width(stream[WIDTH])
     byte_count = (stream[COUNT] * width + 7) >> 3
-    if width != stream[WIDTH]:
-        data = allocate_padded(byte_count)
-        pack_values(read_stream(stream), width, stream[BASE], stream[STEP], data)
-    return data[:byte_count]
+    grown = reserve_words(inputs, (size + 7) >> 3, (byte_count >> 3) + 2)
+    if width == stream[WIDTH]:
+        copy_elements(get_data(stream)[:byte_count], view_bytes(grown)[size:])
+    else:
+        pack_values(
+            read_stream(stream), width, stream[BASE], stream[STEP], view_bytes(grown)[size:]
+        )
+    return grown, size + byte_count
+
+
+@expanded_subroutine
+def _bound_records(table: BlockTable) -> tuple[int, int]:
+    """Return the most bytes that writing the records touches, and their number."""
+    capacity = stream_count = max_record_bytes = 0
+    for extent in range(table.entries.shape[0]):
+        for column in range(table.entries.shape[1]):
+            block = get_block(table, extent, column)
+            # A header word takes at most 10 bytes as a varint.
+            capacity += 10 * len(block)
+            stream_count += count_streams(block)
+            for stream_index in range(count_streams(block)):
+                count = get_stream(block, stream_index)[COUNT]
+                bytes_per_value = 2 if is_text_stream(block, stream_index) else 16
+                max_record_bytes = max(max_record_bytes, count * bytes_per_value)
+    return capacity + max_record_bytes + _TABLE_BYTES, stream_count
 
 
 @kernel
 def write_records(
-    blocks: BufferList, settings: Settings, attachments: BufferList
-) -> tuple[Bytes, Words]:
-    """Return the records of blocks, and the start and end of each one that has attachments.
+    table: BlockTable, settings: Settings, position: int
+) -> tuple[Bytes, int, Words2D, Bytes]:
+    """Return a buffer with the records from position, their end, candidates and frame inputs.
 
-    For each of those, two buffers are appended to attachments, and either may be empty: the raw
-    data that completes the record, and the input of a zstd frame that may replace it.
+    A candidate is a record that zstd may replace: its start, its end, and the end of its input.
     """
-    capacity = stream_count = max_record_bytes = 0
-    for column in range(len(blocks)):
-        block = borrow_words(blocks, column)
-        # A header word takes at most 10 bytes as a varint.
-        capacity += 10 * len(block)
-        stream_count += count_streams(block)
-        for stream_index in range(count_streams(block)):
-            count = get_stream(block, stream_index)[COUNT]
-            bytes_per_value = 2 if is_text_stream(block, stream_index) else 16
-            max_record_bytes = max(max_record_bytes, count * bytes_per_value)
-    output = allocate_padded(capacity + max_record_bytes + _TABLE_BYTES)
-    record_bounds = allocate_words(2 * stream_count)
-    key_row_count = view_words(blocks[0])[ROW_COUNT] if settings.uses_keys and len(blocks) else 0
-    keys = _Keys(
-        allocate_words(_KEY_COUNT),
-        allocate_words(_KEY_COUNT),
-        allocate_words(_KEY_COUNT * key_row_count),
-    )
-    fill_elements(keys.columns, -1)
+    extent_count, column_count, _ = table.entries.shape
+    capacity, stream_count = _bound_records(table)
+    output, inputs = allocate_padded(position + capacity), allocate_words(0)
+    candidates = np.empty((stream_count, 3), np.int64)
+    candidate_count = input_size = 0
+    for extent in range(extent_count if column_count else 0):
+        key_row_count = get_block(table, extent, 0)[ROW_COUNT] if settings.uses_keys else 0
+        keys = _Keys(
+            allocate_words(_KEY_COUNT),
+            allocate_words(_KEY_COUNT),
+            allocate_words(_KEY_COUNT * key_row_count),
+        )
+        fill_elements(keys.columns, -1)
+        for column in range(column_count):
+            block = get_block(table, extent, column)
+            position = write_varints(output, position, block[:HEADER_WORDS])
+            for stream_index in range(count_streams(block)):
+                stream = get_stream(block, stream_index)
+                start = write_varints(output, position, stream[:STREAM_HEADER_WORDS])
+                if count_data_bytes(stream) < _MIN_CODED_BYTES:
+                    position, is_repetitive = FAILED, False
+                elif stream[WIDTH] == 1 or is_text_stream(block, stream_index):
+                    position, is_repetitive = _write_byte_record(
+                        output, start, block, stream_index, settings
+                    )
+                else:
+                    position, is_repetitive = _write_integer_record(
+                        output, start, block, stream_index, settings, column, keys
+                    )
+                if position - start > count_data_bytes(stream):
+                    position = _write_raw(
+                        output, start, get_data(stream)[: count_data_bytes(stream)]
+                    )
+                if is_repetitive and position - start >= _MIN_FRAME_BYTES:
+                    inputs, input_size = _append_frame_input(stream, inputs, input_size)
+                    candidate = candidates[candidate_count]
+                    candidate[0], candidate[1], candidate[2] = start, position, input_size
+                    candidate_count += 1
+    return output, position, candidates[:candidate_count], view_bytes(inputs)
 
-    position = bound_count = 0
-    for column in range(len(blocks)):
-        # Not borrowed, because attachments must keep the block alive after this call.
-        block = view_words(blocks[column])
-        position = write_varints(output, position, block[:HEADER_WORDS])
-        for stream_index in range(count_streams(block)):
-            stream = get_stream(block, stream_index)
-            start = write_varints(output, position, stream[:STREAM_HEADER_WORDS])
-            if count_data_bytes(stream) < _MIN_CODED_BYTES:
-                position, is_repetitive = FAILED, False
-            elif stream[WIDTH] == 1 or is_text_stream(block, stream_index):
-                position, is_repetitive = _write_byte_record(
-                    output, start, block, stream_index, settings
-                )
-            else:
-                position, is_repetitive = _write_integer_record(
-                    output, start, block, stream_index, settings, column, keys
-                )
-            data = get_data(stream)[: count_data_bytes(stream)]
-            raw_data = frame_input = data[:0]
-            if position - start > len(data):
-                if len(data) >= _MIN_ATTACHED_BYTES:
-                    raw_data = data
-                position = _write_raw(output, start, data[len(raw_data) :])
-            if is_repetitive and position - start + len(raw_data) >= _MIN_FRAME_BYTES:
-                frame_input = _build_frame_input(stream)
-            if len(raw_data) or len(frame_input):
-                for attachment in (raw_data, frame_input):
-                    attachments.append(attachment)
-                record_bounds[bound_count], record_bounds[bound_count + 1] = start, position
-                bound_count += 2
-    return output[:position], record_bounds[:bound_count]
+
+@kernel
+def replace_records(records: Bytes, candidates: Words2D, output: Bytes) -> None:
+    """Copy records to output, with a FRAME record for each of the candidates."""
+    position = size = 0
+    for index in range(len(candidates)):
+        copy_elements(records[position : candidates[index, 0]], output[size:])
+        size += candidates[index, 0] - position + 1
+        output[size - 1], position = FRAME, candidates[index, 1]
+    copy_elements(records[position:], output[size:])
