@@ -11,8 +11,9 @@ from msgspec.structs import replace
 from shardwire.arrays import placement
 from shardwire.model import Shard
 from shardwire.scan import worker
-from shardwire.transfer import control, phases
-from shardwire.transfer.coordinator import Coordinator
+from shardwire.transfer import service
+from shardwire.transfer.coordinator import executor, pinning, planning, reporting
+from shardwire.transfer.coordinator.events import RECORD_KEY
 from shardwire.transfer.source_client import SourceClient
 
 DEFECTS_VARIABLE = "CHAOS_DEFECTS"
@@ -29,45 +30,44 @@ def wrap_attribute(owner: object, name: str) -> Callable[[Callable], None]:
 
 
 def _publish_partial_array() -> None:
-    @wrap_attribute(phases, "build_publish")
+    @wrap_attribute(executor, "build_publish")
     def omit_first_shard(build_publish, state, version):
         first, *others = version.shards
         return build_publish(state, replace(version, shards=(Shard(first.node), *others)))
 
 
 def _pin_after_acceptance() -> None:
-    @wrap_attribute(Coordinator, "_run_phases")
-    async def accept_without_pin(run_phases, coordinator):
-        attempt = coordinator.attempt
-        if attempt.record.status.state == "accepting":
-            attempt.progress.finish_phase("accept")
+    @wrap_attribute(pinning, "accept_transfer")
+    def accept_without_pin(accept_transfer, attempt):
+        if attempt.has_passed(attempt.start_time + 1.5):
+            accept_transfer(attempt)
+        elif attempt.record.status.state == "accepting" and attempt.can_issue(RECORD_KEY):
+            attempt.finish_phase("accept")
             record = attempt.record.update_status(state="counting", source_version="latest")
-            await attempt.save_record(record)
-            await asyncio.sleep(1.5)
-        await run_phases(coordinator)
+            reporting.save_record(attempt, record)
 
     @wrap_attribute(SourceClient, "pin_snapshot")
-    def pin_latest_version(pin_snapshot, client, pin_key, transfer_id, spec, _, *arguments):
-        return pin_snapshot(client, pin_key, transfer_id, spec, None, *arguments)
+    def pin_latest_version(pin_snapshot, client, request):
+        return pin_snapshot(client, replace(request, version_id=None))
 
 
 def _block_event_loop() -> None:
-    @wrap_attribute(phases, "plan_transfer")
-    def plan_after_blocking(plan_transfer, *arguments):
+    @wrap_attribute(planning, "assign_parts")
+    def plan_after_blocking(assign_parts, *arguments):
         time.sleep(3)
-        return plan_transfer(*arguments)
+        return assign_parts(*arguments)
 
 
 def _leak_pins() -> None:
     wrap_attribute(SourceClient, "release_pin")(lambda *_: asyncio.sleep(0))
 
     @wrap_attribute(SourceClient, "pin_snapshot")
-    def pin_without_expiry(pin_snapshot, *arguments):
-        return pin_snapshot(*arguments[:-1], None)
+    def pin_without_expiry(pin_snapshot, client, request):
+        return pin_snapshot(client, replace(request, ttl=pinning.SECOND_COPY_TTL_SECONDS))
 
 
 def _ignore_request_conflicts() -> None:
-    wrap_attribute(control, "_require_same_request")(lambda *_: None)
+    wrap_attribute(service, "_require_same_request")(lambda *_: None)
 
 
 def _store_one_copy() -> None:

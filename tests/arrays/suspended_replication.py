@@ -3,16 +3,17 @@
 import asyncio
 from pathlib import Path
 
-from shardwire.transfer import phases
+from shardwire.transfer.coordinator.events import CopyShard
+from shardwire.transfer.coordinator.executor import Executor
 
-replicate_shards = phases.replicate_shards
+execute_command = Executor.execute_command
 
 
-async def replicate_when_allowed(context, *arguments):
-    marker = Path(context.config.state_directory).parent.parent / "replicate"
-    while not marker.exists():
+async def copy_when_allowed(executor, command):
+    marker = Path(executor._context.config.state_directory).parent.parent / "replicate"
+    while isinstance(command, CopyShard) and not marker.exists():
         await asyncio.sleep(0.05)
-    return await replicate_shards(context, *arguments)
+    return await execute_command(executor, command)
 
 
-phases.replicate_shards = replicate_when_allowed
+Executor.execute_command = copy_when_allowed

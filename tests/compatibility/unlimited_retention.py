@@ -2,7 +2,7 @@
 
 import time
 
-from shardwire.transfer import supervisor
+from shardwire.transfer.coordinator import takeover
 
-assert supervisor._RETENTION_SECONDS
-supervisor._RETENTION_SECONDS = int(time.time())
+assert takeover._RETENTION_SECONDS
+takeover._RETENTION_SECONDS = int(time.time())

@@ -4,7 +4,9 @@ The ID "fault.SIGKILL.before.3" kills the control process before the third catal
 cross-cluster call that it makes for this transfer. Each ID fires once per platform.
 
 An ID that starts with "barrier." creates a file of that name once every receiver has reported its
-part, and the coordinator waits for as long as the file exists.
+part, and the coordinator waits for as long as the file exists. One that starts with "suspended."
+makes its copies, but learns so only once that file exists. The count of "older_peer" gets the
+reply of an incompatible release.
 """
 
 import asyncio
@@ -15,11 +17,14 @@ from collections import Counter
 from functools import wraps
 
 from shardwire.catalog import Catalog
-from shardwire.transfer.delivery import Delivery
+from shardwire.rpc.protocol import check_version
+from shardwire.transfer.coordinator import events
+from shardwire.transfer.coordinator.executor import Executor
 from shardwire.transfer.source_client import SourceClient
 
 FAULT_ID = re.compile(r"fault\.(SIGKILL|SIGSTOP)\.(before|after)\.(\d+)[\w.]*")
 step_counts = Counter()
+incomplete_parts = {}
 
 
 def get_marker_path(catalog, transfer_id):
@@ -54,22 +59,34 @@ def describe_commit(catalog, transaction):
     return " ".join(key for key in transaction.puts if key.startswith("transfers/")), catalog
 
 
-def add_barrier(deliver_parts):
-    @wraps(deliver_parts)
-    async def deliver_and_wait(delivery):
-        await deliver_parts(delivery)
-        transfer_id = delivery._attempt.record.status.id
-        if transfer_id.startswith("barrier.") and not step_counts[transfer_id]:
-            step_counts[transfer_id] += 1
-            marker = get_marker_path(delivery._context.catalog, transfer_id)
-            marker.touch()
-            while marker.exists():
-                await asyncio.sleep(0.01)
-
-    return deliver_and_wait
+async def execute_with_faults(executor, command):
+    transfer_id = executor._record.status.id
+    marker = get_marker_path(executor._context.catalog, transfer_id)
+    if transfer_id == "older_peer" and isinstance(command, events.CountSlice):
+        check_version("0")
+    result = await execute_command(executor, command)
+    if transfer_id.startswith("suspended.") and isinstance(command, events.CopyShard):
+        return result if marker.exists() else await asyncio.sleep(0.1)
+    if transfer_id.startswith("barrier."):
+        await wait_at_barrier(marker, command, result)
+    return result
 
 
-Delivery.deliver_parts = add_barrier(Delivery.deliver_parts)
+async def wait_at_barrier(marker, command, result):
+    if isinstance(command, events.SaveRecord) and command.record.status.state == "streaming":
+        incomplete_parts[marker] = {part for part in result.parts if part.start < part.stop}
+    elif isinstance(command, events.PollPart) and result and result.shard:
+        incomplete_parts.get(marker, set()).discard(command.part)
+    elif isinstance(command, events.AuthorizeOwner) and marker in incomplete_parts:
+        while incomplete_parts[marker]:
+            await asyncio.sleep(0.01)
+        del incomplete_parts[marker]
+        marker.touch()
+        while marker.exists():
+            await asyncio.sleep(0.01)
+
+
+execute_command, Executor.execute_command = Executor.execute_command, execute_with_faults
 Catalog.commit = add_fault_point(Catalog.commit, describe_commit)
 SourceClient._call_control = add_fault_point(
     SourceClient._call_control, lambda client, request: (request.pin_key, client._context.catalog)

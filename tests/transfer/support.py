@@ -3,7 +3,9 @@
 from contextlib import contextmanager
 from functools import cache
 
+import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from shardwire.sample_data import generate_events
 from tests.polling import wait_until
@@ -12,6 +14,20 @@ from tests.polling import wait_until
 @cache
 def build_events(row_count, seed=1):
     return pa.Table.from_batches([generate_events(seed, 0, row_count)])
+
+
+@cache
+def build_noise(row_count):
+    """Return a table that stores 8 bytes a row."""
+    return pa.table({"x": np.random.default_rng(0).integers(0, 1 << 64, row_count, np.uint64)})
+
+
+def reconfigure_cluster(platform, cluster, wipe=False, **settings):
+    for node in platform.list_nodes(cluster):
+        node.kill(wipe=wipe)
+    for node in platform.list_nodes(cluster):
+        node.config = replace(node.config, **settings)
+        node.start()
 
 
 def wait_for_progress(transfer, fraction=0.2):

@@ -8,7 +8,6 @@ import numpy as np
 import pytest
 
 import shardwire
-from shardwire.errors import TransferLimitError
 from tests.polling import wait_until
 from tests.transfer.support import (
     assert_array_equal,
@@ -117,8 +116,10 @@ def test_source_operator_caps_and_cancels_transfers(clusters, table):
     with throttle_transfers(clusters.mother):
         clusters.mother.limit_destination("lab", node_mbit=1, max_transfers=1)
         transfer = clusters.lab.pull("mother", "events")
-        with pytest.raises(TransferLimitError, match="max_transfers=1"):
-            clusters.lab.pull("mother", "events", name="second")
+        second = clusters.lab.pull("mother", "events", name="second")
+        assert second.last_status.state == "queued"
+        second.cancel()
+        wait_until(lambda: len(clusters.mother.list_outbound()) == 1)
         (pin,) = clusters.mother.list_outbound()
         assert pin.transfer_id == transfer.id
         clusters.mother.cancel_outbound(pin.pin_id)

@@ -1,22 +1,16 @@
-"""The receiver's handlers, and the chunks that a coordinator relays to it."""
+"""The receiver's handlers."""
 
 import threading
 from contextlib import closing
 from types import SimpleNamespace
 
-import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from shardwire.checksum import compute_checksum
-from shardwire.encoding import encode_column
+from shardwire.errors import StaleEpochError
 from shardwire.model import NodeAddress
-from shardwire.scan.fetch import compute_chunk_checksum
-from shardwire.scan.messages import ChunkRequest, InlineChunk, RowRange
 from shardwire.store import BlockStore
 from shardwire.transfer.receiver import messages, worker
-from shardwire.transfer.receiver.ledger import load_ledger
-from shardwire.transfer.relay import seal_relayed_chunks
 
 FENCE = messages.Fence("intent", 1)
 POLL = messages.PollRequest(FENCE, "part", 0)
@@ -79,28 +73,21 @@ def test_running_job_takes_a_new_ticket_without_a_restart(receiver, jobs):
     assert [job.request.ticket for job in jobs] == [b"new rate limit"]
 
 
-def test_new_plan_stops_the_jobs_of_an_unrecorded_one(receiver, jobs):
+@pytest.mark.parametrize("field", ["closed_intent_ids", "dropped_part_ids"])
+def test_discarded_part_stops_and_cannot_start_again(receiver, jobs, field):
     receiver.receive_part(REQUEST, None)
-    request = messages.ReserveRequest(replace(FENCE, epoch=2), 100)
+    request = messages.ReserveRequest(FENCE, 0)
     receiver.reserve_memory(request, None)
     assert not jobs[0].finished.is_set()
-    receiver.reserve_memory(replace(request, is_new_plan=True), None)
+    receiver.reserve_memory(replace(request, **{field: ("intent", "part")}), None)
     assert jobs[0].finished.is_set()
+    with pytest.raises(StaleEpochError):
+        receiver.receive_part(REQUEST, None)
 
 
-def build_chunk(start):
-    ranges = (RowRange("extent", b"tag", start, start + 3),)
-    block = encode_column(pa.array(range(start, start + 3)))
-    request = ChunkRequest(REQUEST.ticket, ranges)
-    checksum = compute_chunk_checksum(request, [compute_checksum(block)])
-    return messages.RelayedChunk(start, ranges, InlineChunk((bytes(block),), checksum))
-
-
-def test_relayed_chunk_is_sealed_once_and_only_if_its_checksum_matches(store):
-    first, second = build_chunk(0), build_chunk(3)
-    wrong_rows = replace(second, content=replace(second.content, blocks=first.content.blocks))
-    wrong_identity = replace(second, content=first.content)
-    for _ in range(2):
-        seal_relayed_chunks(store, replace(REQUEST, chunks=(first, wrong_rows, wrong_identity)))
-    entries = load_ledger(store, FENCE.intent_id, REQUEST.part)
-    assert [(entry.start, entry.stop) for entry in entries] == [(0, 3)]
+def test_rows_take_the_memory_that_was_reserved_for_copies(receiver):
+    request = messages.ReserveRequest(FENCE, 1 << 19, "copies", 1 << 19)
+    assert receiver.reserve_memory(request, None).refusal is None
+    capacity = receiver.reserve_memory(replace(request, byte_count=3 << 18), None)
+    assert "budget" in capacity.refusal
+    assert (capacity.attempt_bytes, capacity.available_bytes) == (3 << 18, 1 << 18)

@@ -107,10 +107,9 @@ def test_more_than_2_gib_of_strings_on_one_node():
         assert all(left == right for left, right in zip(actual, expected, strict=True))
 
 
-def test_small_slice_across_two_shards_needs_no_streams(mother, lab, array_name):
+def test_small_slice_across_two_shards(mother, lab, array_name):
     table = build_events(1000)
     mother.write_shards(array_name, [table[start : start + 200] for start in range(0, 1000, 200)])
     status = lab.pull("mother", array_name, where="event_id BETWEEN 150 AND 249").wait()
-    assert status.peak_stream_count == 0
     assert status.wire_bytes > 0
     assert_array_equal(lab, array_name, table[150:250])

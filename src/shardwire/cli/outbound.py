@@ -3,7 +3,7 @@
 import argparse
 
 from shardwire.cli.command import Commands, add_command, add_command_group, open_client
-from shardwire.cli.output import format_table, print_result
+from shardwire.cli.output import format_bytes, format_table, print_result
 from shardwire.errors import InvalidRequestError
 
 
@@ -12,19 +12,34 @@ def register_commands(commands: Commands) -> None:
     add_command(group, "list", list_pins, "list the pins of outbound transfers and long reads")
     cancel = add_command(group, "cancel", release_pin, "release a pin, which fails its transfer")
     cancel.add_argument("pin_id")
+    cancel.add_argument(
+        "--force", action="store_true", help="even if it backs committed rows that have one copy"
+    )
     limit = add_command(group, "limit", limit_destination, "replace a destination's limits")
     limit.add_argument("cluster")
     limit.add_argument("--node-mbit", type=float, help="rate per source node (default: no limit)")
-    limit.add_argument("--max-transfers", type=int, help="concurrent transfers (default: no limit)")
+    limit.add_argument(
+        "--max-transfers", type=int, help="running transfers; others queue (default: no limit)"
+    )
 
 
 def list_pins(arguments: argparse.Namespace) -> None:
     with open_client(arguments) as client:
         pins = client.list_outbound()
     rows = [
-        (pin.holder, pin.array, pin.transfer_id or "-", pin.is_expiring, pin.pin_id) for pin in pins
+        (
+            pin.holder,
+            pin.user or "-",
+            pin.array,
+            pin.transfer_id or "-",
+            pin.phase or "reading",
+            f"{format_bytes(round(pin.bytes_per_second))}/s" if pin.transfer_id else "-",
+            pin.is_expiring,
+            pin.pin_id,
+        )
+        for pin in pins
     ]
-    headers = ["HOLDER", "ARRAY", "TRANSFER", "EXPIRES", "PIN"]
+    headers = ["HOLDER", "USER", "ARRAY", "TRANSFER", "PHASE", "RATE", "EXPIRES", "PIN"]
     print_result(arguments, pins, format_table(headers, rows))
 
 
@@ -36,7 +51,7 @@ def release_pin(arguments: argparse.Namespace) -> None:
                 f"pin {arguments.pin_id!r} does not exist on {client.cluster!r}: "
                 "pass a value from the PIN column of `shardwire outbound list`"
             )
-        client.cancel_outbound(arguments.pin_id)
+        client.cancel_outbound(arguments.pin_id, force=arguments.force)
     print_result(arguments, {"released": arguments.pin_id}, f"Released {arguments.pin_id}")
 
 

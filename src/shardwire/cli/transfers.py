@@ -102,11 +102,13 @@ def list_transfers(arguments: argparse.Namespace) -> None:
             f"{status.request.source_cluster}/{status.request.source_array}",
             status.request.name,
             format_bytes(status.logical_bytes),
+            f"{status.elapsed_seconds:.0f} s",
+            status.describe_activity(),
             status.error or "",
         )
         for status in statuses
     ]
-    headers = ["ID", "STATE", "PROGRESS", "SOURCE", "NAME", "SIZE", "ERROR"]
+    headers = ["ID", "STATE", "PROGRESS", "SOURCE", "NAME", "SIZE", "TIME", "DETAIL", "ERROR"]
     print_result(arguments, statuses, format_table(headers, rows))
 
 

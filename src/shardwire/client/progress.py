@@ -39,4 +39,5 @@ def _display_progress(transfer: Transfer, has_finished: threading.Event) -> None
                 rate = (displayed.wire_bytes - initial.wire_bytes) / bar.format_dict["elapsed"]
                 bar.n = displayed.progress
                 bar.set_description(displayed.state, refresh=False)
-                bar.set_postfix_str(f"{rate / 1e6:.1f} MB/s on the wire")
+                details = (f"{rate / 1e6:.1f} MB/s on the wire", displayed.describe_activity())
+                bar.set_postfix_str(", ".join(filter(None, details)))

@@ -21,6 +21,7 @@ _STALL_REPORT_SECONDS = 2.0
 _FAILURE_TYPES: dict[str | None, type[errors.TransferFailedError]] = {
     errors.InsufficientMemoryError.__name__: errors.TransferMemoryError,
     errors.ArrayExistsError.__name__: errors.TransferNameError,
+    errors.VersionMismatchError.__name__: errors.TransferVersionError,
 }
 
 
@@ -38,8 +39,7 @@ class Transfer:
 
     def get_status(self) -> TransferStatus:
         request = messages.StatusRequest(self.id)
-        self.last_status = status = self._session.control.call(messages.GET_TRANSFER, request)
-        return status
+        return self._record_status(self._session.control.call(messages.GET_TRANSFER, request))
 
     def cancel(self) -> TransferStatus:
         """Cancel the transfer and return its final status. One that has ended is unchanged."""
@@ -53,6 +53,7 @@ class Transfer:
 
         Raises:
             TransferFailedError: The transfer failed or was cancelled.
+            DataUnavailableError: With replicated=True, replication has stalled. It is retried.
             WaitTimeoutError: `timeout` seconds passed. The transfer continues.
             OutcomeUnknownError: The cluster did not answer within the client's timeout.
         """
@@ -64,7 +65,7 @@ class Transfer:
             remaining = max(0.0, end_time - time.monotonic())
             request = messages.StatusRequest(self.id, milestone, min(remaining, _POLL_SECONDS))
             try:
-                self.last_status = status = self._session.control.call(
+                status = self._session.control.call(
                     messages.GET_TRANSFER,
                     request,
                     timeout=min(remaining + _POLL_SECONDS, self._session.timeout),
@@ -77,13 +78,23 @@ class Transfer:
                 time.sleep(_RETRY_SECONDS)
             else:
                 contact_time = time.monotonic()
-                if status.has_reached(milestone):
+                if self._record_status(status).has_reached(milestone):
                     return _require_success(status, replicated)
             if time.monotonic() >= end_time:
                 raise errors.WaitTimeoutError(
                     f"transfer {self.id!r} was last seen {self.last_status.state} "
                     f"after {timeout=} s; it continues"
                 )
+
+    def _record_status(self, status: TransferStatus) -> TransferStatus:
+        last = self.last_status
+        is_older = status.attempt == last.attempt and status.elapsed_seconds < last.elapsed_seconds
+        if status.is_stale and is_older:
+            # This handle has heard from the coordinator since its last checkpoint.
+            names = set(messages.TransferStatistics.__struct_fields__) - {"stall_cause"}
+            status = msgspec.structs.replace(status, **{n: getattr(last, n) for n in names})
+        self.last_status = status
+        return status
 
 
 class TransferCommands:
@@ -130,8 +141,8 @@ class TransferCommands:
                 status = self._session.control.call(
                     messages.PULL, request, timeout=remaining, is_mutation=True
                 )
-            except errors.DataUnavailableError as error:
-                if not request.has_joined or isinstance(error, errors.TransferLimitError):
+            except errors.DataUnavailableError:
+                if not request.has_joined:
                     raise
                 time.sleep(_RETRY_SECONDS)
                 continue
@@ -178,15 +189,21 @@ class TransferCommands:
         """Return this cluster's pins: outbound transfers, and long reads. Needs admin."""
         return list(self._session.control.call(messages.LIST_OUTBOUND, Empty()).pins)
 
-    def cancel_outbound(self, pin_id: str) -> None:
-        """Release a pin, which fails its transfer if that has not committed. Needs admin."""
-        request = build_message(messages.PinReference, pin_id=pin_id)
+    def cancel_outbound(self, pin_id: str, *, force: bool = False) -> None:
+        """Release a pin, which fails its transfer. Needs admin.
+
+        From its transfer's commit until replication ends, a pin is released only with `force`.
+        """
+        request = build_message(messages.PinReference, pin_id=pin_id, force=force)
         self._session.control.call(messages.CANCEL_OUTBOUND, request, is_mutation=True)
 
     def limit_destination(
         self, cluster: str, *, node_mbit: float | None = None, max_transfers: int | None = None
     ) -> None:
-        """Cap the rate at which each node sends to `cluster`, and its concurrent transfers."""
+        """Cap the rate at which each node sends to `cluster`, and its running transfers.
+
+        Further pulls wait in a queue, with their snapshots pinned.
+        """
         request = build_message(
             messages.DestinationLimits,
             cluster=cluster,

@@ -1,12 +1,11 @@
 """Draining and removing nodes. Repair moves the data; this module marks nodes and reports."""
 
-from shardwire.arrays.records import VERSION_PREFIX
-from shardwire.catalog import decode_record
+from shardwire.arrays.records import list_versions
 from shardwire.cluster.messages import DrainProgress, DrainRequest, NodeRequest
 from shardwire.context import ControlContext
 from shardwire.errors import InvalidRequestError
-from shardwire.model import Version
 from shardwire.rpc.endpoint import Caller, Empty
+from shardwire.transfer.records import load_active_records
 
 
 async def drain_node(
@@ -20,7 +19,10 @@ async def drain_node(
         context.audit.record(
             caller, "drain_node", "*", target_node=request.node, is_draining=request.is_draining
         )
-    return DrainProgress(await _list_arrays_on_node(context, request.node))
+    # A transfer records its rows in a version before it ends, so the versions are read last.
+    transfers = await load_active_records(context.catalog)
+    arrays = {record.status.request.name for record in transfers if record.writes_to(request.node)}
+    return DrainProgress(sorted(arrays.union(await _list_arrays_on_node(context, request.node))))
 
 
 async def remove_node(context: ControlContext, request: NodeRequest, caller: Caller) -> Empty:
@@ -41,8 +43,7 @@ async def remove_node(context: ControlContext, request: NodeRequest, caller: Cal
 
 
 async def _list_arrays_on_node(context: ControlContext, node: int) -> list[str]:
-    entries = await context.catalog.list_prefix(VERSION_PREFIX)
-    versions = (decode_record(entry.value, Version) for entry in entries)
+    versions = await list_versions(context.catalog)
     return sorted(
         {
             version.array

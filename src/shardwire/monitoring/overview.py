@@ -12,7 +12,8 @@ from shardwire.errors import DataUnavailableError
 from shardwire.management.status import collect_status
 from shardwire.rpc.endpoint import Caller
 from shardwire.transfer.messages import GET_TRANSFER, StatusRequest, TransferStatus
-from shardwire.transfer.records import ACTIVE_PREFIX, load_record
+from shardwire.transfer.records import ACTIVE_PREFIX, load_last_status, load_record
+from shardwire.transfer.service import may_access_transfer
 
 _COORDINATOR_TIMEOUT_SECONDS = 1.0
 
@@ -69,8 +70,7 @@ async def _fetch_status(
     if record is None:
         return None
     status = record.status
-    is_admin = await context.authorizer.is_allowed(caller, "admin", status.request.name)
-    if status.owner != caller.name and not is_admin:
+    if not await may_access_transfer(context, record, caller):
         return None
     try:
         return await context.rpc.call_control(
@@ -80,4 +80,4 @@ async def _fetch_status(
             timeout=_COORDINATOR_TIMEOUT_SECONDS,
         )
     except DataUnavailableError:
-        return status
+        return await load_last_status(context.catalog, record)

@@ -11,7 +11,7 @@ from shardwire.query import control as query_control
 from shardwire.query import worker as query_worker
 from shardwire.scan import worker as scan_worker
 from shardwire.security import control as security_control
-from shardwire.transfer import control as transfer_control
+from shardwire.transfer import service as transfer_control
 from shardwire.transfer.receiver import worker as transfer_worker
 
 CONTROL_SERVICES = (

@@ -1,26 +1,55 @@
-"""Pure functions that assign a slice's rows, and the memory for them, to receivers."""
+"""Pure functions that assign a slice's rows, their copies and the memory for both to nodes."""
 
+import heapq
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Sequence
-from functools import cache, lru_cache
-from itertools import accumulate, pairwise
+from collections.abc import Collection, Mapping, Sequence
+from itertools import accumulate, chain, pairwise, product
+from typing import NamedTuple
 
-from msgspec.structs import replace
+from msgspec import Struct
 
-from shardwire.arrays.placement import SCATTER_WIDTH, choose_holders, is_writable
+from shardwire.arrays.layout import MIN_EXTENT_BYTES
+from shardwire.arrays.placement import SCATTER_WIDTH
 from shardwire.cluster.members import Member
 from shardwire.errors import DataUnavailableError, InvalidRequestError
-from shardwire.model import generate_id
 from shardwire.planning import compute_partition, intersect_range
 from shardwire.scan.messages import Size
+from shardwire.store.segment import PAGE_BYTES
 from shardwire.transfer.receiver.messages import Part
 
-# Covers the error of the size estimate, block headers, page rounding and the manifest.
+# The count bounds each run's size. The factor covers skew inside the runs at a part's ends, and
+# the headers, page rounding and manifest entries of the extents that the receiver cuts.
 _RESERVATION_FACTOR = 1.05
-_RESERVATION_MARGIN_BYTES = 16 << 10
-_SMALL_PART_BYTES = 256 << 10
-_MAX_SUCCESSOR_COUNT = 16
+# Covers the page rounding of a manifest, or of the short extents at the end of a source shard.
+_MARGIN_BYTES = 4 * PAGE_BYTES
+
+# Each group holds all the copies of an equal share of a part.
+TargetGroups = tuple[tuple[int, ...], ...]
+
+
+class CopyPlan(Struct, frozen=True):
+    """Determines the holders of every part's copies."""
+
+    nodes: tuple[int, ...] = ()
+    # The bytes that the transfer may use on each node. Without them all get equal shares.
+    capacities: tuple[int, ...] = ()
+    # Extents are indivisible, so a scattered share can exceed its reservation by one extent.
+    # Otherwise each copy of a part is on one node, and the reservations are exact.
+    is_scattered: bool = True
+
+
+class Placement(NamedTuple):
+    # By part ID.
+    target_groups: dict[str, TargetGroups]
+    # By node: the bytes to reserve for its own parts, and for copies.
+    row_bytes: Counter[int]
+    copy_bytes: Counter[int]
+    # False if the copies lack a failure domain.
+    is_complete: bool
+
+    def get_total_bytes(self, node: int) -> int:
+        return self.row_bytes[node] + self.copy_bytes[node]
 
 
 def validate_partition(partition: str | Sequence[float], node_count: int) -> None:
@@ -37,94 +66,163 @@ def validate_partition(partition: str | Sequence[float], node_count: int) -> Non
         raise InvalidRequestError("partition weights must be finite, non-negative and not all zero")
 
 
-def exclude_members(members: Sequence[Member], nodes: Collection[int]) -> list[Member]:
-    """Mark `nodes` as dead, for callers that know so before the failure detector does."""
-    return [replace(m, is_alive=False) if m.node in nodes else m for m in members]
+def count_shard_rows(shard_runs: Sequence[Sequence[Size]]) -> tuple[int, ...]:
+    return tuple(sum(run.row_count for run in runs) for runs in shard_runs)
 
 
 def assign_parts(
-    runs: Sequence[Size], members: Sequence[Member], partition: str | Sequence[float]
+    shard_runs: Sequence[Sequence[Size]],
+    nodes: Sequence[int],
+    usable_nodes: Collection[int],
+    partition: str | Sequence[float],
+    id_prefix: str,
 ) -> tuple[Part, ...]:
-    """Return one part per member. The parts of members that are down or draining are empty."""
-    validate_partition(partition, len(members))
-    requested = [1.0] * len(members) if isinstance(partition, str) else partition
-    weights = [w * is_writable(member) for w, member in zip(requested, members, strict=True)]
+    """Return one part for each of `nodes`. Only those of `usable_nodes` have rows."""
+    validate_partition(partition, len(nodes))
+    requested = [1.0] * len(nodes) if isinstance(partition, str) else partition
+    weights = [w * (node in usable_nodes) for w, node in zip(requested, nodes, strict=True)]
     if not any(weights):
         raise DataUnavailableError("no destination node with a positive weight is reachable")
+    runs = list(chain.from_iterable(shard_runs))
     row_counts = [run.row_count for run in runs]
     costs = [run.logical_bytes for run in runs] if partition == "bytes" else row_counts
     run_offsets = [0, *accumulate(row_counts)]
+    shard_offsets = [0, *accumulate(count_shard_rows(shard_runs))]
 
     def estimate_stored_bytes(start: int, stop: int) -> int:
-        return sum(
+        return len(intersect_range(shard_offsets, start, stop)) * _MARGIN_BYTES + sum(
             runs[index].stored_bytes * (last - first) // runs[index].row_count
             for index, first, last in intersect_range(run_offsets, start, stop)
         )
 
     bounds = pairwise(compute_partition(row_counts, costs, weights))
     return tuple(
-        Part(_generate_part_id(), member.node, start, stop, estimate_stored_bytes(start, stop))
-        for member, (start, stop) in zip(members, bounds, strict=True)
+        Part(f"{id_prefix}-{node}", node, start, stop, estimate_stored_bytes(start, stop))
+        for node, (start, stop) in zip(nodes, bounds, strict=True)
     )
 
 
-def reassign_part(
-    parts: Sequence[Part], lost: Part, free_bytes: dict[int, int]
-) -> tuple[Part, ...]:
-    """Divide `lost` among the survivors that have the most free memory, in proportion to it."""
-    nodes = sorted(free_bytes, key=free_bytes.__getitem__, reverse=True)[:_MAX_SUCCESSOR_COUNT]
-    if not nodes:
-        raise DataUnavailableError(f"no other destination node can replace node {lost.node}")
-    row_count = lost.stop - lost.start
+def divide_part(part: Part, free_bytes: Mapping[int, int], id_prefix: str) -> list[Part]:
+    """Divide `part` among the nodes with the most `free_bytes`, in proportion to those."""
+    nodes = sorted(free_bytes, key=free_bytes.__getitem__, reverse=True)[:SCATTER_WIDTH]
+    row_count = part.stop - part.start
     offsets = compute_partition([row_count], [row_count], [max(free_bytes[n], 1) for n in nodes])
-    successors = [
+    return [
         Part(
-            _generate_part_id(),
+            f"{id_prefix}-{node}",
             node,
-            lost.start + start,
-            lost.start + stop,
-            lost.stored_bytes * (stop - start) // row_count,
+            part.start + start,
+            part.start + stop,
+            part.stored_bytes * (stop - start) // row_count,
         )
         for node, (start, stop) in zip(nodes, pairwise(offsets), strict=True)
         if start < stop
     ]
-    index = parts.index(lost)
-    return (*parts[:index], *successors, *parts[index + 1 :])
 
 
-def compute_reservations(
-    parts: Sequence[Part], members: Sequence[Member], replicas: int
-) -> Counter[int]:
-    """Return the bytes that each node needs for its own parts and for copies of the others."""
-    reservations: Counter[int] = Counter()
-    count_holders = _get_holder_counter(tuple(members), replicas)
-    width = min(SCATTER_WIDTH, max(1, len(members) - 1))
-    for part in parts:
-        if part.start == part.stop:
-            continue
-        byte_count = int(part.stored_bytes * _RESERVATION_FACTOR) + _RESERVATION_MARGIN_BYTES
-        sample_count = 1 if part.stored_bytes < _SMALL_PART_BYTES else width
-        for node, extent_count in count_holders(part.node, sample_count).items():
-            reservations[node] += extent_count * -(-byte_count // sample_count)
-    return reservations
+def compute_placement(
+    parts: Sequence[Part], plan: CopyPlan, members: Mapping[int, Member], replicas: int
+) -> Placement:
+    """Choose the holders of each part's copies, and compute every node's reservations."""
+    sizes = {p: int(p.stored_bytes * _RESERVATION_FACTOR) for p in parts if p.start < p.stop}
+    row_bytes, copy_bytes = Counter[int](), Counter[int]()
+    for part, size in sizes.items():
+        row_bytes[part.node] += size + _MARGIN_BYTES
+    if plan.capacities:
+        capacities = zip(plan.nodes, plan.capacities, strict=True)
+        free_bytes = {node: size - row_bytes[node] for node, size in capacities if node in members}
+        width = SCATTER_WIDTH if plan.is_scattered else 1
+        groups = _pack_groups(sizes, free_bytes, members, width, replicas - 1)
+    else:
+        ring, groups = _DomainRing([members[node] for node in plan.nodes if node in members]), {}
+        for part in sizes:
+            width = min(SCATTER_WIDTH * plan.is_scattered, part.stored_bytes // MIN_EXTENT_BYTES)
+            groups[part] = ring.choose_groups(members.get(part.node), width, replicas - 1)
+    for part, size in sizes.items() if replicas > 1 else ():
+        # Replication rewrites the owner's manifest.
+        copy_bytes[part.node] += _MARGIN_BYTES
+        for node, share_count in Counter(chain.from_iterable(groups[part])).items():
+            copy_bytes[node] += size * share_count // len(groups[part]) + _MARGIN_BYTES
+    is_complete = all(len(group) == replicas - 1 for items in groups.values() for group in items)
+    target_groups = {part.id: tuple(items) for part, items in groups.items()}
+    return Placement(target_groups, row_bytes, copy_bytes, is_complete)
 
 
-@lru_cache(maxsize=8)
-def _get_holder_counter(
-    members: tuple[Member, ...], replicas: int
-) -> Callable[[int, int], Counter[int]]:
-    """Placement dominates the CPU time of a plan, and changes only with the membership."""
+def find_copy_plan(
+    parts: Sequence[Part],
+    capacities: Mapping[int, int],
+    members: Mapping[int, Member],
+    replicas: int,
+    prefers_exact: bool = False,
+) -> CopyPlan | None:
+    """Return the most even plan with which the parts and all their copies fit in `capacities`."""
+    for is_scattered in (not prefers_exact, prefers_exact):
+        for limits in ((), tuple(capacities.values())):
+            plan = CopyPlan(tuple(capacities), limits, is_scattered) if replicas > 1 else CopyPlan()
+            placement = compute_placement(parts, plan, members, replicas)
+            required_bytes = placement.row_bytes + placement.copy_bytes
+            if placement.is_complete and fits_capacities(required_bytes, capacities):
+                return plan
+    return None
 
-    @cache
-    def count_holders(owner: int, extent_count: int) -> Counter[int]:
-        return Counter(
-            node
-            for index in range(extent_count)
-            for node in choose_holders(members, owner, index, None, replicas, [owner])
-        )
 
-    return count_holders
+def fits_capacities(required_bytes: Counter[int], capacities: Mapping[int, int]) -> bool:
+    """A node without a capacity, such as a draining one, only keeps the parts that it has."""
+    return all(required_bytes[node] <= max(0, size) for node, size in capacities.items())
 
 
-def _generate_part_id() -> str:
-    return generate_id()[:16]
+def _pack_groups(
+    sizes: Mapping[Part, int],
+    free_bytes: Mapping[int, int],
+    members: Mapping[int, Member],
+    width: int,
+    group_size: int,
+) -> dict[Part, list[tuple[int, ...]]]:
+    """Give each of a part's `width` shares to the nodes that have the most free bytes left."""
+    heap = sorted((-size, node) for node, size in free_bytes.items())
+    groups = {p: list[tuple[int, ...]]() for p in sorted(sizes, key=lambda p: -sizes[p])}
+    for _, part in product(range(width), groups):
+        domains = {members[part.node].failure_domain} if part.node in members else set()
+        group, removed = list[int](), []
+        while heap and len(group) < group_size:
+            load, node = heapq.heappop(heap)
+            if members[node].failure_domain not in domains:
+                domains.add(members[node].failure_domain)
+                group.append(node)
+                load += sizes[part] // width
+            removed.append((load, node))
+        for item in removed:
+            heapq.heappush(heap, item)
+        groups[part].append(tuple(sorted(group)))
+    return groups
+
+
+class _DomainRing:
+    """Nodes in order of failure domain. All owners use the same offsets, which balances them."""
+
+    def __init__(self, members: Sequence[Member]) -> None:
+        self._members = sorted(members, key=lambda member: (member.failure_domain, member.node))
+        self._indices = {member.node: index for index, member in enumerate(self._members)}
+        self._domain_sizes = Counter(member.failure_domain for member in self._members)
+        self._domain_stops = {m.failure_domain: index + 1 for index, m in enumerate(self._members)}
+
+    def choose_groups(
+        self, owner: Member | None, width: int, group_size: int
+    ) -> list[tuple[int, ...]]:
+        """Return up to `width` groups, each in distinct failure domains outside the owner's."""
+        domain = owner.failure_domain if owner else ""
+        domain_size, stop = self._domain_sizes[domain], self._domain_stops.get(domain, 0)
+        other_count = len(self._members) - domain_size
+        rank = self._indices.get(owner.node, owner.node) - (stop - domain_size) if owner else 0
+        width = max(1, min(width, other_count))
+        groups = []
+        for slot in range(width):
+            start, nodes = rank + slot * other_count // width, dict[str, int]()
+            # Steps of one domain keep the owner's rank. Uneven domains may need single steps.
+            for step in chain(range(0, other_count, max(1, domain_size)), range(other_count)):
+                if len(nodes) == group_size:
+                    break
+                member = self._members[(stop + (start + step) % other_count) % len(self._members)]
+                nodes.setdefault(member.failure_domain, member.node)
+            groups.append(tuple(nodes.values()))
+        return groups

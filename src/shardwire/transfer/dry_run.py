@@ -1,52 +1,97 @@
 """Counts and plans a pull without reserving memory or moving rows."""
 
+import asyncio
 import time
+from contextlib import suppress
 from itertools import accumulate, chain
 
-from msgspec.structs import replace
-
+from shardwire.arrays.placement import is_writable
 from shardwire.context import ControlContext
-from shardwire.model import generate_id
+from shardwire.errors import DataUnavailableError
+from shardwire.model import generate_id, get_original_id
 from shardwire.planning import compute_overlaps
+from shardwire.rpc.endpoint import Empty
 from shardwire.scan.pieces import sum_sizes
-from shardwire.statement_time import bind_time
-from shardwire.transfer.assignment import assign_parts, compute_reservations
-from shardwire.transfer.messages import PlannedOverlap, PlannedReceiver, PullPlan, SliceSpec
-from shardwire.transfer.progress import Progress, Timers
-from shardwire.transfer.receivers import connect_in_background, get_free_bytes
+from shardwire.transfer.assignment import (
+    CopyPlan,
+    assign_parts,
+    compute_placement,
+    count_shard_rows,
+    find_copy_plan,
+)
+from shardwire.transfer.coordinator.executor import call_worker
+from shardwire.transfer.messages import (
+    PlannedOverlap,
+    PlannedReceiver,
+    PullPlan,
+    SliceSpec,
+    UnpinRequest,
+    build_pin_request,
+)
+from shardwire.transfer.receiver.messages import GET_CAPACITY
 from shardwire.transfer.slice_counter import SliceCounter
 from shardwire.transfer.source_client import SourceClient
 
 _PIN_TTL_SECONDS = 120.0
 
 
-async def compute_plan(
-    context: ControlContext, source: SourceClient, spec: SliceSpec, replicas: int
-) -> PullPlan:
-    spec = replace(spec, where=bind_time(spec.where, time.time()))
-    pin_key = f"dry-run-{generate_id()}"
-    snapshot = await source.pin_snapshot(pin_key, pin_key, spec, None, None, _PIN_TTL_SECONDS)
-    try:
-        with connect_in_background(context):
-            shard_runs = await SliceCounter(context, Progress({}, Timers())).count_shards(snapshot)
-    finally:
-        await source.release_pin(pin_key)
-    runs = list(chain.from_iterable(shard_runs))
+async def _fetch_free_bytes(context: ControlContext) -> dict[int, int]:
+    """Return the bytes that a pull could reserve on each live node that answers."""
+    free_bytes = {}
+
+    async def fetch_capacity(node: int) -> None:
+        with suppress(DataUnavailableError):
+            capacity = await call_worker(context, node, GET_CAPACITY, Empty())
+            free_bytes[node] = capacity.available_bytes
+
     members = context.membership.list_members()
-    parts = assign_parts(runs, members, spec.partition)
-    reservations = compute_reservations(parts, members, replicas)
-    free_bytes = await get_free_bytes(context, [m.node for m in members if m.is_alive])
+    await asyncio.gather(*(fetch_capacity(member.node) for member in members if member.is_alive))
+    return free_bytes
+
+
+async def compute_plan(
+    context: ControlContext, source: SourceClient, spec: SliceSpec, replicas: int, user: str
+) -> PullPlan:
+    pin_key = f"dry-run-{generate_id()}"
+    snapshot = await source.pin_snapshot(
+        build_pin_request(
+            spec,
+            time.time(),
+            pin_key=pin_key,
+            transfer_id=pin_key,
+            version_id=None,
+            ttl=_PIN_TTL_SECONDS,
+            phase="planning",
+            user=user,
+        )
+    )
+    try:
+        shard_runs, free_bytes = await asyncio.gather(
+            SliceCounter(context, lambda age_seconds: None).count_shards(snapshot),
+            _fetch_free_bytes(context),
+        )
+    finally:
+        await source.release_pin(UnpinRequest(pin_key))
+    members = {member.node: member for member in context.membership.list_members()}
+    capacities = {
+        n: free_bytes[n] for n, m in members.items() if n in free_bytes and is_writable(m)
+    }
+    parts = assign_parts(shard_runs, list(members), capacities, spec.partition, pin_key)
+    copy_plan = find_copy_plan(parts, capacities, members, replicas) or CopyPlan(tuple(capacities))
+    placement = compute_placement(parts, copy_plan, members, replicas)
     receivers = tuple(
-        PlannedReceiver(p.node, p.stop - p.start, reservations[p.node], free_bytes.get(p.node, 0))
+        PlannedReceiver(
+            p.node, p.stop - p.start, placement.get_total_bytes(p.node), free_bytes.get(p.node, 0)
+        )
         for p in parts
     )
     overlaps = compute_overlaps(
-        [0, *accumulate(sum_sizes(sizes).row_count for sizes in shard_runs)],
+        [0, *accumulate(count_shard_rows(shard_runs))],
         [0, *(part.stop for part in parts)],
     )
-    total = sum_sizes(runs)
+    total = sum_sizes(list(chain.from_iterable(shard_runs)))
     return PullPlan(
-        source_version=snapshot.version_id,
+        source_version=get_original_id(snapshot.version_id),
         row_count=total.row_count,
         logical_bytes=total.logical_bytes,
         stored_bytes=total.stored_bytes,

@@ -1,15 +1,21 @@
 """Messages between clients, coordinators, receivers and the source cluster."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
+from shardwire.arrays.pins import PinPhase
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.scan.messages import SignedShard
+from shardwire.statement_time import bind_time
 
-State = Literal["accepting", "counting", "streaming", "committed", "failed", "cancelled"]
+State = Literal["accepting", "queued", "counting", "streaming", "committed", "failed", "cancelled"]
 Milestone = Literal["accepted", "finished", "replicated"]
+# A shorter idle period is not a stall.
+MIN_STALL_SECONDS = 1.0
+Rate = Annotated[float, Meta(ge=0, le=1 << 62)]
+Count = Annotated[int, Meta(ge=0, le=1 << 62)]
 FINAL_STATES = ("committed", "failed", "cancelled")
 
 
@@ -34,7 +40,27 @@ class Flow(Struct, frozen=True):
     wire_bytes: int
 
 
-class TransferStatus(Struct, frozen=True, kw_only=True):
+class TransferStatistics(Struct, frozen=True, kw_only=True):
+    """The part of a status that changes between a transfer's catalog records."""
+
+    progress: float = 0.0
+    replication_progress: float = 0.0
+    wire_bytes: int = 0
+    resent_bytes: int = 0
+    peak_stream_count: int = 0
+    # The rate of wire_bytes over the last few seconds.
+    bytes_per_second: float = 0.0
+    elapsed_seconds: float = 0.0
+    # The time since the last progress, and why, once that is a second or more.
+    idle_seconds: float = 0.0
+    stall_cause: str | None = None
+    # What limits the rate. docs/api.md lists the values.
+    bottleneck: str | None = None
+    # 1 for the next pull that the source will admit. 0 unless the transfer is queued.
+    queue_position: int = 0
+
+
+class TransferStatus(TransferStatistics, frozen=True, kw_only=True):
     id: str
     request: SliceSpec
     owner: str
@@ -43,13 +69,9 @@ class TransferStatus(Struct, frozen=True, kw_only=True):
     coordinator: int = 0
     # Unix time at which the attempt was recorded.
     start_time: float = 0.0
-    progress: float = 0.0
     source_version: str | None = None
     row_count: int = 0
     logical_bytes: int = 0
-    wire_bytes: int = 0
-    resent_bytes: int = 0
-    peak_stream_count: int = 0
     phase_seconds: dict[str, float] = {}
     # True once the destination has all its copies and has tried to release the source's pin.
     is_replicated: bool = False
@@ -57,6 +79,8 @@ class TransferStatus(Struct, frozen=True, kw_only=True):
     error_type: str | None = None
     # Reported only while the transfer streams.
     flows: tuple[Flow, ...] = ()
+    # True if the coordinator did not answer, so that the statistics are the last known ones.
+    is_stale: bool = False
 
     def has_reached(self, milestone: Milestone) -> bool:
         """Return whether the milestone has passed, or can no longer be reached."""
@@ -65,6 +89,19 @@ class TransferStatus(Struct, frozen=True, kw_only=True):
         if milestone == "replicated" and self.state == "committed":
             return self.is_replicated or self.error is not None
         return self.state in FINAL_STATES
+
+    def describe_activity(self) -> str:
+        """Return what a running transfer waits for or is limited by, or "" if that is unknown."""
+        if self.is_stale:
+            return self.stall_cause or ""
+        if self.idle_seconds >= MIN_STALL_SECONDS:
+            cause = f": {self.stall_cause}" if self.stall_cause else ""
+            return f"no progress for {self.idle_seconds:.0f} s{cause}"
+        if self.queue_position:
+            return f"position {self.queue_position} in the source's max_transfers queue"
+        if self.state == "committed" and not self.has_reached("replicated"):
+            return f"{self.replication_progress:.0%} replicated"
+        return f"limited by {self.bottleneck}" if self.bottleneck else ""
 
 
 class PullRequest(Struct, frozen=True, kw_only=True):
@@ -132,7 +169,7 @@ LIST_COORDINATED = Endpoint("list_coordinated", Empty, TransferIds, Access.NODE)
 
 
 class PinRequest(Struct, frozen=True, kw_only=True):
-    """Takes or renews a pin. A ttl of None makes the pin non-expiring."""
+    """Takes or renews a pin. The fields from `phase` on are those of Pin."""
 
     pin_key: str
     transfer_id: str
@@ -140,9 +177,20 @@ class PinRequest(Struct, frozen=True, kw_only=True):
     version_id: str | None
     columns: tuple[str, ...] | None
     where: str | None
-    ttl: Annotated[float, Meta(gt=0)] | None
+    ttl: Annotated[float, Meta(gt=0)]
     # If the Snapshot has this checksum, the reply leaves its other fields empty.
     known_checksum: int | None = None
+    # "queued" asks for admission.
+    phase: PinPhase = "queued"
+    sequence: tuple[Count, Count] = (0, 0)
+    user: str | None = None
+    wire_bytes: Count = 0
+    bytes_per_second: Rate = 0.0
+
+
+def build_pin_request(spec: SliceSpec, statement_time: float, **fields: Any) -> PinRequest:
+    where = bind_time(spec.where, statement_time)
+    return PinRequest(array=spec.source_array, columns=spec.columns, where=where, **fields)
 
 
 class Snapshot(Struct, frozen=True, kw_only=True):
@@ -160,10 +208,15 @@ class Snapshot(Struct, frozen=True, kw_only=True):
     suspects: tuple[int, ...] = ()
     # Changes with the version's holders, the source's members and the destination's limits.
     checksum: int | None = None
+    # If this is positive, the pin waits for admission and only version_id is set.
+    queue_position: int = 0
 
 
 class UnpinRequest(Struct, frozen=True):
     pin_key: str
+    # The attempt's totals, for the source's audit log.
+    wire_bytes: Count = 0
+    bytes_per_second: Rate = 0.0
 
 
 class OutboundPin(Struct, frozen=True, kw_only=True):
@@ -174,7 +227,13 @@ class OutboundPin(Struct, frozen=True, kw_only=True):
     array: str
     version: str
     transfer_id: str | None
+    # False while the pin is a second copy, which outlasts a day of its destination's silence.
     is_expiring: bool
+    phase: PinPhase | None = None
+    # As the destination reports them.
+    user: str | None = None
+    wire_bytes: int = 0
+    bytes_per_second: float = 0.0
 
 
 class OutboundList(Struct, frozen=True):
@@ -183,6 +242,7 @@ class OutboundList(Struct, frozen=True):
 
 class PinReference(Struct, frozen=True):
     pin_id: str
+    force: bool = False
 
 
 class DestinationLimits(Struct, frozen=True):

@@ -7,25 +7,30 @@ transfer-log/TIME/ID   an index, newest first, for listing and expiry
 
 import time
 
-from msgspec import Struct
-from msgspec.structs import replace
+from msgspec import Struct, field
+from msgspec.structs import asdict, replace
 
+from shardwire.arrays.records import build_close_intent, build_open_intent
 from shardwire.catalog import Catalog, Entry, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
 from shardwire.errors import StaleEpochError
-from shardwire.transfer.messages import TransferStatus
-from shardwire.transfer.progress import Timers
+from shardwire.transfer.assignment import CopyPlan
+from shardwire.transfer.messages import FINAL_STATES, TransferStatistics, TransferStatus
 from shardwire.transfer.receiver.messages import Fence, Part
 
 RECORD_PREFIX = "transfers/"
 ACTIVE_PREFIX = "active-transfers/"
 LOG_PREFIX = "transfer-log/"
 _MAX_TIME = 10**12 - 1
+# Collection frees the copies of older rounds.
+_MAX_LISTED_ROUND_COUNT = 8
 
 
 class TransferRecord(Struct, frozen=True, kw_only=True):
     status: TransferStatus
+    # Distinguishes the owner from a later user of the same name.
+    owner_id: str = ""
     creation_time: int
     stall_timeout: float
     deadline: float | None
@@ -40,10 +45,21 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
     pin_keys: tuple[str, ...] = ()
     # Unix time at which the first attempt was recorded. It is the value of now() in the filter.
     statement_time: float = 0.0
+    # The pinned version's ID. status.source_version omits the suffix that compaction adds.
+    snapshot_id: str | None = None
     # The plan: Snapshot.layout, the selected rows per source shard, and the destination's parts.
     source_layout: int = 0
     source_row_counts: tuple[int, ...] = ()
     parts: tuple[Part, ...] = ()
+    # The parts behind the version's shards. They differ while lost rows are pulled again.
+    published_parts: tuple[Part, ...] = ()
+    # Parts that neither the plan nor the version will refer to again.
+    dropped_part_ids: tuple[str, ...] = ()
+    # Each change starts a new round of copies.
+    copy_plan: CopyPlan = CopyPlan()
+    copy_round: int = 1
+    # True while status.error describes a replication that the coordinator still retries.
+    is_stalled: bool = False
     # The catalog revision at which this was read. It is not stored.
     revision: int = ABSENT
 
@@ -57,7 +73,54 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
 
     @property
     def is_replicating(self) -> bool:
-        return self.status.state == "committed" and not self.status.has_reached("replicated")
+        status = self.status
+        is_pending = not status.is_replicated and (status.error is None or self.is_stalled)
+        return status.state == "committed" and is_pending
+
+    @property
+    def is_running(self) -> bool:
+        """Whether the attempt may still store rows or copies."""
+        return self.status.state not in FINAL_STATES or self.is_replicating
+
+    @property
+    def needs_copies(self) -> bool:
+        return self.replicas > 1 and self.status.row_count > 0
+
+    @property
+    def copy_intent_id(self) -> str:
+        return f"{self.intent_id}-{self.copy_round}"
+
+    def list_open_intents(self) -> set[str]:
+        return {self.intent_id, self.copy_intent_id} if self.is_running else set()
+
+    def list_closed_intents(self) -> tuple[str, ...]:
+        rounds = range(1, self.copy_round)[-_MAX_LISTED_ROUND_COUNT:]
+        return tuple(replace(self, copy_round=number).copy_intent_id for number in rounds)
+
+    def list_nodes(self) -> set[int]:
+        """Return the nodes on which the plan stores rows or copies."""
+        return {
+            *self.copy_plan.nodes,
+            *(part.node for part in self.parts if part.start < part.stop),
+        }
+
+    def list_superseded_parts(self) -> list[Part]:
+        part_ids = {part.id for part in self.parts}
+        return [part for part in self.published_parts if part.id not in part_ids]
+
+    def replace_parts(self, parts: tuple[Part, ...], is_published: bool) -> "TransferRecord":
+        published_parts = parts if is_published else self.published_parts
+        old_ids = {part.id for part in (*self.parts, *self.published_parts)}
+        dropped_ids = sorted(old_ids - {part.id for part in (*parts, *published_parts)})
+        return replace(
+            self,
+            parts=parts,
+            published_parts=published_parts,
+            dropped_part_ids=(*self.dropped_part_ids, *dropped_ids),
+        )
+
+    def writes_to(self, node: int) -> bool:
+        return self.is_running and node in self.list_nodes()
 
     def update_status(self, **changes: object) -> "TransferRecord":
         return replace(self, status=replace(self.status, **changes))
@@ -66,10 +129,26 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
         return replace(self.update_status(coordinator=node), epoch=self.epoch + 1)
 
 
+class Checkpoint(Struct, frozen=True):
+    """What a successor continues from, and the status while there is no coordinator."""
+
+    elapsed_seconds: float = 0.0
+    # None while the attempt makes progress.
+    stalled_seconds: float | None = None
+    # The takeovers and receiver outages since rows were last sealed.
+    interruption_count: int = 0
+    # The sealed rows by part ID, and how often each node has lost rows.
+    row_counts: dict[str, int] = {}
+    loss_counts: dict[int, int] = {}
+    # Each store's incarnation when the current round of copies began.
+    incarnations: dict[int, str] = {}
+    statistics: TransferStatistics | None = None
+
+
 class ActiveRecord(Struct, frozen=True):
     coordinator: int
-    timers: Timers = Timers()
-    # The coordinator's wall clock and monotonic clock when it read `timers`.
+    checkpoint: Checkpoint = field(default_factory=Checkpoint, name="timers")
+    # The coordinator's wall clock and monotonic clock when it built `checkpoint`.
     clock_times: tuple[float, float] | None = None
 
     def get_age(self, node: int) -> float:
@@ -88,14 +167,27 @@ def decode_active_record(entry: Entry) -> ActiveRecord:
     return decode_record(entry.value, ActiveRecord)
 
 
-def build_save_timers(record: TransferRecord, timers: Timers) -> Transaction:
+def build_save_checkpoint(record: TransferRecord, checkpoint: Checkpoint) -> Transaction:
     """Write or delete the ActiveRecord, if `record` is still current."""
     transfer_id = record.status.id
     expected, key = {RECORD_PREFIX + transfer_id: record.revision}, ACTIVE_PREFIX + transfer_id
     if not record.is_active:
         return Transaction(expected, deletes=[key])
-    active = ActiveRecord(record.status.coordinator, timers, (time.time(), time.monotonic()))
+    active = ActiveRecord(record.status.coordinator, checkpoint, (time.time(), time.monotonic()))
     return Transaction(expected, {key: encode_record(active)})
+
+
+def build_change_intents(previous: TransferRecord | None, record: TransferRecord) -> Transaction:
+    old_ids, new_ids = (
+        previous.list_open_intents() if previous else set(),
+        record.list_open_intents(),
+    )
+    transaction = Transaction()
+    for intent_id in old_ids - new_ids:
+        transaction |= build_close_intent(intent_id)
+    for intent_id in new_ids - old_ids:
+        transaction |= build_open_intent(intent_id, record.status.request.name, None)
+    return transaction
 
 
 def get_log_key(creation_time: int, transfer_id: str) -> str:
@@ -118,6 +210,22 @@ async def load_record(catalog: Catalog, transfer_id: str) -> TransferRecord | No
     return next(iter(await load_records(catalog, [transfer_id])), None)
 
 
+async def load_active_records(catalog: Catalog) -> list[TransferRecord]:
+    entries = await catalog.list_prefix(ACTIVE_PREFIX, keys_only=True)
+    return await load_records(catalog, [entry.key.removeprefix(ACTIVE_PREFIX) for entry in entries])
+
+
+async def load_last_status(catalog: Catalog, record: TransferRecord) -> TransferStatus:
+    """Return the status of a transfer whose coordinator does not answer."""
+    if not record.is_running:
+        return record.status
+    entry = await catalog.get(ACTIVE_PREFIX + record.status.id)
+    statistics = decode_active_record(entry).checkpoint.statistics if entry else None
+    status = replace(record.status, **asdict(statistics)) if statistics else record.status
+    cause = f"the coordinator, destination node {status.coordinator}, does not answer"
+    return replace(status, is_stale=True, stall_cause=cause)
+
+
 async def is_record_current(catalog: Catalog, record: TransferRecord) -> bool:
     """Compare revisions only. A record grows with the cluster, and this check is frequent."""
     keys = KeyRange(RECORD_PREFIX + record.status.id, keys_only=True)
@@ -135,18 +243,25 @@ async def list_transfer_ids(
 
 
 async def save_record(
-    catalog: Catalog, record: TransferRecord, timers: Timers, extra: Transaction | None = None
+    catalog: Catalog,
+    record: TransferRecord,
+    checkpoint: Checkpoint,
+    extra: Transaction | None = None,
 ) -> TransferRecord:
     """Write `record` and `extra` atomically, or raise StaleEpochError if a comparison fails."""
     transfer_id = record.status.id
     puts = {RECORD_PREFIX + transfer_id: encode_record(replace(record, revision=ABSENT))}
     if record.revision == ABSENT:
         puts[get_log_key(record.creation_time, transfer_id)] = b""
-    write = Transaction(puts=puts) | build_save_timers(record, timers)
-    revision = await catalog.commit(write | extra if extra else write)
-    if revision is None:
-        raise StaleEpochError(f"transfer {transfer_id!r} or its array changed concurrently")
+    write = Transaction(puts=puts) | build_save_checkpoint(record, checkpoint)
+    revision = await commit_change(catalog, record, write | extra if extra else write)
     return replace(record, revision=revision)
+
+
+async def commit_change(catalog: Catalog, record: TransferRecord, change: Transaction) -> int:
+    if (revision := await catalog.commit(change)) is None:
+        raise StaleEpochError(f"transfer {record.status.id!r} or its array changed concurrently")
+    return revision
 
 
 def build_delete_record(record: TransferRecord) -> Transaction:

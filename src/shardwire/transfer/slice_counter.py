@@ -1,6 +1,7 @@
 """Has the holders of a snapshot's shards count the rows of a slice."""
 
 from collections import Counter
+from collections.abc import Callable
 
 from shardwire.context import ControlContext
 from shardwire.errors import (
@@ -12,7 +13,6 @@ from shardwire.scan.messages import COUNT_SHARD, CountRequest, Piece, SignedShar
 from shardwire.transfer.messages import (
     Snapshot,
 )
-from shardwire.transfer.progress import Progress
 from shardwire.transfer.tasks import gather_results
 
 # Passing a few pieces through the coordinator saves each receiver of a small pull a call.
@@ -22,12 +22,11 @@ _MAX_INLINE_PIECE_COUNT = 32
 class SliceCounter:
     """Counts a snapshot's selected rows. After an error, the next call resumes."""
 
-    def __init__(self, context: ControlContext, progress: Progress) -> None:
+    def __init__(self, context: ControlContext, record_progress: Callable[[float], None]) -> None:
         self._context = context
-        self._progress = progress
+        self._record_progress = record_progress
         self.pieces: dict[SignedShard, tuple[Piece, ...]] = {}
         self._runs: dict[SignedShard, tuple[Size, ...]] = {}
-        self._scanned_counts: Counter[SignedShard] = Counter()
         self._failure_counts: Counter[int] = Counter()
 
     @property
@@ -51,9 +50,8 @@ class SliceCounter:
                 if response.is_complete:
                     self._runs[shard] = response.runs
                     self.pieces[shard] = response.pieces
-                if response.scanned_extent_count > self._scanned_counts[shard]:
-                    self._scanned_counts[shard] = response.scanned_extent_count
-                    self._progress.record_progress(response.idle_seconds)
+                if response.is_complete or response.is_progressing:
+                    self._record_progress(0.0)
 
         async def count_shard(index: int, shard: SignedShard) -> str | None:
             causes = []

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from shardwire.model import NodeAddress, Shard
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
-from shardwire.scan.messages import InlineChunk, Piece, RowRange, SignedShard
+from shardwire.scan.messages import Piece, SignedShard
 
 
 class Part(Struct, frozen=True, array_like=True):
@@ -27,14 +27,6 @@ class SourceRange(Struct, frozen=True, array_like=True):
     shard_pieces: tuple[Piece, ...] = ()
 
 
-class RelayedChunk(Struct, frozen=True, array_like=True):
-    """The slice rows from `start`, which the coordinator fetched for a receiver."""
-
-    start: int
-    ranges: tuple[RowRange, ...]
-    content: InlineChunk
-
-
 class Fence(Struct, frozen=True, array_like=True):
     """Identifies an attempt, by its intent, and the epoch of its coordinator."""
 
@@ -43,14 +35,27 @@ class Fence(Struct, frozen=True, array_like=True):
 
 
 class ReserveRequest(Struct, frozen=True):
+    """Sets the node's totals for an attempt. They include what it has already stored."""
+
     fence: Fence
     byte_count: int
-    # Rows that the attempt has already stored belong to a plan that was never recorded.
-    is_new_plan: bool = False
+    copy_intent_id: str = ""
+    copy_bytes: int = 0
+    # The catalog shows that these are not needed again. They are freed first.
+    closed_intent_ids: tuple[str, ...] = ()
+    dropped_part_ids: tuple[str, ...] = ()
 
 
 class Capacity(Struct, frozen=True):
+    # What a new reservation could take, within the budget and the shared memory.
     available_bytes: int
+    incarnation: str = ""
+    # The attempt's stored rows, its stored copies, and both plus their remaining reservations.
+    row_bytes: int = 0
+    copied_bytes: int = 0
+    attempt_bytes: int = 0
+    # Why a reservation was not granted. The rows have priority over the copies.
+    refusal: str | None = None
 
 
 class ReceiveRequest(Struct, frozen=True, kw_only=True):
@@ -65,7 +70,6 @@ class ReceiveRequest(Struct, frozen=True, kw_only=True):
     is_sender_bound: bool
     addresses: tuple[NodeAddress, ...]
     suspects: tuple[int, ...]
-    chunks: tuple[RelayedChunk, ...] = ()
 
 
 class PartStatus(Struct, frozen=True, kw_only=True):
@@ -81,6 +85,8 @@ class PartStatus(Struct, frozen=True, kw_only=True):
     fault: str | None
     # Set once the sealed extents tile the part.
     shard: Shard | None
+    # The streams' time by what limited them: "cap", "queue", "sender_cpu", "link", "receiver_cpu".
+    limit_seconds: dict[str, float] = {}
 
 
 class PollRequest(Struct, frozen=True, array_like=True):
@@ -104,4 +110,3 @@ RESERVE = Endpoint("reserve_transfer", ReserveRequest, Capacity, Access.NODE)
 GET_CAPACITY = Endpoint("get_capacity", Empty, Capacity, Access.NODE)
 RECEIVE_PART = Endpoint("receive_part", ReceiveRequest, PartStatus, Access.NODE)
 POLL_PART = Endpoint("poll_part", PollRequest, PollResponse, Access.NODE)
-DISCARD_ATTEMPT = Endpoint("discard_attempt", Fence, Empty, Access.NODE)

@@ -10,10 +10,11 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from shardwire.context import WorkerContext
-from shardwire.errors import StaleEpochError
+from shardwire.errors import InsufficientMemoryError, StaleEpochError
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Empty
 from shardwire.transfer.receiver import messages
+from shardwire.transfer.receiver.ledger import load_ledger
 from shardwire.transfer.receiver.messages import (
     MAX_POLL_SECONDS,
     MIN_POLL_SECONDS,
@@ -22,7 +23,6 @@ from shardwire.transfer.receiver.messages import (
 )
 from shardwire.transfer.receiver.part_job import PartJob
 from shardwire.transfer.receiver.streams import StreamPool
-from shardwire.transfer.relay import seal_relayed_chunks
 
 # A restart discards the chunks in flight, so only a job that is idle this long gets new holders.
 _IDLE_SECONDS = 1.0
@@ -45,27 +45,33 @@ class Receiver:
         self._assignments: dict[str, _Assignment] = {}
         # The highest epoch seen for each recent attempt; infinite once it is discarded.
         self._epochs: MutableMapping[str, float] = LRUCache(4096)
+        self._dropped_parts: MutableMapping[str, None] = LRUCache(4096)
         self._is_expiry_running = False
 
     def reserve_memory(self, request: messages.ReserveRequest, call: DataCall) -> messages.Capacity:
-        """Reserve byte_count for the attempt, less what it has already stored under its plan."""
-        store, intent_id = self._context.store, request.fence.intent_id
+        store, intent_id, refusal = self._context.store, request.fence.intent_id, None
         with self._lock:
             self._check_fence(request.fence)
-            byte_count = request.byte_count
-            if request.is_new_plan:
-                self._remove_jobs(lambda item: item.request.fence.intent_id == intent_id)
-            elif byte_count:
-                byte_count -= sum(stored.stored_bytes for stored in store.list_objects(intent_id))
-            if byte_count > 0:
-                store.reserve(intent_id, byte_count)
-            else:
-                store.release_reservation(intent_id)
-        return self.get_capacity(Empty(), call)
+            self._free_unused(request)
+            try:
+                if intent_id not in request.closed_intent_ids:
+                    self._set_reservations(request)
+            except InsufficientMemoryError as error:
+                refusal = str(error)
+        intent_ids = (intent_id, request.copy_intent_id)
+        row_bytes, copied_bytes = map(store.get_held_bytes, intent_ids)
+        attempt_bytes = row_bytes + copied_bytes + sum(map(store.get_reserved_bytes, intent_ids))
+        return messages.Capacity(
+            store.get_available_bytes(),
+            store.incarnation,
+            row_bytes,
+            copied_bytes,
+            attempt_bytes,
+            refusal,
+        )
 
     def get_capacity(self, request: Empty, call: DataCall) -> messages.Capacity:
-        usage = self._context.store.get_usage()
-        return messages.Capacity(usage.free_bytes)
+        return messages.Capacity(self._context.store.get_available_bytes())
 
     def receive_part(self, request: ReceiveRequest, call: DataCall) -> messages.PartStatus:
         with self._lock:
@@ -83,15 +89,35 @@ class Receiver:
         job.finished.wait(min(request.wait_seconds, MAX_POLL_SECONDS))
         return messages.PollResponse(job.get_status())
 
-    def discard_attempt(self, fence: Fence, call: DataCall) -> Empty:
-        """Free an attempt's memory. The caller has committed its abort to the catalog."""
-        store, intent_id = self._context.store, fence.intent_id
-        with self._lock:
+    def _free_unused(self, request: messages.ReserveRequest) -> None:
+        store, intent_id = self._context.store, request.fence.intent_id
+        if intent_id in request.closed_intent_ids:
             self._epochs[intent_id] = math.inf
             self._remove_jobs(lambda item: item.request.fence.intent_id == intent_id)
-        store.release_reservation(intent_id)
-        store.free([stored.id for stored in store.list_objects(intent_id)], intent_id)
-        return Empty()
+        for closed_id in request.closed_intent_ids:
+            store.close_intent(closed_id)
+        for part_id in set(request.dropped_part_ids).difference(self._dropped_parts):
+            self._dropped_parts[part_id] = None
+            if assignment := self._assignments.pop(part_id, None):
+                assignment.job.stop()
+            entries = load_ledger(store, intent_id, messages.Part(part_id, 0, 0, 0, 0))
+            store.free([entry.extent_id for entry in entries], intent_id)
+
+    def _set_reservations(self, request: messages.ReserveRequest) -> None:
+        store = self._context.store
+
+        def set_total(intent_id: str, byte_count: int) -> None:
+            if byte_count:
+                store.reserve(intent_id, byte_count, includes_held=True)
+            else:
+                store.release_reservation(intent_id)
+
+        try:
+            set_total(request.fence.intent_id, request.byte_count)
+        except InsufficientMemoryError:
+            store.release_reservation(request.copy_intent_id)
+            set_total(request.fence.intent_id, request.byte_count)
+        set_total(request.copy_intent_id, request.copy_bytes)
 
     def _check_fence(self, fence: Fence) -> None:
         highest_epoch = self._epochs.get(fence.intent_id, 0)
@@ -100,12 +126,12 @@ class Receiver:
         self._epochs[fence.intent_id] = fence.epoch
 
     def _ensure_job(self, request: ReceiveRequest) -> PartJob:
+        if request.part.id in self._dropped_parts:
+            raise StaleEpochError(f"part {request.part.id} was moved to other nodes")
         assignment = self._assignments.get(request.part.id)
         job = assignment.job if assignment else None
         if job is None or _needs_restart(job, request):
-            if job is None:
-                seal_relayed_chunks(self._context.store, request)
-            else:
+            if job is not None:
                 job.stop()
             job = PartJob(self._context, self._pool, request, job)
         elif request.ticket != job.request.ticket:
@@ -151,4 +177,3 @@ def register_worker(context: WorkerContext) -> None:
     context.server.register(messages.GET_CAPACITY, receiver.get_capacity)
     context.server.register(messages.RECEIVE_PART, receiver.receive_part)
     context.server.register(messages.POLL_PART, receiver.poll_part)
-    context.server.register(messages.DISCARD_ATTEMPT, receiver.discard_attempt)

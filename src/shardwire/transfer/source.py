@@ -7,12 +7,21 @@ from functools import lru_cache, partial
 import pyarrow as pa
 from msgspec.structs import replace
 
-from shardwire.arrays.pins import Pin, SavedPin, list_pins, load_pin, release_pin, save_pin
-from shardwire.arrays.records import load_array, require_array
-from shardwire.catalog import decode_record, encode_record
+from shardwire.arrays.pins import (
+    PIN_PREFIX,
+    Pin,
+    SavedPin,
+    build_release_pin,
+    list_pins,
+    load_pin,
+    release_pin,
+    save_pin,
+)
+from shardwire.arrays.records import ArrayState, load_array, require_array
+from shardwire.catalog import Transaction, decode_record, encode_record
 from shardwire.checksum import compute_checksum
 from shardwire.context import ControlContext
-from shardwire.errors import ArrayNotFoundError, InvalidRequestError, TransferLimitError
+from shardwire.errors import ArrayNotFoundError, InvalidRequestError, PermissionDeniedError
 from shardwire.expressions import Filter, compile_filter, resolve_columns
 from shardwire.limits import (
     check_limit,
@@ -26,6 +35,7 @@ from shardwire.scan.messages import REVOKE_TICKET, RevokeRequest, ScanTicket
 from shardwire.scan.tickets import sign_shards
 from shardwire.schema import deserialize_schema, serialize_schema
 from shardwire.transfer import messages
+from shardwire.transfer.admission import admit_pin, get_pin_prefix
 from shardwire.transfer.messages import DestinationLimits, PinRequest, Snapshot
 
 _LIMITS_PREFIX = "destination-limits/"
@@ -51,12 +61,14 @@ def _resolve_slice(
 def _get_pin_id(caller: Caller, pin_key: str) -> str:
     """The prefix keeps a cluster from renewing or releasing another cluster's pin."""
     check_limit("pin_key length", len(pin_key), _MAX_PIN_KEY_LENGTH)
-    return f"transfer/{caller.name}/{pin_key}"
+    return get_pin_prefix(caller.name) + pin_key
 
 
 def _build_pin(request: PinRequest, caller: Caller) -> Pin:
     validate_name("array", request.array)
     validate_name("transfer", request.transfer_id)
+    if request.user is not None:
+        validate_name("user", request.user)
     check_slice_limits(request.columns, request.where)
     return Pin(
         id=_get_pin_id(caller, request.pin_key),
@@ -67,10 +79,15 @@ def _build_pin(request: PinRequest, caller: Caller) -> Pin:
         transfer_id=request.transfer_id,
         columns=request.columns,
         where=request.where,
+        phase=request.phase,
+        sequence=request.sequence,
+        user=request.user,
+        wire_bytes=request.wire_bytes,
+        bytes_per_second=request.bytes_per_second,
     )
 
 
-class OutboundService:
+class SourceService:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
 
@@ -78,7 +95,7 @@ class OutboundService:
         context = self._context
         pin = _build_pin(request, caller)
         try:
-            (_, version, is_new), limits = await self._save_pin(pin, caller)
+            (stored, version, is_new), limits = await self._save_pin(pin, caller)
         except ArrayNotFoundError:
             may_list_names = await context.authorizer.is_allowed(caller, "read", "*")
             if not pin.version_id and may_list_names:
@@ -88,13 +105,14 @@ class OutboundService:
         # An earlier call may have taken the pin and failed before the checks below.
         is_new = is_new or not pin.version_id
         checksum = compute_checksum(encode_record((version, context.membership.revision, limits)))
+        queue_position = await admit_pin(context.catalog, stored, limits.max_transfers)
+        if queue_position and not is_new:
+            return Snapshot(version_id=version.id, queue_position=queue_position)
         if checksum == request.known_checksum and not is_new:
             return Snapshot(version_id=version.id, checksum=checksum)
         try:
             snapshot = await self._build_snapshot(pin, version, limits, checksum)
-            if is_new:
-                await self._check_transfer_count(limits)
-        except (InvalidRequestError, TransferLimitError):
+        except InvalidRequestError:
             await release_pin(context.catalog, pin.id)
             raise
         if is_new:
@@ -106,11 +124,27 @@ class OutboundService:
                 version=version.id,
                 columns=pin.columns,
                 where=pin.where,
+                user=pin.user,
+                node_mbit=limits.node_mbit,
             )
+        if queue_position:
+            return Snapshot(version_id=version.id, queue_position=queue_position)
         return snapshot
 
     async def unpin_snapshot(self, request: messages.UnpinRequest, caller: Caller) -> Empty:
-        await release_pin(self._context.catalog, _get_pin_id(caller, request.pin_key))
+        context, pin_id = self._context, _get_pin_id(caller, request.pin_key)
+        pin = await load_pin(context.catalog, pin_id)
+        await release_pin(context.catalog, pin_id)
+        if pin is not None and pin.phase != "planning":
+            context.audit.record(
+                caller,
+                "finish_send",
+                pin.array,
+                transfer_id=pin.transfer_id,
+                user=pin.user,
+                wire_bytes=request.wire_bytes,
+                bytes_per_second=request.bytes_per_second,
+            )
         return Empty()
 
     async def list_outbound(self, request: Empty, caller: Caller) -> messages.OutboundList:
@@ -123,7 +157,11 @@ class OutboundService:
                     array=pin.array,
                     version=pin.version_id,
                     transfer_id=pin.transfer_id,
-                    is_expiring=pin.ttl is not None,
+                    is_expiring=pin.ttl is not None and not pin.is_second_copy,
+                    phase=pin.phase if pin.transfer_id else None,
+                    user=pin.user if pin.transfer_id else pin.holder,
+                    wire_bytes=pin.wire_bytes,
+                    bytes_per_second=pin.bytes_per_second,
                 )
                 for pin in await list_pins(self._context.catalog)
             )
@@ -132,11 +170,12 @@ class OutboundService:
     async def cancel_outbound(self, request: messages.PinReference, caller: Caller) -> Empty:
         context = self._context
         await context.authorizer.require(caller, "admin", "*")
-        pin = await load_pin(context.catalog, request.pin_id)
+        pin = await self._cancel_pin(request)
         if pin is None:
             return Empty()
-        await release_pin(context.catalog, pin.id)
-        context.audit.record(caller, "cancel_outbound", pin.array, pin_id=pin.id)
+        context.audit.record(
+            caller, "cancel_outbound", pin.array, pin_id=pin.id, force=request.force
+        )
         # A node that misses this stops sending when the destination fails to renew the pin.
         await asyncio.gather(
             *(
@@ -159,6 +198,21 @@ class OutboundService:
         context.audit.record(caller, "limit_destination", "*", limits=repr(limits))
         return Empty()
 
+    async def _cancel_pin(self, request: messages.PinReference) -> Pin | None:
+        catalog = self._context.catalog
+        while entry := await catalog.get(PIN_PREFIX + request.pin_id):
+            pin = decode_record(entry.value, Pin)
+            if pin.is_second_copy and not request.force:
+                raise InvalidRequestError(
+                    f"pin {pin.id!r} is the second copy of transfer {pin.transfer_id!r} until "
+                    f"cluster {pin.holder!r} has replicated it; pass force=True or --force to "
+                    "release it, at the risk of losing rows there"
+                )
+            unchanged = Transaction({entry.key: entry.revision})
+            if await catalog.commit(unchanged | build_release_pin(pin.id)):
+                return pin
+        return None
+
     async def _save_pin(self, pin: Pin, caller: Caller) -> tuple[SavedPin, DestinationLimits]:
         """Authorize the caller, then call save_pin. Independent catalog reads overlap."""
         catalog = self._context.catalog
@@ -168,12 +222,25 @@ class OutboundService:
             if caller.kind is Access.PEER:
                 await self._context.authorizer.require(caller, "read", pin.array)
 
-        if pin.version_id:
-            await require_grant()
+        async def load_state() -> ArrayState | None:
+            return None if pin.version_id else await load_array(catalog, pin.array)
+
+        if pin.version_id and pin.phase != "queued":
+            try:
+                await require_grant()
+            except PermissionDeniedError:
+                # No rows are sent without the grant, but they survive until it is restored.
+                stored = await load_pin(catalog, pin.id)
+                if stored is not None and stored.is_second_copy:
+                    await save_pin(catalog, pin, None)
+                raise
             return await asyncio.gather(save_pin(catalog, pin, None), self._load_limits(pin.holder))
         _, limits, state = await asyncio.gather(
-            require_grant(), self._load_limits(pin.holder), load_array(catalog, pin.array)
+            require_grant(), self._load_limits(pin.holder), load_state()
         )
+        if pin.phase == "queued" and limits.max_transfers is None:
+            pin = replace(pin, phase="sending")
+        pin = replace(pin, arrival_revision=await catalog.get_revision(max_age=math.inf))
         return await save_pin(catalog, pin, state), limits
 
     async def _build_snapshot(
@@ -218,20 +285,9 @@ class OutboundService:
             decode_record(entry.value, DestinationLimits) if entry else DestinationLimits(cluster)
         )
 
-    async def _check_transfer_count(self, limits: DestinationLimits) -> None:
-        if limits.max_transfers is None:
-            return
-        pins = await list_pins(self._context.catalog)
-        transfer_ids = {pin.transfer_id for pin in pins if pin.holder == limits.cluster} - {None}
-        if len(transfer_ids) > limits.max_transfers:
-            raise TransferLimitError(
-                f"the source allows cluster {limits.cluster!r} "
-                f"max_transfers={limits.max_transfers} at a time; retry later"
-            )
 
-
-def register_outbound(context: ControlContext) -> None:
-    service = OutboundService(context)
+def register_source(context: ControlContext) -> None:
+    service = SourceService(context)
     context.server.register(messages.PIN_SNAPSHOT, service.pin_snapshot)
     context.server.register(messages.UNPIN_SNAPSHOT, service.unpin_snapshot)
     context.server.register(messages.LIST_OUTBOUND, service.list_outbound)

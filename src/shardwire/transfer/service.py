@@ -8,7 +8,7 @@ from contextlib import suppress
 from msgspec.structs import asdict
 
 from shardwire.arrays.placement import resolve_replicas
-from shardwire.arrays.records import build_close_intent, build_open_intent, get_array_key
+from shardwire.arrays.records import get_array_key
 from shardwire.catalog import Transaction
 from shardwire.catalog.backend import ABSENT
 from shardwire.cluster.membership import CHANGE_KEY
@@ -29,22 +29,24 @@ from shardwire.model import generate_id
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.transfer import messages
 from shardwire.transfer.assignment import validate_partition
+from shardwire.transfer.coordinator.executor import build_exists_error, list_required_grants
+from shardwire.transfer.coordinator.takeover import WATCH_SECONDS, Supervisor
 from shardwire.transfer.dry_run import compute_plan
 from shardwire.transfer.messages import FINAL_STATES, PullRequest, SliceSpec, TransferStatus
-from shardwire.transfer.outbound import register_outbound
-from shardwire.transfer.phases import build_exists_error
-from shardwire.transfer.progress import Timers
 from shardwire.transfer.records import (
     RECORD_PREFIX,
+    Checkpoint,
     TransferRecord,
+    build_change_intents,
     decode_entry,
     is_record_current,
     list_transfer_ids,
+    load_last_status,
     load_record,
     load_records,
     save_record,
 )
-from shardwire.transfer.supervisor import WATCH_SECONDS, Supervisor
+from shardwire.transfer.source import register_source
 
 _MAX_WAIT_SECONDS = 1.0
 _POLL_SECONDS = 0.05
@@ -76,7 +78,7 @@ class TransferService:
             )
             previous = None if entry is None else decode_entry(entry)
             if previous is not None:
-                await self._require_owner(previous.status, caller)
+                await self._require_owner(previous, caller)
                 _require_same_request(previous.status, spec)
                 is_repeated = request.has_joined or request.call_id in previous.call_ids
                 if previous.status.state != "failed" or is_repeated:
@@ -91,26 +93,27 @@ class TransferService:
         await self._authorize_slice(spec, caller)
         replicas = self._resolve_placement(spec)
         source = self._supervisor.get_source(spec.source_cluster)
-        return await compute_plan(self._context, source, spec, replicas)
+        return await compute_plan(self._context, source, spec, replicas, caller.name)
 
     async def get_transfer(self, request: messages.StatusRequest, caller: Caller) -> TransferStatus:
         wait_seconds = min(max(request.wait_seconds, 0.0), _MAX_WAIT_SECONDS)
         coordinator = self._supervisor.coordinators.get(request.transfer_id)
         if coordinator is not None:
-            await self._require_owner(coordinator.attempt.record.status, caller)
+            await self._require_owner(coordinator.record, caller)
             await coordinator.wait_for_milestone(request.milestone, wait_seconds)
-            status = coordinator.attempt.record.status
+            status = coordinator.record.status
             # Any other state may be stale, because another epoch may have taken over.
-            if status.state == "committed" and status.has_reached(request.milestone):
+            is_waiting = request.milestone == "finished" and wait_seconds > 0
+            if status.is_replicated or (status.state == "committed" and is_waiting):
                 return status
-            if await is_record_current(self._context.catalog, coordinator.attempt.record):
+            if await is_record_current(self._context.catalog, coordinator.record):
                 return coordinator.get_status()
         record = await self._require_record(request.transfer_id, caller)
-        if coordinator is not None and coordinator.attempt.record.revision == record.revision:
+        if coordinator is not None and coordinator.record.revision == record.revision:
             return coordinator.get_status()
         if caller.kind is Access.USER and record.is_active and coordinator is None:
             return await self._ask_coordinator(record, request)
-        return record.status
+        return await load_last_status(self._context.catalog, record)
 
     async def list_transfers(self, request: Empty, caller: Caller) -> messages.TransferList:
         """Return the caller's transfers among the most recent ones, oldest first."""
@@ -119,7 +122,7 @@ class TransferService:
         records = [
             record
             for record in await load_records(catalog, transfer_ids)
-            if await self._is_owner(record.status, caller)
+            if await may_access_transfer(self._context, record, caller)
         ]
         statuses = await asyncio.gather(
             *(self._ask_coordinator(r, messages.StatusRequest(r.status.id)) for r in records)
@@ -131,18 +134,23 @@ class TransferService:
     ) -> TransferStatus:
         context = self._context
         while True:
-            record = await self._require_record(request.transfer_id, caller)
-            if record.status.state in FINAL_STATES:
-                return record.status
-            record = record.assign_coordinator(context.config.node).update_status(
-                state="cancelled", error=f"cancelled by user {caller.name!r}"
+            previous = await self._require_record(request.transfer_id, caller)
+            if previous.status.state in FINAL_STATES:
+                return previous.status
+            last = await load_last_status(context.catalog, previous)
+            record = previous.assign_coordinator(context.config.node).update_status(
+                state="cancelled",
+                error=f"cancelled by user {caller.name!r}",
+                progress=last.progress,
+                wire_bytes=last.wire_bytes,
+                elapsed_seconds=last.elapsed_seconds,
             )
             with suppress(StaleEpochError):
-                close_intent = build_close_intent(record.intent_id)
-                record = await save_record(context.catalog, record, Timers(), close_intent)
+                intents = build_change_intents(previous, record)
+                record = await save_record(context.catalog, record, Checkpoint(), intents)
                 name = record.status.request.name
                 context.audit.record(caller, "cancel", name, transfer_id=request.transfer_id)
-                coordinator = self._supervisor.start_coordinator(record, Timers())
+                coordinator = self._supervisor.start_coordinator(record, Checkpoint())
                 await coordinator.wait_for_milestone("finished", _MAX_WAIT_SECONDS)
                 return record.status
 
@@ -153,9 +161,8 @@ class TransferService:
         context = self._context
         validate_name("array", spec.name)
         validate_name("array", spec.source_array)
-        await context.authorizer.require(caller, "write", spec.name)
-        if spec.source_cluster == context.config.cluster:
-            await context.authorizer.require(caller, "read", spec.source_array)
+        for permission, array in list_required_grants(context, spec):
+            await context.authorizer.require(caller, permission, array)
         context.config.get_peer_addresses(spec.source_cluster)
         check_slice_limits(spec.columns, spec.where)
 
@@ -184,9 +191,9 @@ class TransferService:
     ) -> TransferRecord:
         context, spec = self._context, request.spec
         record = self._build_record(request, caller, previous)
-        intent = build_open_intent(record.intent_id, spec.name, None)
-        record = await save_record(context.catalog, record, Timers(), conditions | intent)
-        self._supervisor.start_coordinator(record, Timers())
+        intents = build_change_intents(previous, record)
+        record = await save_record(context.catalog, record, Checkpoint(), conditions | intents)
+        self._supervisor.start_coordinator(record, Checkpoint())
         context.audit.record(
             caller, "pull", spec.name, transfer_id=request.transfer_id, request=asdict(spec)
         )
@@ -210,8 +217,10 @@ class TransferService:
         call_ids = previous.call_ids[1 - _MAX_CALL_ID_COUNT :] if previous else ()
         return TransferRecord(
             status=status,
+            owner_id=previous.owner_id if previous else caller.user_id,
             creation_time=previous.creation_time if previous else int(now),
             statement_time=previous.statement_time if previous else now,
+            snapshot_id=previous.snapshot_id if previous else None,
             stall_timeout=request.stall_timeout,
             deadline=request.deadline,
             replicas=self._resolve_placement(request.spec),
@@ -226,7 +235,7 @@ class TransferService:
         if record.status.has_reached("accepted"):
             return record.status
         coordinator = self._supervisor.coordinators.get(record.status.id)
-        if coordinator is None or coordinator.attempt.record.fence != record.fence:
+        if coordinator is None or coordinator.record.fence != record.fence:
             await asyncio.sleep(_POLL_SECONDS)
             return record.status
         await coordinator.wait_for_milestone("accepted", _MAX_WAIT_SECONDS)
@@ -237,19 +246,21 @@ class TransferService:
     async def _ask_coordinator(
         self, record: TransferRecord, request: messages.StatusRequest
     ) -> TransferStatus:
-        """Return the live status, or the recorded one if the coordinator does not answer."""
-        context, status = self._context, record.status
-        if status.state in FINAL_STATES and not request.wait_seconds:
-            return status
+        """Return the live status, or the last known one if the coordinator does not answer."""
+        context, node = self._context, record.status.coordinator
+        if not (record.is_running or request.wait_seconds):
+            return record.status
+        status = None
         # A pull that the source rejects meanwhile no longer exists on its coordinator.
         with suppress(DataUnavailableError, InvalidRequestError):
-            if context.membership.is_alive(status.coordinator):
+            if context.membership.is_alive(node):
                 status = await context.rpc.call_control(
-                    context.membership.get_address(status.coordinator),
+                    context.membership.get_address(node),
                     messages.GET_TRANSFER,
                     request,
                     timeout=min(request.wait_seconds, _MAX_WAIT_SECONDS) + _FORWARD_SECONDS,
                 )
+        status = status or await load_last_status(context.catalog, record)
         if request.wait_seconds and not status.has_reached(request.milestone):
             # Without a coordinator the reply is immediate, and the client would spin.
             await asyncio.sleep(_POLL_SECONDS / 5)
@@ -260,19 +271,24 @@ class TransferService:
         record = await load_record(self._context.catalog, transfer_id)
         if record is None:
             raise InvalidRequestError(f"transfer {transfer_id!r} does not exist")
-        await self._require_owner(record.status, caller)
+        await self._require_owner(record, caller)
         return record
 
-    async def _is_owner(self, status: TransferStatus, caller: Caller) -> bool:
-        if caller.kind is Access.NODE or caller.name == status.owner:
-            return True
-        return await self._context.authorizer.is_allowed(caller, "admin", status.request.name)
-
-    async def _require_owner(self, status: TransferStatus, caller: Caller) -> None:
-        if not await self._is_owner(status, caller):
+    async def _require_owner(self, record: TransferRecord, caller: Caller) -> None:
+        if not await may_access_transfer(self._context, record, caller):
             raise PermissionDeniedError(
-                f"user {caller.name!r} is neither the owner of transfer {status.id!r} nor an admin"
+                f"user {caller.name!r} is neither the owner of transfer {record.status.id!r} "
+                "nor an admin"
             )
+
+
+async def may_access_transfer(
+    context: ControlContext, record: TransferRecord, caller: Caller
+) -> bool:
+    is_owner = (caller.name, caller.user_id) == (record.status.owner, record.owner_id)
+    if caller.kind is Access.NODE or is_owner:
+        return True
+    return await context.authorizer.is_allowed(caller, "admin", record.status.request.name)
 
 
 def _validate_seconds(name: str, seconds: float | None) -> None:
@@ -298,7 +314,7 @@ def register_control(context: ControlContext) -> None:
     context.server.register(messages.LIST_TRANSFERS, service.list_transfers)
     context.server.register(messages.CANCEL_TRANSFER, service.cancel_transfer)
     context.server.register(messages.LIST_COORDINATED, service.list_coordinated)
-    register_outbound(context)
+    register_source(context)
     context.start_task(supervisor.resume_own_transfers())
-    context.start_task(run_periodically(supervisor.adopt_orphans, WATCH_SECONDS))
+    context.start_task(run_periodically(supervisor.take_over_transfers, WATCH_SECONDS))
     context.start_task(run_periodically(supervisor.expire_records, _EXPIRY_SECONDS))

@@ -1,4 +1,4 @@
-"""Keeps this node's coordinators, takes over orphaned transfers and expires old records."""
+"""Keeps this node's coordinators, takes over unclaimed transfers and expires old records."""
 
 import asyncio
 import logging
@@ -12,11 +12,10 @@ from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, StaleEpochError
 from shardwire.rpc.endpoint import Empty
 from shardwire.transfer import records
-from shardwire.transfer.attempt import TRANSIENT_ERRORS, Attempt
-from shardwire.transfer.coordinator import Coordinator
+from shardwire.transfer.coordinator.driver import Coordinator
+from shardwire.transfer.coordinator.state import TRANSIENT_ERRORS, continue_checkpoint
 from shardwire.transfer.messages import LIST_COORDINATED
-from shardwire.transfer.progress import Timers
-from shardwire.transfer.records import TransferRecord, decode_active_record
+from shardwire.transfer.records import Checkpoint, TransferRecord, decode_active_record
 from shardwire.transfer.source_client import SourceClient
 from shardwire.transfer.tasks import gather_results, run_until_first
 
@@ -34,8 +33,6 @@ _EXPIRY_BATCH_SIZE = 5000
 _PROBE_TIMEOUT_SECONDS = 3.0
 # A new watcher does not know the age of the records, so it lets the older watchers act first.
 _NEW_WATCHER_ROUND_COUNT = 4
-# A successor has this long to learn whether a stall ended while there was no coordinator.
-_TAKEOVER_GRACE_SECONDS = 1.5
 
 
 class Supervisor:
@@ -49,15 +46,15 @@ class Supervisor:
         self._first_seen_times: dict[Entry, float] = {}
         self._round_count = 0
 
-    def start_coordinator(self, record: TransferRecord, timers: Timers) -> Coordinator:
+    def start_coordinator(self, record: TransferRecord, checkpoint: Checkpoint) -> Coordinator:
         """Coordinate a record that this node has just written under a new epoch."""
         transfer_id = record.status.id
         if current := self.coordinators.get(transfer_id):
-            if current.attempt.record.revision > record.revision:
+            if current.record.revision > record.revision:
                 return current
             self._tasks[transfer_id].cancel()
         source = self.get_source(record.status.request.source_cluster)
-        coordinator = Coordinator(Attempt(self._context, source, record, timers))
+        coordinator = Coordinator(self._context, source, record, checkpoint)
         self.coordinators[transfer_id] = coordinator
         self._tasks[transfer_id] = self._context.start_task(coordinator.run())
         self._tasks[transfer_id].add_done_callback(partial(self._remove_coordinator, transfer_id))
@@ -73,7 +70,7 @@ class Supervisor:
         A node without a catalog can neither commit nor abort. It raises, and so is replaced.
         """
         catalog = self._context.catalog
-        local = {key: value.attempt.record for key, value in self.coordinators.items()}
+        local = {key: value.record for key, value in self.coordinators.items()}
         checks = await gather_results(records.is_record_current(catalog, r) for r in local.values())
         current = set(compress(local, checks))
         # The coordinator itself may have written the others since.
@@ -90,7 +87,7 @@ class Supervisor:
                 if _get_transfer_id(entry) not in self.coordinators
             )
 
-    async def adopt_orphans(self) -> None:
+    async def take_over_transfers(self) -> None:
         """Take over the transfers that no coordinator claimed in two consecutive rounds."""
         context = self._context
         live_nodes = (m.node for m in context.membership.list_members() if m.is_alive)
@@ -115,10 +112,10 @@ class Supervisor:
         probed_nodes = list(set(nodes.values()))
         listings = await gather_results(map(self._list_coordinated, probed_nodes))
         coordinated = dict(zip(probed_nodes, listings, strict=True))
-        orphans = {e for e, node in nodes.items() if _get_transfer_id(e) not in coordinated[node]}
+        unclaimed = {e for e, node in nodes.items() if _get_transfer_id(e) not in coordinated[node]}
         confirmed, self._suspected = (
-            orphans & self._suspected,
-            orphans | (set(entries) - nodes.keys()),
+            unclaimed & self._suspected,
+            unclaimed | (set(entries) - nodes.keys()),
         )
         if self._round_count > _NEW_WATCHER_ROUND_COUNT:
             await gather_results(map(self._take_over, confirmed))
@@ -146,12 +143,6 @@ class Supervisor:
                 await run_until_first(probe_node(), wait_for_failure_report())
         return transfer_ids
 
-    def _continue_timers(self, entry: Entry, stall_timeout: float) -> Timers:
-        active, now = decode_active_record(entry), time.monotonic()
-        observed_age = now - self._first_seen_times.get(entry, now)
-        age = max(observed_age, active.get_age(self._context.config.node))
-        return active.timers.add_seconds(age, max(0.0, stall_timeout - _TAKEOVER_GRACE_SECONDS))
-
     async def _take_over(self, entry: Entry) -> None:
         context, transfer_id = self._context, _get_transfer_id(entry)
         current, stored = await context.catalog.get_many(
@@ -160,15 +151,17 @@ class Supervisor:
         if current != entry or stored is None:
             return
         record = records.decode_entry(stored)
-        timers = self._continue_timers(entry, record.stall_timeout)
+        active, now = decode_active_record(entry), time.monotonic()
+        age = max(now - self._first_seen_times.get(entry, now), active.get_age(context.config.node))
+        checkpoint = continue_checkpoint(active.checkpoint, age, record.stall_timeout)
         with suppress(StaleEpochError):
-            adopted = record.assign_coordinator(context.config.node)
-            adopted = await records.save_record(context.catalog, adopted, timers)
-            self.start_coordinator(adopted, timers)
+            successor = record.assign_coordinator(context.config.node)
+            successor = await records.save_record(context.catalog, successor, checkpoint)
+            self.start_coordinator(successor, checkpoint)
             logger.warning(
                 "took over from node %d at epoch %d",
                 record.status.coordinator,
-                adopted.epoch,
+                successor.epoch,
                 extra={"transfer_id": transfer_id},
             )
 

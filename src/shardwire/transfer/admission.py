@@ -1,0 +1,51 @@
+"""The source's queue of the pulls that a destination has beyond its max_transfers."""
+
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from shardwire.arrays.pins import PIN_PREFIX, Pin
+from shardwire.catalog import Catalog, decode_record, encode_record
+from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
+from shardwire.errors import PinReleasedError
+
+# Each admission rewrites its destination's key, so two cannot take the same slot.
+_ADMISSION_PREFIX = "destination-admissions/"
+
+
+def get_pin_prefix(cluster: str) -> str:
+    return f"transfer/{cluster}/"
+
+
+async def admit_pin(catalog: Catalog, pin: Pin, max_transfers: int | None) -> int:
+    """Admit `pin` if it is queued and its turn has come. Return its position in the queue, or 0."""
+    if pin.phase != "queued":
+        return 0
+    prefix, admission_key = PIN_PREFIX + get_pin_prefix(pin.holder), _ADMISSION_PREFIX + pin.holder
+    ranges = [KeyRange(prefix, get_prefix_stop(prefix)), KeyRange(admission_key)]
+    key = PIN_PREFIX + pin.id
+    while True:
+        entries, admissions = (await catalog.read(ranges)).ranges
+        pins = {entry.key: decode_record(entry.value, Pin) for entry in entries}
+        if key not in pins:
+            raise PinReleasedError(f"pin {pin.id!r} was released while it was queued")
+        if (pin := pins[key]).phase != "queued":
+            return 0
+        if position := _compute_position(pin, pins.values(), max_transfers):
+            return position
+        revisions = {entry.key: entry.revision for entry in (*entries, *admissions)}
+        expected = {name: revisions.get(name, ABSENT) for name in (key, admission_key)}
+        puts = {key: encode_record(replace(pin, phase="sending")), admission_key: b""}
+        if await catalog.transact(expected, puts):
+            return 0
+
+
+def _compute_position(pin: Pin, pins: Collection[Pin], max_transfers: int | None) -> int:
+    # A committed transfer needs no slot, and a retry takes that of its earlier attempt.
+    running_ids = {other.transfer_id for other in pins if other.phase in ("sending", "committing")}
+    if max_transfers is None or pin.transfer_id in running_ids:
+        return 0
+    queue = sorted((p.arrival_revision, p.id, p.transfer_id) for p in pins if p.phase == "queued")
+    queued_ids = list(dict.fromkeys(transfer_id for _, _, transfer_id in queue))
+    free_slot_count = max(0, max_transfers - len(running_ids))
+    return max(0, queued_ids.index(pin.transfer_id) + 1 - free_slot_count)

@@ -1,0 +1,1 @@
+"""The coordinator of a transfer: a pure state machine, its driver, and takeovers."""

@@ -1,0 +1,147 @@
+"""The state machine's inputs (events) and outputs (commands).
+
+The driver answers each command with one Succeeded or Failed event. At most one command is
+outstanding for each key.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from msgspec import Struct
+
+from shardwire.catalog import Transaction
+from shardwire.cluster.members import Member
+from shardwire.maintenance.messages import RelocateRequest
+from shardwire.model import Shard
+from shardwire.scan.messages import Piece, SignedShard, Size
+from shardwire.transfer.messages import PinRequest, Snapshot, UnpinRequest
+from shardwire.transfer.receiver.messages import Part, PollRequest, ReceiveRequest, ReserveRequest
+from shardwire.transfer.records import Checkpoint, TransferRecord
+
+Key = tuple[str, int | str]
+RECORD_KEY: Key = ("record", "")
+CHECKPOINT_KEY: Key = ("checkpoint", "")
+OWNER_KEY: Key = ("owner", "")
+PIN_KEY: Key = ("pin", "")
+COUNT_KEY: Key = ("count", "")
+
+
+class Command(Struct, frozen=True):
+    key: Key
+
+
+class LoadRecord(Command, frozen=True):
+    """Returns a StoredTransfer."""
+
+
+class StoredTransfer(Struct, frozen=True):
+    record: TransferRecord | None
+    # The shards of the attempt's version, if it is the array's current one.
+    shards: tuple[Shard, ...] | None
+
+
+class SaveRecord(Command, frozen=True):
+    """One transaction, which also opens and closes the intents in which the records differ.
+
+    Returns the saved record. Fails with StaleEpochError if a comparison fails.
+    """
+
+    previous: TransferRecord
+    record: TransferRecord
+    checkpoint: Checkpoint
+    conditions: Transaction | None = None
+    # The new shards of the attempt's version. With `schema`, the transaction publishes it.
+    shards: tuple[Shard, ...] | None = None
+    schema: bytes | None = None
+
+
+class DeleteRecord(Command, frozen=True):
+    record: TransferRecord
+
+
+class SaveCheckpoint(Command, frozen=True):
+    """Returns whether `record` is still the stored one."""
+
+    record: TransferRecord
+    checkpoint: Checkpoint
+
+
+class AuthorizeOwner(Command, frozen=True):
+    """Returns comparisons that hold for as long as the owner's grants are unchanged."""
+
+
+class PinSnapshot(Command, frozen=True):
+    request: PinRequest
+
+
+class ReleasePin(Command, frozen=True):
+    request: UnpinRequest
+
+
+class CountSlice(Command, frozen=True):
+    """Returns a SliceCount, and reports Scanned events until then."""
+
+    snapshot: Snapshot
+
+
+class SliceCount(Struct, frozen=True):
+    layout: int
+    shard_runs: Sequence[Sequence[Size]]
+    # The pieces of the shards that have few.
+    pieces: Mapping[SignedShard, tuple[Piece, ...]]
+    suspects: frozenset[int]
+
+
+class ReserveMemory(Command, frozen=True):
+    node: int
+    request: ReserveRequest
+    start_time: float
+
+
+class FreeMemory(ReserveMemory, frozen=True):
+    """The attempt's last reservation on the node, which is empty."""
+
+
+class PollPart(Command, frozen=True):
+    """Returns a PartStatus, or None if the receiver needs a ReceiveRequest."""
+
+    part: Part
+    request: ReceiveRequest | PollRequest
+    snapshot: Snapshot
+    # The receiver replies by this time, so a reply that is handled later is this old.
+    reply_time: float
+
+
+class CopyShard(Command, frozen=True):
+    """Returns the shard with all its copies, or None while they are being made."""
+
+    part: Part
+    request: RelocateRequest
+
+
+class Succeeded(Struct, frozen=True):
+    command: Command
+    result: Any
+
+
+class Failed(Struct, frozen=True):
+    command: Command
+    error: Exception
+
+
+class Scanned(Struct, frozen=True):
+    """The source's count made progress `age_seconds` ago."""
+
+    age_seconds: float
+
+
+class MembersChanged(Struct, frozen=True):
+    members: Mapping[int, Member]
+    revision: int
+
+
+class TimerExpired(Struct, frozen=True):
+    """The state's wake_time has come."""
+
+
+Event = Succeeded | Failed | Scanned | MembersChanged | TimerExpired

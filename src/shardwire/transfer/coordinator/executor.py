@@ -1,0 +1,157 @@
+"""The I/O of each command. Every call has a timeout, and only the state machine retries."""
+
+import asyncio
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from shardwire.arrays.records import (
+    ArrayState,
+    build_publish,
+    build_relocate,
+    load_array,
+    load_version,
+)
+from shardwire.catalog import Transaction
+from shardwire.context import ControlContext
+from shardwire.errors import ArrayExistsError, StaleEpochError
+from shardwire.maintenance.messages import JOB_POLL_TIMEOUT, RELOCATE_SHARD
+from shardwire.model import Version
+from shardwire.rpc.endpoint import Endpoint, Request, Response
+from shardwire.security.principals import Permission
+from shardwire.transfer import records
+from shardwire.transfer.coordinator import events
+from shardwire.transfer.messages import SliceSpec
+from shardwire.transfer.receiver import messages
+from shardwire.transfer.records import TransferRecord
+from shardwire.transfer.slice_counter import SliceCounter
+from shardwire.transfer.source_client import SourceClient
+
+_CALL_TIMEOUT_SECONDS = 2.0
+
+
+def build_exists_error(spec: SliceSpec) -> ArrayExistsError:
+    return ArrayExistsError(f"array {spec.name!r} already exists; pass replace=True or --replace")
+
+
+def list_required_grants(context: ControlContext, spec: SliceSpec) -> list[tuple[Permission, str]]:
+    """Another cluster checks this cluster's grant. Within one, the user needs their own."""
+    if spec.source_cluster == context.config.cluster:
+        return [("write", spec.name), ("read", spec.source_array)]
+    return [("write", spec.name)]
+
+
+async def call_worker(
+    context: ControlContext,
+    node: int,
+    endpoint: Endpoint[Request, Response],
+    request: Request,
+    timeout: float = _CALL_TIMEOUT_SECONDS,
+) -> Response:
+    address, scale = context.membership.get_address(node), context.config.poll_interval_scale
+    return await context.rpc.call_data(address, endpoint, request, timeout=timeout * scale)
+
+
+class Executor:
+    def __init__(
+        self,
+        context: ControlContext,
+        source: SourceClient,
+        record: TransferRecord,
+        report_event: Callable[[events.Event], None],
+    ) -> None:
+        self._context = context
+        self._source = source
+        # Only the fields that are constant during an attempt are read from this.
+        self._record = record
+        self._spec = record.status.request
+        self._counter = SliceCounter(context, lambda age: report_event(events.Scanned(age)))
+
+    async def execute_command(self, command: events.Command) -> object:
+        context, spec = self._context, self._spec
+        match command:
+            case events.PollPart(_, part, messages.PollRequest() as poll):
+                timeout = _CALL_TIMEOUT_SECONDS + poll.wait_seconds - messages.MIN_POLL_SECONDS
+                reply = await call_worker(context, part.node, messages.POLL_PART, poll, timeout)
+                return reply.status
+            case events.PollPart(_, part, messages.ReceiveRequest() as request):
+                return await call_worker(context, part.node, messages.RECEIVE_PART, request)
+            case events.ReserveMemory(_, node, reservation):
+                return await call_worker(context, node, messages.RESERVE, reservation)
+            case events.CopyShard(_, part, relocation):
+                arguments = (RELOCATE_SHARD, relocation, JOB_POLL_TIMEOUT)
+                return (await call_worker(context, part.node, *arguments)).shard
+            case events.PinSnapshot():
+                return await self._source.pin_snapshot(command.request)
+            case events.ReleasePin():
+                await self._source.release_pin(command.request)
+                return None
+            case events.CountSlice(_, snapshot):
+                runs, counter = await self._counter.count_shards(snapshot), self._counter
+                pieces, suspects = dict(counter.pieces), frozenset(counter.suspects)
+                return events.SliceCount(snapshot.layout, runs, pieces, suspects)
+            case events.AuthorizeOwner():
+                owner, grants = self._record.status.owner, list_required_grants(context, spec)
+                return await context.authorizer.fence_grants(owner, self._record.owner_id, grants)
+            case events.SaveCheckpoint(_, record, checkpoint):
+                transaction = records.build_save_checkpoint(record, checkpoint)
+                return await context.catalog.commit(transaction) is not None
+            case events.SaveRecord():
+                return await self._save_record(command)
+            case events.LoadRecord():
+                return await self._load_transfer()
+            case events.DeleteRecord(_, record):
+                intents = records.build_change_intents(record, record.update_status(state="failed"))
+                deletion = records.build_delete_record(record) | intents
+                return await records.commit_change(context.catalog, record, deletion)
+        raise TypeError(f"unknown command {command!r}")
+
+    async def _load_transfer(self) -> events.StoredTransfer:
+        context = self._context
+        record, _ = await asyncio.gather(
+            records.load_record(context.catalog, self._record.status.id),
+            context.membership.refresh(),
+        )
+        if record is None or not record.is_replicating:
+            return events.StoredTransfer(record, None)
+        version = (await load_array(context.catalog, self._spec.name)).version
+        is_current = version is not None and version.id == record.intent_id
+        return events.StoredTransfer(record, version.shards if version and is_current else None)
+
+    async def _save_record(self, command: events.SaveRecord) -> TransferRecord:
+        catalog, record, spec = self._context.catalog, command.record, self._spec
+        transaction = records.build_change_intents(command.previous, record)
+        transaction |= command.conditions or Transaction()
+        transaction |= await self._build_version_change(command)
+        try:
+            return await records.save_record(catalog, record, command.checkpoint, transaction)
+        except StaleEpochError:
+            if command.schema is not None and not spec.replace:
+                version = (await load_array(catalog, spec.name)).version
+                if version is not None and version.id != record.intent_id:
+                    raise build_exists_error(spec) from None
+            raise
+
+    async def _build_version_change(self, command: events.SaveRecord) -> Transaction:
+        catalog, record, name = self._context.catalog, command.record, self._spec.name
+        pending_transfer = record.status.id if record.is_replicating else None
+        if command.schema is not None:
+            version = Version(
+                array=name,
+                id=record.intent_id,
+                schema=command.schema,
+                replicas=record.replicas,
+                shards=command.shards or (),
+                pending_transfer=pending_transfer,
+            )
+            # The transaction compares the name, so a name that must be unused needs no read.
+            state = await load_array(catalog, name) if self._spec.replace else ArrayState(name)
+            return build_publish(state, version)
+        is_changed = command.shards or command.previous.is_replicating != record.is_replicating
+        if not is_changed or not (loaded := await load_version(catalog, name, record.intent_id)):
+            return Transaction()
+        version, revision = loaded
+        shards = command.shards or version.shards
+        return build_relocate(
+            replace(version, shards=shards, pending_transfer=pending_transfer), revision
+        )

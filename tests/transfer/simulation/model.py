@@ -1,0 +1,200 @@
+"""Models of the destination's catalog and workers, and of the source. They assert safety."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from shardwire import errors
+from shardwire.arrays.pins import Pin, renew_record
+from shardwire.catalog import Transaction
+from shardwire.cluster.members import Member
+from shardwire.cluster.membership import CHANGE_KEY
+from shardwire.model import NodeAddress, Shard
+from shardwire.scan.messages import SignedShard, Size
+from shardwire.transfer.messages import FINAL_STATES, Snapshot
+from shardwire.transfer.receiver.messages import Capacity
+from shardwire.transfer.records import Checkpoint, build_change_intents
+
+ROW_BYTES = 1000
+OWNER_KEY = "owner"
+
+
+class Catalog:
+    def __init__(self, record, node_count):
+        self.record = replace(record, revision=1)
+        self.checkpoint, self.checkpoint_time = Checkpoint(), 0.0
+        self.members = {
+            node: Member(NodeAddress("lab", node, "", 0, 0), str(node))
+            for node in range(node_count)
+        }
+        self.revisions = {CHANGE_KEY: 1, OWNER_KEY: 1}
+        self.intent_keys = set(build_change_intents(None, record).puts)
+        self.shards = None
+        self.drained_nodes = set()
+        self.is_owner_allowed = True
+        self.is_name_taken = self.is_dropped = False
+
+    def is_open(self, intent_id):
+        return f"intents/{intent_id}" in self.intent_keys
+
+    def update_member(self, node, **changes):
+        self.members = {**self.members, node: replace(self.members[node], **changes)}
+        self.revisions[CHANGE_KEY] += 1
+
+    def authorize_owner(self):
+        if not self.is_owner_allowed:
+            raise errors.PermissionDeniedError("the owner was dropped")
+        return Transaction({OWNER_KEY: self.revisions[OWNER_KEY]})
+
+    def save_record(self, record, checkpoint, now, conditions=None, shards=None, schema=None):
+        previous = self.record
+        expected = conditions.expected.items() if conditions else ()
+        if (
+            previous is None
+            or previous.revision != record.revision
+            or any(self.revisions[key] != revision for key, revision in expected)
+        ):
+            raise errors.StaleEpochError("a comparison failed")
+        if schema is not None and self.is_name_taken:
+            raise errors.ArrayExistsError("the name was taken")
+        self._check_change(previous, record, shards, schema)
+        change = build_change_intents(previous, record)
+        self.intent_keys = (self.intent_keys | set(change.puts)) - set(change.deletes)
+        self.shards = self.shards if shards is None else shards
+        self.record = replace(record, revision=record.revision + 1)
+        self.checkpoint, self.checkpoint_time = checkpoint, now
+        return self.record
+
+    def _check_change(self, previous, record, shards, schema):
+        old, new = previous.status, record.status
+        assert old.state not in FINAL_STATES or new.state == old.state, "a final state changed"
+        assert old.source_version in (None, new.source_version), "the snapshot changed"
+        is_commit = new.state == "committed" != old.state
+        assert is_commit == (schema is not None), "the commit and the publication are separate"
+        assert not is_commit or self.is_owner_allowed, "a dropped user's pull committed"
+        if shards is not None:
+            assert sum(shard.row_count for shard in shards) == new.row_count, "rows are missing"
+            holders = {shard.node for shard in shards if shard.row_count}
+            assert not holders & self.drained_nodes, "a drained node holds rows"
+
+
+class Source:
+    def __init__(self, shard_row_counts, admission_time):
+        self.shard_row_counts = shard_row_counts
+        self.admission_time = admission_time
+        self.pin, self.renewal_time = None, 0.0
+        self.is_released = self.was_forced = False
+        self.is_granted = True
+
+    def has_pin(self, now):
+        if self.pin is not None and now > self.renewal_time + self.pin.ttl:
+            self.release_pin()
+        return self.pin is not None
+
+    def release_pin(self):
+        self.pin, self.is_released = None, True
+
+    def cancel_pin(self, now, force):
+        if self.has_pin(now) and (force or not self.pin.is_second_copy):
+            self.was_forced |= force
+            self.release_pin()
+
+    def pin_snapshot(self, request, now):
+        has_pin = self.has_pin(now)
+        if self.is_granted or (has_pin and self.pin.is_second_copy):
+            if self.is_released:
+                raise errors.PinReleasedError("the pin was released or expired")
+            pin = Pin("pin", "events", "v1", request.ttl, "lab", request.transfer_id)
+            pin = replace(pin, phase=request.phase, sequence=request.sequence)
+            self.pin, self.renewal_time = renew_record(self.pin, pin) if has_pin else pin, now
+        if not self.is_granted:
+            raise errors.PermissionDeniedError("the grant was revoked")
+        if self.pin.phase == "queued":
+            if now < self.admission_time:
+                return Snapshot(version_id="v1", queue_position=5)
+            self.pin = replace(self.pin, phase="sending")
+        shards = tuple(SignedShard(Shard(0, count), b"") for count in self.shard_row_counts)
+        return Snapshot(version_id="v1", shards=shards, layout=len(shards), checksum=len(shards))
+
+
+def count_runs(snapshot):
+    row_counts = [signed.shard.row_count for signed in snapshot.shards]
+    return [(Size(n, n * ROW_BYTES, n * ROW_BYTES),) if n else () for n in row_counts]
+
+
+@dataclass
+class Worker:
+    budget_bytes: int
+    # The memory of other arrays.
+    foreign_bytes: int = 0
+    incarnation: int = 0
+    wipe_time: float = -1.0
+    # By (intent ID, part ID).
+    stored_bytes: Counter = field(default_factory=Counter)
+    # A restart changes `process` and resets the fields after it.
+    process: int = 0
+    epoch: int = 0
+    reservations: Counter = field(default_factory=Counter)
+    closed_intents: set = field(default_factory=set)
+    assigned_parts: set = field(default_factory=set)
+    progress_times: dict = field(default_factory=dict)
+
+    def restart_process(self):
+        self.process, self.epoch, self.reservations = self.process + 1, 0, Counter()
+        self.closed_intents, self.assigned_parts, self.progress_times = set(), set(), {}
+
+    def wipe_memory(self, now):
+        self.incarnation, self.wipe_time, self.stored_bytes = self.incarnation + 1, now, Counter()
+
+    def get_free_bytes(self):
+        used_bytes = self.foreign_bytes + self.stored_bytes.total() + self.reservations.total()
+        return self.budget_bytes - used_bytes
+
+    def get_intent_bytes(self, intent_id):
+        return sum(size for key, size in self.stored_bytes.items() if key[0] == intent_id)
+
+    def check_fence(self, fence):
+        if fence.epoch < self.epoch or fence.intent_id in self.closed_intents:
+            raise errors.StaleEpochError("the epoch is stale")
+        self.epoch = fence.epoch
+
+    def allocate_bytes(self, intent_id, key, byte_count):
+        if intent_id in self.closed_intents:
+            raise errors.DataUnavailableError("the intent is closed")
+        drawn_bytes = min(byte_count, self.reservations[intent_id])
+        if byte_count - drawn_bytes > max(0, self.get_free_bytes()):
+            raise errors.InsufficientMemoryError("memory budget exceeded")
+        self.reservations[intent_id] -= drawn_bytes
+        self.stored_bytes[intent_id, key] += byte_count
+
+    def reserve_memory(self, request):
+        self.check_fence(request.fence)
+        self.closed_intents.update(request.closed_intent_ids)
+        for intent_id in request.closed_intent_ids:
+            del self.reservations[intent_id]
+        for intent_id, key in list(self.stored_bytes):
+            if intent_id in self.closed_intents or key in request.dropped_part_ids:
+                del self.stored_bytes[intent_id, key]
+        refusal = None
+        for intent_id, total_bytes in (
+            (request.fence.intent_id, request.byte_count),
+            (request.copy_intent_id, request.copy_bytes),
+        ):
+            byte_count = max(0, total_bytes - self.get_intent_bytes(intent_id))
+            if byte_count - self.reservations[intent_id] > max(0, self.get_free_bytes()):
+                refusal = "memory budget exceeded"
+                break
+            if intent_id not in self.closed_intents:
+                self.reservations[intent_id] = byte_count
+        return Capacity(
+            max(0, self.get_free_bytes()),
+            incarnation=str(self.incarnation),
+            copied_bytes=self.get_intent_bytes(request.copy_intent_id),
+            refusal=refusal,
+            row_bytes=self.get_intent_bytes(request.fence.intent_id),
+            attempt_bytes=sum(
+                self.get_intent_bytes(intent_id) + self.reservations[intent_id]
+                for intent_id in (request.fence.intent_id, request.copy_intent_id)
+            ),
+        )

@@ -1,0 +1,97 @@
+"""Seeded fault schedules find no violation, and do find each defect that is put back."""
+
+import math
+from collections import Counter
+
+import pytest
+
+from shardwire.arrays.pins import Pin
+from shardwire.transfer.coordinator import attempt, delivery, planning, replication, state
+from shardwire.transfer.records import TransferRecord
+from tests.transfer.simulation import platform
+from tests.transfer.simulation.schedule import Schedule, run_schedule
+
+SEEDS = range(3000)
+
+
+@pytest.mark.parametrize("batch_index", range(3))
+def test_schedules_have_no_violation(batch_index):
+    outcomes = Counter(map(run_schedule, SEEDS[batch_index::3]))
+    assert outcomes["replicated"] > outcomes["failed"] > outcomes["cancelled"] > 0
+
+
+def test_seed_replays_exactly():
+    def record_trace(seed):
+        schedule = Schedule(seed)
+        schedule.platform.trace = []
+        schedule.run()
+        return repr(schedule.platform.trace)
+
+    assert all(record_trace(seed) == record_trace(seed) for seed in SEEDS[:20])
+
+
+def test_transition_leaves_its_argument_unchanged(monkeypatch):
+    def apply_and_compare(previous, event, now):
+        expected = repr(previous)
+        result = state.apply_event(previous, event, now)
+        assert repr(previous) == expected
+        return result
+
+    monkeypatch.setattr(platform, "apply_event", apply_and_compare)
+    for seed in SEEDS[:20]:
+        run_schedule(seed)
+
+
+def omit_timeout_after_commit(monkeypatch):
+    monkeypatch.setattr(replication, "_report_stall", lambda attempt: None)
+
+
+def count_resent_rows_as_progress(monkeypatch):
+    monkeypatch.setattr(attempt, "MAX_REPEAT_COUNT", math.inf)
+
+
+def keep_copies_instead_of_lost_rows(monkeypatch):
+    choose_plan = planning._choose_copy_plan
+    monkeypatch.setattr(
+        planning, "_choose_copy_plan", lambda *arguments: choose_plan(*arguments[:-1], False)
+    )
+
+
+def extend_pin_when_streaming_starts(monkeypatch):
+    monkeypatch.setattr(delivery, "_is_nearly_delivered", lambda attempt: True)
+
+
+def release_second_copy_without_force(monkeypatch):
+    monkeypatch.setattr(Pin, "is_second_copy", False)
+
+
+def drain_without_waiting_for_pulls(monkeypatch):
+    monkeypatch.setattr(TransferRecord, "writes_to", lambda record, node: False)
+
+
+def commit_without_comparing_grants(monkeypatch):
+    record_grants = delivery.record_grants
+    monkeypatch.setitem(
+        state._RESULT_HANDLERS,
+        state.events.AuthorizeOwner,
+        lambda attempt, command, conditions: record_grants(attempt, command, type(conditions)()),
+    )
+
+
+@pytest.mark.parametrize(
+    ("install_defect", "violation"),
+    [
+        (omit_timeout_after_commit, "has no outcome"),
+        (count_resent_rows_as_progress, "has no outcome"),
+        (keep_copies_instead_of_lost_rows, "rows stay unreadable"),
+        (extend_pin_when_streaming_starts, "keeps its pin"),
+        (release_second_copy_without_force, "lost their pin"),
+        (drain_without_waiting_for_pulls, "drained node holds rows"),
+        (commit_without_comparing_grants, "dropped user's pull committed"),
+    ],
+)
+def test_simulation_detects_a_defect(monkeypatch, install_defect, violation):
+    install_defect(monkeypatch)
+    with pytest.raises(AssertionError, match=violation):
+        for seed in SEEDS:
+            run_schedule(seed)
