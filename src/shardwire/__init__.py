@@ -33,6 +33,7 @@ __all__ = [
     "ArrayDescription",
     "ArrayExistsError",
     "ArrayNotFoundError",
+    "Backup",
     "CatalogUnavailableError",
     "Client",
     "ClientCredentials",
@@ -65,6 +66,7 @@ __all__ = [
 # Imported on first use, so that each process loads only the packages that it needs.
 _LAZY_MODULES = {
     "ArrayDescription": "shardwire.client.description",
+    "Backup": "shardwire.backup.messages",
     "Client": "shardwire.client.client",
     "ClientCredentials": "shardwire.rpc.credentials",
     "LocalPlatform": "shardwire.local.platform",
@@ -74,6 +76,7 @@ _LAZY_MODULES = {
 }
 
 if TYPE_CHECKING:
+    from shardwire.backup.messages import Backup
     from shardwire.client.client import Client, connect
     from shardwire.client.description import ArrayDescription
     from shardwire.client.progress import wait_with_progress

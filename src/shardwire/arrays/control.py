@@ -12,7 +12,6 @@ from shardwire.context import ControlContext
 def register_control(context: ControlContext) -> None:
     reads, writes, server = ReadService(context), WriteService(context), context.server
     server.register(messages.LIST_ARRAYS, reads.list_arrays, may_speculate=True)
-    server.register(messages.DESCRIBE_ARRAY, reads.describe_array, may_speculate=True)
     server.register(messages.OPEN_READ, reads.open_read, may_speculate=True)
     server.register(messages.PIN_READ, reads.pin_read)
     server.register(messages.CLOSE_READ, reads.close_read)

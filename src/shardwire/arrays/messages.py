@@ -12,6 +12,8 @@ from shardwire.scan.messages import SignedShard
 WriteMode = Literal["create", "append", "replace"]
 Identifier = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 VersionId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}(\+[0-9a-f]{32})?\Z")]
+# A start and a stop index.
+RowRange = tuple[int, int]
 
 # The ttl of an intent or a reader's pin, and how often its holder renews it.
 LEASE_TTL_SECONDS = 20.0
@@ -29,6 +31,11 @@ class ArrayRequest(Struct, frozen=True):
 
 class ArrayNames(Struct, frozen=True):
     names: list[str]
+
+
+class DescribedVersion(Version, frozen=True, kw_only=True):
+    lost_ranges: list[RowRange]
+    unavailable_ranges: list[RowRange]
 
 
 class MutationRequest(Struct, frozen=True):
@@ -217,7 +224,7 @@ class ReadPinRequest(Struct, frozen=True):
 MUTATION_ACCESS = Access.USER | Access.NODE
 
 LIST_ARRAYS = Endpoint("arrays.list", Empty, ArrayNames, Access.USER)
-DESCRIBE_ARRAY = Endpoint("arrays.describe", ArrayRequest, Version, Access.USER)
+DESCRIBE_ARRAY = Endpoint("arrays.describe", ArrayRequest, DescribedVersion, Access.USER)
 OPEN_READ = Endpoint("arrays.open_read", OpenReadRequest, ReadPlan, Access.USER)
 PIN_READ = Endpoint("arrays.pin_read", ReadPinRequest, Empty, Access.USER)
 CLOSE_READ = Endpoint("arrays.close_read", ReadPinRequest, Empty, Access.USER)

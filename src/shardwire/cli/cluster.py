@@ -1,4 +1,4 @@
-"""Commands that drain and remove nodes and recover the catalog."""
+"""Commands that drain and remove nodes, and recover from a loss of rows or of the catalog."""
 
 import argparse
 
@@ -14,6 +14,15 @@ def register_commands(commands: Commands) -> None:
 
     parser = add_command(commands, "remove-node", remove_node, "remove a drained, stopped node")
     parser.add_argument("node", type=int, help="node ID")
+
+    summary = "delete the rows that have no copy left, and keep the rest"
+    parser = add_command(commands, "delete-lost-rows", delete_lost_rows, summary)
+    parser.add_argument("name", help="array name")
+    parser.add_argument(
+        "--include-unavailable",
+        action="store_true",
+        help="also delete the rows on unreachable nodes, even if those nodes return",
+    )
 
     parser = add_command(commands, "recover", recover_catalog, "rebuild a lost catalog")
     parser.add_argument("--dry-run", action="store_true", help="report without writing")
@@ -35,6 +44,15 @@ def remove_node(arguments: argparse.Namespace) -> None:
     with open_client(arguments) as client:
         client.remove_node(arguments.node)
     _print_node_state(arguments, "removed")
+
+
+def delete_lost_rows(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client:
+        row_count = client.delete_lost_rows(
+            arguments.name, include_unavailable=arguments.include_unavailable
+        )
+    text = f"Deleted {row_count:,} lost rows of {arguments.name}"
+    print_result(arguments, {"name": arguments.name, "row_count": row_count}, text)
 
 
 def recover_catalog(arguments: argparse.Namespace) -> None:

@@ -22,6 +22,7 @@ COMMAND_MODULES = (
     "transfers",
     "outbound",
     "status",
+    "backups",
     "cluster",
     "security",
 )

@@ -58,6 +58,7 @@ def _register_provisioning_commands(commands: Commands) -> None:
     add("--bind-host", help="the address to listen on, such as 0.0.0.0; default: the node's host")
     add("--etcd-port", type=int, default=2379, help="client port; the next is the peer port")
     add("--store-root", type=Path, default="/dev/shm", help="a tmpfs mount on every host")
+    add("--backup-directory", default="backups", help="per node or shared; default: %(default)s")
     add("--no-tls", action="store_true", help="leave bulk data unencrypted on a trusted fabric")
     add("-o", "--output-directory", type=Path, help="default: ./CLUSTER")
 
@@ -111,6 +112,7 @@ def initialize_cluster(arguments: argparse.Namespace) -> None:
         memory_bytes=arguments.memory,
         preallocate=arguments.preallocate,
         store_root=arguments.store_root,
+        backup_directory=arguments.backup_directory,
         tls=not arguments.no_tls,
         bind_host=arguments.bind_host,
     )

@@ -19,9 +19,19 @@ def show_status(arguments: argparse.Namespace) -> None:
         f"{status.cluster}: {alive_count} of {len(status.nodes)} nodes alive, "
         f"{status.pin_count} pins, {format_bytes(status.under_replicated_bytes)} under-replicated"
     )
+    summary += format_losses(status.lost_row_count, status.unavailable_row_count)
     headers = ["NODE", "ADDRESS", "STATE", "USED", "RESERVED", "BUDGET"]
     table = format_table(headers, map(_format_node, status.nodes))
     print_result(arguments, status, f"{summary}\n\n{table}")
+
+
+def format_losses(lost_count: int, unavailable_count: int) -> str:
+    """Return the lines to append to a summary."""
+    counts = {
+        "lost rows, which have no copy left": lost_count,
+        "unavailable rows, whose holders are unreachable and may return": unavailable_count,
+    }
+    return "".join(f"\n{count:,} {label}" for label, count in counts.items() if count)
 
 
 def _format_node(node: NodeStatus) -> list[object]:

@@ -7,6 +7,7 @@ from typing import Self
 from shardwire.client.admin import AdminCommands
 from shardwire.client.arguments import Timeout, convert_argument, require_instance
 from shardwire.client.arrays import ArrayCommands
+from shardwire.client.backups import BackupCommands
 from shardwire.client.cluster import ClusterCommands
 from shardwire.client.profiles import Profile, load_profile
 from shardwire.client.query import QueryCommands
@@ -18,7 +19,9 @@ from shardwire.rpc.credentials import ClientCredentials
 DEFAULT_TIMEOUT_SECONDS = 60.0
 
 
-class Client(ArrayCommands, QueryCommands, TransferCommands, ClusterCommands, AdminCommands):
+class Client(
+    ArrayCommands, QueryCommands, TransferCommands, BackupCommands, ClusterCommands, AdminCommands
+):
     """A thread-safe client of one cluster. A pickled client contains its credentials."""
 
     def __init__(self, profile: Profile, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> None:

@@ -13,6 +13,7 @@ from shardwire.cluster.messages import (
     RecoveryRequest,
 )
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
+from shardwire.maintenance.losses.messages import DELETE_LOST_ROWS, DeleteLostRequest
 from shardwire.model import generate_id
 from shardwire.rpc.endpoint import Empty
 
@@ -58,6 +59,17 @@ class ClusterCommands:
     def remove_node(self, node: int) -> None:
         """Remove a stopped node that holds no data from the cluster's members."""
         self._session.control.call(messages.REMOVE_NODE, NodeRequest(node), is_mutation=True)
+
+    def delete_lost_rows(self, name: str, *, include_unavailable: bool = False) -> int:
+        """Atomically delete the rows in `describe(name).lost_ranges`, and return their number.
+
+        Args:
+            include_unavailable: Also delete `unavailable_ranges`. Those rows are then gone even
+                if their holders return.
+        """
+        include_unavailable = convert_argument("include_unavailable", include_unavailable, bool)
+        request = DeleteLostRequest(name, self._session.open_intent(name), include_unavailable)
+        return self._session.commit_intent(DELETE_LOST_ROWS, request).row_count
 
     def recover_catalog(
         self, *, force: bool = False, dry_run: bool = False, timeout: float = 600

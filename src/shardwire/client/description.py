@@ -1,12 +1,13 @@
 """The result of `Client.describe`."""
 
 from dataclasses import dataclass
-from itertools import accumulate
+from itertools import accumulate, starmap
 
 import pyarrow as pa
 
+from shardwire.arrays.messages import DescribedVersion
 from shardwire.client.dictionaries import hide_dictionaries
-from shardwire.model import Version, get_original_id
+from shardwire.model import get_original_id
 from shardwire.schema import deserialize_schema
 
 
@@ -32,9 +33,13 @@ class ArrayDescription:
     stored_bytes: int
     replicas: int
     shards: list[ShardDescription]
+    # The rows with no copy left: each of their holders has answered that it lacks them.
+    lost_ranges: list[range]
+    # The rows whose remaining holders are unreachable, and may return with them.
+    unavailable_ranges: list[range]
 
 
-def describe_version(version: Version) -> ArrayDescription:
+def describe_version(version: DescribedVersion) -> ArrayDescription:
     offsets = [0, *accumulate(shard.row_count for shard in version.shards)]
     return ArrayDescription(
         name=version.array,
@@ -54,4 +59,6 @@ def describe_version(version: Version) -> ArrayDescription:
             )
             for indices in version.list_published_shards()
         ],
+        lost_ranges=list(starmap(range, version.lost_ranges)),
+        unavailable_ranges=list(starmap(range, version.unavailable_ranges)),
     )

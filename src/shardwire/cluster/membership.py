@@ -26,6 +26,8 @@ __all__ = ["Member", "Membership"]
 
 MEMBER_PREFIX = "members/"
 CHANGE_KEY = "members-changed"
+# Marks a node that may lack copies, from its registration until it has checked its store.
+INCOMPLETE_PREFIX = "incomplete-stores/"
 
 
 class Membership(MemberView):
@@ -73,6 +75,7 @@ class Membership(MemberView):
             member = Member(self._config.address, self._config.failure_domain, True, is_draining)
             if await self._catalog.commit(
                 _build_update(replace(member, revision=entry.revision if entry else ABSENT))
+                | Transaction(puts={f"{INCOMPLETE_PREFIX}{member.node}": b""})
             ):
                 break
         self._registration_epoch = self._catalog.identity.epoch
@@ -116,6 +119,7 @@ class Membership(MemberView):
 
     async def remove_member(self, node: int) -> None:
         await self._update_member(node, is_removed=True, is_alive=False, is_draining=False)
+        await self._catalog.commit(Transaction(deletes=[f"{INCOMPLETE_PREFIX}{node}"]))
 
     async def _update_member(self, node: int, **changes: bool) -> None:
         revision = None

@@ -28,7 +28,11 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     cluster: str
     nodes: list[NodeStatus]
     pin_count: int
+    # Includes the copies of lost rows, which repair cannot restore.
     under_replicated_bytes: int
+    # The rows in all arrays' lost_ranges and unavailable_ranges.
+    lost_row_count: int = 0
+    unavailable_row_count: int = 0
 
 
 class ProbeRequest(Struct, frozen=True):

@@ -58,6 +58,7 @@ class LocalPlatform:
         queue_bytes: The size of the switch queue in front of each node, with `link_mbit`.
         preload: Modules to import before nodes are forked, for example to inject faults.
         poll_interval_scale: Multiplies the intervals of background polls, which saves CPU time.
+        backup_directory: Keep the backups after exit, in one subdirectory of this per cluster.
     """
 
     def __init__(
@@ -72,6 +73,7 @@ class LocalPlatform:
         queue_bytes: int = DEFAULT_QUEUE_BYTES,
         preload: Sequence[str] = (),
         poll_interval_scale: float | None = None,
+        backup_directory: str | Path | None = None,
     ) -> None:
         _validate_clusters(clusters)
         if catalog not in ("sqlite", "etcd"):
@@ -92,6 +94,7 @@ class LocalPlatform:
         self._resources = ExitStack()
         try:
             self._start_infrastructure(preload)
+            self._backup_root = Path(backup_directory or self.directory / ".backups").absolute()
             if link_mbit is not None:
                 network = ShapedNetwork(0, link_mbit, queue_bytes)
                 self.network = self._network_resources.enter_context(network)
@@ -245,6 +248,7 @@ class LocalPlatform:
             poll_interval_scale=self._poll_interval_scale,
             store_directory=str(self.store_directory / f"{cluster.name}-{index}"),
             state_directory=str(cluster.directory / f"node-{index}"),
+            backup_directory=str(self._backup_root / cluster.name),
             tls=self._tls,
             catalog=cluster.build_catalog_config(),
             credentials=cluster.authority.issue_node_credentials(index),

@@ -1,19 +1,24 @@
 """Long operations behind short calls: the caller repeats its request until the result is ready."""
 
+import asyncio
 import threading
 import time
-from collections.abc import Callable, Hashable
-from concurrent.futures import Future, wait
+from collections.abc import Awaitable, Callable, Hashable, Iterable
+from functools import cache
 from typing import Generic, TypeVar
 
-from shardwire.errors import OverloadedError
-from shardwire.maintenance.messages import JOB_POLL_SECONDS
-from shardwire.threads import lower_thread_priority
+from shardwire.context import ControlContext, WorkerContext
+from shardwire.errors import NodeUnreachableError, OverloadedError
+from shardwire.maintenance.messages import JOB_POLL_SECONDS, JOB_POLL_TIMEOUT, JobResponse
+from shardwire.rpc.endpoint import Endpoint
+from shardwire.threads import create_bulk_pool
 
+Item = TypeVar("Item")
 Request = TypeVar("Request", bound=Hashable)
 Result = TypeVar("Result")
 
 LEASE_SECONDS = 5.0
+_MAX_RUNNING_JOB_COUNT = 16
 
 
 class Lease:
@@ -34,32 +39,103 @@ class Lease:
 
 
 class JobTable(Generic[Request, Result]):
-    """Runs one job for each distinct request. Jobs must be idempotent."""
+    """Runs one job for each distinct request. Jobs must be idempotent. Used on one event loop."""
 
-    def __init__(self, run_job: Callable[[Request, Lease], Result]) -> None:
+    def __init__(
+        self,
+        run_job: Callable[[Request, Lease], Result],
+        get_queue: Callable[[Request], Hashable] = type,
+    ) -> None:
+        """A job waits for a thread only behind the jobs with the same result of `get_queue`."""
+        self._loop_lock, self._runner = threading.Lock(), asyncio.Runner()
         self._run_job = run_job
-        self._lock = threading.Lock()
-        self._jobs: dict[Request, tuple[Future[Result], Lease]] = {}
+        self._get_queue = get_queue
+        self._get_pool = cache(lambda queue: create_bulk_pool(_MAX_RUNNING_JOB_COUNT))
+        self._jobs: dict[Request, tuple[asyncio.Future[Result], Lease]] = {}
 
     def poll_job(self, request: Request) -> Result | None:
-        """Start or join the job. Return None if it is still running after JOB_POLL_SECONDS."""
-        with self._lock:
-            self._jobs = {key: job for key, job in self._jobs.items() if not job[1].is_expired()}
-            if request not in self._jobs:
-                self._jobs[request] = (Future(), Lease())
-                arguments = (request, *self._jobs[request])
-                threading.Thread(target=self._complete_job, args=arguments, daemon=True).start()
-            future, lease = self._jobs[request]
-            lease.renew()
-        if not wait([future], JOB_POLL_SECONDS).done:
-            return None
-        with self._lock:
-            self._jobs.pop(request, None)
-        return future.result()
+        with self._loop_lock:
+            return self._runner.run(self.wait_for_job(request)).result
 
-    def _complete_job(self, request: Request, future: Future[Result], lease: Lease) -> None:
-        lower_thread_priority()
+    async def wait_for_job(self, request: Request) -> JobResponse[Result]:
+        """Start or join the job, and wait for it for at most JOB_POLL_SECONDS."""
+        for key in [key for key, (_, lease) in self._jobs.items() if lease.is_expired()]:
+            self._jobs.pop(key)[0].cancel()
+        if request not in self._jobs:
+            lease, pool = Lease(), self._get_pool(self._get_queue(request))
+            self._jobs[request] = (
+                asyncio.wrap_future(pool.submit(self._run_job, request, lease)),
+                lease,
+            )
+        future, lease = self._jobs[request]
+        lease.renew()
+        await asyncio.wait([future], timeout=JOB_POLL_SECONDS)
+        if not future.done() or future.cancelled():
+            return JobResponse(None)
+        self._jobs.pop(request, None)
+        return JobResponse(future.result())
+
+
+def register_job(
+    context: WorkerContext,
+    endpoint: Endpoint[Request, JobResponse[Result]],
+    run_job: Callable[[Request, Lease], Result],
+    get_queue: Callable[[Request], Hashable] = type,
+) -> None:
+    table = JobTable(run_job, get_queue)
+    context.server.register_async(endpoint, lambda request, _: table.wait_for_job(request))
+
+
+def run_nested_job(
+    context: WorkerContext,
+    node: int,
+    endpoint: Endpoint[Request, JobResponse[Result]],
+    request: Request,
+    lease: Lease,
+) -> Result:
+    """Run a job on `node`, as a part of the job that has `lease`."""
+    while True:
+        lease.require_valid()
+        address = context.directory.get_address(node)
+        response, _ = context.rpc.call(address, endpoint, request, timeout=JOB_POLL_TIMEOUT)
+        if response.result is not None:
+            return response.result
+
+
+async def run_job(
+    context: ControlContext,
+    nodes: Iterable[int],
+    endpoint: Endpoint[Request, JobResponse[Result]],
+    request: Request,
+) -> Result:
+    """Run a job on the first of `nodes` that stays reachable. Live nodes go first."""
+    membership, last_error = context.membership, NodeUnreachableError("no node is available")
+    for node in sorted(nodes, key=lambda node: not membership.is_alive(node)):
         try:
-            future.set_result(self._run_job(request, lease))
-        except Exception as error:
-            future.set_exception(error)
+            while True:
+                response = await context.rpc.call_data(
+                    membership.get_address(node), endpoint, request, timeout=JOB_POLL_TIMEOUT
+                )
+                if response.result is not None:
+                    return response.result
+        except NodeUnreachableError as error:
+            last_error = error
+    raise last_error
+
+
+async def map_concurrently(
+    function: Callable[[Item], Awaitable[Result]], items: Iterable[Item], max_count: int
+) -> list[Result]:
+    """Run `max_count` calls at a time. The first error cancels the other calls."""
+    slots = asyncio.Semaphore(max_count)
+
+    async def call_function(item: Item) -> Result:
+        async with slots:
+            return await function(item)
+
+    tasks = [asyncio.create_task(call_function(item)) for item in items]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()

@@ -1,5 +1,7 @@
 """Messages for collection and repair. Only nodes of the same cluster send them."""
 
+from typing import Generic, TypeVar
+
 from msgspec import Struct
 
 from shardwire.model import Shard
@@ -8,11 +10,23 @@ from shardwire.rpc.endpoint import Access, Empty, Endpoint
 # A job's endpoint answers within the poll interval, so a longer silence indicates a fault.
 JOB_POLL_SECONDS = 0.5
 JOB_POLL_TIMEOUT = 3.0
+OBJECTS_PER_JOB = 256
 
 # Tags restored copies. It is never opened, because a version already refers to them.
 RESTORE_INTENT = "restore"
 # The size reported for a missing manifest, whose actual size is not recorded.
 MANIFEST_BYTES = 4096
+
+Result = TypeVar("Result")
+
+
+class JobResponse(Struct, Generic[Result], frozen=True):
+    # None while the job is running.
+    result: Result | None
+
+    @property
+    def shard(self) -> Result | None:
+        return self.result
 
 
 class StoreState(Struct, frozen=True):
@@ -89,9 +103,25 @@ class CopyRequest(Struct, frozen=True):
     is_background: bool
 
 
-class CopyResponse(Struct, frozen=True):
-    # Why no source supplied an object, by object ID. None while the job is running.
-    failures: dict[str, str] | None
+class Move(Struct, frozen=True, array_like=True):
+    """Of the extents that have `holders`, about `byte_count` go from `source` to `target`."""
+
+    holders: tuple[int, ...]
+    source: int
+    target: int
+    byte_count: int
+
+
+class HolderGroup(Struct, frozen=True, array_like=True, gc=False):
+    """The extents of a shard that have the same holders."""
+
+    holders: tuple[int, ...]
+    extent_count: int
+    stored_bytes: int
+
+
+class ShardRequest(Struct, frozen=True):
+    shard: Shard
 
 
 class RelocateRequest(Struct, frozen=True):
@@ -104,16 +134,19 @@ class RelocateRequest(Struct, frozen=True):
     is_background: bool
     # A transfer has reserved an equal share of the shard on the nodes of each group.
     target_groups: tuple[tuple[int, ...], ...] = ()
-
-
-class RelocateResponse(Struct, frozen=True):
-    # None while the job is running.
-    shard: Shard | None
+    # With moves, the result is for a new version record, and cannot replace the shard in place.
+    moves: tuple[Move, ...] = ()
 
 
 WAIT_FOR_STORE = Endpoint("maintenance.wait_for_store", StoreWaitRequest, Empty, Access.NODE)
 GET_STORE_STATE = Endpoint("maintenance.get_state", Empty, StoreState, Access.NODE)
 COLLECT = Endpoint("maintenance.collect", CollectRequest, CollectResponse, Access.NODE)
 READ_OBJECT = Endpoint("maintenance.read_object", ReadObjectRequest, ObjectHeader, Access.NODE)
-COPY_OBJECTS = Endpoint("maintenance.copy_objects", CopyRequest, CopyResponse, Access.NODE)
-RELOCATE_SHARD = Endpoint("maintenance.relocate", RelocateRequest, RelocateResponse, Access.NODE)
+# The result has the cause for each object that no source supplied.
+COPY_OBJECTS = Endpoint(
+    "maintenance.copy_objects", CopyRequest, JobResponse[dict[str, str]], Access.NODE
+)
+RELOCATE_SHARD = Endpoint("maintenance.relocate", RelocateRequest, JobResponse[Shard], Access.NODE)
+MEASURE_SHARD = Endpoint(
+    "maintenance.measure_shard", ShardRequest, JobResponse[list[HolderGroup]], Access.NODE
+)

@@ -1,5 +1,6 @@
-"""Gives the extents of one shard their missing holders, and writes the shard's new manifest."""
+"""Gives the extents of one shard new holders, and writes the shard's new manifest."""
 
+import random
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -10,22 +11,48 @@ from shardwire.arrays.layout import MIN_EXTENT_BYTES
 from shardwire.arrays.placement import SCATTER_WIDTH, assign_groups, choose_holders
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, OverloadedError
-from shardwire.maintenance.jobs import Lease
+from shardwire.maintenance.jobs import Lease, run_nested_job
 from shardwire.maintenance.messages import (
     COPY_OBJECTS,
-    JOB_POLL_TIMEOUT,
+    OBJECTS_PER_JOB,
     Copy,
     CopyRequest,
+    HolderGroup,
+    Move,
     RelocateRequest,
+    ShardRequest,
 )
 from shardwire.manifest.storage import read_manifest, save_manifest
-from shardwire.model import Shard
-
-_BATCH_SIZE = 256
+from shardwire.model import Extent, Shard
 
 
 def relocate_shard(context: WorkerContext, request: RelocateRequest, lease: Lease) -> Shard:
     return _Relocation(context, request, lease).run()
+
+
+def measure_shard(context: WorkerContext, request: ShardRequest, lease: Lease) -> list[HolderGroup]:
+    groups = _group_sizes(read_manifest(context, request.shard))
+    return [HolderGroup(nodes, len(sizes), sum(sizes.values())) for nodes, sizes in groups.items()]
+
+
+def assign_moves(extents: Sequence[Extent], moves: Sequence[Move]) -> dict[int, Move]:
+    """Choose the extent indices for each move, at random so that every row range gains nodes."""
+    groups, assigned = _group_sizes(extents if moves else ()), {}
+    for move in moves:
+        sizes, remaining_bytes = groups[move.holders], move.byte_count
+        for index in random.Random(move.target).sample(list(sizes), len(sizes)):
+            if sizes[index] < 2 * remaining_bytes:
+                remaining_bytes -= sizes.pop(index)
+                assigned[index] = move
+    return assigned
+
+
+def _group_sizes(extents: Sequence[Extent]) -> dict[tuple[int, ...], dict[int, int]]:
+    """Return the stored size of each extent, by its holders and its index."""
+    groups = defaultdict[tuple[int, ...], dict[int, int]](dict)
+    for index, extent in enumerate(extents):
+        groups[extent.holders][index] = extent.stored_bytes
+    return groups
 
 
 class _Relocation:
@@ -33,12 +60,15 @@ class _Relocation:
         self._context = context
         self._request = request
         self._lease = lease
-        self._extents = read_manifest(context, request.shard)
+        self._extents = list(read_manifest(context, request.shard))
+        self._moves = assign_moves(self._extents, request.moves)
         # By extent index: the holders that stay, followed by those that confirmed a new copy.
         self._holders = [
             [node for node in extent.holders if node not in request.excluded_nodes]
             for extent in self._extents
         ]
+        for index, move in self._moves.items():
+            self._holders[index].remove(move.source)
         self._target_errors: dict[int, Exception] = {}
         self._source_errors: dict[str, str] = {}
 
@@ -51,12 +81,17 @@ class _Relocation:
         if not request.is_background:
             self._require_all_copies()
 
-        extents = []
+        extents: list[Extent] = []
         for extent, holders in zip(self._extents, self._holders, strict=True):
             # An excluded holder without a replacement stays listed, because it may return.
             fallbacks = [node for node in extent.holders if node not in holders]
             fallback_count = max(0, request.replicas - len(holders))
-            extents.append(replace(extent, holders=(*holders, *fallbacks[:fallback_count])))
+            holders = [*holders, *fallbacks[:fallback_count]]
+            if move := self._moves.get(len(extents)):
+                # Scans prefer the first holder, so a target takes its source's position.
+                order = [node if node in holders else move.target for node in extent.holders]
+                holders.sort(key=order.index)
+            extents.append(replace(extent, holders=tuple(holders)))
         manifest_copy_count = len(set(shard.manifest_holders) - request.excluded_nodes)
         if manifest_copy_count >= request.replicas and all(
             set(new.holders) == set(old.holders)
@@ -70,7 +105,7 @@ class _Relocation:
             self._context.config.node if owner is None or owner.is_draining else shard.node,
             extents,
             request.replicas,
-            replaced_id=shard.manifest_id,
+            replaced_id=None if request.moves else shard.manifest_id,
         )
         return replace(relocated, bounds=shard.bounds)
 
@@ -104,6 +139,9 @@ class _Relocation:
 
     def _list_planned_targets(self) -> dict[int, list[int]]:
         """Map each extent index to the nodes of its target group that have not failed."""
+        if self._moves:
+            moves = self._moves.items()
+            return {i: [move.target] for i, move in moves if move.target not in self._target_errors}
         weights = Counter(self._request.target_groups)
         groups = [[node for node in group if node not in self._target_errors] for group in weights]
         if not groups:
@@ -113,27 +151,23 @@ class _Relocation:
 
     def _may_choose_targets(self) -> bool:
         """A transfer waits for an unreachable target, whose share is reserved nowhere else."""
+        if self._request.moves:
+            return False
         return not self._request.target_groups or all(
             isinstance(error, InsufficientMemoryError) for error in self._target_errors.values()
         )
 
     def _copy_to_target(self, target: int, indices: list[int]) -> None:
-        for start in range(0, len(indices), _BATCH_SIZE):
-            batch = {index: self._extents[index] for index in indices[start : start + _BATCH_SIZE]}
+        for start in range(0, len(indices), OBJECTS_PER_JOB):
+            batch = {i: self._extents[i] for i in indices[start : start + OBJECTS_PER_JOB]}
             copies = tuple(Copy(e.id, e.stored_bytes, e.holders) for e in batch.values())
             request = CopyRequest(self._request.intent_id, copies, self._request.is_background)
-            failures = None
-            while failures is None:
+            try:
+                failures = run_nested_job(self._context, target, COPY_OBJECTS, request, self._lease)
+            except (DataUnavailableError, InsufficientMemoryError) as error:
                 self._lease.require_valid()
-                try:
-                    address = self._context.directory.get_address(target)
-                    response, _ = self._context.rpc.call(
-                        address, COPY_OBJECTS, request, timeout=JOB_POLL_TIMEOUT
-                    )
-                except (DataUnavailableError, InsufficientMemoryError) as error:
-                    self._target_errors[target] = error
-                    return
-                failures = response.failures
+                self._target_errors[target] = error
+                return
             self._source_errors.update(failures)
             for index, extent in batch.items():
                 if extent.id not in failures:

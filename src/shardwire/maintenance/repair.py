@@ -1,35 +1,18 @@
 """Makes the copies that a version lacks. The workers move the data; nothing here is committed."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from shardwire.arrays.placement import choose_holders
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, NodeUnreachableError
 from shardwire.maintenance.health import estimate_absent_bytes, get_holders, needs_repair
-from shardwire.maintenance.messages import JOB_POLL_TIMEOUT, RELOCATE_SHARD, RelocateRequest
+from shardwire.maintenance.jobs import run_job
+from shardwire.maintenance.messages import RELOCATE_SHARD, RelocateRequest
 from shardwire.maintenance.snapshot import CatalogSnapshot
 from shardwire.model import Shard, Version
 
-_MAX_CONCURRENT_SHARDS = 64
-
-
-async def replicate_shards(
-    context: ControlContext, version: Version, intent_id: str
-) -> tuple[Shard, ...]:
-    """Return the version's shards with all their copies, which are stored under `intent_id`.
-
-    A repeated call reuses the copies that exist.
-
-    Raises:
-        OverloadedError: Too few failure domains accept copies at present.
-        InsufficientMemoryError: The copies do not fit.
-        DataUnavailableError: Some rows have no reachable holder.
-    """
-    members = context.membership.list_members()
-    # A holder that is reported dead keeps its copy if it answers.
-    usable_nodes = frozenset(member.node for member in members if not member.is_draining)
-    return await repair_all_shards(context, version, intent_id, usable_nodes)
+MAX_CONCURRENT_SHARDS = 64
 
 
 async def repair_all_shards(
@@ -55,38 +38,44 @@ async def relocate_shards(
     is_background: bool,
 ) -> dict[Shard, Shard | BaseException]:
     """Map each shard that needs repair to its replacement, or to the error that prevented one."""
-    slots = asyncio.Semaphore(_MAX_CONCURRENT_SHARDS)
+    requests = [
+        RelocateRequest(
+            intent_id, shard, version.replicas, get_holders(shard) - usable_nodes, is_background
+        )
+        for shard in version.shards
+        if needs_repair(shard, version.replicas, usable_nodes)
+    ]
+    return await run_relocations(context, requests)
 
-    async def relocate_shard(shard: Shard) -> Shard:
-        excluded_nodes = get_holders(shard) - usable_nodes
-        request = RelocateRequest(intent_id, shard, version.replicas, excluded_nodes, is_background)
+
+async def run_relocations(
+    context: ControlContext, requests: Sequence[RelocateRequest]
+) -> dict[Shard, Shard | BaseException]:
+    slots = asyncio.Semaphore(MAX_CONCURRENT_SHARDS)
+
+    async def relocate_shard(request: RelocateRequest) -> Shard:
         async with slots:
             return await _run_relocation(context, request)
 
-    shards = [s for s in version.shards if needs_repair(s, version.replicas, usable_nodes)]
-    results = await asyncio.gather(*map(relocate_shard, shards), return_exceptions=True)
-    return dict(zip(shards, results, strict=True))
+    results = await asyncio.gather(*map(relocate_shard, requests), return_exceptions=True)
+    return {request.shard: result for request, result in zip(requests, results, strict=True)}
 
 
 async def _run_relocation(context: ControlContext, request: RelocateRequest) -> Shard:
     membership, shard = context.membership, request.shard
     # The node that runs the relocation becomes a holder of the new manifest.
     candidates = [node for node in shard.manifest_holders if node not in request.excluded_nodes]
-    candidates.sort(key=lambda node: not membership.is_alive(node))
+    if request.moves:
+        # The present holders may be full.
+        candidates = [request.moves[0].target]
     if not candidates:
         candidates = list(choose_holders(membership.list_members(), shard.node, 0, None, 1))
-    cause = "no node accepts copies"
-    for node in candidates:
-        try:
-            while True:
-                response = await context.rpc.call_data(
-                    membership.get_address(node), RELOCATE_SHARD, request, timeout=JOB_POLL_TIMEOUT
-                )
-                if response.shard is not None:
-                    return response.shard
-        except NodeUnreachableError as error:
-            cause = str(error)
-    raise DataUnavailableError(f"the shard of node {shard.node} is unreachable: {cause}")
+    try:
+        return await run_job(context, candidates, RELOCATE_SHARD, request)
+    except NodeUnreachableError as error:
+        raise DataUnavailableError(
+            f"the shard of node {shard.node} is unreachable: {error}"
+        ) from None
 
 
 def measure_under_replicated_bytes(

@@ -3,15 +3,16 @@
 import asyncio
 import logging
 import time
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from shardwire.arrays.commit import derive_version
 from shardwire.arrays.placement import is_writable
 from shardwire.arrays.records import (
-    build_close_intent,
-    build_open_intent,
+    ANNOUNCE_GARBAGE,
+    build_publish,
     build_relocate,
-    get_intent_key,
     get_retired_key,
     load_array,
 )
@@ -20,6 +21,7 @@ from shardwire.catalog.backend import ABSENT
 from shardwire.context import ControlContext
 from shardwire.errors import OverloadedError, ShardwireError
 from shardwire.maintenance.collection import MAX_REVISION_AGE
+from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority, get_copy_intent_id
 from shardwire.maintenance.repair import relocate_shards
 from shardwire.maintenance.snapshot import CatalogSnapshot, VersionRecord, get_snapshot_reader
 from shardwire.model import Shard, Version
@@ -29,43 +31,10 @@ logger = logging.getLogger(__name__)
 # A node that restarts within this time keeps its copies, and nothing is moved.
 REPAIR_DELAY_SECONDS = 10.0
 _AUDIT_INTERVAL_SECONDS = 5.0
-_INTENT_TTL_SECONDS = 15.0
-_RENEWAL_INTERVAL_SECONDS = 2.0
-_MAX_RETRY_SECONDS = 30.0
-_MAX_CONCURRENT_ARRAYS = 4
+MAX_RETRY_SECONDS = 30.0
+MAX_CONCURRENT_ARRAYS = 4
 # Writers replace shards during a round, and their replacements need another one.
 _MAX_ROUND_COUNT = 64
-
-
-class RepairIntent:
-    """Protects an array's new copies until a version refers to them.
-
-    Every repair of an array uses the same ID, so a delayed request from an earlier repair cannot
-    take a copy out of the protection of a later one. Each transaction compares the revision that
-    this instance wrote, which proves that the intent has been open ever since.
-    """
-
-    def __init__(self, catalog: Catalog, array: str) -> None:
-        self.id = f"repair/{array}"
-        self._catalog = catalog
-        self._write_record = build_open_intent(self.id, array, _INTENT_TTL_SECONDS)
-        self._revision = ABSENT
-
-    def build_fence(self) -> Transaction:
-        return Transaction({get_intent_key(self.id): self._revision})
-
-    async def open(self) -> None:
-        """Open the intent, or take it over from an earlier leader."""
-        self._revision = await self._catalog.commit(self._write_record) or ABSENT
-
-    async def renew(self) -> None:
-        revision = await self._catalog.commit(self.build_fence() | self._write_record)
-        if revision is None:
-            raise OverloadedError(f"intent {self.id!r} expired, or another node took it over")
-        self._revision = revision
-
-    async def close(self) -> None:
-        await self._catalog.commit(build_close_intent(self.id, self._revision))
 
 
 class RepairLoop:
@@ -76,7 +45,7 @@ class RepairLoop:
         self._failure_times: dict[tuple[int, int], float] = {}
         self._healthy_state: tuple[int, frozenset[int]] | None = None
         self._audit_time = 0.0
-        self._slots = asyncio.Semaphore(_MAX_CONCURRENT_ARRAYS)
+        self._slots = asyncio.Semaphore(MAX_CONCURRENT_ARRAYS)
         self._tasks: dict[str, asyncio.Task[None]] = {}
         # The next attempt's time and the current delay, by array. Membership changes reset them.
         self._retries: dict[str, tuple[float, float]] = {}
@@ -117,7 +86,7 @@ class RepairLoop:
         now = time.monotonic()
         for array, (retry_time, delay) in self._retries.items():
             if array not in self._tasks and now >= retry_time:
-                self._retries[array] = (now + delay, min(2 * delay, _MAX_RETRY_SECONDS))
+                self._retries[array] = (now + delay, min(2 * delay, MAX_RETRY_SECONDS))
                 self._tasks[array] = self._context.start_task(self._repair_array(array))
 
     def _list_usable_nodes(self) -> frozenset[int]:
@@ -148,7 +117,8 @@ class RepairLoop:
         ]
 
     async def _repair_array(self, array: str) -> None:
-        intent = RepairIntent(self._context.catalog, array)
+        catalog = self._context.catalog
+        intent = ExclusiveIntent(catalog, get_copy_intent_id(array), array, Priority.REPAIR)
         async with self._slots:
             try:
                 await intent.open()
@@ -160,7 +130,7 @@ class RepairLoop:
                 # The intent stays open for its ttl, so the next attempt finds the copies.
                 logger.warning("repair of array %r was interrupted: %s", array, error)
 
-    async def _run_round(self, array: str, intent: RepairIntent) -> bool:
+    async def _run_round(self, array: str, intent: ExclusiveIntent) -> bool:
         """Repair each version of the array once. Return whether any shard was relocated."""
         snapshot = await self._reader.read_snapshot()
         usable_nodes = self._list_usable_nodes()
@@ -171,51 +141,62 @@ class RepairLoop:
                 continue
             if replacements := await self._relocate_version(version, intent, usable_nodes):
                 has_progress = True
-                await self._commit_current_version(array, replacements, intent)
+                await commit_replacements(
+                    self._context.catalog, array, replacements, intent, is_in_place=True
+                )
                 # If the version is still current, this fails on its revision.
                 await self._context.catalog.commit(
                     build_relocate(_replace_shards(version, replacements), record.revision)
-                    | intent.build_fence()
+                    | await intent.load_fence()
                 )
         return has_progress
 
     async def _relocate_version(
-        self, version: Version, intent: RepairIntent, usable_nodes: frozenset[int]
+        self, version: Version, intent: ExclusiveIntent, usable_nodes: frozenset[int]
     ) -> dict[Shard, Shard]:
-        task = asyncio.create_task(
-            relocate_shards(self._context, version, intent.id, usable_nodes, is_background=True)
-        )
-        try:
-            while not (await asyncio.wait([task], timeout=_RENEWAL_INTERVAL_SECONDS))[0]:
-                await intent.renew()
-                if self._list_usable_nodes() != usable_nodes:
-                    raise OverloadedError("a node failed, returned, joined or began to drain")
-        finally:
-            task.cancel()
-        results = task.result()
-        if errors := [error for error in results.values() if isinstance(error, BaseException)]:
-            logger.warning(
-                "cannot repair %d shards of array %r: %s", len(errors), version.array, errors[0]
-            )
-        return {old: new for old, new in results.items() if isinstance(new, Shard) and new != old}
+        def check_nodes() -> None:
+            if self._list_usable_nodes() != usable_nodes:
+                raise OverloadedError("a node failed, returned, joined or began to drain")
 
-    async def _commit_current_version(
-        self, array: str, replacements: dict[Shard, Shard], intent: RepairIntent
-    ) -> None:
-        """Apply the replacements to whichever version is current, so writers never wait."""
-        catalog = self._context.catalog
-        while True:
-            state = await load_array(catalog, array)
-            if state.version is None or replacements.keys().isdisjoint(state.version.shards):
-                return
-            if await catalog.commit(
-                build_relocate(_replace_shards(state.version, replacements), state.version_revision)
-                | Transaction({get_retired_key(array, state.version.id): ABSENT})
-                | intent.build_fence()
-            ):
-                logger.info("relocated %d shards of array %r", len(replacements), array)
-                return
-            await intent.renew()
+        work = relocate_shards(self._context, version, intent.id, usable_nodes, is_background=True)
+        return select_replacements(version.array, await intent.renew_during(work, check_nodes))
+
+
+def select_replacements(
+    array: str, results: Mapping[Shard, Shard | BaseException]
+) -> dict[Shard, Shard]:
+    if errors := [error for error in results.values() if isinstance(error, BaseException)]:
+        logger.warning("cannot relocate %d shards of array %r: %s", len(errors), array, errors[0])
+    return {old: new for old, new in results.items() if isinstance(new, Shard) and new != old}
+
+
+async def commit_replacements(
+    catalog: Catalog,
+    array: str,
+    replacements: dict[Shard, Shard],
+    intent: ExclusiveIntent,
+    *,
+    is_in_place: bool,
+) -> bool:
+    """Apply the replacements to whichever version is current, so writers never wait.
+
+    Unless `is_in_place`, the version gets a new record, and its pins keep the previous copies.
+    Returns False if writers have replaced all of the shards.
+    """
+    while True:
+        state, fence = await asyncio.gather(load_array(catalog, array), intent.load_fence())
+        if state.version is None or replacements.keys().isdisjoint(state.version.shards):
+            return False
+        relocated = _replace_shards(state.version, replacements)
+        if is_in_place:
+            transaction = build_relocate(relocated, state.version_revision)
+            transaction |= Transaction({get_retired_key(array, relocated.id): ABSENT})
+        else:
+            successor = derive_version(state.version, relocated.shards, changes_rows=False)
+            transaction = build_publish(state, successor) | ANNOUNCE_GARBAGE
+        if await catalog.commit(transaction | fence):
+            logger.info("relocated %d shards of array %r", len(replacements), array)
+            return True
 
 
 def _replace_shards(version: Version, replacements: dict[Shard, Shard]) -> Version:

@@ -3,17 +3,18 @@
 import threading
 import time
 from functools import partial
+from operator import attrgetter
 
 from shardwire.context import WorkerContext
 from shardwire.maintenance import messages
 from shardwire.maintenance.collector import Collector
 from shardwire.maintenance.compaction.worker import register_compaction
 from shardwire.maintenance.copying import Copier
-from shardwire.maintenance.jobs import JobTable
-from shardwire.maintenance.relocation import relocate_shard
+from shardwire.maintenance.jobs import register_job
+from shardwire.maintenance.losses import worker as losses_worker
+from shardwire.maintenance.relocation import measure_shard, relocate_shard
 from shardwire.maintenance.restoration import Restorer, Scrubber
 from shardwire.manifest.storage import read_manifest, register_manifest_endpoints
-from shardwire.model import Shard
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Empty
 
@@ -30,8 +31,6 @@ def register_worker(context: WorkerContext) -> None:
     restorer = Restorer(copier)
     scrubber = Scrubber(context.store)
     corrupt_count = 0
-    copy_jobs = JobTable(copier.copy_objects)
-    relocation_jobs = JobTable[messages.RelocateRequest, Shard](partial(relocate_shard, context))
 
     def wait_for_store(request: messages.StoreWaitRequest, call: DataCall) -> Empty:
         """Return once the store has grown or has found a corrupt copy, or after the timeout."""
@@ -62,20 +61,15 @@ def register_worker(context: WorkerContext) -> None:
         is_complete = result.is_complete and not is_unverified
         return messages.CollectResponse(is_complete, context.missing_bytes)
 
-    def poll_copy(request: messages.CopyRequest, call: DataCall) -> messages.CopyResponse:
-        return messages.CopyResponse(copy_jobs.poll_job(request))
-
-    def poll_relocation(
-        request: messages.RelocateRequest, call: DataCall
-    ) -> messages.RelocateResponse:
-        return messages.RelocateResponse(relocation_jobs.poll_job(request))
-
     register_manifest_endpoints(context)
     register_compaction(context)
     context.server.register(messages.GET_STORE_STATE, lambda request, call: collector.get_state())
     context.server.register(messages.WAIT_FOR_STORE, wait_for_store)
     context.server.register(messages.COLLECT, collect_garbage)
     context.server.register(messages.READ_OBJECT, copier.send_object)
-    context.server.register(messages.COPY_OBJECTS, poll_copy)
-    context.server.register(messages.RELOCATE_SHARD, poll_relocation)
+    get_queue = attrgetter("is_background")
+    register_job(context, messages.COPY_OBJECTS, copier.copy_objects, get_queue)
+    register_job(context, messages.RELOCATE_SHARD, partial(relocate_shard, context), get_queue)
+    register_job(context, messages.MEASURE_SHARD, partial(measure_shard, context))
+    losses_worker.register_worker(context)
     threading.Thread(target=scrubber.run_forever, name="scrub", daemon=True).start()

@@ -5,11 +5,13 @@ import random
 from functools import partial
 
 from shardwire.arrays.expiry import EXPIRY_INTERVAL_SECONDS, RecordExpiry
+from shardwire.backup import control as backup_control
 from shardwire.catalog.checkpoint import save_checkpoint
 from shardwire.cluster import messages
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
 from shardwire.maintenance.collection import get_collection_loop
+from shardwire.maintenance.losses.control import update_store_marker
 from shardwire.management.checkpoints import (
     CHECKPOINT_INTERVAL_SECONDS,
     TRUNCATION_INTERVAL_SECONDS,
@@ -17,6 +19,7 @@ from shardwire.management.checkpoints import (
 )
 from shardwire.management.decommission import drain_node, remove_node
 from shardwire.management.failure_detector import PROBE_INTERVAL_SECONDS, FailureDetector
+from shardwire.management.rebalancing import Rebalancer
 from shardwire.management.recovery import GET_BACKUP, RESTORE_CATALOG, CatalogRecovery
 from shardwire.management.status import collect_status, refresh_node, report_usage
 from shardwire.rpc.endpoint import Caller, Empty
@@ -37,9 +40,11 @@ def register_control(context: ControlContext) -> None:
     server.register(messages.DRAIN_NODE, partial(drain_node, context))
     server.register(messages.REMOVE_NODE, partial(remove_node, context))
     server.register(LIST_ADDRESSES, lambda request, _: _list_addresses(context))
+    backup_control.register_control(context)
     _start_failure_detection(context)
     _start_expiry(context)
     _start_checkpoints(context)
+    context.start_task(Rebalancer(context).run_forever())
     _start_space_reclamation(context)
 
     recovery = CatalogRecovery(context)
@@ -60,7 +65,9 @@ def _start_failure_detection(context: ControlContext) -> None:
     async def poll_catalog() -> None:
         # Concurrent reads share one request.
         await asyncio.gather(
-            detector.maintain_registration(), get_collection_loop(context).poll_catalog()
+            detector.maintain_registration(),
+            get_collection_loop(context).poll_catalog(),
+            update_store_marker(context),
         )
 
     detector = FailureDetector(context)

@@ -28,6 +28,8 @@ from shardwire.cluster.messages import (
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.collection import get_collection_loop
+from shardwire.maintenance.losses.control import find_current_losses
+from shardwire.maintenance.losses.messages import Losses, count_rows
 from shardwire.maintenance.repair import measure_under_replicated_bytes
 from shardwire.maintenance.snapshot import get_snapshot_reader
 from shardwire.model import NodeAddress
@@ -46,16 +48,22 @@ _Usage = dict[int, NodeUsage]
 
 
 async def collect_status(context: ControlContext) -> ClusterStatus:
+    return (await collect_status_and_losses(context))[0]
+
+
+async def collect_status_and_losses(
+    context: ControlContext,
+) -> tuple[ClusterStatus, dict[str, Losses]]:
     membership = context.membership
     revision = membership.revision
     _, snapshot, usage = await asyncio.gather(
         membership.refresh(),
         get_snapshot_reader(context.catalog).read_snapshot(),
-        _collect_usage(context),
+        collect_usage(context),
     )
     members = membership.list_members()
     if membership.revision != revision:
-        usage = await _collect_usage(context)
+        usage = await collect_usage(context)
     # A node that has not checked its store may have restarted empty, so it counts as absent.
     missing_bytes = {
         node: node_usage.missing_bytes
@@ -73,12 +81,17 @@ async def collect_status(context: ControlContext) -> ClusterStatus:
         )
         for member in members
     ]
-    return ClusterStatus(
+    silent_nodes = {member.node for member in members} - usage.keys()
+    losses = await find_current_losses(context, snapshot, silent_nodes)
+    status = ClusterStatus(
         cluster=context.config.cluster,
         nodes=nodes,
         pin_count=sum(map(len, snapshot.pins.values())),
         under_replicated_bytes=measure_under_replicated_bytes(snapshot, missing_bytes),
+        lost_row_count=sum(count_rows(item.lost_ranges) for item in losses.values()),
+        unavailable_row_count=sum(count_rows(item.unavailable_ranges) for item in losses.values()),
     )
+    return status, losses
 
 
 async def report_usage(context: ControlContext, request: UsageRequest) -> UsageReport:
@@ -106,7 +119,7 @@ async def _fetch_report(
     return await context.rpc.call_data(address, GET_WORKER_USAGE, Empty(), timeout=timeout)
 
 
-async def _collect_usage(context: ControlContext) -> _Usage:
+async def collect_usage(context: ControlContext) -> _Usage:
     view_revision = context.membership.get_view_revision()
     members = context.membership.list_members()
     relay_count = min(math.ceil(len(members) / _NODES_PER_RELAY), _MAX_RELAY_COUNT)

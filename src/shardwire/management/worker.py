@@ -1,5 +1,6 @@
-"""The worker's part of the cluster status."""
+"""The worker's part of the cluster status and of backups."""
 
+from shardwire.backup import worker as backup_worker
 from shardwire.cluster.messages import GET_WORKER_USAGE, NodeUsage, WorkerReport
 from shardwire.context import WorkerContext
 from shardwire.rpc.data_server import DataCall
@@ -17,3 +18,4 @@ def register_worker(context: WorkerContext) -> None:
         )
 
     context.server.register(GET_WORKER_USAGE, get_usage)
+    backup_worker.register_worker(context)

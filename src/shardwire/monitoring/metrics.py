@@ -36,6 +36,8 @@ _GAUGE_DESCRIPTIONS = {
     "cluster_pins": "Pins held by transfers, reads and queries.",
     "cluster_active_transfers": "Unfinished transfers into this cluster.",
     "cluster_under_replicated_bytes": "Stored bytes that lack a copy.",
+    "cluster_lost_rows": "Rows that have no copy left.",
+    "cluster_unavailable_rows": "Rows whose remaining holders are unreachable.",
 }
 _COUNTED_PREFIXES = {
     "cluster_arrays": ARRAY_PREFIX,
@@ -102,6 +104,8 @@ class NodeMetrics(Collector):
             "cluster_nodes": len(status.nodes),
             "cluster_live_nodes": sum(node.is_alive for node in status.nodes),
             "cluster_under_replicated_bytes": status.under_replicated_bytes,
+            "cluster_lost_rows": status.lost_row_count,
+            "cluster_unavailable_rows": status.unavailable_row_count,
         } | {
             name: sum(entry.key.startswith(prefix) for entry in entries)
             for name, prefix in _COUNTED_PREFIXES.items()

@@ -1,6 +1,7 @@
 """The data of the status page, limited to the arrays and transfers that the caller may see."""
 
 import asyncio
+from collections.abc import Mapping
 
 import msgspec
 from msgspec import Struct
@@ -9,7 +10,8 @@ from shardwire.arrays.records import list_current_versions
 from shardwire.cluster.messages import ClusterStatus
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
-from shardwire.management.status import collect_status
+from shardwire.maintenance.losses.messages import Losses, count_rows
+from shardwire.management.status import collect_status_and_losses
 from shardwire.rpc.endpoint import Caller
 from shardwire.transfer.messages import GET_TRANSFER, StatusRequest, TransferStatus
 from shardwire.transfer.records import ACTIVE_PREFIX, load_last_status, load_record
@@ -25,6 +27,8 @@ class ArraySummary(Struct, frozen=True, kw_only=True):
     stored_bytes: int
     shard_count: int
     replicas: int
+    lost_row_count: int
+    unavailable_row_count: int
 
 
 class Overview(Struct, frozen=True):
@@ -34,13 +38,16 @@ class Overview(Struct, frozen=True):
 
 
 async def render_overview(context: ControlContext, caller: Caller) -> bytes:
-    status, arrays = await asyncio.gather(collect_status(context), _list_arrays(context, caller))
+    status, losses = await collect_status_and_losses(context)
+    arrays = await _list_arrays(context, caller, losses)
     # Read last, because the page computes rates from the arrival time of the byte counters.
     transfers = await _list_live_transfers(context, caller)
     return msgspec.json.encode(Overview(status, arrays, transfers))
 
 
-async def _list_arrays(context: ControlContext, caller: Caller) -> list[ArraySummary]:
+async def _list_arrays(
+    context: ControlContext, caller: Caller, losses: Mapping[str, Losses]
+) -> list[ArraySummary]:
     return [
         ArraySummary(
             name=version.array,
@@ -49,6 +56,10 @@ async def _list_arrays(context: ControlContext, caller: Caller) -> list[ArraySum
             stored_bytes=sum(shard.stored_bytes for shard in version.shards),
             shard_count=len(version.shards),
             replicas=version.replicas,
+            lost_row_count=count_rows(losses.get(version.array, Losses()).lost_ranges),
+            unavailable_row_count=count_rows(
+                losses.get(version.array, Losses()).unavailable_ranges
+            ),
         )
         for version in await list_current_versions(context.catalog)
         if await context.authorizer.is_allowed(caller, "read", version.array)

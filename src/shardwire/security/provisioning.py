@@ -63,6 +63,8 @@ class ClusterLayout:
     preallocate: bool
     store_root: Path
     tls: bool
+    # A relative path is in each node's directory.
+    backup_directory: str
     bind_host: str | None = None
 
 
@@ -211,6 +213,7 @@ def _write_node_files(
         core_count=ALL_CORES,
         store_directory=_get_store_directory(layout.store_root, layout.cluster, node),
         state_directory="state",
+        backup_directory=layout.backup_directory,
         tls=layout.tls,
         catalog=catalog,
         credentials=replace(credentials, secret_file="cluster.secret", **CERTIFICATE_FILES),

@@ -38,7 +38,7 @@ function renderBar(...fractions) {
   return createElement("div", "bar", ...segments);
 }
 
-function renderSummary({ nodes, pin_count, under_replicated_bytes }) {
+function renderSummary({ nodes, pin_count, under_replicated_bytes, lost_row_count, unavailable_row_count }) {
   const liveCount = sumField(nodes, "is_alive");
   return [
     ["Live nodes", `${liveCount} of ${nodes.length}`, liveCount < nodes.length],
@@ -47,6 +47,8 @@ function renderSummary({ nodes, pin_count, under_replicated_bytes }) {
     ["Memory budget", formatBytes(sumField(nodes, "budget_bytes"))],
     ["Under-replicated", formatBytes(under_replicated_bytes), under_replicated_bytes > 0],
     ["Pins", formatCount(pin_count)],
+    ...[["Lost rows", lost_row_count], ["Rows on unreachable nodes", unavailable_row_count]]
+      .filter(([, count]) => count).map(([label, count]) => [label, formatCount(count), true]),
   ].map(([label, value, isAlert]) =>
     createElement("div", isAlert ? "panel alert" : "panel",
       createElement("dt", "", label), createElement("dd", "", value)));
@@ -68,10 +70,10 @@ function renderArrays(arrays) {
   const renderRow = (tag, cells) =>
     createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
   return createElement("table", "",
-    renderRow("th", ["Name", "Rows", "Logical size", "Stored size", "Shards", "Replicas"]),
+    renderRow("th", ["Name", "Rows", "Lost rows", "Logical size", "Stored size", "Shards", "Replicas"]),
     ...arrays.map((array) => renderRow("td", [
-      array.name, formatCount(array.row_count), formatBytes(array.logical_bytes),
-      formatBytes(array.stored_bytes), array.shard_count, array.replicas,
+      array.name, formatCount(array.row_count), formatCount(array.lost_row_count),
+      formatBytes(array.logical_bytes), formatBytes(array.stored_bytes), array.shard_count, array.replicas,
     ])));
 }
 

@@ -1,0 +1,1 @@
+"""Backups of array versions in the nodes' backup directories."""

@@ -1,0 +1,91 @@
+"""Coordinates a backup: pin a version, save its shards, and then write the record."""
+
+import time
+from contextlib import suppress
+
+from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
+from shardwire.arrays.messages import LEASE_RENEWAL_SECONDS, LEASE_TTL_SECONDS
+from shardwire.arrays.pins import acquire_pin, release_pin
+from shardwire.backup import messages
+from shardwire.backup.directory import describe_backup
+from shardwire.backup.inventory import load_inventory, run_on_nodes
+from shardwire.backup.messages import Backup, BackupRecord, CreateRequest
+from shardwire.backup.retries import retry_step
+from shardwire.cluster.periodic import run_periodically
+from shardwire.context import ControlContext
+from shardwire.errors import DataUnavailableError, OverloadedError, ShardwireError
+from shardwire.maintenance.jobs import map_concurrently, run_job
+from shardwire.model import Shard, Version, generate_id, get_original_id
+
+
+async def create_backup(context: ControlContext, request: CreateRequest) -> list[Backup]:
+    return [await _Creation(context, request).run()]
+
+
+class _Creation:
+    def __init__(self, context: ControlContext, request: CreateRequest) -> None:
+        self._context = context
+        self._request = request
+        self._pin_id = f"backup:{generate_id()}"
+        self._saved_shards: set[Shard] = set()
+        self._written_bytes = 0
+
+    async def run(self) -> Backup:
+        context, request = self._context, self._request
+        version = await self._pin_version()
+        renewal = context.start_task(run_periodically(self._pin_version, LEASE_RENEWAL_SECONDS))
+        try:
+            earlier_ids = (await load_inventory(context, request.array)).backup_ids
+            # The newest backup must sort last even if this node's clock is behind.
+            times = [time.time_ns() // 1000, *(int(key.split("-")[0]) + 1 for key in earlier_ids)]
+            backup_id = f"{max(times):017}-{get_original_id(version.id)}"
+            return await retry_step(lambda: self._write_backup(backup_id), request.timeout_seconds)
+        finally:
+            renewal.cancel()
+            with suppress(ShardwireError):
+                await release_pin(context.catalog, self._pin_id)
+
+    async def _pin_version(self) -> Version:
+        """Take or renew the pin, and return its version with the current holders."""
+        context, array = self._context, self._request.array
+        return await acquire_pin(
+            context.catalog,
+            self._pin_id,
+            array,
+            ttl=LEASE_TTL_SECONDS,
+            holder=context.config.cluster,
+        )
+
+    async def _write_backup(self, backup_id: str) -> Backup:
+        context, array = self._context, self._request.array
+        begin = messages.BackupRequest(array, backup_id)
+        nodes = frozenset(await run_on_nodes(context, messages.BEGIN_BACKUP, begin))
+
+        async def save_shard(shard: Shard) -> None:
+            job = messages.SaveShardRequest(array, backup_id, shard, nodes, self._request.verify)
+            try:
+                byte_count = await run_job(
+                    context, shard.manifest_holders, messages.SAVE_SHARD, job
+                )
+            except DataUnavailableError:
+                if shard in (await self._pin_version()).shards:
+                    raise
+            else:
+                self._written_bytes += byte_count
+                self._saved_shards.add(shard)
+
+        # Repair may move the version's copies meanwhile, which replaces their shards.
+        while True:
+            version = await self._pin_version()
+            shards = {shard for shard in version.shards if shard.manifest_id} - self._saved_shards
+            if not shards:
+                break
+            await map_concurrently(save_shard, shards, MAX_SHARDS_PER_NODE * len(nodes))
+
+        members = tuple(m.node for m in context.membership.list_members() if not m.is_draining)
+        record = BackupRecord(version, members, self._written_bytes)
+        commit = messages.WriteRecordRequest(array, backup_id, record)
+        confirmed = await run_on_nodes(context, messages.WRITE_RECORD, commit, nodes)
+        if silent_nodes := sorted(nodes - confirmed.keys()):
+            raise OverloadedError(f"nodes {silent_nodes} did not store the backup's record")
+        return describe_backup(array, backup_id, record)

@@ -1,0 +1,171 @@
+"""Messages that create, list, restore and delete backups. None of them contains a path."""
+
+from datetime import datetime
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from shardwire.arrays.messages import Identifier, StagedShard
+from shardwire.maintenance.messages import JobResponse
+from shardwire.model import Shard, Version
+from shardwire.rpc.endpoint import Access, Empty, Endpoint
+
+# The creation time in microseconds, and the version. An array's IDs sort in order of creation.
+BACKUP_ID_PATTERN = r"\A[0-9]{17}-[0-9a-f]{32}\Z"
+BackupId = Annotated[str, Meta(pattern=BACKUP_ID_PATTERN)]
+
+
+class Backup(Struct, frozen=True, kw_only=True):
+    """One version of the array `name` on disk."""
+
+    name: str
+    version: str
+    created_at: datetime
+    row_count: int = 0
+    # The size of one encoded copy.
+    stored_bytes: int = 0
+    # The size of the files that this backup added, on all nodes.
+    written_bytes: int = 0
+    # Set if every copy of the backup's record is damaged. The counts are then 0.
+    error: str | None = None
+
+
+class BackupRecord(Struct, frozen=True):
+    """Written after all objects are on disk, so a backup is complete once it has a record."""
+
+    version: Version
+    # The cluster's members, without the draining ones.
+    nodes: tuple[int, ...]
+    written_bytes: int
+
+
+class OperationRequest(Struct, frozen=True):
+    """The client repeats a request until it has the result. Any node can take it over."""
+
+    array: str
+    # For a restore, this is an open intent.
+    operation_id: Identifier
+    # How long the operation waits for an unreachable node or for another operation.
+    timeout_seconds: Annotated[float, Meta(gt=0)]
+
+
+class CreateRequest(OperationRequest, frozen=True):
+    verify: bool
+
+
+class RestoreRequest(OperationRequest, frozen=True):
+    version: Identifier | None
+    replace: bool
+
+
+class DeleteRequest(OperationRequest, frozen=True):
+    # Either the version to delete, or the number of newest backups to keep.
+    version: Identifier | None
+    keep: Annotated[int, Meta(ge=0)] | None
+
+
+class ListRequest(Struct, frozen=True):
+    operation_id: Identifier
+
+
+class DirectoryRequest(Struct, frozen=True):
+    # None lists all arrays.
+    array: str | None
+    # Keeps the request from joining an earlier job, whose result could be stale.
+    nonce: str
+
+
+class DirectoryEntry(Struct, frozen=True):
+    backup_id: str
+    # None without a record.
+    backup: Backup | None
+
+
+class BackupRequest(Struct, frozen=True):
+    array: str
+    backup_id: BackupId
+
+
+class WriteRecordRequest(BackupRequest, frozen=True):
+    record: BackupRecord
+
+
+class SaveShardRequest(BackupRequest, frozen=True):
+    shard: Shard
+    # The nodes on which the backup has begun.
+    nodes: frozenset[int]
+    verify: bool
+
+
+class SaveObjectsRequest(BackupRequest, frozen=True):
+    object_ids: tuple[str, ...]
+    verify: bool
+
+
+class LoadObjectsRequest(Struct, frozen=True):
+    array: str
+    intent_id: str
+    object_ids: tuple[str, ...]
+
+
+class ObjectResults(Struct, frozen=True):
+    # The cause for each object that the node could not save or load.
+    failures: dict[str, str]
+    written_bytes: int = 0
+    incarnation: str = ""
+
+
+class ShardSection(Struct, frozen=True):
+    """The extents of a saved shard whose middle row is in [start_row, stop_row)."""
+
+    shard: Shard
+    start_row: int
+    stop_row: int
+
+
+class LoadShardRequest(Struct, frozen=True):
+    array: str
+    intent_id: str
+    owner: int
+    replicas: int
+    sections: tuple[ShardSection, ...]
+    keeps_holders: bool
+
+
+class ManifestRequest(Struct, frozen=True):
+    array: str
+    manifest_id: str
+
+
+class BlockSizes(Struct, frozen=True):
+    sizes: list[int]
+    checksums: list[int]
+
+
+class RemoveRequest(Struct, frozen=True):
+    array: str
+    backup_ids: frozenset[BackupId]
+
+
+_Backups = JobResponse[list[Backup]]
+_Done = JobResponse[Empty]
+_Objects = JobResponse[ObjectResults]
+
+CREATE_BACKUP = Endpoint("backups.create", CreateRequest, _Backups, Access.USER)
+LIST_BACKUPS = Endpoint("backups.list", ListRequest, _Backups, Access.USER)
+RESTORE_BACKUP = Endpoint("backups.restore", RestoreRequest, _Backups, Access.USER)
+DELETE_BACKUPS = Endpoint("backups.delete", DeleteRequest, _Backups, Access.USER)
+
+LIST_DIRECTORY = Endpoint(
+    "backups.list_directory", DirectoryRequest, JobResponse[list[DirectoryEntry]], Access.NODE
+)
+BEGIN_BACKUP = Endpoint("backups.begin", BackupRequest, _Done, Access.NODE)
+SAVE_SHARD = Endpoint("backups.save_shard", SaveShardRequest, JobResponse[int], Access.NODE)
+SAVE_OBJECTS = Endpoint("backups.save_objects", SaveObjectsRequest, _Objects, Access.NODE)
+WRITE_RECORD = Endpoint("backups.write_record", WriteRecordRequest, _Done, Access.NODE)
+READ_RECORD = Endpoint("backups.read_record", BackupRequest, JobResponse[BackupRecord], Access.NODE)
+READ_MANIFEST = Endpoint("backups.read_manifest", ManifestRequest, BlockSizes, Access.NODE)
+LOAD_SHARD = Endpoint("backups.load_shard", LoadShardRequest, JobResponse[StagedShard], Access.NODE)
+LOAD_OBJECTS = Endpoint("backups.load_objects", LoadObjectsRequest, _Objects, Access.NODE)
+REMOVE_BACKUPS = Endpoint("backups.remove", RemoveRequest, _Done, Access.NODE)
+REMOVE_RECORDS = Endpoint("backups.remove_records", RemoveRequest, _Done, Access.NODE)

@@ -1,0 +1,128 @@
+"""Coordinates a restore: load the shards, add the missing copies, and publish a new version.
+
+Extents keep their IDs. So the copies that are still in memory are neither read nor stored twice,
+and the next backup is incremental.
+"""
+
+from collections.abc import Sequence
+from itertools import accumulate
+
+from msgspec.structs import replace
+
+from shardwire.arrays import intents, records
+from shardwire.arrays.appends import list_writable_nodes
+from shardwire.arrays.assembly import verify_staged_shards
+from shardwire.arrays.commit import load_commit_state
+from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
+from shardwire.arrays.messages import MutationRequest, Receipt, StagedShard
+from shardwire.arrays.mutations import build_node_ticket
+from shardwire.backup import messages
+from shardwire.backup.inventory import find_backup, load_inventory
+from shardwire.backup.messages import Backup, BackupRecord, RestoreRequest, ShardSection
+from shardwire.backup.retries import retry_step
+from shardwire.context import ControlContext
+from shardwire.errors import ArrayExistsError, DataUnavailableError, OverloadedError
+from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority, get_copy_intent_id
+from shardwire.maintenance.jobs import map_concurrently, run_job
+from shardwire.maintenance.repair import repair_all_shards
+from shardwire.model import Shard, Version, generate_id
+
+_PlannedShard = tuple[int, tuple[ShardSection, ...]]
+
+
+async def restore_backup(context: ControlContext, request: RestoreRequest) -> list[Backup]:
+    array, catalog = request.array, context.catalog
+    inventory = await load_inventory(context, array)
+    location = find_backup(inventory.locations, array, request.version)
+    read = messages.BackupRequest(array, location.backup_id)
+    record = await run_job(context, [location.node], messages.READ_RECORD, read)
+    intent = ExclusiveIntent(catalog, get_copy_intent_id(array), array, Priority.OPERATOR)
+
+    async def load_and_publish() -> None:
+        if await _load_commit_base(context, request) is None:
+            return
+        version = await intent.renew_during(_load_version(context, array, record, intent.id))
+        receipt = Receipt(version.id, location.backup.row_count)
+        while base := await _load_commit_base(context, request):
+            state, revision = base
+            await catalog.commit(
+                records.build_publish(state, version)
+                | intents.build_commit_intent(array, request.operation_id, revision, receipt)
+                | await intent.load_fence()
+            )
+
+    await intent.open()
+    try:
+        await retry_step(load_and_publish, request.timeout_seconds)
+    finally:
+        await intent.close()
+    return [location.backup]
+
+
+async def _load_commit_base(
+    context: ControlContext, request: RestoreRequest
+) -> tuple[records.ArrayState, int] | None:
+    """Return the array's state and the revision of the client's intent, or None once committed."""
+    array, intent_id = request.array, request.operation_id
+    state, states = await load_commit_state(context.catalog, array, [intent_id])
+    if states.get_outcome(MutationRequest(array, intent_id)):
+        return None
+    if state.version is not None and not request.replace:
+        raise ArrayExistsError(f"array {array!r} already exists; restore it with replace")
+    return state, states.open_revisions[intent_id]
+
+
+async def _load_version(
+    context: ControlContext, array: str, record: BackupRecord, intent_id: str
+) -> Version:
+    await context.membership.refresh()
+    members = [member for member in context.membership.list_members() if not member.is_draining]
+    nodes = list_writable_nodes(context)
+    replicas = min(record.version.replicas, len({member.failure_domain for member in members}))
+    keeps_layout = record.nodes == tuple(member.node for member in members)
+    saved = record.version.shards
+    planned: Sequence[_PlannedShard] = (
+        [(shard.node, (ShardSection(shard, 0, shard.row_count),)) for shard in saved]
+        if keeps_layout
+        else divide_shards(saved, nodes)
+    )
+
+    async def load_shard(plan: _PlannedShard) -> StagedShard:
+        owner = plan[0] if context.membership.get_member(plan[0]) else nodes[0]
+        sections = tuple(section for section in plan[1] if section.start_row < section.stop_row)
+        if not sections:
+            return StagedShard(owner)
+        job = messages.LoadShardRequest(array, intent_id, owner, replicas, sections, keeps_layout)
+        node = owner if owner in nodes else nodes[owner % len(nodes)]
+        return await run_job(context, [node], messages.LOAD_SHARD, job)
+
+    staged = await map_concurrently(load_shard, planned, MAX_SHARDS_PER_NODE * len(nodes))
+    version = replace(
+        record.version, array=array, id=generate_id(), replicas=replicas, pending_transfer=None
+    )
+    try:
+        ticket = build_node_ticket(context, version, intent_id)
+        version = replace(version, shards=await verify_staged_shards(context, ticket, staged))
+        shards = await repair_all_shards(context, version, intent_id, frozenset(nodes))
+    except DataUnavailableError as error:
+        # A node has failed since it loaded its files, so the next attempt reads them again.
+        raise OverloadedError(str(error)) from None
+    return replace(version, shards=shards)
+
+
+def divide_shards(shards: Sequence[Shard], nodes: Sequence[int]) -> list[_PlannedShard]:
+    """Give each node consecutive sections of `shards` with about the same stored size."""
+    shards = [shard for shard in shards if shard.row_count]
+    *offsets, total_bytes = accumulate((shard.stored_bytes for shard in shards), initial=0)
+
+    def find_row(shard: Shard, offset: int, node_index: int) -> int:
+        position = total_bytes * node_index // len(nodes) - offset
+        return min(max(position, 0), shard.stored_bytes) * shard.row_count // shard.stored_bytes
+
+    def list_sections(index: int) -> tuple[ShardSection, ...]:
+        return tuple(
+            ShardSection(shard, find_row(shard, offset, index), find_row(shard, offset, index + 1))
+            for shard, offset in zip(shards, offsets, strict=True)
+        )
+
+    return [(node, list_sections(index)) for index, node in enumerate(nodes)]

@@ -1,0 +1,76 @@
+"""Registers the backup jobs of the worker process."""
+
+from collections.abc import Callable
+from functools import partial
+
+from shardwire.backup import messages
+from shardwire.backup.directory import get_array_directory, get_backup_root, list_array_directories
+from shardwire.backup.file_format import convert_os_errors
+from shardwire.backup.messages import BackupRequest, DirectoryEntry
+from shardwire.backup.objects import ObjectFiles, read_object
+from shardwire.backup.shards import load_shard, save_shard
+from shardwire.checksum import compute_checksum
+from shardwire.context import WorkerContext
+from shardwire.encoding.tables import list_blocks
+from shardwire.maintenance.jobs import Lease, Request, Result, register_job
+from shardwire.maintenance.messages import JobResponse
+from shardwire.rpc.data_server import DataCall
+from shardwire.rpc.endpoint import Empty, Endpoint
+
+
+def register_worker(context: WorkerContext) -> None:
+    get_directory = partial(get_array_directory, context.config)
+
+    def register(
+        endpoint: Endpoint[Request, JobResponse[Result]],
+        run_job: Callable[[Request, Lease], Result],
+    ) -> None:
+        def run_file_job(request: Request, lease: Lease) -> Result:
+            with convert_os_errors(get_backup_root(context.config)):
+                return run_job(request, lease)
+
+        register_job(context, endpoint, run_file_job)
+
+    def list_directory(request: messages.DirectoryRequest, _: Lease) -> list[DirectoryEntry]:
+        if request.array is not None:
+            return get_directory(request.array).list_entries()
+        directories = list_array_directories(context.config)
+        return [entry for directory in directories for entry in directory.list_entries()]
+
+    def begin_backup(request: BackupRequest, _: Lease) -> Empty:
+        get_directory(request.array).begin_backup(request.backup_id)
+        return Empty()
+
+    def write_record(request: messages.WriteRecordRequest, _: Lease) -> Empty:
+        get_directory(request.array).write_record(request.backup_id, request.record)
+        return Empty()
+
+    def read_record(request: BackupRequest, _: Lease) -> messages.BackupRecord:
+        return get_directory(request.array).read_record(request.backup_id)
+
+    def remove_records(request: messages.RemoveRequest, _: Lease) -> Empty:
+        get_directory(request.array).remove_records(request.backup_ids)
+        return Empty()
+
+    def remove_backups(request: messages.RemoveRequest, _: Lease) -> Empty:
+        get_directory(request.array).remove_backups(request.backup_ids)
+        return Empty()
+
+    def read_manifest(request: messages.ManifestRequest, call: DataCall) -> messages.BlockSizes:
+        path = get_directory(request.array).get_object_path(request.manifest_id)
+        blocks = list_blocks(read_object(path, request.manifest_id), 0)
+        call.reply_payload = list(blocks)
+        return messages.BlockSizes(list(map(len, blocks)), list(map(compute_checksum, blocks)))
+
+    files = ObjectFiles(context)
+    register(messages.LIST_DIRECTORY, list_directory)
+    register(messages.BEGIN_BACKUP, begin_backup)
+    register(messages.SAVE_SHARD, partial(save_shard, context))
+    register(messages.SAVE_OBJECTS, files.save_objects)
+    register(messages.WRITE_RECORD, write_record)
+    register(messages.READ_RECORD, read_record)
+    register(messages.LOAD_SHARD, partial(load_shard, context))
+    register(messages.LOAD_OBJECTS, files.load_objects)
+    register(messages.REMOVE_RECORDS, remove_records)
+    register(messages.REMOVE_BACKUPS, remove_backups)
+    context.server.register(messages.READ_MANIFEST, read_manifest)

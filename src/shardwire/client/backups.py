@@ -1,0 +1,82 @@
+"""Client commands for backups. Each polls until it is done, however long that takes."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from shardwire.arrays.messages import RENEW_INTENT, Identifier, MutationRequest
+from shardwire.backup import messages
+from shardwire.backup.messages import Backup
+from shardwire.client.arguments import convert_argument
+from shardwire.client.lease import start_renewal
+from shardwire.client.session import Session
+from shardwire.errors import OutcomeUnknownError, ShardwireError
+from shardwire.limits import validate_name
+from shardwire.maintenance.messages import JobResponse
+from shardwire.model import generate_id
+from shardwire.rpc.endpoint import Endpoint, Request
+
+
+class BackupCommands:
+    _session: Session
+
+    def create_backup(self, name: str, *, verify: bool = False) -> Backup:
+        """Save the array's current version in the nodes' backup directories.
+
+        Args:
+            verify: Also read the files that earlier backups wrote, and replace the damaged ones.
+        """
+        validate_name("array", name)
+        verify = convert_argument("verify", verify, bool)
+        request = messages.CreateRequest(name, generate_id(), self._session.timeout, verify)
+        return self._run_operation(messages.CREATE_BACKUP, request)[0]
+
+    def list_backups(self) -> list[Backup]:
+        """Return the backups of the arrays that the user may read, oldest first."""
+        return self._run_operation(messages.LIST_BACKUPS, messages.ListRequest(generate_id()))
+
+    def restore_backup(
+        self, name: str, *, version: str | None = None, replace: bool = False
+    ) -> Backup:
+        """Publish a backup's rows atomically as a new version of the array, and return the backup.
+
+        Args:
+            version: A `Backup.version`. The default is the newest backup.
+            replace: Replace the array if it exists, instead of raising ArrayExistsError.
+        """
+        session = self._session
+        version = convert_argument("version", version, Identifier | None)
+        replace = convert_argument("replace", replace, bool)
+        intent = MutationRequest(name, session.open_intent(name))
+        request = messages.RestoreRequest(name, intent.intent_id, session.timeout, version, replace)
+        stop_event = start_renewal(lambda: session.control.call(RENEW_INTENT, intent))
+        try:
+            return self._run_operation(messages.RESTORE_BACKUP, request)[0]
+        except (ShardwireError, KeyboardInterrupt) as error:
+            try:
+                if session.abort_intent(intent) and isinstance(error, ShardwireError):
+                    return self._run_operation(messages.RESTORE_BACKUP, request)[0]
+            except ShardwireError:
+                raise OutcomeUnknownError(
+                    f"array {name!r} may or may not have been restored: {error}"
+                ) from error
+            raise
+        finally:
+            stop_event.set()
+
+    def delete_backups(
+        self, name: str, *, version: str | None = None, keep: int | None = None
+    ) -> list[Backup]:
+        """Delete the backup of `version`, or all but the newest `keep`. Return the deleted ones."""
+        validate_name("array", name)
+        version = convert_argument("version", version, Identifier | None)
+        keep = convert_argument("keep", keep, Annotated[int, Meta(ge=0)] | None)
+        request = messages.DeleteRequest(name, generate_id(), self._session.timeout, version, keep)
+        return self._run_operation(messages.DELETE_BACKUPS, request)
+
+    def _run_operation(
+        self, endpoint: Endpoint[Request, JobResponse[list[Backup]]], request: Request
+    ) -> list[Backup]:
+        while True:
+            if (backups := self._session.control.call(endpoint, request).result) is not None:
+                return backups

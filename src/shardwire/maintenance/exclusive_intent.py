@@ -1,0 +1,97 @@
+"""Intents whose ID is reused, and which one holder at a time keeps open."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from enum import IntEnum
+from typing import TypeVar
+
+from shardwire.arrays.records import Intent, build_close_intent, get_intent_key
+from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
+from shardwire.catalog.backend import ABSENT
+from shardwire.errors import (
+    CatalogUnavailableError,
+    OutcomeUnknownError,
+    OverloadedError,
+    ShardwireError,
+)
+from shardwire.model import generate_id
+
+Result = TypeVar("Result")
+
+_TTL_SECONDS = 15.0
+_RENEWAL_INTERVAL_SECONDS = 2.0
+
+
+class Priority(IntEnum):
+    REBALANCING = 0
+    REPAIR = 1
+    OPERATOR = 2
+
+
+class _HeldIntent(Intent, frozen=True):
+    holder: str = ""
+    priority: Priority = Priority.REBALANCING
+    # Identifies one ExclusiveIntent. While the record has it, the intent has been open throughout.
+    token: str = ""
+
+
+def get_copy_intent_id(array: str) -> str:
+    """Return the intent of every new copy of an extent that the array has or had.
+
+    An object has one intent tag. With separate IDs, a delayed request from an aborted operation
+    could take a copy out of the protection of a later one.
+    """
+    return f"repair/{array}"
+
+
+class ExclusiveIntent:
+    def __init__(
+        self, catalog: Catalog, intent_id: str, array: str, priority: Priority, holder: str = ""
+    ) -> None:
+        self.id = intent_id
+        self._key = get_intent_key(intent_id)
+        self._catalog = catalog
+        self._record = _HeldIntent(array, _TTL_SECONDS, holder, priority, generate_id())
+        self._value = encode_record(self._record)
+
+    async def open(self) -> None:
+        """Take the intent over from the same holder or a lower priority. Call this only once."""
+        own = self._record
+        while True:
+            entry = await self._catalog.get(self._key)
+            other = decode_record(entry.value, _HeldIntent) if entry else own
+            is_same_holder = (other.priority, other.holder) == (own.priority, own.holder)
+            if other.priority >= own.priority and not is_same_holder:
+                raise OverloadedError(f"another operation holds intent {self.id!r}")
+            expected = {self._key: entry.revision if entry else ABSENT}
+            if await self._catalog.transact(expected, {self._key: self._value}):
+                return
+
+    async def load_fence(self) -> Transaction:
+        """Return a comparison that holds until the next renewal, expiry or takeover."""
+        entry = await self._catalog.get(self._key)
+        if entry is None or entry.value != self._value:
+            raise OverloadedError(f"intent {self.id!r} expired, or was taken over")
+        return Transaction({self._key: entry.revision})
+
+    async def renew_during(
+        self, work: Awaitable[Result], check: Callable[[], None] = lambda: None
+    ) -> Result:
+        """Return the result of `work`. Cancel it if the intent is lost, or if `check` raises."""
+        task = asyncio.ensure_future(work)
+        renewal = Transaction(puts={self._key: self._value})
+        try:
+            while not (await asyncio.wait([task], timeout=_RENEWAL_INTERVAL_SECONDS))[0]:
+                # Nothing expires during an outage of the catalog.
+                with suppress(CatalogUnavailableError, OutcomeUnknownError):
+                    await self._catalog.commit(await self.load_fence() | renewal)
+                check()
+        finally:
+            task.cancel()
+        return task.result()
+
+    async def close(self) -> None:
+        """Close the intent if this instance still holds it. After an error, it expires."""
+        with suppress(ShardwireError):
+            await self._catalog.commit(await self.load_fence() | build_close_intent(self.id))

@@ -1,0 +1,1 @@
+"""Finds the rows that have no copy left, and deletes them on request."""

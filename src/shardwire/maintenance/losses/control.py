@@ -1,0 +1,175 @@
+"""Finds a version's lost rows, and deletes them.
+
+The catalog marks the nodes that may lack copies, so a healthy cluster needs no calls. The marks
+only say whom to ask: a row is lost when each of its holders has answered that it lacks it.
+"""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+from functools import partial
+from itertools import accumulate
+
+from msgspec.structs import asdict
+
+from shardwire.arrays import records
+from shardwire.arrays.access import authorize_array, load_current_version
+from shardwire.arrays.commit_queue import Change, CommitConflictError, get_commit_queue
+from shardwire.arrays.messages import DESCRIBE_ARRAY, ArrayRequest, DescribedVersion, RowRange
+from shardwire.arrays.mutations import register_mutation
+from shardwire.catalog import Transaction
+from shardwire.cluster.membership import INCOMPLETE_PREFIX
+from shardwire.context import ControlContext
+from shardwire.errors import DataUnavailableError
+from shardwire.maintenance.collection import get_missing_bytes
+from shardwire.maintenance.jobs import map_concurrently, run_job
+from shardwire.maintenance.losses import messages
+from shardwire.maintenance.losses.messages import DeleteLostRequest, Losses, StoreHints, count_rows
+from shardwire.maintenance.messages import JOB_POLL_TIMEOUT
+from shardwire.maintenance.repair import MAX_CONCURRENT_SHARDS
+from shardwire.maintenance.snapshot import CatalogSnapshot
+from shardwire.model import Shard, Version
+from shardwire.rpc.endpoint import Caller
+from shardwire.store.ranges import merge_ranges
+
+
+def register_control(context: ControlContext) -> None:
+    queue = get_commit_queue(context)
+    context.server.register(DESCRIBE_ARRAY, partial(describe_array, context), may_speculate=True)
+    register_mutation(
+        context,
+        messages.DELETE_LOST_ROWS,
+        # Each request has its own function, so the queue does not batch it.
+        lambda request: queue.commit_change(request, partial(_build_deletion, context)),
+    )
+
+
+async def update_store_marker(context: ControlContext) -> None:
+    key = f"{INCOMPLETE_PREFIX}{context.config.node}"
+    is_marked = await context.catalog.get(key) is not None
+    if is_marked == (await get_missing_bytes(context) == 0):
+        await context.catalog.commit(
+            Transaction(deletes=[key]) if is_marked else Transaction(puts={key: b""})
+        )
+
+
+async def describe_array(
+    context: ControlContext, request: ArrayRequest, caller: Caller
+) -> DescribedVersion:
+    await authorize_array(context, caller, "read", request.array)
+    version, hints = await asyncio.gather(
+        load_current_version(context, caller, request.array), _load_hints(context)
+    )
+    losses = await _find_losses(context, version, hints)
+    return DescribedVersion(**asdict(version), **asdict(losses))
+
+
+async def find_current_losses(
+    context: ControlContext, snapshot: CatalogSnapshot, silent_nodes: Iterable[int]
+) -> dict[str, Losses]:
+    """Return the losses of the current versions by array. Intact arrays may be omitted."""
+    hints = await _load_hints(context, silent_nodes)
+    keys = snapshot.records.keys() - snapshot.retired_keys if hints.suspect_nodes else set()
+    versions = [snapshot.records[key].version for key in keys]
+    find_losses = partial(_find_losses, context, hints=hints)
+    results = await map_concurrently(find_losses, versions, MAX_CONCURRENT_SHARDS)
+    return {version.array: losses for version, losses in zip(versions, results, strict=True)}
+
+
+async def _load_hints(context: ControlContext, silent_nodes: Iterable[int] = ()) -> StoreHints:
+    entries = await context.catalog.list_prefixes([INCOMPLETE_PREFIX], keys_only=True)
+    dead_nodes = (
+        member.node for member in context.membership.list_members() if not member.is_alive
+    )
+    silent = frozenset(dead_nodes).union(silent_nodes)
+    marked_nodes = (int(entry.key.removeprefix(INCOMPLETE_PREFIX)) for entry in entries)
+    return StoreHints(silent.union(marked_nodes), silent)
+
+
+async def _find_losses(context: ControlContext, version: Version, hints: StoreHints) -> Losses:
+    results, _ = await _check_shards(context, version, hints)
+    offsets = accumulate((shard.row_count for shard in version.shards), initial=0)
+    lost, unavailable = list[RowRange](), list[RowRange]()
+    for shard, offset in zip(version.shards, offsets, strict=False):
+        if results and (losses := results.get(shard)):
+            lost += [(offset + start, offset + stop) for start, stop in losses.lost_ranges]
+            unavailable += [(offset + a, offset + b) for a, b in losses.unavailable_ranges]
+    if version.pending_transfer is not None:
+        # The transfer pulls the rows again from its source.
+        lost, unavailable = [], lost + unavailable
+    return Losses(merge_ranges(lost), merge_ranges(unavailable))
+
+
+async def _check_shards(
+    context: ControlContext, version: Version, hints: StoreHints
+) -> tuple[dict[Shard, Losses], bool]:
+    """Return the current shards that have losses, and whether a replaced one was omitted."""
+    suspects = hints.suspect_nodes
+    shards = [
+        shard
+        for shard in (version.shards if suspects else ())
+        if shard.manifest_id is not None
+        and (
+            suspects.issuperset(shard.manifest_holders)
+            or len(suspects.intersection(shard.extent_holders)) >= shard.copy_count
+        )
+    ]
+    check_shard = partial(_check_shard, context, hints)
+    results = await map_concurrently(check_shard, shards, MAX_CONCURRENT_SHARDS)
+    found = {shard: item for shard, item in zip(shards, results, strict=True) if item != Losses()}
+    if not found:
+        return {}, False
+    # The copies of a shard that was replaced meanwhile were freed, not lost.
+    current = (await records.load_array(context.catalog, version.array)).version
+    confirmed = {
+        shard: found[shard] for shard in found.keys() & (current.shards if current else ())
+    }
+    return confirmed, len(confirmed) < len(found)
+
+
+async def _check_shard(context: ControlContext, hints: StoreHints, shard: Shard) -> Losses:
+    """Only the manifest has the order of a shard's extents, so all its rows are lost with it."""
+    all_rows, query = [(0, shard.row_count)], messages.ObjectIds([shard.manifest_id or ""])
+    absent_count = 0
+    for node in [node for node in shard.manifest_holders if node not in hints.silent_nodes]:
+        try:
+            address = context.membership.get_address(node)
+            absent = await context.rpc.call_data(
+                address, messages.LIST_ABSENT, query, timeout=JOB_POLL_TIMEOUT
+            )
+            if not absent.ids:
+                request = messages.CheckShardRequest(shard, hints)
+                return await run_job(context, [node], messages.CHECK_SHARD, request)
+        except DataUnavailableError:
+            continue
+        absent_count += 1
+    return Losses(all_rows) if absent_count == len(shard.manifest_holders) else Losses([], all_rows)
+
+
+async def _build_deletion(
+    context: ControlContext, version: Version, requests: Sequence[DeleteLostRequest]
+) -> Change:
+    [request] = requests
+    await context.membership.refresh()
+    hints = await _load_hints(context)
+    # A node that is reported dead is asked too, so that no row is deleted on a stale report.
+    found, is_stale = await _check_shards(
+        context, version, StoreHints(hints.suspect_nodes, frozenset())
+    )
+    if is_stale:
+        raise CommitConflictError
+    members = context.membership.list_members()
+    replicas = min(version.replicas, len({m.failure_domain for m in members if m.is_alive}))
+
+    async def remove_losses(shard: Shard) -> Shard:
+        losses = found.get(shard, Losses())
+        unavailable = losses.unavailable_ranges if request.include_unavailable else []
+        if not (ranges := (*losses.lost_ranges, *unavailable)):
+            return shard
+        if count_rows(ranges) == shard.row_count:
+            return Shard(shard.node)
+        job = messages.RemoveRangesRequest(request.intent_id, shard, replicas, ranges)
+        return await run_job(context, shard.manifest_holders, messages.REMOVE_RANGES, job)
+
+    shards = await map_concurrently(remove_losses, version.shards, MAX_CONCURRENT_SHARDS)
+    row_counts = [sum(shard.row_count for shard in each) for each in (version.shards, shards)]
+    return Change(tuple(shards), [row_counts[0] - row_counts[1]])

@@ -1,0 +1,187 @@
+"""Moves copies onto the nodes that have joined or returned. The cluster's leader runs it.
+
+Only such a node starts rebalancing, so a layout that is uneven on purpose otherwise stays as it is.
+"""
+
+import asyncio
+import logging
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+
+from msgspec import Struct
+
+from shardwire.arrays.placement import is_writable
+from shardwire.catalog import Transaction, decode_record, encode_record
+from shardwire.context import ControlContext
+from shardwire.errors import DataUnavailableError, OverloadedError, ShardwireError
+from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority, get_copy_intent_id
+from shardwire.maintenance.health import needs_repair
+from shardwire.maintenance.jobs import map_concurrently, run_job
+from shardwire.maintenance.messages import (
+    JOB_POLL_SECONDS,
+    MEASURE_SHARD,
+    HolderGroup,
+    Move,
+    RelocateRequest,
+    ShardRequest,
+)
+from shardwire.maintenance.repair import MAX_CONCURRENT_SHARDS, run_relocations
+from shardwire.maintenance.repair_loop import (
+    MAX_CONCURRENT_ARRAYS,
+    MAX_RETRY_SECONDS,
+    commit_replacements,
+    select_replacements,
+)
+from shardwire.maintenance.snapshot import get_snapshot_reader
+from shardwire.management import balance
+from shardwire.management.balance import NodeCapacity
+from shardwire.management.status import collect_usage
+from shardwire.model import Shard, Version
+
+logger = logging.getLogger(__name__)
+
+_STATE_KEY = "rebalancing"
+
+
+class _State(Struct, frozen=True):
+    # The members' revision at which rebalancing last ended. Later records are of new arrivals.
+    view_revision: int = 0
+    is_running: bool = False
+
+
+class Rebalancer:
+    def __init__(self, context: ControlContext) -> None:
+        self._context = context
+        self._groups: dict[Shard, list[HolderGroup]] = {}
+        self._retry_seconds = 0.0
+
+    async def run_forever(self) -> None:
+        membership = self._context.membership
+        while True:
+            revision, is_done = membership.revision, False
+            self._retry_seconds = min(
+                1.5 * self._retry_seconds + JOB_POLL_SECONDS, MAX_RETRY_SECONDS
+            )
+            try:
+                is_done = not membership.is_leader() or await self._run_round()
+            except Exception as error:
+                is_unexpected = not isinstance(error, ShardwireError)
+                logger.info("rebalancing is postponed: %s", error, exc_info=is_unexpected)
+            if is_done:
+                self._groups = {}
+            with suppress(TimeoutError):
+                async with asyncio.timeout(None if is_done else self._retry_seconds):
+                    if membership.revision == revision:
+                        await membership.wait_for_change()
+                    self._retry_seconds = 0.0
+
+    async def _run_round(self) -> bool:
+        """Return True if nothing is left to do until the members change."""
+        context, membership = self._context, self._context.membership
+        entry = await context.catalog.get(_STATE_KEY)
+        state = decode_record(entry.value, _State) if entry else _State()
+        view_revision = membership.get_view_revision()
+        members = list(filter(is_writable, membership.list_members()))
+        arrivals = [member.node for member in members if member.revision > state.view_revision]
+        if not (arrivals or state.is_running):
+            return True
+        snapshot = await get_snapshot_reader(context.catalog).read_snapshot()
+        current_keys = sorted(snapshot.records.keys() - snapshot.retired_keys)
+        versions = [snapshot.records[key].version for key in current_keys]
+        if versions:
+            nodes, _ = await asyncio.gather(self._load_capacities(), self._measure_shards(versions))
+            groups = (group for each in self._groups.values() for group in each)
+            if not state.is_running and balance.has_underused_node(
+                groups, nodes, nodes.keys() & arrivals
+            ):
+                state = await self._save_state(_State(state.view_revision, is_running=True))
+            if state.is_running and not await self._move_copies(versions, nodes):
+                return False
+        await self._save_state(_State(view_revision))
+        return True
+
+    async def _save_state(self, state: _State) -> _State:
+        await self._context.catalog.commit(Transaction(puts={_STATE_KEY: encode_record(state)}))
+        return state
+
+    async def _load_capacities(self) -> dict[int, NodeCapacity]:
+        usage, nodes = await collect_usage(self._context), {}
+        for member in filter(is_writable, self._context.membership.list_members()):
+            item = usage.get(member.node)
+            if item is None or item.missing_bytes is None:
+                raise OverloadedError(f"node {member.node} has not reported its usage")
+            # Half of the free memory stays available to writers and transfers.
+            needed_bytes = item.used_bytes + item.reserved_bytes + item.missing_bytes
+            allowance = min((item.budget_bytes - needed_bytes) / 2, balance.MAX_ROUND_BYTES)
+            nodes[member.node] = NodeCapacity(member.failure_domain, item.budget_bytes, allowance)
+        return nodes
+
+    async def _measure_shards(self, versions: Sequence[Version]) -> None:
+        """Unlike a node's used bytes, manifests exclude the moved copies that pins still hold."""
+
+        async def measure_shard(shard: Shard) -> list[HolderGroup]:
+            # A lost manifest must not stop the other shards.
+            with suppress(DataUnavailableError):
+                return self._groups.get(shard) or await run_job(
+                    self._context, shard.manifest_holders, MEASURE_SHARD, ShardRequest(shard)
+                )
+            return []
+
+        shards = [shard for version in versions for shard in version.shards if shard.manifest_id]
+        results = await map_concurrently(measure_shard, shards, MAX_CONCURRENT_SHARDS)
+        self._groups = dict(zip(shards, results, strict=True))
+
+    async def _move_copies(
+        self, versions: Sequence[Version], nodes: Mapping[int, NodeCapacity]
+    ) -> bool:
+        """Return True if no move can make usage more even."""
+        usable_nodes = frozenset(nodes)
+        movable = [
+            shard
+            for version in versions
+            # Transfers and repair go first.
+            if version.pending_transfer is None
+            for shard in version.shards
+            if self._groups.get(shard) and not needs_repair(shard, version.replicas, usable_nodes)
+        ]
+        moves = await asyncio.to_thread(balance.plan_moves, self._groups, movable, nodes)
+        if not moves:
+            # Memory may become free, and the other shards movable.
+            unlimited = {n: c._replace(allowance_bytes=c.budget_bytes) for n, c in nodes.items()}
+            groups = self._groups
+            return not await asyncio.to_thread(balance.plan_moves, groups, groups, unlimited)
+        affected = [version for version in versions if not moves.keys().isdisjoint(version.shards)]
+        await map_concurrently(
+            lambda version: self._move_array(version, moves), affected, MAX_CONCURRENT_ARRAYS
+        )
+        return False
+
+    async def _move_array(self, version: Version, moves: Mapping[Shard, Sequence[Move]]) -> None:
+        context, array, catalog = self._context, version.array, self._context.catalog
+        intent = ExclusiveIntent(catalog, get_copy_intent_id(array), array, Priority.REBALANCING)
+        requests = [
+            RelocateRequest(
+                intent.id, shard, version.replicas, frozenset(), True, moves=tuple(moves[shard])
+            )
+            for shard in version.shards
+            if shard in moves
+        ]
+        revision = context.membership.revision
+
+        def check_members() -> None:
+            # A target that has restarted may have lost its new copies.
+            if context.membership.revision != revision:
+                raise OverloadedError("a node failed, returned, joined or began to drain")
+
+        try:
+            await intent.open()
+            results = await intent.renew_during(run_relocations(context, requests), check_members)
+            await context.membership.refresh()
+            check_members()
+            replacements = select_replacements(array, results)
+            commit = commit_replacements(catalog, array, replacements, intent, is_in_place=False)
+            if await intent.renew_during(commit, check_members):
+                self._retry_seconds = 0.0
+        except ShardwireError as error:
+            logger.info("rebalancing of array %r was interrupted: %s", array, error)
+        await intent.close()

@@ -1,0 +1,87 @@
+"""Reporting and deleting the rows that have no copy left."""
+
+import json
+
+import numpy as np
+import pytest
+
+import shardwire
+from shardwire.cli.main import main
+from tests.polling import wait_until
+from tests.security.endpoints import NodeCaller
+
+ROW_COUNT = 3_000_000
+
+
+def write_ids(client, name, row_count, replicas):
+    client.write(name, {"id": np.arange(row_count)}, replicas=replicas)
+
+
+def assert_only_ranges_are_missing(client, name, row_count, ranges):
+    expected = np.delete(np.arange(row_count), np.concatenate(ranges))
+    assert np.array_equal(client.read(name).read_all()["id"], expected)
+
+
+def test_lost_extents_and_manifests_are_reported_and_deleted_exactly(cluster, capsys):
+    client, platform = cluster.client, cluster.platform
+    write_ids(client, "ids", ROW_COUNT, replicas=2)
+    write_ids(client, "intact", 1000, replicas=3)
+    version = client.describe("ids").version
+    assert client.delete_lost_rows("ids") == 0
+    assert client.describe("ids").version == version
+    for index in (1, 2):
+        cluster.get_node(index).kill(wipe=True)
+    for index in (1, 2):
+        cluster.get_node(index).start()
+    client.get_status()
+
+    description = client.describe("ids")
+    ranges, lost_count = description.lost_ranges, sum(map(len, description.lost_ranges))
+    # Node 1 stored its manifest on node 2. The shard of node 2 loses only some extents.
+    shards = description.shards
+    assert ranges[0].start == shards[1].start and ranges[0].stop >= shards[1].stop
+    assert shards[1].stop - shards[1].start < lost_count < shards[2].stop - shards[1].start
+    assert description.unavailable_ranges == client.describe("intact").lost_ranges == []
+    status = client.get_status()
+    assert (status.lost_row_count, status.unavailable_row_count) == (lost_count, 0)
+    with pytest.raises(shardwire.DataUnavailableError, match=r"no reachable copy|manifest"):
+        client.create_backup("ids")
+
+    leader = NodeCaller(cluster.get_node(0), platform.get_credentials("mother"))
+    metrics = dict(
+        line.rsplit(" ", 1) for line in leader.get_page("/metrics").decode().splitlines()
+    )
+    assert float(metrics["shardwire_cluster_lost_rows"]) == lost_count
+    arrays = json.loads(leader.get_page("/overview.json"))["arrays"]
+    assert {a["name"]: a["lost_row_count"] for a in arrays} == {"ids": lost_count, "intact": 0}
+    leader.close()
+    for command in (["status"], ["describe", "ids"], ["delete-lost-rows", "ids"]):
+        assert main([*command, "-p", str(platform.get_profile_path("mother"))]) == 0
+        assert f"{lost_count:,} lost rows" in capsys.readouterr().out
+
+    assert_only_ranges_are_missing(client, "ids", ROW_COUNT, ranges)
+    assert client.describe("ids").lost_ranges == []
+    cluster.wait_until_replicated()
+    cluster.assert_no_leak_after_drop()
+
+
+def test_rows_of_an_unreachable_holder_are_deleted_only_on_request(cluster):
+    client = cluster.client
+    write_ids(client, "ids", 1_000_000, replicas=1)
+    shard = client.describe("ids").shards[3]
+    ranges = [range(shard.start, shard.stop)]
+
+    cluster.get_node(3).pause()
+    wait_until(lambda: client.describe("ids").unavailable_ranges == ranges)
+    assert client.describe("ids").lost_ranges == []
+    status = client.get_status()
+    assert (status.lost_row_count, status.unavailable_row_count) == (0, len(ranges[0]))
+    assert client.delete_lost_rows("ids") == 0
+    cluster.get_node(3).resume()
+    assert client.delete_lost_rows("ids", include_unavailable=True) == 0
+    wait_until(lambda: client.describe("ids").unavailable_ranges == [])
+
+    cluster.get_node(3).kill(wipe=True)
+    wait_until(lambda: client.describe("ids").unavailable_ranges == ranges)
+    assert client.delete_lost_rows("ids", include_unavailable=True) == len(ranges[0])
+    assert_only_ranges_are_missing(client, "ids", 1_000_000, ranges)
