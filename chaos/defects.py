@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from shardwire.arrays import placement
 from shardwire.model import Shard
-from shardwire.scan import worker
+from shardwire.scan import sender
 from shardwire.transfer import service
 from shardwire.transfer.coordinator import executor, pinning, planning, reporting
 from shardwire.transfer.coordinator.events import RECORD_KEY
@@ -75,7 +75,7 @@ def _store_one_copy() -> None:
 
 
 def _corrupt_some_chunks() -> None:
-    @wrap_attribute(worker, "compute_chunk_checksum")
+    @wrap_attribute(sender, "compute_chunk_checksum")
     def compute_wrong_checksum(compute_checksum, *arguments):
         return compute_checksum(*arguments) ^ (random.random() < 0.05)
 

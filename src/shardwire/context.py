@@ -8,6 +8,8 @@ from collections.abc import Coroutine
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, TypeVar
 
+from shardwire.traffic import TrafficCounter
+
 if TYPE_CHECKING:
     from shardwire.catalog import Catalog
     from shardwire.cluster.directory import Directory
@@ -17,7 +19,6 @@ if TYPE_CHECKING:
     from shardwire.rpc.control_server import ControlServer
     from shardwire.rpc.data_client import DataClient
     from shardwire.rpc.data_server import DataServer
-    from shardwire.scan.admission import FairGate
     from shardwire.scan.scheduler import Scheduler
     from shardwire.security.audit import AuditLog
     from shardwire.security.authorizer import Authorizer
@@ -71,6 +72,6 @@ class WorkerContext:
     signer: Signer
     server: DataServer
     scheduler: Scheduler
-    gate: FairGate
+    traffic: TrafficCounter = field(default_factory=TrafficCounter)
     # The size of the copies that the store has lost, or None while that is unknown.
     missing_bytes: int | None = None

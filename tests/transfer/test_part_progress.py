@@ -8,10 +8,11 @@ import pytest
 
 from shardwire.errors import CorruptDataError
 from shardwire.scan.admission import SenderBusyError
-from shardwire.scan.messages import ChunkHeader, Piece, RowRange
+from shardwire.scan.chunks import ChunkHeader
+from shardwire.scan.fetch_pool import FetchPool
+from shardwire.scan.messages import Piece, RowRange
 from shardwire.transfer.receiver import part_job
 from shardwire.transfer.receiver.messages import Part, SourceRange
-from shardwire.transfer.receiver.streams import StreamPool
 from tests.polling import wait_until
 
 
@@ -21,7 +22,7 @@ def receiver(monkeypatch):
     requests, errors = Queue(), Queue()
 
     def fetch_chunk(client, address, request, **options):
-        requests.put(SimpleNamespace(effort=request.effort, **options))
+        requests.put(SimpleNamespace(effort=request.options.effort, **options))
         raise errors.get()
 
     def fail_request(error):
@@ -37,29 +38,27 @@ def receiver(monkeypatch):
         addresses=[Mock(node=0)],
         suspects=(),
     )
-    job = part_job.PartJob(Mock(config=Mock(core_count=1)), StreamPool(1), request, None)
+    job = part_job.PartJob(Mock(config=Mock(core_count=1)), FetchPool(1), request, None)
     state = SimpleNamespace(job=job, request=requests.get(timeout=60), fail_request=fail_request)
     yield state
     job.stop()
-    errors.put(SenderBusyError())
+    errors.put(SenderBusyError("busy"))
 
 
-@pytest.mark.parametrize(
-    ("load", "throttle_seconds", "has_failed", "is_progress"),
-    [(4, 0, False, True), (0, 0.2, False, True), (0, 0, False, False), (4, 0.2, True, False)],
-)
-def test_only_waiting_behind_other_chunks_is_progress(
-    receiver, load, throttle_seconds, has_failed, is_progress
-):
+@pytest.mark.parametrize(("is_throttled", "cause"), [(False, "queue"), (True, "cap")])
+@pytest.mark.parametrize("has_failed", [False, True])
+def test_a_deferral_is_progress_unless_requests_fail(receiver, is_throttled, cause, has_failed):
     if has_failed:
         receiver.fail_request(CorruptDataError())
-    receiver.request.record_header(ChunkHeader((), 0, 0, throttle_seconds, 0, load, True))
-    receiver.fail_request(SenderBusyError())
-    assert (receiver.job.get_status().idle_seconds is not None) == is_progress
+    receiver.request.record_header(ChunkHeader(retry_seconds=0.1, is_throttled=is_throttled))
+    receiver.fail_request(SenderBusyError("busy"))
+    status = receiver.job.get_status()
+    assert (status.idle_seconds is None) == has_failed
+    assert list(status.limit_seconds) == [cause]
 
 
 def test_rows_that_failed_verification_are_retried_without_compression(receiver, caplog):
-    receiver.fail_request(SenderBusyError())
+    receiver.fail_request(SenderBusyError("busy"))
     assert receiver.request.effort > 0
     receiver.fail_request(CorruptDataError("wrong checksum"))
     assert receiver.request.effort == 0

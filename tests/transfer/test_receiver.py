@@ -1,8 +1,10 @@
 """The receiver's handlers."""
 
-import threading
+import asyncio
+from concurrent.futures import Future
 from contextlib import closing
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -38,8 +40,8 @@ def jobs(monkeypatch):
     """The fake jobs that receivers have started."""
 
     def start_job(context, pool, request, predecessor):
-        job = SimpleNamespace(request=request, finished=threading.Event(), idle_seconds=0.0)
-        job.stop, job.get_status = job.finished.set, lambda: job
+        job = Mock(request=request, finished=Future(), idle_seconds=0.0)
+        job.stop, job.get_status = lambda: job.finished.set_result(None), lambda: job
         started.append(job)
         return job
 
@@ -55,34 +57,34 @@ def receiver(store):
 
 
 def test_only_an_idle_job_restarts_for_new_holders(receiver, jobs):
-    assert receiver.poll_part(POLL, None).status is None
-    receiver.receive_part(REQUEST, None)
+    assert asyncio.run(receiver.poll_part(POLL, None)).status is None
+    asyncio.run(receiver.receive_part(REQUEST, None))
     changed = replace(REQUEST, addresses=(NodeAddress("mother", 1, "host", 1, 2),))
-    receiver.receive_part(changed, None)
+    asyncio.run(receiver.receive_part(changed, None))
     assert len(jobs) == 1
 
     jobs[0].idle_seconds = 5.0
-    receiver.poll_part(POLL, None)
+    asyncio.run(receiver.poll_part(POLL, None))
     assert [job.request for job in jobs] == [REQUEST, changed]
-    assert jobs[0].finished.is_set()
+    assert jobs[0].finished.done()
 
 
 def test_running_job_takes_a_new_ticket_without_a_restart(receiver, jobs):
-    receiver.receive_part(REQUEST, None)
-    receiver.receive_part(replace(REQUEST, ticket=b"new rate limit"), None)
+    asyncio.run(receiver.receive_part(REQUEST, None))
+    asyncio.run(receiver.receive_part(replace(REQUEST, ticket=b"new rate limit"), None))
     assert [job.request.ticket for job in jobs] == [b"new rate limit"]
 
 
 @pytest.mark.parametrize("field", ["closed_intent_ids", "dropped_part_ids"])
 def test_discarded_part_stops_and_cannot_start_again(receiver, jobs, field):
-    receiver.receive_part(REQUEST, None)
+    asyncio.run(receiver.receive_part(REQUEST, None))
     request = messages.ReserveRequest(FENCE, 0)
     receiver.reserve_memory(request, None)
-    assert not jobs[0].finished.is_set()
+    assert not jobs[0].finished.done()
     receiver.reserve_memory(replace(request, **{field: ("intent", "part")}), None)
-    assert jobs[0].finished.is_set()
+    assert jobs[0].finished.done()
     with pytest.raises(StaleEpochError):
-        receiver.receive_part(REQUEST, None)
+        asyncio.run(receiver.receive_part(REQUEST, None))
 
 
 def test_rows_take_the_memory_that_was_reserved_for_copies(receiver):

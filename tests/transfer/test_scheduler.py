@@ -1,6 +1,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from shardwire.scan.messages import Piece, RowRange
 from shardwire.transfer.receiver.scheduler import ChunkScheduler, build_tasks
@@ -54,9 +55,10 @@ def test_each_row_is_sealed_once_through_failures_hedges_and_restarts(seed):
 
 
 def test_requests_spread_over_all_holders():
-    pieces = [build_piece(index, 100, (0, 1 + index % 4)) for index in range(16)]
+    pieces = [build_piece(index, 100_000, (0, 1 + index % 4)) for index in range(24)]
     scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)
-    assert {scheduler.start_fetch(0, 1000).holder for _ in range(5)} == {0, 1, 2, 3, 4}
+    holders = [scheduler.start_fetch(0, 1 << 20).holder for _ in pieces]
+    assert (set(holders[:4]), set(holders)) == ({1, 2, 3, 4}, {0, 1, 2, 3, 4})
 
 
 def test_a_hedged_fetch_is_repeated_on_the_other_holder():
@@ -71,9 +73,9 @@ def test_a_hedged_fetch_is_repeated_on_the_other_holder():
 
 
 def test_a_selective_filter_coalesces_into_one_chunk():
-    pieces = [build_piece(index, 1, (0, 1 + index % 16)) for index in range(200)]
+    pieces = [build_piece(index, 1, (0, 1 + index % 16)) for index in range(60)]
     scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)
-    assert len(scheduler.start_fetch(0, 1 << 20).tasks) == 200
+    assert len(scheduler.start_fetch(0, 1 << 20).tasks) == 60
 
 
 def test_other_rows_are_requested_before_a_duplicate():
@@ -93,14 +95,14 @@ def defer_fetches(scheduler, loads):
 
 
 def test_a_deferred_fetch_settles_on_the_holder_with_the_lower_load():
-    scheduler = ChunkScheduler(build_tasks(0, [build_piece(0, 10_000, (0, 1))], []), [], 0)
+    scheduler = ChunkScheduler(build_tasks(0, [build_piece(0, 100_000, (0, 1))], []), [], 0)
     fetches = defer_fetches(scheduler, [5, 20, 5])
     assert [fetch.holder for fetch in fetches] == [0, 1, 0]
     assert 5 < fetches[1].max_load < 20 < fetches[2].max_load
 
 
-def test_a_standby_holder_relieves_a_congested_owner_only_at_a_far_lower_load():
-    tasks = build_tasks(0, [build_piece(0, 10_000, (0, 1))], [])
+def test_a_second_copy_replaces_a_busy_owner_only_at_a_far_lower_load():
+    tasks = build_tasks(0, [build_piece(0, 100_000, (0, 1))], [])
     fetches = defer_fetches(ChunkScheduler(tasks, [], 0, is_sender_bound=False), [12, 8, 12])
     assert [fetch.holder for fetch in fetches] == [0, 1, 0]
     assert fetches[1].max_load < 6
@@ -120,26 +122,31 @@ def test_an_even_plan_uses_only_long_runs_of_second_copies(run_length, expected_
     assert {scheduler.start_fetch(0, 8 << 20).holder for _ in range(6)} == expected_holders
 
 
-def test_standby_holders_take_the_next_rows_of_a_lagging_owner():
-    pieces = [build_piece(index, 10_000, (0, 1 + index)) for index in range(3)]
+def test_second_copies_replace_a_slow_owner():
+    pieces = [build_piece(index, 100_000, (0, 1 + index)) for index in range(3)]
     scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0, is_sender_bound=False)
-    scheduler.relieve_holder(scheduler.start_fetch(0, 100_000), 0)
-    assert {scheduler.start_fetch(0, 100_000).holder for _ in range(2)} == {2, 3}
+    scheduler.penalize_holder(scheduler.start_fetch(0, 1 << 20).holder, 0)
+    assert {scheduler.start_fetch(0, 1 << 20).holder for _ in range(2)} == {2, 3}
 
 
-def test_an_owner_first_sends_the_rows_of_the_busiest_other_holder():
-    pieces = [build_piece(index, 100, (0, node)) for index, node in enumerate([1, 1, 2, 2, 2])]
-    scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)
-    fetches = {(fetch := scheduler.start_fetch(0, 1000)).holder: fetch for _ in range(2)}
-    scheduler.record_load(fetches[2], 10, 0)
-    scheduler.complete_fetch(fetches[0])
-    fetch = scheduler.start_fetch(0, 1000)
-    assert (fetch.holder, fetch.tasks[0].piece.holders) == (0, (0, 2))
+def test_a_chunk_that_every_holder_fails_is_requested_piece_by_piece():
+    scheduler = ChunkScheduler(
+        build_tasks(0, [build_piece(i, 5, (0, 1)) for i in (0, 1)], []), [], 0
+    )
+    for now in range(10):
+        if fetch := scheduler.start_fetch(now, 1 << 20):
+            # Node i has a corrupt copy of extent i.
+            if str(fetch.holder) in [task.piece.rows.extent_id for task in fetch.tasks]:
+                scheduler.fail_fetch(fetch, now)
+            else:
+                scheduler.complete_fetch(fetch)
+    assert scheduler.remaining_row_count == 0
 
 
-@pytest.mark.parametrize("chunk_bytes", [1 << 20, 16 << 20])
-def test_large_extents_can_be_kept_whole(chunk_bytes):
-    pieces = [build_piece(index, 300_000, (0,)) for index in range(3)]
-    scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)
-    fetch = scheduler.start_fetch(0, chunk_bytes, keeps_extents=True)
-    assert [task.piece for task in fetch.tasks] == pieces[:1]
+@pytest.mark.parametrize(("fixed_bytes", "expected_count"), [(4096, 10), (100_000, 3), (10**6, 1)])
+def test_splits_repeat_at_most_a_32nd_of_a_piece(fixed_bytes, expected_count):
+    piece = replace(build_piece(0, 10**6, (0,)), fixed_bytes=fixed_bytes)
+    scheduler = ChunkScheduler(build_tasks(0, [piece], []), [], 0)
+    fetches = list(iter(lambda: scheduler.start_fetch(0, 10**6), None))
+    assert len(fetches) == expected_count
+    assert (len(fetches) - 1) * fixed_bytes <= piece.stored_bytes / 32

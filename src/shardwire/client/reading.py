@@ -19,25 +19,26 @@ from shardwire.client.lease import start_renewal
 from shardwire.client.parallel import map_parallel
 from shardwire.client.session import RELEASE_TIMEOUT_SECONDS, Session
 from shardwire.encoding import decode_batches
+from shardwire.encoding.tables import list_blocks
 from shardwire.errors import (
     ArrayNotFoundError,
     CorruptDataError,
     DataUnavailableError,
     InvalidRequestError,
-    NodeUnreachableError,
     ShardwireError,
 )
 from shardwire.model import generate_id
-from shardwire.scan.fetch import fetch_chunk, get_count_timeout, list_pieces
-from shardwire.scan.messages import MAX_CHUNK_RANGE_COUNT, ChunkRequest, Piece
+from shardwire.scan.chunks import MAX_CHUNK_RANGE_COUNT, ChunkRequest
+from shardwire.scan.fetch import get_count_timeout, list_pieces
+from shardwire.scan.holders import try_holders
+from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count
+from shardwire.scan.receiving import fetch_chunk
 from shardwire.schema import deserialize_schema
 
 _FETCH_THREAD_COUNT = 12
 _COUNT_THREAD_COUNT = 8
 _CHUNK_BYTES = 2 << 20
-# Extends the timeout of a large chunk, which is gathered before its first byte is sent.
-_MIN_BYTES_PER_SECOND = 100e6
 # A read up to this size completes inside `open_reader`, and usually before it would take a pin.
 EAGER_READ_BYTES = 4 << 20
 _PIN_DELAY_SECONDS = 0.5
@@ -256,24 +257,23 @@ class _Scan:
         addresses, suspects = self._addresses, self._suspects
         holders = [
             node
-            for node in sorted(pieces[0].holders, key=suspects.__contains__)
+            for node in pieces[0].holders
             if node in addresses
             and all(node in piece.holders for piece in pieces)
             and (len(pieces) == 1 or node not in suspects)
         ]
-        work_seconds = sum(piece.logical_bytes for piece in pieces) / _MIN_BYTES_PER_SECOND
-        timeout = min(get_count_timeout(self._failure_count) + work_seconds, self._session.timeout)
-        causes = []
-        for node in holders:
-            try:
-                chunk = fetch_chunk(self._session.data, addresses[node], request, timeout=timeout)
-                return decode_batches(chunk.blocks, self.schema)
-            except DataUnavailableError as error:
-                causes.append(str(error))
-                if isinstance(error, NodeUnreachableError):
-                    suspects.add(node)
-        if len(pieces) == 1:
-            raise DataUnavailableError("; ".join(causes) or "its holders have left the cluster")
+        timeout = min(get_count_timeout(self._failure_count), self._session.timeout)
+
+        def fetch_batches(node: int) -> list[pa.RecordBatch]:
+            table = fetch_chunk(self._session.data, addresses[node], request, timeout=timeout).table
+            extents = (list_blocks(table, index) for index in range(len(table.entries)))
+            return [batch for blocks in extents for batch in decode_batches(blocks, self.schema)]
+
+        try:
+            return try_holders(holders, suspects, fetch_batches)
+        except DataUnavailableError:
+            if len(pieces) == 1:
+                raise
         return [batch for piece in pieces for batch in self._fetch_pieces([piece])]
 
     def _build_shard_error(self, shard_index: int, cause: Exception) -> DataUnavailableError:

@@ -162,11 +162,6 @@ class CollectionLoop:
                 if self._local_shards[record]
             ),
             expiring_versions=snapshot.retired_keys.difference(snapshot.records),
-            has_outbound_transfers=any(
-                pin.transfer_id and pin.ttl and pin.phase == "sending"
-                for pins in snapshot.pins.values()
-                for pin in pins
-            ),
         )
 
     def _get_local_shards(self, record: VersionRecord) -> tuple[Shard, ...]:

@@ -1,192 +1,123 @@
 """Copies objects between the nodes of a cluster. The new holder pulls, compressed and verified."""
 
-import threading
-import time
-from collections.abc import Iterator, MutableMapping
-from contextlib import ExitStack, contextmanager
-
-from cachetools import LRUCache
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from functools import partial
+from typing import NoReturn
 
 from shardwire.context import WorkerContext
-from shardwire.encoding import compress_blocks
-from shardwire.errors import CorruptDataError, DataUnavailableError, NodeUnreachableError
+from shardwire.errors import CorruptDataError, DataUnavailableError
 from shardwire.maintenance.jobs import Lease
-from shardwire.maintenance.messages import (
-    READ_OBJECT,
-    RESTORE_INTENT,
-    Copy,
-    CopyRequest,
-    ObjectHeader,
-    ReadObjectRequest,
-)
+from shardwire.maintenance.messages import RESTORE_INTENT, Copy, CopyRequest
 from shardwire.rpc.data_client import CallHandle
-from shardwire.rpc.data_server import DataCall
-from shardwire.scan.admission import Slot
-from shardwire.scan.fetch import receive_blocks
-from shardwire.scan.scheduler import REPAIR_TENANT
-from shardwire.scan.tuning import ChunkSample, LinkTuner
-from shardwire.store.objects import DISCARDED_BLOCK, unpack_blocks
-from shardwire.threads import create_bulk_pool
-
-_MAX_SLOT_COUNT = 16
-# Copies share a sender's link as one destination. No cluster or user can have this name.
-_DESTINATION = ""
-_SMALL_OBJECT_BYTES = 32 << 10
-_READ_TIMEOUT = 5.0
-# Extends the timeout for a large object, which is compressed before its first byte is sent.
-_MIN_BYTES_PER_SECOND = 10e6
-# The share of time in which a background copy may run while transfers are active.
-_BACKGROUND_DUTY_CYCLE = 0.1
-_MAX_BACKGROUND_PAUSE_SECONDS = 2.0
-# A small copy's duration is latency and queueing, not link time, so its size bounds its pause.
-_MIN_BACKGROUND_BYTES_PER_SECOND = 2e6
+from shardwire.scan.chunks import ChunkOptions, ObjectRequest
+from shardwire.scan.fetch_pool import FetchJob, FetchPool, Step
+from shardwire.scan.holders import try_holders
+from shardwire.scan.receiving import fetch_chunk
+from shardwire.store.lazy_allocation import LazyAllocation
 
 
 class Copier:
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
-        # Bounds the node's incoming bytes in flight to this many objects.
-        self.slot_count = min(_MAX_SLOT_COUNT, max(2, 2 * context.config.core_count - 2))
-        self._slots = threading.Semaphore(self.slot_count)
-        self._throttle_lock = threading.Lock()
-        self._tuner = LinkTuner(self.slot_count // 2, self.slot_count)
-        # Their next copy bypasses the wire codecs, so that a defect in those costs only time.
-        self._corrupt_objects: MutableMapping[str, bool] = LRUCache(4096)
-        self._corrupt_lock = threading.Lock()
+        # Transfers have their own pool, so a slow one does not delay repair.
+        self._pool = FetchPool(context.config.core_count)
         self.has_outbound_transfers = False
 
-    def send_object(self, request: ReadObjectRequest, call: DataCall) -> ObjectHeader:
-        stored = call.resources.enter_context(self._context.store.open(request.object_id))
-        is_small = sum(size for _, size, _ in unpack_blocks(stored.record)) <= _SMALL_OBJECT_BYTES
-        slot = Slot(_DESTINATION, request.object_id, call.stream, is_interactive=is_small)
-        call.resources.enter_context(self._context.gate.acquire_slot(slot))
-        start_time = time.monotonic()
-
-        def build_reply() -> ObjectHeader:
-            # A corrupt copy is found here, so that this node restores it too.
-            stored.verify_blocks()
-            indices = range(stored.block_count)
-            blocks = {
-                index: stored.get_block(index) for index in indices if stored.has_block(index)
-            }
-            present = list(blocks.values())
-            call.reply_payload = list(
-                compress_blocks(present, request.effort) if request.effort and present else present
-            )
-            self._context.gate.record_payload(slot, sum(map(len, call.reply_payload)))
-            return ObjectHeader(
-                [len(blocks.get(index, ())) for index in indices],
-                [
-                    value if index in blocks else None
-                    for index, value in enumerate(stored.checksums)
-                ],
-                stored.record.exclusions,
-                time.monotonic() - start_time,
-            )
-
-        return self._context.scheduler.get_job(REPAIR_TENANT, "copies").run_task(build_reply)
+    def send_object(self, request: object, call: object) -> NoReturn:
+        raise DataUnavailableError("fetch_object has replaced maintenance.read_object")
 
     def copy_objects(self, request: CopyRequest, lease: Lease) -> dict[str, str]:
         """Store the objects here under the request's intent. Return the causes of failures."""
-        failures = {}
-        unreachable: dict[int, str] = {}
-
-        def copy_object(copy: Copy) -> None:
-            lease.require_valid()
-            if self._context.store.retag(copy.object_id, request.intent_id):
-                return
-            with self.acquire_slot(copy, request.is_background):
-                lease.require_valid()
-                try:
-                    self.fetch_object(copy, request.intent_id, unreachable)
-                except DataUnavailableError as error:
-                    failures[copy.object_id] = str(error)
-
-        # In a small cluster, too few requests arrive at a time to fill the slots.
-        with create_bulk_pool(1 if request.is_background else self.slot_count // 2) as pool:
-            list(pool.map(copy_object, request.copies))
+        retag, intent_id = self._context.store.retag, request.intent_id
+        copies = [copy for copy in request.copies if not retag(copy.object_id, intent_id)]
+        failures = self.fetch_objects(iter(copies), intent_id, lease.is_expired)
+        lease.require_valid()
         return failures
 
-    @contextmanager
-    def acquire_slot(self, copy: Copy, is_background: bool) -> Iterator[None]:
-        is_busy = self.has_outbound_transfers or self._context.store.get_usage().reserved_bytes
-        if not (is_background and is_busy):
-            with self._slots:
-                yield
-            return
-        with self._throttle_lock:
-            with self._slots:
-                start_time = time.monotonic()
-                yield
-            pause_seconds = (time.monotonic() - start_time) * (1 / _BACKGROUND_DUTY_CYCLE - 1)
-            size_limit_seconds = copy.stored_bytes / _MIN_BACKGROUND_BYTES_PER_SECOND
-            time.sleep(min(pause_seconds, size_limit_seconds, _MAX_BACKGROUND_PAUSE_SECONDS))
+    def fetch_objects(
+        self, copies: Iterator[Copy], intent_id: str, is_cancelled: Callable[[], bool] = bool
+    ) -> dict[str, str]:
+        """Return why no source supplied an object, by object ID. Any other error ends the job."""
+        job = _CopyJob(self._context, self._pool, copies, intent_id, is_cancelled)
+        self._pool.add_job(job)
+        return job.outcome.result()
 
-    def fetch_object(self, copy: Copy, intent_id: str, unreachable: dict[int, str]) -> None:
-        """Try each source. `unreachable` records silent ones, so each costs one timeout."""
-        causes = []
-        sources = [node for node in copy.sources if node != self._context.config.node]
-        for source in sorted(sources, key=lambda node: not self._context.directory.is_alive(node)):
-            if source in unreachable:
-                causes.append(unreachable[source])
-                continue
-            try:
-                return self._fetch_from(source, copy, intent_id)
-            except NodeUnreachableError as error:
-                unreachable[source] = str(error)
-                causes.append(str(error))
-            except DataUnavailableError as error:
-                causes.append(f"node {source}: {error}")
-                if isinstance(error, CorruptDataError):
-                    with self._corrupt_lock:
-                        self._corrupt_objects[copy.object_id] = True
-        raise DataUnavailableError("; ".join(causes) or "it has no other holder")
 
-    def _fetch_from(self, source: int, copy: Copy, intent_id: str) -> None:
-        context = self._context
+class _CopyJob(FetchJob):
+    def __init__(
+        self,
+        context: WorkerContext,
+        pool: FetchPool,
+        copies: Iterator[Copy],
+        intent_id: str,
+        is_cancelled: Callable[[], bool],
+    ) -> None:
+        super().__init__(pool.get_tuner(context.config.cluster))
+        self.outcome: Future[dict[str, str]] = Future()
+        self._context = context
+        self._pool = pool
+        self._copies = copies
+        self._intent_id = intent_id
+        self._is_cancelled = is_cancelled
+        self._failures: dict[str, str] = {}
+        self._error: Exception | None = None
+        # Each silent source costs the job one timeout.
+        self._unreachable: set[int] = set()
+
+    def start_step(self, has_free_stream: bool) -> Step | None:
+        may_start = has_free_stream and self._error is None and not self._is_cancelled()
+        if may_start and (copy := next(self._copies, None)):
+            self.stream_count += 1
+            return partial(self._copy_object, copy)
+        if not self.stream_count:
+            self._pool.remove_job(self)
+            if self._error is None:
+                self.outcome.set_result(self._failures)
+            else:
+                self.outcome.set_exception(self._error)
+        return None
+
+    def _copy_object(self, copy: Copy) -> None:
+        context, unreachable = self._context, self._unreachable
+        try:
+            sources = [n for n in copy.sources if n != context.config.node and n not in unreachable]
+            sources.sort(key=lambda node: not context.directory.is_alive(node))
+            try_holders(sources, unreachable, partial(self._fetch_from, copy))
+        except DataUnavailableError as error:
+            self._failures[copy.object_id] = str(error)
+        except Exception as error:
+            self._error = error
+        with self._pool.lock:
+            self.stream_count -= 1
+
+    def _fetch_from(self, copy: Copy, source: int) -> None:
         # The wire codecs apply only to column blocks.
-        is_uncompressed = copy.is_manifest or copy.object_id in self._corrupt_objects
-        effort = 0 if is_uncompressed else self._tuner.effort
-        self._tuner.record_request()
-        start_time = time.monotonic()
-        with ExitStack() as resources:
-            call = resources.enter_context(
-                context.rpc.open_call(
-                    context.directory.get_address(source),
-                    READ_OBJECT,
-                    ReadObjectRequest(copy.object_id, effort),
-                    timeout=_READ_TIMEOUT + copy.stored_bytes / _MIN_BYTES_PER_SECOND,
-                    handle=CallHandle(receive_window_bytes=self._tuner.window_bytes),
-                )
+        effort = 0 if copy.is_manifest else self.tuner.start_request()
+        try:
+            self._store_object(copy.object_id, source, effort)
+        except CorruptDataError:
+            if not effort:
+                raise
+            # The retry bypasses the wire codecs, so that a defect in them costs only time.
+            self._store_object(copy.object_id, source, 0)
+
+    def _store_object(self, object_id: str, source: int, effort: int) -> None:
+        context = self._context
+        with LazyAllocation(context.store, self._intent_id) as target:
+            chunk = fetch_chunk(
+                context.rpc,
+                context.directory.get_address(source),
+                ObjectRequest(object_id, ChunkOptions(effort)),
+                allocate=target.allocate_table,
+                handle=CallHandle(self.tuner.window_bytes),
+                clock=self.tuner.clock,
             )
-            header, header_time = call.response, time.monotonic()
-            allocation = resources.enter_context(
-                context.store.allocate(intent_id, header.block_sizes)
-            )
-            expected = {i: value for i, value in enumerate(header.checksums) if value is not None}
-            blocks = allocation.blocks
-            checksums, receive_time = receive_blocks(call, effort, [blocks[i] for i in expected])
-            if checksums != list(expected.values()):
-                raise CorruptDataError("a block of the copy does not match its checksum")
-            self._tuner.record_chunk(
-                ChunkSample(
-                    effort=effort,
-                    wire_bytes=call.payload_size,
-                    stored_bytes=sum(header.block_sizes),
-                    sender_compute_seconds=header.compute_seconds,
-                    round_trip_seconds=call.get_round_trip_seconds(),
-                    header_seconds=header_time - start_time,
-                    receive_seconds=receive_time - header_time,
-                    decode_seconds=time.monotonic() - receive_time,
-                ),
-                link_share=1 / self.slot_count,
-            )
-            entries = allocation.table.entries[0]
-            entries[[value is None for value in header.checksums]] = DISCARDED_BLOCK
-            entries.view("u8")[list(expected), -1] = checksums
             context.store.seal_extents(
-                allocation,
-                {copy.object_id: b""},
-                retag=intent_id != RESTORE_INTENT,
-                exclusions=header.exclusions,
+                target.allocation,
+                {object_id: b""},
+                retag=self._intent_id != RESTORE_INTENT,
+                exclusions=chunk.header.content.exclusions,
             )
+        self.tuner.record_chunk(chunk.sample)
+        context.traffic.record_received(context.config.cluster, chunk.sample.wire_bytes)

@@ -5,7 +5,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from shardwire.errors import CorruptDataError, DataUnavailableError, ShardwireError
 from shardwire.maintenance.copying import Copier
@@ -49,20 +49,11 @@ class Restorer:
             sorted(self._missing.values(), key=lambda c: (not c.is_manifest, c.object_id))
         )
         object_count = len(queue)
-        unreachable: dict[int, str] = {}
-        errors: list[str] = []
-
-        def restore_queued() -> None:
-            while copy := self._take_next(queue):
-                try:
-                    with self._copier.acquire_slot(copy, is_background=True):
-                        self._copier.fetch_object(copy, RESTORE_INTENT, unreachable)
-                except ShardwireError as error:
-                    errors.append(str(error))
-
-        with ThreadPoolExecutor(self._copier.slot_count, "restore") as pool:
-            for future in [pool.submit(restore_queued) for _ in range(self._copier.slot_count)]:
-                future.result()
+        try:
+            copies = iter(partial(self._take_next, queue), None)
+            errors = list(self._copier.fetch_objects(copies, RESTORE_INTENT).values())
+        except ShardwireError as error:
+            errors = [str(error)]
         if not errors:
             logger.info("restored %d objects", object_count)
         elif not self._is_failing:

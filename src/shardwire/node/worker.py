@@ -28,7 +28,6 @@ from shardwire.rpc.data_listener import DataListener
 from shardwire.rpc.data_server import DataServer
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.rpc.protocol import describe_error
-from shardwire.scan.admission import FairGate
 from shardwire.scan.scheduler import Scheduler
 from shardwire.security.signer import load_signer
 from shardwire.security.worker_authorizer import WorkerAuthorizer
@@ -122,7 +121,6 @@ def _start_services(config: NodeConfig, credentials: NodeCredentials) -> DataLis
         signer=load_signer(config.credentials.secret_file),
         server=DataServer(credentials, authorizer.authenticate_token),
         scheduler=Scheduler(config.core_count, max(_MIN_WORKING_BYTES, config.memory_bytes // 32)),
-        gate=FairGate(config.core_count),
     )
     for register_worker in WORKER_SERVICES:
         register_worker(context)

@@ -24,8 +24,8 @@ from shardwire.rpc.buffers import (
     split_segments,
 )
 
-# Most chunks are one segment. NumPy makes a system call for each buffer of 4 MiB or more.
-SEGMENT_BYTES = 4_000_000
+# Smaller segments need more system calls, and larger ones leave the cache before they are sent.
+SEGMENT_BYTES = 2_000_000
 _TAG_BYTES = 16
 _NONCE_BYTES = 12
 

@@ -110,11 +110,6 @@ def get_round_trip_seconds(stream: socket.socket) -> float:
     return _get_tcp_info(stream, _TCP_INFO_MIN_RTT) / 1e6
 
 
-def get_delivery_rate(stream: socket.socket) -> int:
-    """Return the bytes per second that were acknowledged in the last round trip."""
-    return _get_tcp_info(stream, struct.Struct("160xQ"))
-
-
 def has_queued_packets(stream: socket.socket) -> bool:
     """Return whether packets that TCP has sent still wait in this host's egress queue."""
     info = stream.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMINFO_WMEM_ALLOC.size)

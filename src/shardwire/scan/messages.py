@@ -121,48 +121,6 @@ class CountExtentsResponse(Struct, frozen=True):
     sizes: bytes
 
 
-class ChunkRequest(Struct, frozen=True):
-    ticket: bytes
-    ranges: tuple[RowRange, ...]
-    effort: int = 0
-    # The sender defers the request above this load, or after a short wait. None forbids that.
-    max_load: float | None = None
-
-
-class ChunkHeader(Struct, frozen=True):
-    """Describes the payload: the blocks as stored, or compressed if `effort` is positive."""
-
-    block_sizes: tuple[int, ...]
-    # Covers the ticket, the ranges and each block in stored form.
-    checksum: int
-    effort: int
-    # The wait for the destination's bandwidth cap.
-    throttle_seconds: float
-    compute_seconds: float
-    # The requests that compete for the sender's link, or 0 if it is not congested.
-    load: int
-    # A deferred request has no blocks, and the caller repeats it here or on another holder.
-    is_deferred: bool = False
-
-
-class BatchRequest(Struct, frozen=True):
-    ticket: bytes
-    # The ranges of each chunk.
-    chunks: tuple[tuple[RowRange, ...], ...]
-
-
-class InlineChunk(Struct, frozen=True, array_like=True):
-    """A chunk's blocks in stored form, and its ChunkHeader.checksum."""
-
-    blocks: tuple[bytes, ...]
-    checksum: int
-
-
-class BatchResponse(Struct, frozen=True):
-    # The first of the requested chunks, up to MAX_BATCH_BYTES.
-    chunks: tuple[InlineChunk, ...]
-
-
 class RevokeRequest(Struct, frozen=True):
     ticket_id: str
 
@@ -170,15 +128,8 @@ class RevokeRequest(Struct, frozen=True):
 _READERS = Access.USER | Access.NODE | Access.PEER
 COUNT_SHARD = Endpoint("count_shard", CountRequest, CountResponse, _READERS)
 COUNT_EXTENTS = Endpoint("count_extents", CountExtentsRequest, CountExtentsResponse, Access.NODE)
-FETCH_CHUNK = Endpoint("fetch_chunk", ChunkRequest, ChunkHeader, _READERS)
-FETCH_BATCH = Endpoint("fetch_batch", BatchRequest, BatchResponse, _READERS)
 PROBE_WORKER = Endpoint("probe_worker", Empty, Empty, Access.NODE)
 REVOKE_TICKET = Endpoint("revoke_ticket", RevokeRequest, Empty, Access.NODE)
 
 # A node answers COUNT_SHARD within this time, so a longer silence indicates a fault.
 COUNT_POLL_SECONDS = 0.4
-MAX_BATCH_ROW_COUNT = 4096
-MAX_BATCH_BYTES = 512 << 10
-MAX_CHUNK_RANGE_COUNT = 256
-# Applies to chunks of several ranges. A single range is bounded by its extent.
-MAX_CHUNK_LOGICAL_BYTES = 256 << 20

@@ -4,12 +4,11 @@ import asyncio
 import math
 import threading
 from collections.abc import Hashable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from functools import lru_cache
 
 import numpy as np
 
-from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
 from shardwire.encoding import (
     FIXED_BYTES,
@@ -17,22 +16,17 @@ from shardwire.encoding import (
     NO_ROWS,
     SELECTED_ROWS,
     STORED_BYTES,
-    Block,
     BlockTable,
     Selections,
-    gather_blocks,
-    list_blocks,
     measure_selections,
-    verify_blocks,
 )
 from shardwire.encoding.jit import Words, Words2D
 from shardwire.encoding.tables import count_selected_rows
 from shardwire.errors import DataUnavailableError, InvalidRequestError
 from shardwire.expressions import Filter, compile_filter
-from shardwire.expressions.filters import list_selected_rows
 from shardwire.manifest.deletions import load_live_rows
 from shardwire.scan.bitmap_cache import BitmapCache, join_bitmaps
-from shardwire.scan.messages import MAX_CHUNK_LOGICAL_BYTES, ExtentBatch, RowRange, ScanTicket
+from shardwire.scan.messages import ExtentBatch, RowRange, ScanTicket
 from shardwire.scan.tickets import get_tagged_rows
 from shardwire.schema import deserialize_schema
 from shardwire.store import BlockStore
@@ -144,29 +138,6 @@ class Selection:
                     )
             yield opened
 
-    def gather_ranges(
-        self, ranges: Sequence[RowRange], resources: ExitStack
-    ) -> tuple[Sequence[Block], list[int]]:
-        """Return blocks and checksums for the ranges. They are valid until `resources` closes."""
-        table, selections = resources.enter_context(self.open_rows(ranges))
-        with self._store.open_table([r.extent_id for r in ranges], self.ticket.column_indices):
-            verify_blocks(table)
-        bounds = np.array([(rows.start, rows.stop) for rows in ranges], np.int64)
-        logical_bytes = int(measure_selections(table, selections, bounds)[:, LOGICAL_BYTES].sum())
-        if len(ranges) > 1 and logical_bytes > MAX_CHUNK_LOGICAL_BYTES:
-            raise InvalidRequestError(
-                f"the chunk has {logical_bytes=}; the limit is {MAX_CHUNK_LOGICAL_BYTES}"
-            )
-        pieces = []
-        for position, rows in enumerate(ranges):
-            if (indices := list_selected_rows(selections, position)) is not None:
-                indices = indices[rows.start : rows.stop]
-            elif rows.stop - rows.start < selections.row_counts[position]:
-                indices = np.arange(rows.start, rows.stop, dtype=np.int32)
-            pieces.append((list_blocks(table, position), indices))
-        blocks = gather_blocks(pieces)
-        return blocks, [compute_checksum(block) for block in blocks]
-
     @contextmanager
     def _open_extents(self, extents: ExtentBatch) -> Iterator[tuple[BlockTable, Selections]]:
         selections = self._select_rows(extents)
@@ -195,6 +166,6 @@ class Selection:
 def _measure_pieces(
     table: BlockTable, selections: Selections, ranges: Words2D | None = None
 ) -> Words2D:
-    sizes = measure_selections(table, selections, ranges)
+    sizes = measure_selections(table, selections, ranges)[:, :SIZE_FIELD_COUNT]
     sizes[:, [STORED_BYTES, FIXED_BYTES]] += PAGE_BYTES
     return sizes

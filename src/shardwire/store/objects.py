@@ -10,7 +10,16 @@ from msgspec import Struct
 from numpy.typing import ArrayLike, NDArray
 
 from shardwire.checksum import compute_checksum
-from shardwire.encoding.tables import ENTRY_WORDS, SIZE, BlockTable, build_entries, list_blocks
+from shardwire.encoding.tables import (
+    ENTRY_WORDS,
+    OFFSET,
+    SIZE,
+    BlockTable,
+    CorruptBlockError,
+    build_entries,
+    list_blocks,
+    verify_blocks,
+)
 from shardwire.errors import CorruptDataError, DataUnavailableError
 from shardwire.store.index import Record
 from shardwire.store.ranges import Range, align_range, merge_ranges, round_up
@@ -32,10 +41,24 @@ def compute_layout(block_sizes: ArrayLike) -> tuple[NDArray[np.int64], int]:
     sizes = np.asarray(block_sizes, np.int64)
     if sizes.min(initial=0) < 0:
         raise ValueError(f"block_size must not be negative: {sizes.min()}")
-    aligned_sizes = (sizes + (_BLOCK_ALIGNMENT - 1)) & -_BLOCK_ALIGNMENT
+    aligned_sizes = _align_sizes(sizes)
     entries = build_entries(aligned_sizes)
     entries[..., SIZE] = sizes
     return entries, int(aligned_sizes.sum())
+
+
+def list_block_runs(table: BlockTable) -> list[memoryview]:
+    """Return the fewest views whose concatenation has the layout of compute_layout."""
+    starts = table.entries[..., OFFSET].ravel()
+    stops = starts + _align_sizes(table.entries[..., SIZE].ravel())
+    is_boundary = np.ones(len(starts) + 1, np.bool_)
+    is_boundary[1:-1] = starts[1:] != stops[:-1]
+    bounds = zip(starts[is_boundary[:-1]].tolist(), stops[is_boundary[1:]].tolist(), strict=True)
+    return [table.memory[start:stop].data for start, stop in bounds]
+
+
+def _align_sizes(sizes: NDArray[np.int64]) -> NDArray[np.int64]:
+    return (sizes + (_BLOCK_ALIGNMENT - 1)) & -_BLOCK_ALIGNMENT
 
 
 def pack_blocks(entries: Iterable[BlockEntry]) -> bytes:
@@ -161,19 +184,28 @@ class StoredObject:
                 f"block {index} of object {self.record.id} was freed because no pin needs it"
             )
         block = self._memory[offset : offset + size]
-        actual_checksum = compute_checksum(block)
-        if actual_checksum != checksum:
-            self._corrupt.add(self._state)
-            raise CorruptDataError(
-                f"block {index} of object {self.record.id} is corrupt: "
-                f"expected checksum {checksum:#x}, actual {actual_checksum:#x}"
-            )
+        if compute_checksum(block) != checksum:
+            raise self._mark_corrupt(index)
         return block
 
     def verify_blocks(self) -> int:
         """Verify every block and return the number of bytes read."""
-        indices = filter(self.has_block, range(self.block_count))
-        return sum(len(self.get_block(index)) for index in indices)
+        memory, entries = self.get_table()
+        indices = np.flatnonzero(entries[0, :, OFFSET] >= 0)
+        try:
+            verify_blocks(BlockTable(memory, entries.take(indices, axis=1)))
+        except CorruptBlockError as error:
+            raise self._mark_corrupt(indices[error.column_index]) from None
+        return count_stored_bytes(self.record)
+
+    def get_table(self) -> BlockTable:
+        """Return all blocks, unverified. A discarded one has a negative offset."""
+        entries = np.frombuffer(self.record.block_table, np.int64)
+        return BlockTable(self._memory, entries.reshape(1, self.block_count, ENTRY_WORDS).copy())
+
+    def _mark_corrupt(self, index: int) -> CorruptDataError:
+        self._corrupt.add(self._state)
+        return CorruptDataError(f"block {index} of object {self.record.id} is corrupt")
 
     def _get_entry(self, index: int) -> BlockEntry:
         if not 0 <= index < self.block_count:

@@ -13,21 +13,22 @@ from msgspec.structs import replace
 from shardwire.arrays.layout import partition_sizes
 from shardwire.arrays.messages import ExtentProof
 from shardwire.arrays.placement import SCATTER_WIDTH
-from shardwire.arrays.received_blocks import split_payload, verify_checksums
 from shardwire.arrays.worker import create_uploader
 from shardwire.context import WorkerContext
-from shardwire.encoding import Block, Indices, gather_blocks
+from shardwire.encoding import Block, Indices, gather_blocks, list_blocks
 from shardwire.errors import CorruptDataError, DataUnavailableError, InsufficientMemoryError
 from shardwire.maintenance.compaction import messages, policy
 from shardwire.maintenance.compaction.messages import Rewrite, RewriteRequest, RewriteResult, Run
 from shardwire.maintenance.jobs import JobTable, Lease
-from shardwire.maintenance.messages import JOB_POLL_TIMEOUT, READ_OBJECT, ReadObjectRequest
+from shardwire.maintenance.messages import JOB_POLL_TIMEOUT
 from shardwire.manifest.bounds import measure_block_bounds
 from shardwire.manifest.deletions import decode_deletion_vector
 from shardwire.manifest.lineage import concatenate_lineages
 from shardwire.manifest.storage import is_responsive, load_manifest, save_manifest
 from shardwire.model import Extent, Shard
 from shardwire.rpc.data_server import DataCall
+from shardwire.scan.chunks import ObjectRequest
+from shardwire.scan.receiving import fetch_chunk
 from shardwire.scan.scheduler import COMPACTION_TENANT
 
 logger = logging.getLogger(__name__)
@@ -123,15 +124,8 @@ class _Rewriter:
             stored = resources.enter_context(context.store.open(extent.id))
             return list(map(stored.get_block, range(stored.block_count)))
         holders = sorted(extent.holders, key=lambda node: node == context.config.node)
-        header, payload = context.rpc.call(
-            context.directory.get_address(max(holders, key=partial(is_responsive, context))),
-            READ_OBJECT,
-            ReadObjectRequest(extent.id, effort=0),
-            timeout=JOB_POLL_TIMEOUT,
-        )
-        blocks = split_payload(payload, header.block_sizes)
-        verify_checksums(blocks, header.checksums)
-        return blocks
+        address = context.directory.get_address(max(holders, key=partial(is_responsive, context)))
+        return list_blocks(fetch_chunk(context.rpc, address, ObjectRequest(extent.id)).table, 0)
 
 
 def _split_blocks(extent: Extent, blocks: list[Block]) -> tuple[list[Block], Indices | None]:

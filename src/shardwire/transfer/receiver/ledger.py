@@ -4,8 +4,11 @@ from itertools import pairwise
 
 import msgspec
 
+from shardwire.encoding.tables import SIZE
 from shardwire.errors import CorruptDataError
-from shardwire.model import Extent
+from shardwire.manifest.bounds import measure_bounds
+from shardwire.model import Extent, generate_id
+from shardwire.scan.receiving import Chunk
 from shardwire.store import BlockStore
 from shardwire.transfer.receiver.messages import Part
 
@@ -20,6 +23,23 @@ class LedgerEntry(msgspec.Struct, frozen=True, array_like=True, order=True):
     logical_bytes: int
     stored_bytes: int
     wire_bytes: int
+    bounds: bytes = b""
+
+
+def build_entries(part_id: str, start: int, chunk: Chunk) -> list[LedgerEntry]:
+    """Name the extents of a chunk whose first row is slice row `start`."""
+    entries, wire_bytes = [], chunk.sample.wire_bytes
+    for row_count, logical_bytes, stored_bytes, bounds in zip(
+        chunk.header.content.row_counts,
+        chunk.logical_bytes,
+        chunk.table.entries[..., SIZE].sum(axis=1).tolist(),
+        measure_bounds(chunk.table),
+        strict=True,
+    ):
+        stop, sizes = start + row_count, (logical_bytes, stored_bytes, wire_bytes)
+        entries.append(LedgerEntry(part_id, start, stop, generate_id(), *sizes, bounds))
+        start, wire_bytes = stop, 0
+    return entries
 
 
 def encode_entry(entry: LedgerEntry) -> bytes:
@@ -46,6 +66,8 @@ def list_part_extents(entries: list[LedgerEntry], part: Part) -> list[Extent]:
                 f"a sealed extent ends at row {stop}; the next starts at {start}"
             )
     return [
-        Extent(e.extent_id, e.stop - e.start, e.logical_bytes, e.stored_bytes, (part.node,))
+        Extent(
+            e.extent_id, e.stop - e.start, e.logical_bytes, e.stored_bytes, (part.node,), e.bounds
+        )
         for e in entries
     ]

@@ -8,34 +8,31 @@ import math
 from collections import deque
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import islice, pairwise
+from itertools import pairwise
+from operator import itemgetter
 
-from shardwire.scan.messages import MAX_CHUNK_LOGICAL_BYTES, MAX_CHUNK_RANGE_COUNT, Piece
+from shardwire.scan.chunks import MAX_CHUNK_LOGICAL_BYTES, MAX_CHUNK_RANGE_COUNT
+from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count, slice_piece
+from shardwire.scan.tuning import MIN_CHUNK_BYTES
 
+RETRY_SECONDS = 0.2
 _SUSPICION_SECONDS = 10.0
-_RETRY_SECONDS = 0.2
-_TAIL_CHUNK_COUNT = 6
-_MIN_TAIL_BYTES = 16 << 20
-# Loads are numbers of requests. Several receivers share a busy owner's link, so near the end its
-# chunk would finish last.
-_BUSY_OWNER_LOAD = 3.5
+# Loads are numbers of requests.
 _LOAD_HALF_LIFE_SECONDS = 0.5
-# A request waits at a holder unless its load exceeds the next best holder's by more than this.
+_SLOW_HOLDER_LOAD = 32
+# A request waits at a holder unless that costs this many times as much as the next best one.
 _LOAD_TOLERANCE = 2
-_LOOKAHEAD_TASK_COUNT = 32
-_RELIEF_LOAD_SHARE = 0.15
-_RELIEF_TASK_COUNT = 4
-_RELIEF_SECONDS = 2.0
-# Only the owner holds consecutive extents, so only it can coalesce pieces smaller than this.
-_SMALL_PIECE_BYTES = 32 << 10
-# A split repeats the extent's dictionaries, so a small excess is kept whole.
-_SPLIT_FACTOR = 1.5
-# A larger piece is usually a whole extent, which a sender can send without a gather.
-_LARGE_PIECE_BYTES = 3 << 19
-# Sending this much costs about ten times the CPU of the TLS handshake that a new holder needs.
-_MIN_OPTIONAL_HOLDER_BYTES = 64 << 20
-_MIN_OPTIONAL_RUN_BYTES = 6 << 20
+# Larger chunks amortize nothing more, and their buffers leave the cache.
+_MAX_COALESCED_BYTES = 8 << 20
+# A run of second copies needs a request and often a handshake of its own, and cuts the owner's
+# chunks. That costs as much as sending this many bytes, or fewer if the owners are the bottleneck.
+_RUN_COST_BYTES = _MAX_COALESCED_BYTES
+_SENDER_BOUND_RUN_COST_BYTES = 128 << 10
+# In that case, several receivers share each owner.
+_SENDER_BOUND_OWNER_COST = 4.0
+# A split repeats a piece's fixed bytes. A reservation has 1/32 more than the pieces need for that.
+_SPLIT_BYTES_PER_FIXED_BYTE = 32
 
 
 @dataclass(eq=False)
@@ -46,6 +43,8 @@ class Task:
     piece: Piece
     successor: "Task | None" = None
     is_sealed: bool = False
+    # A task that has failed is requested alone, because each holder may lack a different extent.
+    has_failed: bool = False
     has_failed_verification: bool = False
     fetches: list["Fetch"] = field(default_factory=list)
 
@@ -66,8 +65,6 @@ class Fetch:
     tasks: list[Task]
     # Above this load, another holder is the better choice.
     max_load: float
-    # Whether the holder's link is congested, so that the request gets only a share of it.
-    is_contended: bool
     is_hedged: bool = False
 
     @property
@@ -78,40 +75,43 @@ class Fetch:
 
 @dataclass
 class _Holder:
-    # May contain tasks that other holders have taken since.
-    queue: deque[Task] = field(default_factory=deque)
-    # Tasks of hedged fetches wait for the other rows, because the original often finishes first.
-    duplicates: deque[Task] = field(default_factory=deque)
-    backlog_bytes: int = 0
+    node: int
     fetch_count: int = 0
-    # A standby holder is asked for a second copy only if no other healthy holder can send it.
-    is_standby: bool = False
-    # Until then, a standby holder also replaces a busy one, if its own load is far lower.
-    relief_until: float = float("-inf")
-    suspect_until: float = float("-inf")
-    retry_time: float = float("-inf")
-    # The requests of all receivers that compete for the holder's link, when it last replied.
+    suspect_until: float = -math.inf
+    retry_time: float = -math.inf
+    # The holder's requests from other parts, when it last replied.
     reported_load: int = 0
     report_time: float = 0.0
-
-    def is_standby_for(self, task: Task, node: int) -> bool:
-        return self.is_standby and task.piece.holders[0] != node
 
     def estimate_load(self, now: float) -> int:
         """An old report decays, so that a holder that has become idle is asked again."""
         if not self.reported_load:
-            return 0
+            return self.fetch_count
         half_life_count = (now - self.report_time) / _LOAD_HALF_LIFE_SECONDS
-        return round(self.reported_load * math.pow(0.5, half_life_count))
+        return self.fetch_count + round(self.reported_load * math.pow(0.5, half_life_count))
 
-    def peek_task(self, node: int) -> Task | None:
-        while self.queue and (self.queue[0].fetches or self.queue[0].is_sealed):
-            if _can_take(task := self.queue.popleft(), node):
+
+@dataclass
+class _Queue:
+    """The tasks that a holder owns, or those of which it has another copy."""
+
+    holder: _Holder
+    # Multiplies the holder's load.
+    cost: float = 1.0
+    backlog_bytes: int = 0
+    # May contain tasks that other holders have taken since.
+    tasks: deque[Task] = field(default_factory=deque)
+    # Tasks of hedged fetches wait for the other rows, because the original often finishes first.
+    duplicates: deque[Task] = field(default_factory=deque)
+
+    def peek_task(self) -> Task | None:
+        while self.tasks and (self.tasks[0].fetches or self.tasks[0].is_sealed):
+            if _can_take(task := self.tasks.popleft(), self.holder.node):
                 self.duplicates.append(task)
-        while self.duplicates and not _can_take(self.duplicates[0], node):
+        while self.duplicates and not _can_take(self.duplicates[0], self.holder.node):
             self.duplicates.popleft()
-        queue = self.queue or self.duplicates
-        return queue[0] if queue else None
+        tasks = self.tasks or self.duplicates
+        return tasks[0] if tasks else None
 
 
 def build_tasks(
@@ -150,77 +150,66 @@ class ChunkScheduler:
         """is_sender_bound says that the owners' links alone cannot fill the receivers' links."""
         self.remaining_row_count = sum(task.stop - task.start for task in tasks)
         self._pending_bytes = 0
-        self._has_contention = False
-        self._holders = {node: _Holder() for task in tasks for node in task.piece.holders}
+        placements = dict.fromkeys(task.piece.holders for task in tasks)
+        self._holders = {node: _Holder(node) for nodes in placements for node in nodes}
+        # Keyed by the node, and whether it owns the tasks.
+        self._queues = {
+            (node, node == nodes[0]): _Queue(self._holders[node])
+            for nodes in placements
+            for node in nodes
+        }
         for task in reversed(tasks):
             self._enqueue_task(task)
-        owners = {task.piece.holders[0] for task in tasks}
-        is_scattered = len(self._holders.keys() - owners) > 1
-        self._busy_owners = owners if is_sender_bound and is_scattered else set()
-        if not is_sender_bound:
-            for node, holder in self._holders.items():
-                copies = [task for task in holder.queue if task.piece.holders[0] != node]
-                if not _are_worth_requests(copies):
-                    owned = [task for task in holder.queue if task.piece.holders[0] == node]
-                    holder.is_standby, holder.queue = True, deque(owned + copies)
+        is_scattered = len(self._holders.keys() - {nodes[0] for nodes in placements}) > 1
+        run_cost_bytes = _SENDER_BOUND_RUN_COST_BYTES if is_sender_bound else _RUN_COST_BYTES
+        for (_, is_owner), queue in self._queues.items():
+            if not is_owner:
+                run_count = 1 + sum(a.successor is not b for a, b in pairwise(queue.tasks))
+                queue.cost += run_count * run_cost_bytes / max(1, queue.backlog_bytes)
+            elif is_sender_bound and is_scattered:
+                queue.cost = _SENDER_BOUND_OWNER_COST
         for node in self._holders.keys() & suspects:
             self._holders[node].suspect_until = now + _SUSPICION_SECONDS
 
-    def start_fetch(
-        self, now: float, chunk_bytes: int, keeps_extents: bool = False
-    ) -> Fetch | None:
-        """Choose about chunk_bytes of stored data from the least loaded holder.
-
-        With keeps_extents, a large piece is neither split nor coalesced.
-        """
-        is_tail = self._pending_bytes < max(_TAIL_CHUNK_COUNT * chunk_bytes, _MIN_TAIL_BYTES)
-        ranks = self._rank_holders(now, is_tail)
+    def start_fetch(self, now: float, chunk_bytes: int, stream_count: int = 1) -> Fetch | None:
+        """Choose up to about chunk_bytes of stored data from the holder with the lowest cost."""
+        ranks = self._rank_queues(now)
         if not ranks:
             return None
-        tier, _, _, node = ranks[0]
-        has_alternative = len(ranks) > 1 and ranks[1][0] == tier
-        max_load = ranks[1][1] + _LOAD_TOLERANCE if has_alternative else math.inf
-        holder = self._holders[node]
-        first = self._choose_task(node, now)
-        if holder.is_standby_for(first, node) and not tier:
-            max_load *= _RELIEF_LOAD_SHARE
-        max_piece_bytes = _LARGE_PIECE_BYTES if keeps_extents else chunk_bytes
-        is_too_large = first.piece.stored_bytes > chunk_bytes * _SPLIT_FACTOR
-        if is_too_large and not first.fetches and not keeps_extents:
-            self._split_task(first, round(first.piece.stored_bytes / chunk_bytes))
-        tasks = _coalesce_tasks(first, node, chunk_bytes, max_piece_bytes)
-        fetch = Fetch(node, tasks, max_load, holder.estimate_load(now) > 0)
-        holder.fetch_count += 1
+        (tier, _, _), queue = ranks[0]
+        max_load = math.inf
+        for (other_tier, other_cost, _), other in ranks[1:3]:
+            if other_tier == tier and other.holder is not queue.holder:
+                max_load = min(max_load, _LOAD_TOLERANCE * other_cost / queue.cost)
+        first = (queue.tasks or queue.duplicates).popleft()
+        if not first.fetches:
+            self._split_task(first, chunk_bytes)
+        # The last chunks shrink, so that all streams finish together.
+        share_bytes = max(self._pending_bytes // stream_count, MIN_CHUNK_BYTES)
+        max_bytes = min(chunk_bytes, share_bytes, _MAX_COALESCED_BYTES)
+        node = queue.holder.node
+        fetch = Fetch(node, _coalesce_tasks(first, node, max_bytes), max_load)
+        queue.holder.fetch_count += 1
         for task in fetch.tasks:
             task.fetches.append(fetch)
             self._add_backlog(task, -1)
         return fetch
 
     def record_load(self, fetch: Fetch, load: int, now: float) -> None:
-        """Record the load in the holder's reply."""
+        """Record the number of other requests that the holder had when it replied."""
         holder = self._holders[fetch.holder]
-        holder.reported_load, holder.report_time = load, now
-        fetch.is_contended = load > 0
-        self._has_contention |= fetch.is_contended
+        holder.reported_load, holder.report_time = max(0, load + 1 - holder.fetch_count), now
 
-    def defer_fetch(self, fetch: Fetch, now: float) -> None:
+    def penalize_holder(self, node: int, now: float) -> None:
+        """Treat a slow holder as a heavily loaded one."""
+        holder = self._holders[node]
+        holder.reported_load, holder.report_time = max(holder.reported_load, _SLOW_HOLDER_LOAD), now
+
+    def defer_fetch(self, fetch: Fetch, retry_time: float) -> None:
         """Forget a fetch whose holder is healthy but busy."""
         holder = self._holders[fetch.holder]
-        holder.suspect_until = float("-inf")
-        if holder.is_standby_for(fetch.tasks[0], fetch.holder) and fetch.max_load < math.inf:
-            holder.retry_time = now + _RETRY_SECONDS
-        if fetch.is_contended:
-            self.relieve_holder(fetch, now)
+        holder.suspect_until, holder.retry_time = -math.inf, retry_time
         self.discard_fetch(fetch)
-
-    def relieve_holder(self, fetch: Fetch, now: float) -> None:
-        """The fetch's holder is congested or slow, so standby holders are now worth connections."""
-        fetch.is_contended = True
-        upcoming = islice(self._holders[fetch.holder].queue, _RELIEF_TASK_COUNT)
-        for task in (*fetch.tasks, *upcoming):
-            if task.piece.stored_bytes > _SMALL_PIECE_BYTES:
-                for node in task.piece.holders:
-                    self._holders[node].relief_until = now + _RELIEF_SECONDS
 
     def complete_fetch(self, fetch: Fetch) -> None:
         """Record that the fetch's rows are sealed."""
@@ -240,7 +229,9 @@ class ChunkScheduler:
 
     def fail_fetch(self, fetch: Fetch, now: float) -> None:
         self.hedge_fetch(fetch, now)
-        self._holders[fetch.holder].retry_time = now + _RETRY_SECONDS
+        self._holders[fetch.holder].retry_time = now + RETRY_SECONDS
+        for task in fetch.tasks:
+            task.has_failed = True
         self.discard_fetch(fetch)
 
     def discard_fetch(self, fetch: Fetch) -> None:
@@ -252,7 +243,7 @@ class ChunkScheduler:
             task.fetches.remove(fetch)
             if not task.is_sealed:
                 # At the back, so that an extent which this holder lacks cannot block the others.
-                holder.queue.append(task)
+                self._queues[holder.node, holder.node == task.piece.holders[0]].tasks.append(task)
 
     def _release_tasks(self, fetch: Fetch) -> None:
         if fetch.is_hedged:
@@ -262,63 +253,44 @@ class ChunkScheduler:
             if task.is_pending:
                 self._enqueue_task(task)
 
-    def _rank_holders(self, now: float, is_tail: bool) -> list[tuple[int, float, int, int]]:
-        """Return (tier, load, negated backlog, node) of the usable holders, best first."""
+    def _rank_queues(self, now: float) -> list[tuple[tuple[int, float, int], _Queue]]:
+        """Return the usable queues, best first, with their (tier, cost, negated backlog)."""
         ranks = []
-        for node, holder in self._holders.items():
-            task = holder.peek_task(node)
+        for queue in self._queues.values():
+            holder = queue.holder
             is_suspect = now < holder.suspect_until
-            if task is None or now < holder.retry_time or (is_suspect and holder.fetch_count):
+            if now < holder.retry_time or (is_suspect and holder.fetch_count):
                 continue
-            load: float = holder.fetch_count
-            if holder.reported_load:
-                load += holder.estimate_load(now)
-            if is_tail and node in self._busy_owners:
-                load += _BUSY_OWNER_LOAD * (task.piece.stored_bytes > _SMALL_PIECE_BYTES)
-            is_standby = now > holder.relief_until and holder.is_standby_for(task, node)
-            tier = 4 * is_suspect + 2 * bool(task.fetches) + is_standby
-            ranks.append((tier, load, -holder.backlog_bytes, node))
-        ranks.sort()
+            if task := queue.peek_task():
+                # Rounding leaves the choice among similar costs to the backlog.
+                cost = float(round((holder.estimate_load(now) + 1) * queue.cost))
+                tier = 2 * is_suspect + bool(task.fetches)
+                ranks.append(((tier, cost, -queue.backlog_bytes), queue))
+        ranks.sort(key=itemgetter(0))
         return ranks
 
-    def _choose_task(self, node: int, now: float) -> Task:
-        """Prefer the task whose other holders are the most loaded, which relieves them."""
-        holder = self._holders[node]
-        if not (self._has_contention and holder.queue):
-            return (holder.queue or holder.duplicates).popleft()
-
-        def get_alternative_load(task: Task) -> float:
-            if holder.is_standby_for(task, node):
-                return -1
-            others = (self._holders[other] for other in task.piece.holders if other != node)
-            return min((other.estimate_load(now) for other in others), default=math.inf)
-
-        tasks = islice(holder.queue, _LOOKAHEAD_TASK_COUNT)
-        pending = (task for task in tasks if not task.fetches and not task.is_sealed)
-        task = max(pending, key=get_alternative_load)
-        holder.queue.remove(task)
-        return task
+    def _list_queues(self, task: Task) -> list[_Queue]:
+        nodes = task.piece.holders
+        return [self._queues[node, node == nodes[0]] for node in nodes]
 
     def _enqueue_task(self, task: Task) -> None:
         self._add_backlog(task, 1)
-        for node in task.piece.holders:
-            holder = self._holders[node]
-            if holder.is_standby_for(task, node):
-                holder.queue.append(task)
-            else:
-                holder.queue.appendleft(task)
+        for queue in self._list_queues(task):
+            queue.tasks.appendleft(task)
 
     def _add_backlog(self, task: Task, sign: int) -> None:
         self._pending_bytes += sign * task.piece.stored_bytes
-        for node in task.piece.holders:
-            self._holders[node].backlog_bytes += sign * task.piece.stored_bytes
+        for queue in self._list_queues(task):
+            queue.backlog_bytes += sign * task.piece.stored_bytes
 
-    def _split_task(self, task: Task, divisor: int) -> None:
-        """Keep 1/divisor of the rows in `task`, and queue the rest."""
-        row_count = get_piece_row_count(task.piece)
-        head_count = max(1, row_count // divisor)
-        if head_count == row_count:
+    def _split_task(self, task: Task, chunk_bytes: int) -> None:
+        """Keep about chunk_bytes of a larger piece in `task`, and queue the rest."""
+        piece, row_count = task.piece, get_piece_row_count(task.piece)
+        min_bytes = max(1, _SPLIT_BYTES_PER_FIXED_BYTE * piece.fixed_bytes)
+        divisor = min(round(piece.stored_bytes / chunk_bytes), piece.stored_bytes // min_bytes)
+        if min(divisor, row_count) < 2:
             return
+        head_count = max(1, row_count // divisor)
         self._add_backlog(task, -1)
         tail = slice_piece(task.piece, head_count, row_count)
         task.successor = Task(task.start + head_count, tail, task.successor)
@@ -326,13 +298,6 @@ class ChunkScheduler:
         task.piece = slice_piece(task.piece, 0, head_count)
         self._add_backlog(task, 1)
         self._enqueue_task(task.successor)
-
-
-def _are_worth_requests(copies: Sequence[Task]) -> bool:
-    """Short runs of second copies would make small chunks, and cut the owner's chunks too."""
-    stored_bytes = sum(task.piece.stored_bytes for task in copies)
-    run_count = 1 + sum(task.successor is not other for task, other in pairwise(copies))
-    return stored_bytes >= max(_MIN_OPTIONAL_HOLDER_BYTES, run_count * _MIN_OPTIONAL_RUN_BYTES)
 
 
 def _can_take(task: Task, node: int) -> bool:
@@ -343,11 +308,11 @@ def _can_take(task: Task, node: int) -> bool:
     )
 
 
-def _coalesce_tasks(first: Task, node: int, chunk_bytes: int, max_piece_bytes: int) -> list[Task]:
+def _coalesce_tasks(first: Task, node: int, chunk_bytes: int) -> list[Task]:
     tasks = [first]
     stored_bytes, logical_bytes = first.piece.stored_bytes, first.piece.logical_bytes
     while len(tasks) < MAX_CHUNK_RANGE_COUNT and (task := tasks[-1].successor):
-        if max(first.piece.stored_bytes, task.piece.stored_bytes) > max_piece_bytes:
+        if first.has_failed or task.has_failed:
             break
         stored_bytes += task.piece.stored_bytes
         logical_bytes += task.piece.logical_bytes

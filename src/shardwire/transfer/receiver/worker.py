@@ -1,10 +1,12 @@
 """The receiver: data-port handlers with which a coordinator reserves, pulls and discards."""
 
+import asyncio
 import math
 import threading
 import time
-from collections.abc import Callable, MutableMapping
+from collections.abc import Awaitable, Callable, MutableMapping
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 from cachetools import LRUCache
 from msgspec.structs import replace
@@ -13,6 +15,7 @@ from shardwire.context import WorkerContext
 from shardwire.errors import InsufficientMemoryError, StaleEpochError
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Empty
+from shardwire.scan.fetch_pool import FetchPool
 from shardwire.transfer.receiver import messages
 from shardwire.transfer.receiver.ledger import load_ledger
 from shardwire.transfer.receiver.messages import (
@@ -22,7 +25,6 @@ from shardwire.transfer.receiver.messages import (
     ReceiveRequest,
 )
 from shardwire.transfer.receiver.part_job import PartJob
-from shardwire.transfer.receiver.streams import StreamPool
 
 # A restart discards the chunks in flight, so only a job that is idle this long gets new holders.
 _IDLE_SECONDS = 1.0
@@ -40,12 +42,13 @@ class _Assignment(NamedTuple):
 class Receiver:
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
-        self._pool = StreamPool(context.config.core_count)
+        self._pool = FetchPool(context.config.core_count)
         self._lock = threading.Lock()
         self._assignments: dict[str, _Assignment] = {}
         # The highest epoch seen for each recent attempt; infinite once it is discarded.
         self._epochs: MutableMapping[str, float] = LRUCache(4096)
         self._dropped_parts: MutableMapping[str, None] = LRUCache(4096)
+        self._completions = WeakKeyDictionary[PartJob, asyncio.Future[None]]()
         self._is_expiry_running = False
 
     def reserve_memory(self, request: messages.ReserveRequest, call: DataCall) -> messages.Capacity:
@@ -73,21 +76,33 @@ class Receiver:
     def get_capacity(self, request: Empty, call: DataCall) -> messages.Capacity:
         return messages.Capacity(self._context.store.get_available_bytes())
 
-    def receive_part(self, request: ReceiveRequest, call: DataCall) -> messages.PartStatus:
+    def receive_part(
+        self, request: ReceiveRequest, call: DataCall
+    ) -> Awaitable[messages.PartStatus]:
         with self._lock:
             self._check_fence(request.fence)
             job = self._ensure_job(request)
-        job.finished.wait(MIN_POLL_SECONDS)
-        return job.get_status()
+        return self._wait_for_status(job, MIN_POLL_SECONDS)
 
-    def poll_part(self, request: messages.PollRequest, call: DataCall) -> messages.PollResponse:
+    def poll_part(
+        self, request: messages.PollRequest, call: DataCall
+    ) -> Awaitable[messages.PollResponse]:
         with self._lock:
             self._check_fence(request.fence)
-            if request.part_id not in self._assignments:
-                return messages.PollResponse(None)
-            job = self._ensure_job(self._assignments[request.part_id].request)
-        job.finished.wait(min(request.wait_seconds, MAX_POLL_SECONDS))
-        return messages.PollResponse(job.get_status())
+            assignment = self._assignments.get(request.part_id)
+            job = self._ensure_job(assignment.request) if assignment else None
+
+        async def wait_for_response() -> messages.PollResponse:
+            timeout = min(request.wait_seconds, MAX_POLL_SECONDS)
+            return messages.PollResponse(await self._wait_for_status(job, timeout) if job else None)
+
+        return wait_for_response()
+
+    async def _wait_for_status(self, job: PartJob, timeout: float) -> messages.PartStatus:
+        if job not in self._completions:
+            self._completions[job] = asyncio.wrap_future(job.finished)
+        await asyncio.wait([self._completions[job]], timeout=max(0.0, timeout))
+        return job.get_status()
 
     def _free_unused(self, request: messages.ReserveRequest) -> None:
         store, intent_id = self._context.store, request.fence.intent_id
@@ -159,7 +174,7 @@ class Receiver:
 
 
 def _needs_restart(job: PartJob, request: ReceiveRequest) -> bool:
-    if job.finished.is_set():
+    if job.finished.done():
         return not job.is_intact()
     if request is job.request:
         return False
@@ -175,5 +190,5 @@ def register_worker(context: WorkerContext) -> None:
     receiver = Receiver(context)
     context.server.register(messages.RESERVE, receiver.reserve_memory)
     context.server.register(messages.GET_CAPACITY, receiver.get_capacity)
-    context.server.register(messages.RECEIVE_PART, receiver.receive_part)
-    context.server.register(messages.POLL_PART, receiver.poll_part)
+    context.server.register_async(messages.RECEIVE_PART, receiver.receive_part)
+    context.server.register_async(messages.POLL_PART, receiver.poll_part)

@@ -1,0 +1,81 @@
+"""Chunks: the form in which pulls, reads and copies move blocks between processes."""
+
+import math
+
+import msgspec
+from msgspec import Struct
+
+from shardwire.checksum import compute_checksum
+from shardwire.encoding.tables import CHECKSUM, BlockTable
+from shardwire.rpc.endpoint import Access, Endpoint
+from shardwire.scan.messages import RowRange
+
+MAX_CHUNK_RANGE_COUNT = 64
+# Applies to chunks of several ranges. A single range is bounded by its extent.
+MAX_CHUNK_LOGICAL_BYTES = 256 << 20
+
+
+class ChunkOptions(Struct, frozen=True, array_like=True):
+    effort: int = 0
+    # The sender defers the request at once if it already has more requests than this.
+    max_load: float = math.inf
+
+
+class ChunkRequest(Struct, frozen=True):
+    """Asks for selected rows."""
+
+    ticket: bytes
+    ranges: tuple[RowRange, ...]
+    options: ChunkOptions = ChunkOptions()
+
+
+class ObjectRequest(Struct, frozen=True):
+    """Asks for a stored object, unchanged."""
+
+    object_id: str
+    options: ChunkOptions = ChunkOptions()
+
+
+class ChunkContent(Struct, frozen=True, array_like=True):
+    """What a receiver needs besides the blocks."""
+
+    # For rows: the row count of each extent of the chunk.
+    row_counts: tuple[int, ...] = ()
+    # For an object: the blocks that collection has discarded, and Record.exclusions.
+    discarded_indices: tuple[int, ...] = ()
+    exclusions: tuple[bytes, ...] = ()
+
+
+class ChunkHeader(Struct, frozen=True, kw_only=True):
+    """Describes the payload: adjacent blocks as stored, or compressed if `effort` is positive."""
+
+    # The sender's other requests, from all receivers.
+    load: int = 0
+    # The cap on the destination, if it has one.
+    bytes_per_second: float | None = None
+    # Set if the request is deferred. The caller repeats it after this time, or on another holder.
+    retry_seconds: float | None = None
+    # Whether the cap caused the deferral.
+    is_throttled: bool = False
+    content: ChunkContent = ChunkContent()
+    # An int64 for each extent and column.
+    block_sizes: bytes = b""
+    checksum: int = 0
+    effort: int = 0
+    queue_seconds: float = 0.0
+    compute_seconds: float = 0.0
+    throttle_seconds: float = 0.0
+
+
+FETCH_CHUNK = Endpoint(
+    "fetch_chunk", ChunkRequest, ChunkHeader, Access.USER | Access.NODE | Access.PEER
+)
+FETCH_OBJECT = Endpoint("fetch_object", ObjectRequest, ChunkHeader, Access.NODE)
+
+
+def compute_chunk_checksum(
+    request: ChunkRequest | ObjectRequest, content: ChunkContent, table: BlockTable
+) -> int:
+    """Cover the request and each block in stored form."""
+    block_checksums = table.entries[..., CHECKSUM].tobytes()
+    return compute_checksum(msgspec.msgpack.encode((request, content, block_checksums)))

@@ -1,0 +1,117 @@
+"""Runs a node's chunk requests on a bounded number of threads, however many jobs it has."""
+
+import threading
+import time
+from abc import ABC, abstractmethod
+from collections import Counter
+from collections.abc import Callable
+
+from shardwire.scan.tuning import LinkTuner, compute_max_streams
+from shardwire.threads import create_bulk_pool
+
+_TICK_SECONDS = 0.05
+
+Step = Callable[[], None]
+
+
+class FetchJob(ABC):
+    """A source of steps. The pool calls these methods with its lock held."""
+
+    def __init__(self, tuner: LinkTuner) -> None:
+        self.tuner = tuner
+        # The running requests that count toward the tuner's stream limit.
+        self.stream_count = 0
+
+    @abstractmethod
+    def start_step(self, has_free_stream: bool) -> Step | None:
+        """Return a function that blocks and does not raise, or None if no step is ready."""
+
+    def check_timers(self, is_queued: bool) -> None:  # noqa: B027
+        """Called periodically. `is_queued` says that other jobs occupy all the threads."""
+
+
+class FetchPool:
+    """`lock` guards the pool and the state of its jobs."""
+
+    def __init__(self, core_count: int) -> None:
+        self.lock = threading.Lock()
+        self._core_count = core_count
+        # The second term is for hedged requests, which keep their threads and allocations.
+        self._thread_count = compute_max_streams(core_count) + compute_max_streams(core_count, 0)
+        self._executor = create_bulk_pool(self._thread_count)
+        # In the order of their last steps.
+        self._jobs: dict[FetchJob, None] = {}
+        self._step_counts: Counter[FetchJob | LinkTuner] = Counter()
+        self._running_count = 0
+        self._tuners: dict[str, LinkTuner] = {}
+        self._has_timer_thread = False
+
+    def get_tuner(self, cluster: str) -> LinkTuner:
+        return self._tuners.setdefault(cluster, LinkTuner(self._core_count))
+
+    def add_job(self, job: FetchJob) -> None:
+        with self.lock:
+            if all(other.tuner is not job.tuner for other in self._jobs):
+                job.tuner.start_probe()
+            self._jobs[job] = None
+            self.start_steps()
+            if not self._has_timer_thread:
+                self._has_timer_thread = True
+                threading.Thread(target=self._run_timers, name="fetch-timers", daemon=True).start()
+
+    def remove_job(self, job: FetchJob) -> None:
+        """The caller holds `lock`."""
+        self._jobs.pop(job, None)
+
+    def start_steps(self) -> None:
+        """Run every step that the limits permit. The caller holds `lock`."""
+        while started := self._start_step():
+            self._executor.submit(self._run_steps, started)
+
+    def _run_steps(self, started: tuple[FetchJob, Step] | None) -> None:
+        """Continue with the next step on the same thread, which saves a handoff."""
+        while started:
+            job, step = started
+            step()
+            with self.lock:
+                self._add_steps(job, -1)
+                if started := self._start_step():
+                    self.start_steps()
+
+    def _start_step(self) -> tuple[FetchJob, Step] | None:
+        """Give a thread to the cluster, and then the job, that has the fewest."""
+        if self._running_count >= self._thread_count:
+            return None
+        counts, stream_counts = self._step_counts, dict.fromkeys(self._tuners.copy().values(), 0)
+        for job in self._jobs:
+            stream_counts[job.tuner] += job.stream_count
+        for job in sorted(self._jobs, key=lambda job: (counts[job.tuner], counts[job])):
+            # Every job gets one stream at once, so a small pull never waits for a bulk one.
+            has_free_stream = stream_counts[job.tuner] < job.tuner.stream_limit
+            if step := job.start_step(has_free_stream or not job.stream_count):
+                self._jobs[job] = self._jobs.pop(job)
+                self._add_steps(job, 1)
+                return job, step
+        return None
+
+    def _add_steps(self, job: FetchJob, count: int) -> None:
+        self._running_count += count
+        for key in (job, job.tuner):
+            self._step_counts[key] += count
+            if not self._step_counts[key]:
+                del self._step_counts[key]
+
+    def _run_timers(self) -> None:
+        while True:
+            time.sleep(_TICK_SECONDS)
+            with self.lock:
+                if not self._jobs:
+                    # An idle node keeps no threads.
+                    self._executor.shutdown(wait=False)
+                    self._executor = create_bulk_pool(self._thread_count)
+                    self._has_timer_thread = False
+                    return
+                is_full = self._running_count >= self._thread_count
+                for job in self._jobs:
+                    job.check_timers(is_full and not self._step_counts[job])
+                self.start_steps()

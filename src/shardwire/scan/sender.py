@@ -1,0 +1,168 @@
+"""The sending end of a chunk, for pulls, reads and copies."""
+
+import time
+from collections.abc import Callable
+from concurrent.futures import wait
+from contextlib import ExitStack
+from functools import partial
+
+import numpy as np
+from msgspec.structs import replace
+
+from shardwire.context import WorkerContext
+from shardwire.encoding import (
+    LOGICAL_BYTES,
+    MAX_EFFORT,
+    STORED_BYTES,
+    compress_chunk,
+    gather_chunk,
+    measure_selections,
+)
+from shardwire.encoding.tables import ALL_ROWS, OFFSET, SIZE, BlockTable, verify_blocks
+from shardwire.limits import check_limit
+from shardwire.rpc.buffers import borrow_buffer
+from shardwire.rpc.data_server import DataCall
+from shardwire.rpc.endpoint import Access, Caller
+from shardwire.scan.admission import MAX_SILENCE_SECONDS, FairGate, SenderBusyError, Slot
+from shardwire.scan.bandwidth import BandwidthLimiter, ThrottledError
+from shardwire.scan.chunks import (
+    MAX_CHUNK_LOGICAL_BYTES,
+    MAX_CHUNK_RANGE_COUNT,
+    ChunkContent,
+    ChunkHeader,
+    ChunkRequest,
+    ObjectRequest,
+    compute_chunk_checksum,
+)
+from shardwire.scan.messages import RowRange
+from shardwire.scan.scheduler import REPAIR_TENANT, Job
+from shardwire.scan.selection import Selection
+from shardwire.scan.tuning import PROBE_CHUNK_BYTES
+from shardwire.store.objects import list_block_runs
+from shardwire.traffic import CLIENTS_PEER
+
+# Compression would only delay a smaller chunk.
+_MIN_COMPRESSED_BYTES = 8 << 10
+# Whole extents of this mean size are sent as stored. Smaller ones are merged.
+_MIN_UNMERGED_BYTES = 256 << 10
+_MAX_UNMERGED_BYTES = MAX_CHUNK_LOGICAL_BYTES // MAX_CHUNK_RANGE_COUNT
+
+# Returns verified blocks, which stay valid until the stack closes.
+_LoadBlocks = Callable[[ExitStack], tuple[BlockTable, ChunkContent]]
+
+
+class Sender:
+    def __init__(self, context: WorkerContext) -> None:
+        self._context = context
+        self._gate = FairGate(context.config.core_count)
+        self._limiter = BandwidthLimiter()
+        # The size of each capped destination's last payload predicts that of its next one.
+        self._payload_sizes: dict[str, int] = {}
+
+    def send_rows(self, selection: Selection, request: ChunkRequest, call: DataCall) -> ChunkHeader:
+        """The caller has checked that the selection's ticket covers the ranges."""
+        selection.load_filter()
+        load_blocks = partial(_load_rows, selection, request.ranges)
+        send_blocks = partial(self._send_blocks, selection.job, request, load_blocks, call)
+        destination, rate = selection.ticket.holder, selection.ticket.bytes_per_second
+        if rate is None:
+            return send_blocks()
+        expected_bytes = self._payload_sizes.get(destination, PROBE_CHUNK_BYTES)
+        try:
+            now = time.monotonic()
+            send_time = self._limiter.schedule_payload(destination, expected_bytes / rate, now)
+        except ThrottledError as error:
+            return replace(self._build_deferral(error), is_throttled=True, bytes_per_second=rate)
+        try:
+            header = send_blocks()
+        finally:
+            wire_bytes = sum(map(len, call.reply_payload))
+            self._limiter.correct_charge(destination, (wire_bytes - expected_bytes) / rate)
+        delay_seconds = 0.0
+        if wire_bytes:
+            self._payload_sizes[destination] = wire_bytes
+            time.sleep(delay_seconds := max(0.0, send_time - time.monotonic()))
+        return replace(header, bytes_per_second=rate, throttle_seconds=delay_seconds)
+
+    def send_object(self, request: ObjectRequest, call: DataCall) -> ChunkHeader:
+        def load_object(resources: ExitStack) -> tuple[BlockTable, ChunkContent]:
+            stored = resources.enter_context(self._context.store.open(request.object_id))
+            stored.verify_blocks()
+            table = stored.get_table()
+            discarded_indices = tuple(np.flatnonzero(table.entries[0, :, OFFSET] < 0).tolist())
+            return table, ChunkContent((), discarded_indices, stored.record.exclusions)
+
+        job = self._context.scheduler.get_job(REPAIR_TENANT, REPAIR_TENANT)
+        return self._send_blocks(job, request, load_object, call)
+
+    def _send_blocks(
+        self,
+        job: Job,
+        request: ChunkRequest | ObjectRequest,
+        load_blocks: _LoadBlocks,
+        call: DataCall,
+    ) -> ChunkHeader:
+        start_time = time.monotonic()
+        slot = Slot(job.tenant.name, job.id, call.stream)
+        try:
+            call.resources.enter_context(self._gate.acquire_slot(slot, request.options.max_load))
+        except SenderBusyError as error:
+            return self._build_deferral(error)
+        admission_time = time.monotonic()
+
+        def build_reply() -> ChunkHeader:
+            with ExitStack() as resources:
+                table, content = load_blocks(resources)
+                block_sizes = table.entries[..., SIZE]
+                effort = min(max(request.options.effort, 0), MAX_EFFORT)
+                if content.discarded_indices or block_sizes.sum() < _MIN_COMPRESSED_BYTES:
+                    effort = 0
+                payload = compress_chunk(table, effort) if effort else list_block_runs(table)
+                call.reply_payload = list(payload)
+                call.resources.push(resources.pop_all())
+            return ChunkHeader(
+                load=self._gate.get_load() - 1,
+                content=content,
+                block_sizes=block_sizes.tobytes(),
+                checksum=compute_chunk_checksum(request, content, table),
+                effort=effort,
+                queue_seconds=admission_time - start_time,
+                compute_seconds=time.monotonic() - admission_time,
+            )
+
+        future = job.submit_task(build_reply, call.is_abandoned)
+        while not wait([future], MAX_SILENCE_SECONDS).done:
+            call.send_heartbeat()
+        wire_bytes = sum(map(len, call.reply_payload))
+        self._gate.record_payload(slot, wire_bytes)
+        self._context.traffic.record_sent(self._get_peer(call.caller), wire_bytes)
+        return future.result()
+
+    def _get_peer(self, caller: Caller) -> str:
+        if caller.kind is Access.USER:
+            return CLIENTS_PEER
+        return self._context.config.cluster if caller.kind is Access.NODE else caller.name
+
+    def _build_deferral(self, error: SenderBusyError) -> ChunkHeader:
+        return ChunkHeader(load=self._gate.get_load(), retry_seconds=error.retry_seconds)
+
+
+def _load_rows(
+    selection: Selection, ranges: tuple[RowRange, ...], resources: ExitStack
+) -> tuple[BlockTable, ChunkContent]:
+    table, selections = resources.enter_context(selection.open_rows(ranges))
+    row_counts = [rows.stop - rows.start for rows in ranges]
+    is_whole = row_counts == selections.row_counts.tolist()
+    if is_whole and (selections.offsets == ALL_ROWS).all():
+        mean_bytes = table.entries[..., SIZE].sum() // len(ranges)
+        if len(ranges) == 1 or _MIN_UNMERGED_BYTES <= mean_bytes <= _MAX_UNMERGED_BYTES:
+            verify_blocks(table)
+            return table, ChunkContent(tuple(row_counts))
+    bounds = np.array([(rows.start, rows.stop) for rows in ranges], np.int64)
+    sizes = measure_selections(table, selections, bounds)
+    logical_bytes, stored_bytes = sizes.sum(axis=0)[[LOGICAL_BYTES, STORED_BYTES]].tolist()
+    if len(ranges) > 1:
+        check_limit("chunk size in bytes", logical_bytes, MAX_CHUNK_LOGICAL_BYTES)
+    buffer = np.frombuffer(resources.enter_context(borrow_buffer(stored_bytes)), np.uint8)
+    chunk, chunk_row_counts = gather_chunk(table, selections, bounds, buffer, sizes)
+    return chunk, ChunkContent(tuple(chunk_row_counts.tolist()))

@@ -1,0 +1,22 @@
+"""An allocation whose size becomes known inside its `with` statement."""
+
+from contextlib import ExitStack
+from functools import partial
+
+from numpy.typing import ArrayLike
+
+from shardwire.encoding.tables import BlockTable
+from shardwire.store.block_store import BlockStore
+from shardwire.store.objects import Allocation
+
+
+class LazyAllocation(ExitStack):
+    allocation: Allocation
+
+    def __init__(self, store: BlockStore, intent_id: str) -> None:
+        super().__init__()
+        self._allocate = partial(store.allocate, intent_id)
+
+    def allocate_table(self, block_sizes: ArrayLike) -> BlockTable:
+        self.allocation = self.enter_context(self._allocate(block_sizes))
+        return self.allocation.table
