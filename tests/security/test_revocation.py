@@ -1,9 +1,16 @@
 """Access ends with its grant, and a name does not carry access over to its next owner."""
 
 import numpy as np
+import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 import shardwire
+from shardwire.arrays import messages as arrays
+from shardwire.rpc.node_credentials import NodeCredentials
+from shardwire.scan.messages import COUNT_SHARD, CountRequest, ScanTicket
+from shardwire.schema import serialize_schema
+from shardwire.security.signer import load_signer
 
 
 def connect_new_user(platform, get_credentials, user):
@@ -23,3 +30,33 @@ def test_idle_reader_fails_once_the_revocation_returns(platform, get_credentials
         admin.grant_access("read", "restricted", user="idle")
         assert user.read("restricted").read_all().num_rows == 16_000_000
     admin.drop("restricted")
+
+
+def test_unused_ticket_of_a_cluster_fails_on_its_first_request(platform, open_caller, array_name):
+    admin = platform.connect("mother")
+    admin.write(array_name, {"x": [1]})
+    reader = open_caller(platform.get_credentials("mother"))
+    plan = reader.call(arrays.OPEN_READ, arrays.OpenReadRequest(array_name))
+    signer = load_signer(platform.get_node("mother", 0).config.credentials.secret_file)
+    ticket = signer.sign(replace(signer.verify(plan.ticket, ScanTicket), holder="ungranted"))
+    peer = open_caller(NodeCredentials(platform.get_node("ungranted", 0).config))
+    admin.grant_access("read", array_name, cluster="ungranted")
+    admin.revoke_access("read", array_name, cluster="ungranted")
+
+    with pytest.raises(shardwire.PermissionDeniedError, match="no read grant"):
+        peer.call(COUNT_SHARD, CountRequest(ticket, plan.shards[0]))
+    admin.grant_access("read", array_name, cluster="ungranted")
+    assert peer.call(COUNT_SHARD, CountRequest(ticket, plan.shards[0]))
+
+
+def test_recreated_user_cannot_use_a_write_ticket(platform, get_credentials, open_caller):
+    admin = platform.connect("mother")
+    writer = open_caller(get_credentials(admin.create_user("writer")))
+    admin.grant_access("write", "staged", user="writer")
+    schema = serialize_schema(pa.schema({"x": pa.int64()}))
+    plan = writer.call(arrays.OPEN_WRITE, arrays.OpenWriteRequest("staged", "create", schema, None))
+    admin.drop_user("writer")
+    successor = open_caller(get_credentials(admin.create_user("writer")))
+
+    with pytest.raises(shardwire.PermissionDeniedError, match="no write grant"):
+        successor.call(arrays.DISCARD_EXTENT, arrays.DiscardExtentRequest(plan.ticket, "extent"))

@@ -15,7 +15,7 @@ from shardwire.rpc.endpoint import Access, Caller
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.rpc.protocol import TokenMessage
 from shardwire.security import messages
-from shardwire.security.principals import Principal, build_denial
+from shardwire.security.principals import Permission, Principal, build_denial
 from shardwire.security.tokens import hash_token
 
 _TOKEN_CHECK_TIMEOUT_SECONDS = 10.0
@@ -54,10 +54,13 @@ class WorkerAuthorizer:
         if caller.kind is Access.PEER:
             self._check_peer_grant(caller.name, array)
         elif caller.kind is Access.USER:
-            # Authentication loaded the record at the start of this request.
-            user, _ = self._users[caller.name]
-            if user.id != caller.user_id or not user.allows("read", array):
-                raise build_denial("user", caller.name, "read", array)
+            self.require_user_grant(caller, "read", array)
+
+    def require_user_grant(self, caller: Caller, permission: Permission, array: str) -> None:
+        # Authentication loaded the record at the start of this request.
+        user, _ = self._users[caller.name]
+        if user.id != caller.user_id or not user.allows(permission, array):
+            raise build_denial("user", caller.name, permission, array)
 
     def _check_peer_grant(self, cluster: str, array: str) -> None:
         """Wait for the catalog only after a denial, so that transfers outlast its outages."""
