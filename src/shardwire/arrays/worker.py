@@ -124,6 +124,8 @@ class ExtentWriter:
         ticket = self._context.signer.verify(signed_ticket, WriteTicket)
         if caller.kind is not Access.NODE and caller.name != ticket.holder:
             raise PermissionDeniedError(f"the write ticket was not issued to {caller.name!r}")
+        if caller.kind is Access.USER:
+            self._context.authorizer.require_user_grant(caller, "write", ticket.array)
         return ticket
 
     def _is_temporary(self, ticket: WriteTicket, extent_id: str) -> bool:
