@@ -1,11 +1,13 @@
-"""Single-core CPU time of the chunk kernels, beside the time of reading their input once.
+"""CPU time of the chunk kernels, beside the time of reading their input once.
 
 Run with `python -m benchmarks.gather`. The first chunk is checked against Arrow's filter.
 """
 
 import argparse
+import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
@@ -17,17 +19,30 @@ from shardwire.expressions import compile_filter
 DISTINCT_EXTENT_COUNT = 16
 
 
-def measure_seconds(function: Callable, items: list, pass_count: int) -> float:
-    seconds = []
-    for _ in range(pass_count):
-        start = time.thread_time()
-        for item in items:
-            function(*item)
-        seconds.append(time.thread_time() - start)
-    return min(seconds)
+class Buffers(threading.local):
+    def __init__(self) -> None:
+        self.output = np.empty(128 << 20, np.uint8)
 
 
-def benchmark_table(name: str, arguments: argparse.Namespace) -> None:
+BUFFERS = Buffers()
+
+
+def gather_chunk(table: encoding.BlockTable, selections: encoding.Selections) -> None:
+    encoding.gather_chunk(table, selections, buffer=BUFFERS.output)
+
+
+def decompress_chunk(payload: memoryview, table: encoding.BlockTable) -> None:
+    encoding.decompress_chunk(payload, table._replace(memory=BUFFERS.output))
+
+
+def measure_seconds(function: Callable, items: list, pool: ThreadPoolExecutor) -> float:
+    start = time.process_time()
+    for _ in pool.map(lambda item: function(*item), items):
+        pass
+    return time.process_time() - start
+
+
+def benchmark_table(name: str, arguments: argparse.Namespace, pool: ThreadPoolExecutor) -> None:
     definition = TABLES[name]
     row_bytes = definition.generate_batch(0, 0, 4096).nbytes / 4096
     row_count = min(int((arguments.extent_mib << 20) / row_bytes), 1 << 19)
@@ -38,10 +53,10 @@ def benchmark_table(name: str, arguments: argparse.Namespace) -> None:
     copy_count = -(-(arguments.stored_mib << 20) // sum(len(b) for e in extents for b in e))
     table, batches = encoding.build_table(extents * copy_count), batches * copy_count
     schema, gigabytes = batches[0].schema, sum(batch.nbytes for batch in batches) / 1e9
-    buffer = np.zeros(128 << 20, np.uint8)
 
     def measure_cost(function: Callable, items: list) -> str:
-        return f"{1000 * measure_seconds(function, items, arguments.passes) / gigabytes:.1f}"
+        seconds = [measure_seconds(function, items, pool) for _ in range(arguments.passes)]
+        return f"{1000 * np.median(seconds) / gigabytes:.1f}"
 
     for selectivity in arguments.selectivities:
         limit = definition.scatter_limit * max(selectivity, 0.001)
@@ -67,9 +82,11 @@ def benchmark_table(name: str, arguments: argparse.Namespace) -> None:
         stored_bytes = sum(len(chunk.memory) for chunk, _ in chunks)
         selected_count = sum(counts.sum() for _, counts in chunks)
         cells = {
-            "read": measure_cost(np.max, [(table.memory.view(np.int64),)]),
+            "read": measure_cost(
+                np.max, list(zip(np.array_split(table.memory.view(np.int64), 64)))
+            ),
             "size": measure_cost(encoding.measure_selections, inputs),
-            "gather": measure_cost(encoding.gather_chunk, [(*i, None, buffer) for i in inputs]),
+            "gather": measure_cost(gather_chunk, inputs),
             "validate": measure_cost(encoding.validate_chunk, chunks),
             "B/row": f"{stored_bytes / selected_count:.1f}",
             "bound": f"{bound / stored_bytes:.3f}",
@@ -77,17 +94,11 @@ def benchmark_table(name: str, arguments: argparse.Namespace) -> None:
         }
         for effort in arguments.efforts:
             items = [(chunk, effort) for chunk, _ in chunks]
-            payloads = [
-                (
-                    memoryview(b"".join(encoding.compress_chunk(chunk, effort))),
-                    chunk._replace(memory=buffer),
-                )
-                for chunk, _ in chunks
-            ]
+            payloads = [(encoding.compress_chunk(*item)[0], item[0]) for item in items]
             cells[f"effort {effort}:"] = (
                 f"{sum(len(payload) for payload, _ in payloads) / selected_count:.1f} B/row "
                 f"{measure_cost(encoding.compress_chunk, items)}"
-                f"+{measure_cost(encoding.decompress_chunk, payloads)}"
+                f"+{measure_cost(decompress_chunk, payloads)}"
             )
         print(f"{name} {selectivity:.2%}:", *(f" {k} {v}" for k, v in cells.items()), flush=True)
 
@@ -118,11 +129,14 @@ def main() -> None:
     parser.add_argument("--stored-mib", type=int, default=256)
     parser.add_argument("--extent-mib", type=int, default=12, help="logical size of an extent")
     parser.add_argument("--chunk-mib", type=int, default=16, help="logical size of a chunk")
+    parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--passes", type=int, default=5)
     arguments = parser.parse_args()
-    print("Times are the least CPU ms per logical GB of the source. gather includes size.")
-    for name in arguments.tables:
-        benchmark_table(name, arguments)
+    print("Times are median CPU ms per logical GB of the source. gather includes size.")
+    encoding.warm_up()
+    with ThreadPoolExecutor(arguments.threads) as pool:
+        for name in arguments.tables:
+            benchmark_table(name, arguments, pool)
 
 
 if __name__ == "__main__":

@@ -12,6 +12,7 @@ import numpy as np
 from shardwire.encoding.bitmaps import compact_bits, count_bitmap_words, write_set_bits
 from shardwire.encoding.bits import (
     INT64_MAX,
+    PADDING_BYTES,
     allocate_words,
     copy_elements,
     fill_elements,
@@ -36,6 +37,7 @@ from shardwire.encoding.jit import (
     Words,
     Words2D,
     borrow_array,
+    borrow_as,
     expanded_subroutine,
     kernel,
     subroutine,
@@ -80,7 +82,14 @@ from shardwire.encoding.pieces import (
     resolve_ranges,
     scale_step,
 )
-from shardwire.encoding.streams import COUNT, STEP, clear_padding, get_data, take_values
+from shardwire.encoding.streams import (
+    COUNT,
+    STEP,
+    STREAM_HEADER_WORDS,
+    clear_padding,
+    get_data,
+    take_values,
+)
 from shardwire.encoding.strings import build_string_block, copy_spans
 from shardwire.encoding.tables import (
     CHECKSUM,
@@ -89,6 +98,7 @@ from shardwire.encoding.tables import (
     SIZE,
     BlockTable,
     Selections,
+    borrow_argument,
     check_block_index,
     get_block,
     is_intact,
@@ -118,7 +128,7 @@ class _Column(NamedTuple):
     header: Words
     validity: Words
     value_bounds: Words
-    # One run, as long as the group, per limb. Strings have codes, suffix starts and suffix stops.
+    # One run, as long as the group, per limb. Strings have codes, suffix starts and offsets.
     values: Words
     # The step that each limb, or the suffix offsets, had in the source, scaled to the selection.
     steps: Words
@@ -126,9 +136,47 @@ class _Column(NamedTuple):
 
 class _Scratch(NamedTuple):
     indices: Indices
+    next_indices: Words
     row_bitmap: Words
     value_bitmap: Words
     words: Words
+
+
+@subroutine
+def _get_spans(column: _Column, piece: int) -> tuple[Words, Words]:
+    """Return where a piece's suffixes start in its text, and their offsets in the new text."""
+    run_size, bounds = len(column.values) // MAX_LIMB_COUNT, column.value_bounds
+    starts, offsets = column.values[run_size:], column.values[2 * run_size :]
+    return starts[bounds[piece] : bounds[piece + 1]], offsets[bounds[piece] : bounds[piece + 1] + 1]
+
+
+@expanded_subroutine
+def _take_suffixes(
+    block: Words, indices: Indices, spans: tuple[Words, Words], scratch: _Scratch
+) -> None:
+    """Fill spans, whose first offset is set."""
+    starts, offsets = spans
+    stream, position = get_stream(block, SUFFIX_OFFSETS), offsets[0]
+    if not get_stream(block, SUFFIX_TEXT)[COUNT]:
+        fill_elements(offsets, position)
+        return
+    take_values(stream, indices, starts, scratch.words)
+    next_indices = borrow_as(scratch.next_indices, np.int32)[: len(indices)]
+    for slot in range(len(indices)):
+        next_indices[slot] = indices[slot] + 1
+    take_values(stream, next_indices, offsets[1:], scratch.words)
+    for slot in range(len(indices)):
+        position += offsets[slot + 1] - starts[slot]
+        offsets[slot + 1] = position
+
+
+@subroutine
+def _copy_suffixes(block: Words, column: _Column, piece: int, target: Words) -> None:
+    starts, offsets = _get_spans(column, piece)
+    if offsets[0] < offsets[-1]:
+        copy_spans(
+            get_data(get_stream(block, SUFFIX_TEXT)), starts, offsets, borrow_as(target, np.uint8)
+        )
 
 
 @expanded_subroutine
@@ -166,16 +214,9 @@ def _take_piece(
         stream = get_stream(block, VALUES + limb)
         take_values(stream, indices, column.values[limb * run_size + start :], scratch.words)
         column.steps[limb] = scale_step(stream[STEP], group.stride) if group.stride else 0
-    if block[KIND] == STRING and get_stream(block, SUFFIX_TEXT)[COUNT]:
-        stream, next_indices = get_stream(block, SUFFIX_OFFSETS), scratch.indices[: len(indices)]
-        take_values(stream, indices, column.values[run_size + start :], scratch.words)
-        for slot in range(len(indices) if block[NULL_COUNT] else 0):
-            next_indices[slot] += 1
-        for slot in range(0 if block[NULL_COUNT] else len(indices)):
-            next_indices[slot] = indices[slot] + 1
-        take_values(stream, next_indices, column.values[2 * run_size + 1 + start :], scratch.words)
-        column.steps[1] = stream[STEP]
-        column.header[TEXT_BYTES] = 1
+    if block[KIND] == STRING:
+        _take_suffixes(block, indices, _get_spans(column, piece), scratch)
+        column.steps[1] = get_stream(block, SUFFIX_OFFSETS)[STEP]
 
 
 @expanded_subroutine
@@ -211,19 +252,19 @@ def _merge_floats(table: BlockTable, group: _Group, index: int, column: _Column)
 
 @expanded_subroutine
 def _write_strings(
-    table: BlockTable, group: _Group, index: int, column: _Column, output: Words, size: int
+    table: BlockTable,
+    group: _Group,
+    index: int,
+    column: _Column,
+    text: Words,
+    output: Words,
+    size: int,
 ) -> tuple[Words, int]:
-    header, bounds, run_size = column.header, column.value_bounds, len(group.rows) + 1
-    suffix_count = bounds[-1] if header[TEXT_BYTES] else 0
-    codes, starts = column.values[: bounds[-1]], column.values[run_size:]
-    offsets = column.values[2 * run_size : 2 * run_size + suffix_count + 1]
-    offsets[0] = position = 0
-    for piece in range(len(bounds) - 1 if suffix_count else 0):
-        block = get_block(table, group.first_extent + piece, index)
-        mask = -1 if get_stream(block, SUFFIX_TEXT)[COUNT] else 0
-        for slot in range(bounds[piece], bounds[piece + 1]):
-            position += (offsets[unsigned(slot + 1)] - starts[unsigned(slot)]) & mask
-            offsets[unsigned(slot + 1)] = position
+    """text has the suffixes of all pieces but the last."""
+    header, bounds, last = column.header, column.value_bounds, len(column.value_bounds) - 2
+    codes, offsets = column.values[: bounds[-1]], column.values[2 * (len(group.rows) + 1) :]
+    copied_bytes, position = offsets[bounds[last]], offsets[len(codes)]
+    offsets = offsets[: len(codes) + 1 if position else 1]
     prefix_offsets, prefix_text, header[FLAGS], prefix_bytes = merge_dictionaries(
         table, group.first_extent, index, bounds, codes
     )
@@ -240,11 +281,9 @@ def _write_strings(
         column.steps[1],
     )
     stream = get_stream(grown[size:], SUFFIX_TEXT)
-    for piece in range(len(bounds) - 1 if suffix_count else 0):
-        text = get_stream(get_block(table, group.first_extent + piece, index), SUFFIX_TEXT)
-        if text[COUNT]:
-            start, stop = bounds[piece], bounds[piece + 1]
-            copy_spans(get_data(text), starts[start:stop], offsets[start:], get_data(stream))
+    copy_elements(text[: (copied_bytes + 7) >> 3], stream[STREAM_HEADER_WORDS:])
+    block = get_block(table, group.first_extent + last, index)
+    _copy_suffixes(block, column, last, stream[STREAM_HEADER_WORDS:])
     clear_padding(stream)
     return grown, end
 
@@ -266,7 +305,7 @@ def _gather_group(
 
     Returns output, the size, and the index of a corrupt block or -1.
     """
-    buffer, piece_count = borrow_array(buffer), len(ranges)
+    table, buffer, piece_count = borrow_argument(table), borrow_array(buffer), len(ranges)
     words, buffer = split_words(buffer, SCRATCH_WORDS)
     row_bounds, buffer = split_words(buffer, piece_count + 1)
     value_bounds, buffer = split_words(buffer, piece_count + 1)
@@ -293,9 +332,13 @@ def _gather_group(
     stride = measure_stride(selections, first_extent) if piece_count == 1 else 0.0
     group = _Group(first_extent, indices[:row_count], row_bounds, stride)
     column = _Column(header, validity, value_bounds, values, steps)
-    scratch = _Scratch(indices[row_count:], row_bitmap, value_bitmap, words)
+    scratch = _Scratch(
+        indices[row_count:], values[3 * (row_count + 1) :], row_bitmap, value_bitmap, words
+    )
 
+    text = allocate_words(max_size - size if max_size < INT64_MAX else 0)
     for index in range(len(entries)):
+        values[2 * (row_count + 1)] = 0
         fill_elements(validity, -1)
         fill_elements(steps, 0)
         for piece in range(piece_count):
@@ -313,9 +356,15 @@ def _gather_group(
             ):
                 return output, size, extent * len(entries) + index
             _take_piece(block, selections, group, piece, column, scratch)
+            if kind == STRING and piece < piece_count - 1:
+                # The block will have left the cache when the position of the text is known.
+                offsets = _get_spans(column, piece)[1]
+                added_words = (offsets[-1] - offsets[0] + 7 + PADDING_BYTES) >> 3
+                text = reserve_words(text, (offsets[0] + 7) >> 3, added_words)
+                _copy_suffixes(block, column, piece, text)
         header[NULL_COUNT], start = row_count - value_bounds[-1], size
         if header[KIND] == STRING:
-            output, size = _write_strings(table, group, index, column, output, size)
+            output, size = _write_strings(table, group, index, column, text, output, size)
         else:
             exceptions = values[:0]
             if header[KIND] == FLOAT:

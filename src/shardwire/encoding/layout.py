@@ -4,7 +4,7 @@ import struct
 from typing import Any, NamedTuple
 
 from shardwire.encoding.bits import fill_elements
-from shardwire.encoding.jit import Bytes, Words, subroutine
+from shardwire.encoding.jit import Bytes, Words, inline_subroutine, subroutine
 from shardwire.encoding.streams import COUNT, WIDTH, count_stream_words
 from shardwire.errors import CorruptDataError, VersionMismatchError
 
@@ -72,7 +72,7 @@ def is_text_stream(block: Words, stream_index: int) -> bool:
     )
 
 
-@subroutine
+@inline_subroutine
 def get_stream(block: Words, stream_index: int) -> Words:
     start = stop = HEADER_WORDS
     for _ in range(stream_index + 1):

@@ -85,7 +85,14 @@ from shardwire.encoding.streams import (
     read_tiles,
     take_values,
 )
-from shardwire.encoding.tables import SIZE, BlockTable, Selections, check_block_index, get_block
+from shardwire.encoding.tables import (
+    SIZE,
+    BlockTable,
+    Selections,
+    borrow_argument,
+    check_block_index,
+    get_block,
+)
 from shardwire.encoding.validation import find_structural_defect
 
 # The columns of a piece's size. Cutting a piece in two adds at most FIXED_BYTES to STORED_BYTES.
@@ -352,7 +359,11 @@ def _measure_piece(
     buffer: Words,
 ) -> int:
     """Add the columns to sizes[extent]. Returns the first corrupt column, or -1."""
-    buffer, count = borrow_array(buffer), sizes[extent, SELECTED_ROWS]
+    table, buffer, count = (
+        borrow_argument(table),
+        borrow_array(buffer),
+        sizes[extent, SELECTED_ROWS],
+    )
     row_count, column_count = selections.row_counts[extent], table.entries.shape[1]
     words, buffer = split_words(buffer, SCRATCH_WORDS)
     values, buffer = split_words(buffer, TILE_SIZE + 1)

@@ -64,6 +64,15 @@ def check_block_index(table: BlockTable, corrupt_index: int) -> None:
 
 
 @subroutine
+def borrow_argument(table: BlockTable) -> BlockTable:
+    """Like borrow_array, for both arrays of a table."""
+    entries = as_strided(
+        borrow_as(table.entries, np.int64), table.entries.shape, table.entries.strides
+    )
+    return BlockTable(borrow_array(table.memory), entries)
+
+
+@subroutine
 def get_block_bytes(table: BlockTable, extent: int, column: int) -> Bytes:
     """Return a view that must not outlive the kernel's call."""
     offset = table.entries[extent, column, OFFSET]

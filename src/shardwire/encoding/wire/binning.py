@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from shardwire.encoding.bits import (
+    INT64_MAX,
     INT64_MIN,
     MAX_PACKED_WIDTH,
     allocate_words,
@@ -52,6 +53,14 @@ class Plan(NamedTuple):
 
 
 @subroutine
+def _get_magnitude_length(magnitude: int) -> int:
+    # A float's exponent is a vectorizable bit length. The mask prevents rounding up.
+    return int(
+        max((signed(np.float64(magnitude & ~(magnitude >> 1)).view(np.int64)) >> 52) - 1022, 0)
+    )
+
+
+@subroutine
 def _assign_bins(values: Words, origin: int, shift: int) -> Symbols:
     symbols = allocate_symbols(len(values))
     if shift == _LOGARITHMIC:
@@ -59,9 +68,7 @@ def _assign_bins(values: Words, origin: int, shift: int) -> Symbols:
             distance = subtract_wrapping(values[index], origin)
             sign = distance >> 63
             magnitude = distance ^ sign
-            # A float's exponent is a vectorizable bit length. The mask prevents rounding up.
-            exponent = signed(np.float64(magnitude & ~(magnitude >> 1)).view(np.int64)) >> 52
-            width = max(exponent - 1026, 0)
+            width = max(_get_magnitude_length(magnitude) - 4, 0)
             symbols[index] = 2 * (8 * width + (magnitude >> width)) - sign
     elif shift == 64:
         fill_elements(symbols, 0)
@@ -120,27 +127,42 @@ def _estimate_median(sample: Words) -> int:
 
 
 @subroutine
-def plan_values(values: Words) -> Plan:
-    """Return the plan that is estimated to make values smallest."""
+def _count_magnitude_bits(sample: Words) -> int:
+    median, bit_count = _estimate_median(sample), 0
+    for index in range(len(sample)):
+        bit_count += _get_magnitude_length(
+            abs(subtract_wrapping(sample[index], median)) & INT64_MAX
+        )
+    return bit_count
+
+
+@subroutine
+def plan_values(values: Words, is_thorough: bool) -> Plan:
+    """Return the plan that is estimated to make values smallest, out of eight or else two."""
     count = len(values)
     minimum, maximum = find_range(values, 0)
     width = get_range_width(minimum, maximum)
     best = Plan(float(count * width + _HEADER_BITS // 2), 0, minimum, width, 1)
     if count < 32 or width == 0:
         return best
-    sample = take_sample(values[1:], min(max(count // 32, 128), 512))
-    for is_delta in range(2):
+    sample = take_sample(values[1:], min(max(count // 32, 128 if is_thorough else 64), 512))
+    deltas, stride = allocate_words(len(sample)), (count - 1) // len(sample)
+    for index in range(len(sample)):
+        deltas[index] = sample[index] - values[get_sample_index(index, stride)]
+    first, stop = 0, 2
+    if not is_thorough:
+        first = int(_count_magnitude_bits(deltas) < _count_magnitude_bits(sample))
+        stop = first + 1
+    for is_delta in range(first, stop):
         if is_delta:
-            stride = (count - 1) // len(sample)
-            for index in range(len(sample)):
-                sample[index] -= values[get_sample_index(index, stride)]
+            sample = deltas
             minimum = maximum = sample[0]
             for index in range(count - 1):
                 delta = subtract_wrapping(values[index + 1], values[index])
                 minimum, maximum = min(minimum, delta), max(maximum, delta)
             width = get_range_width(minimum, maximum)
         # Linear bins of 6, 9 and 12 bits, after logarithmic ones.
-        for symbol_bits in range(3, MAX_SYMBOL_BITS + 1, 3):
+        for symbol_bits in range(3, MAX_SYMBOL_BITS + 1, 3 if is_thorough else 6):
             if symbol_bits == 3:
                 origin, shift = _estimate_median(sample), _LOGARITHMIC
                 alphabet_size = _LOGARITHMIC_ALPHABET_SIZE

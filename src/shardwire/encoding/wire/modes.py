@@ -22,6 +22,8 @@ KEYED = 7
 
 # Longer text is RAW or a FRAME, which bounds the coders' temporary memory.
 MAX_CODED_TEXT_BYTES = 32 << 20
+# Bytes are coded in segments with their own tables, so that the passes stay in the cache.
+SEGMENT_BYTES = 96 << 10
 
 
 @subroutine

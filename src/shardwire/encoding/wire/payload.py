@@ -17,10 +17,10 @@ from shardwire.zstd import compress_frame, decompress_frame
 
 # The settings and the zstd level of each effort. docs/block-format.md has their sizes and costs.
 _EFFORTS = {
-    1: (Settings(5.7, 0.25, 1 << 10, 0.4, uses_planes=False, uses_keys=False), 1),
-    2: (Settings(2.0, 0.15, 1 << 11, 0.03, uses_planes=False, uses_keys=False), 1),
-    3: (Settings(0.05, 0.1, 1 << 13, 0.02, uses_planes=True, uses_keys=False), 3),
-    4: (Settings(0.02, 0.02, 1 << 15, 0.02, uses_planes=True, uses_keys=True), 6),
+    1: (Settings(3.0, 1.0, 0, 1.0, 512, uses_planes=False, uses_keys=False), 1),
+    2: (Settings(2.0, 0.15, 1 << 11, 0.03, 64, uses_planes=False, uses_keys=False), 1),
+    3: (Settings(0.05, 0.1, 1 << 13, 0.02, 64, uses_planes=True, uses_keys=False), 3),
+    4: (Settings(0.02, 0.02, 1 << 15, 0.02, 64, uses_planes=True, uses_keys=True), 6),
 }
 MAX_EFFORT = max(_EFFORTS)
 # A frame widens 2-bit fields to bytes at most.
@@ -56,11 +56,8 @@ def compress_chunk(table: BlockTable, effort: int) -> list[memoryview]:
     if len(candidates):
         frames, candidates = _compress_frames(candidates, inputs, level)
     if frames:
-        records = payload[:end]
-        end -= int((candidates[:, 1] - candidates[:, 0] - 1).sum())
-        payload = np.empty(end + PADDING_BYTES + len(frames), np.uint8)
-        replace_records(records, candidates, payload)
-        payload[end + PADDING_BYTES :] = np.frombuffer(frames, np.uint8)
+        end = replace_records(payload[:end], candidates)
+        payload[end + PADDING_BYTES :][: len(frames)] = np.frombuffer(frames, np.uint8)
     payload[end : end + PADDING_BYTES] = 0
     _SIZE.pack_into(payload.data, 0, end + PADDING_BYTES - _SIZE.size)
     return [payload[: end + PADDING_BYTES + len(frames)].data]

@@ -7,7 +7,6 @@ the CPU overlaps the table lookups of different lanes.
 import numpy as np
 
 from shardwire.encoding.bits import (
-    allocate_padded,
     allocate_words,
     fill_elements,
     get_bit_length,
@@ -17,7 +16,7 @@ from shardwire.encoding.bits import (
 )
 from shardwire.encoding.jit import Bytes, Words, expanded_subroutine, subroutine
 from shardwire.encoding.packing import append_bits, load_bits
-from shardwire.encoding.wire.symbols import MAX_SYMBOL_BITS, ROUND_SIZE, Symbols, allocate_symbols
+from shardwire.encoding.wire.symbols import MAX_SYMBOL_BITS, ROUND_SIZE, Symbols
 from shardwire.encoding.wire.varint import FAILED, read_bounded, write_varint
 
 _MAX_LENGTH = MAX_SYMBOL_BITS + 1
@@ -116,14 +115,14 @@ def read_prefix_code(
     if position == FAILED or symbol >= alphabet_size or space > _CODE_SPACE:
         return FAILED
     codes, table_size = _assign_codes(lengths), 1 << table_bits
-    table_symbols, table_lengths = allocate_symbols(table_size), allocate_padded(table_size)
-    fill_elements(table_symbols, 0)
-    fill_elements(table_lengths, 0)
+    # An entry has the symbol above a byte with its length.
+    table = np.empty(table_size, np.int32)
+    fill_elements(table, 0)
     for owner in range(used_count):
         code, symbol, length = codes[owner], used[owner], lengths[owner]
         for following_bits in range(table_size >> length):
             index = unsigned(following_bits << length | code)
-            table_symbols[index], table_lengths[index] = symbol, length
+            table[index] = symbol << 8 | length
 
     source = view_unaligned(payload[position:])
     cursors, ends = allocate_words(_LANE_COUNT), allocate_words(_LANE_COUNT)
@@ -139,14 +138,13 @@ def read_prefix_code(
             cursor = cursors[lane]
             if cursor > end:
                 return FAILED
-            word = load_bits(source, cursor)
+            word, total = load_bits(source, cursor), 0
             for slot in range(_GROUP_SIZE):
-                index = unsigned(word & (table_size - 1))
-                length = signed(table_lengths[index])
-                symbols[unsigned(start + lane * _GROUP_SIZE + slot)] = table_symbols[index]
-                word >>= length
-                cursor += length
-            cursors[lane] = cursor
+                entry = signed(table[unsigned(word & (table_size - 1))])
+                symbols[unsigned(start + lane * _GROUP_SIZE + slot)] = entry >> 8
+                word >>= entry & 63
+                total += entry
+            cursors[lane] = cursor + (total & 0xFF)
     for lane in range(_LANE_COUNT):
         if cursors[lane] != ends[lane]:
             return FAILED

@@ -11,6 +11,7 @@ from shardwire.encoding.bits import (
 from shardwire.encoding.jit import (
     Bytes,
     Words,
+    borrow_array,
     expanded_subroutine,
     kernel,
     subroutine,
@@ -37,7 +38,7 @@ from shardwire.encoding.streams import (
     get_data,
     read_stream,
 )
-from shardwire.encoding.tables import SIZE, BlockTable, get_block
+from shardwire.encoding.tables import SIZE, BlockTable, borrow_argument, get_block
 from shardwire.encoding.validation import (
     are_valid_offsets,
     has_valid_bitmap,
@@ -55,6 +56,7 @@ from shardwire.encoding.wire.modes import (
     PLANES,
     RAW,
     REPEATS,
+    SEGMENT_BYTES,
     TOKENS,
     get_frame_width,
 )
@@ -86,9 +88,11 @@ def _read_frame(frames: Bytes, start: int, stream: Words) -> int:
 
 @subroutine
 def _read_bytes(payload: Bytes, position: int, data: Bytes) -> int:
-    symbols = allocate_symbols(len(data))
-    position = read_symbols(payload, position, symbols, 256)
-    copy_elements(symbols, data)
+    symbols = allocate_symbols(min(len(data), SEGMENT_BYTES))
+    for start in range(0, len(data), SEGMENT_BYTES):
+        segment = symbols[: len(data) - start]
+        position = read_symbols(payload, position, segment, 256)
+        copy_elements(segment, data[start:])
     return position
 
 
@@ -224,7 +228,8 @@ def _read_extent(
 @kernel
 def read_records(records: Bytes, frames: Bytes, table: BlockTable) -> int:
     """Fill the blocks. Returns -1, or the index of the block at which the input is malformed."""
-    payload = records[: max(len(records) - PADDING_BYTES, 0)]
+    table = borrow_argument(table)
+    payload = borrow_array(records)[: max(len(records) - PADDING_BYTES, 0)]
     extent_count, column_count, _ = table.entries.shape
     position = frame_position = 0
     for extent in range(extent_count):

@@ -213,6 +213,8 @@ def _occurs_earlier(values: Any, start: int) -> bool:
 @subroutine
 def measure_repetition(values: Any, bits_per_value: float, window_size: int) -> float:
     """Return the fraction of values that end a window which occurred before, as LZ77 would find."""
+    if window_size == 0:
+        return 0.0
     minimum = 0.0
     # Two vectorized probes find the periods that are longer than window_size.
     if (

@@ -18,6 +18,7 @@ from shardwire.encoding.jit import (
     Bytes,
     Words,
     Words2D,
+    borrow_array,
     expanded_subroutine,
     kernel,
     subroutine,
@@ -44,7 +45,7 @@ from shardwire.encoding.streams import (
     get_data,
     read_stream,
 )
-from shardwire.encoding.tables import BlockTable, get_block
+from shardwire.encoding.tables import BlockTable, borrow_argument, get_block
 from shardwire.encoding.wire.binning import estimate_bits, plan_values, write_values
 from shardwire.encoding.wire.entropy import write_symbols
 from shardwire.encoding.wire.modes import (
@@ -56,6 +57,7 @@ from shardwire.encoding.wire.modes import (
     PLANES,
     RAW,
     REPEATS,
+    SEGMENT_BYTES,
     TOKENS,
     get_frame_width,
 )
@@ -72,7 +74,6 @@ from shardwire.encoding.wire.transforms import (
 )
 from shardwire.encoding.wire.varint import FAILED, write_varint, write_varints
 
-_MIN_CODED_BYTES = 64
 _MIN_FRAME_BYTES = 128
 _MIN_GROUPED_COUNT = 256
 # Room for the frequency tables of a record that is then discarded for being too large.
@@ -88,10 +89,12 @@ class Settings(NamedTuple):
     min_gain_bits: float
     # The bits per symbol that the faster entropy coder may add.
     max_loss_bits: float
-    # How many leading values of a stream are searched for repeated sequences.
+    # How many leading values of a stream are searched for repeated sequences, or zero for none.
     match_window: int
     # The fraction of them that must repeat for the stream to be offered to zstd.
     min_repetition: float
+    # Smaller streams are not worth their planning and tables.
+    min_coded_bytes: int
     uses_planes: bool
     uses_keys: bool
 
@@ -113,9 +116,14 @@ def _write_raw(output: Bytes, position: int, data: Bytes) -> int:
 
 @subroutine
 def _write_bytes(output: Bytes, position: int, data: Bytes, settings: Settings) -> int:
-    symbols = allocate_symbols(len(data))
-    copy_elements(data, symbols)
-    return write_symbols(output, position, symbols, 256, settings.max_loss_bits)
+    symbols = allocate_symbols(min(len(data), SEGMENT_BYTES))
+    for start in range(0, len(data), SEGMENT_BYTES):
+        segment = data[start : start + SEGMENT_BYTES]
+        copy_elements(segment, symbols)
+        position = write_symbols(
+            output, position, symbols[: len(segment)], 256, settings.max_loss_bits
+        )
+    return position
 
 
 @expanded_subroutine
@@ -127,7 +135,7 @@ def _write_token_record(
     if len(vocabulary) == 0:
         return FAILED, True
     references = encode_repeats(numbers)
-    plan = plan_values(references)
+    plan = plan_values(references, True)
     repetition = measure_repetition(
         numbers, plan.bit_count / len(numbers), 4 * settings.match_window
     )
@@ -148,7 +156,9 @@ def _write_byte_record(
     data = get_data(stream)[: count_data_bytes(stream)]
     if len(data) > MAX_CODED_TEXT_BYTES:
         return FAILED, True
-    bits_per_byte = estimate_bits(take_sample(data, 2048), len(data), 0, 0, 256) / len(data)
+    bits_per_byte = estimate_bits(
+        take_sample(data, 2048 if settings.match_window else 256), len(data), 0, 0, 256
+    ) / len(data)
     repetition = measure_repetition(data, bits_per_byte, 4 * settings.match_window)
     is_repetitive = repetition > settings.min_repetition
     is_text = is_text_stream(block, stream_index)
@@ -194,7 +204,7 @@ def _choose_key(keys: _Keys, values: Words, validity: Words, bits_per_value: flo
         probe_count = max(len(groups) // 16, _MIN_GROUPED_COUNT)
         probe_groups = drop_nulls(groups[:probe_count], validity[:probe_count])
         residuals = encode_by_key(values[: len(probe_groups)], probe_groups, group_count)[1]
-        residual_bits = plan_values(residuals).bit_count / max(len(residuals), 1)
+        residual_bits = plan_values(residuals, True).bit_count / max(len(residuals), 1)
         gain = (bits_per_value - residual_bits) * (len(values) - group_count)
         if residual_bits < bits_per_value and gain > best_gain:
             best_slot, best_gain = slot, gain
@@ -230,7 +240,7 @@ def _write_integer_record(
     pass_bits = settings.min_gain_bits * count
     # Every mode but BINNED writes a sequence of heads before its main sequence.
     mode, key_column, heads, main = BINNED, 0, values, values
-    head_plan = main_plan = plan_values(values)
+    head_plan = main_plan = plan_values(values, settings.match_window > 0)
     bit_count = main_plan.bit_count
     bits_per_value = bit_count / count
 
@@ -241,13 +251,18 @@ def _write_integer_record(
         if slot >= 0:
             groups = drop_nulls(_get_key_groups(keys, slot), validity)
             first, second = encode_by_key(values, groups, keys.group_counts[slot])
-            first_plan, second_plan = plan_values(first), plan_values(second)
+            first_plan, second_plan = plan_values(first, True), plan_values(second, True)
             if first_plan.bit_count + second_plan.bit_count + pass_bits < bit_count:
                 mode, key_column, heads, main = KEYED, keys.columns[slot], first, second
                 head_plan, main_plan = first_plan, second_plan
                 bit_count = first_plan.bit_count + second_plan.bit_count
 
-    if mode == BINNED and count >= _MIN_GROUPED_COUNT and bits_per_value > 1:
+    if (
+        mode == BINNED
+        and settings.match_window
+        and count >= _MIN_GROUPED_COUNT
+        and bits_per_value > 1
+    ):
         probe = values[: max(count // 16, _MIN_GROUPED_COUNT)]
         probe_group_count = len(assign_groups(probe)[1])
         max_gain_bits = bits_per_value - get_bit_length(probe_group_count) + 1
@@ -259,7 +274,7 @@ def _write_integer_record(
             if uses_keys and block[NULL_COUNT] == 0 and factor == 1:
                 _add_key(keys, column, groups, len(first))
             second = encode_repeats(groups)
-            first_plan, second_plan = plan_values(first), plan_values(second)
+            first_plan, second_plan = plan_values(first, True), plan_values(second, True)
             if first_plan.bit_count + second_plan.bit_count + pass_bits < bit_count:
                 mode, heads, main = REPEATS, first, second
                 head_plan, main_plan = first_plan, second_plan
@@ -323,7 +338,8 @@ def write_records(
     """
     extent_count, column_count, _ = table.entries.shape
     capacity, stream_count = _bound_records(table)
-    output, inputs = allocate_padded(position + capacity), allocate_words(0)
+    buffer, inputs = allocate_padded(position + capacity), allocate_words(0)
+    table, output = borrow_argument(table), borrow_array(buffer)
     candidates = np.empty((stream_count, 3), np.int64)
     candidate_count = input_size = 0
     for extent in range(extent_count if column_count else 0):
@@ -340,7 +356,7 @@ def write_records(
             for stream_index in range(count_streams(block)):
                 stream = get_stream(block, stream_index)
                 start = write_varints(output, position, stream[:STREAM_HEADER_WORDS])
-                if count_data_bytes(stream) < _MIN_CODED_BYTES:
+                if count_data_bytes(stream) < settings.min_coded_bytes:
                     position, is_repetitive = FAILED, False
                 elif stream[WIDTH] == 1 or is_text_stream(block, stream_index):
                     position, is_repetitive = _write_byte_record(
@@ -359,15 +375,16 @@ def write_records(
                     candidate = candidates[candidate_count]
                     candidate[0], candidate[1], candidate[2] = start, position, input_size
                     candidate_count += 1
-    return output, position, candidates[:candidate_count], view_bytes(inputs)
+    return buffer, position, candidates[:candidate_count], view_bytes(inputs)
 
 
 @kernel
-def replace_records(records: Bytes, candidates: Words2D, output: Bytes) -> None:
-    """Copy records to output, with a FRAME record for each of the candidates."""
-    position = size = 0
+def replace_records(records: Bytes, candidates: Words2D) -> int:
+    """Replace one or more candidates with FRAME records, in place. Returns the new end."""
+    size: int = candidates[0, 0]
     for index in range(len(candidates)):
-        copy_elements(records[position : candidates[index, 0]], output[size:])
-        size += candidates[index, 0] - position + 1
-        output[size - 1], position = FRAME, candidates[index, 1]
-    copy_elements(records[position:], output[size:])
+        stop = candidates[index + 1, 0] if index + 1 < len(candidates) else len(records)
+        records[size] = FRAME
+        copy_elements(records[candidates[index, 1] : stop], records[size + 1 :])
+        size += 1 + stop - candidates[index, 1]
+    return size
