@@ -91,10 +91,14 @@ def write_file(directory: Path, dataset: Dataset, shard_index: int, start_row: i
     return path
 
 
-def write_dataset(pool: Executor, directory: Path, dataset: Dataset) -> None:
+def remove_dataset(directory: Path) -> None:
     # Other processes may still map the previous table's files, so they must not be truncated.
     for path in directory.glob("shard-*.arrow"):
-        path.unlink()
+        path.unlink(missing_ok=True)
+
+
+def write_dataset(pool: Executor, directory: Path, dataset: Dataset) -> None:
+    remove_dataset(directory)
     list(pool.map(partial(write_file, directory, dataset), *zip(*list_files(dataset), strict=True)))
 
 

@@ -17,7 +17,14 @@ import shardwire
 from benchmarks.concurrency.commands import APPENDED_ROWS, RESULT_PREFIX, UPDATE_INCREMENT
 from benchmarks.dataset import Dataset, create_data_directory, list_files
 from benchmarks.deployed.worker_pool import WorkerPool
-from benchmarks.peak.tasks import Expectation, PeakTask, StageFiles, WriteFiles, merge_expectations
+from benchmarks.peak.tasks import (
+    Expectation,
+    PeakTask,
+    RemoveFiles,
+    StageFiles,
+    WriteFiles,
+    merge_expectations,
+)
 from benchmarks.peers.flight_fleet import PORT, create_key_pair
 from benchmarks.peers.schedules import split_evenly
 from benchmarks.processes import create_process_pool, run_processes
@@ -84,6 +91,8 @@ class Deployment:
         return expectation
 
     def _write_files(self, dataset: Dataset, predicates: list[Predicate]) -> Expectation:
+        removal = RemoveFiles(str(self.data_directory))
+        self.workers.run_on_hosts([(host, removal) for host in self.source.hosts], Any)
         tasks = []
         for index, files in groupby(list_files(dataset), itemgetter(0)):
             start_rows = list(map(itemgetter(1), files))

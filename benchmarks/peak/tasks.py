@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from benchmarks.concurrency.checker import revert_updates
 from benchmarks.concurrency.commands import GROUP_KEYS
-from benchmarks.dataset import Dataset, map_file, map_shard, write_file
+from benchmarks.dataset import Dataset, map_file, map_shard, remove_dataset, write_file
 from benchmarks.oracle import filter_rows
 from benchmarks.peak.workload import build_query_predicates
 from benchmarks.processes import read_cpu_ticks
@@ -48,6 +48,13 @@ def merge_expectations(parts: list[Expectation]) -> Expectation:
             for name in GROUP_KEYS
         },
     )
+
+
+class RemoveFiles(Struct, tag=True):
+    directory: str
+
+    def run(self) -> None:
+        remove_dataset(Path(self.directory))
 
 
 class WriteFiles(Struct, tag=True):
@@ -107,4 +114,4 @@ class ReadCpuTicks(Struct, tag=True):
         return read_cpu_ticks()
 
 
-PeakTask = WriteFiles | StageFiles | SummarizeShard | ReadCpuTicks
+PeakTask = RemoveFiles | WriteFiles | StageFiles | SummarizeShard | ReadCpuTicks
