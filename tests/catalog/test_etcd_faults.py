@@ -7,7 +7,7 @@ import pytest
 
 from shardwire.catalog import Entry, etcd_gateway
 from shardwire.catalog.adaptive_timeout import AdaptiveTimeout
-from shardwire.catalog.backend import Snapshot
+from shardwire.catalog.backend import ReadResult
 from shardwire.catalog.etcd_client import EtcdClient
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
 
@@ -44,7 +44,7 @@ async def test_one_stale_read_is_not_a_rollback(harness, catalog, monkeypatch):
         monkeypatch.setattr(catalog.backend, "read", read)
         snapshot = await read(ranges)
         stale_ranges = [[item for item in items if item.key != "key"] for items in snapshot.ranges]
-        return Snapshot(snapshot.revision - 1, stale_ranges)
+        return ReadResult(snapshot.revision - 1, stale_ranges)
 
     monkeypatch.setattr(catalog.backend, "read", read_stale_revision)
 

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from shardwire.catalog import Entry
-from shardwire.catalog.backend import Snapshot
+from shardwire.catalog.backend import ReadResult
 from shardwire.catalog.checkpoint import (
     Checkpoint,
     load_checkpoint,
@@ -104,7 +104,7 @@ async def test_catalog_restored_from_an_old_backup_is_refused(harness, catalog, 
     await unaware.get("key")
 
     async def read_old_backup(ranges):
-        return Snapshot(revision - 1, (await catalog.backend.read(ranges)).ranges)
+        return ReadResult(revision - 1, (await catalog.backend.read(ranges)).ranges)
 
     monkeypatch.setattr(restarted.backend, "read", read_old_backup)
     with pytest.raises(CatalogUnavailableError, match=f"at revision {revision} or later"):

@@ -3,7 +3,6 @@
 The choice is only a hint. Any node runs the mutation itself if the commit node does not answer.
 """
 
-import asyncio
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -18,7 +17,7 @@ from shardwire.arrays.messages import (
 from shardwire.arrays.pins import list_pins
 from shardwire.checksum import compute_checksum
 from shardwire.cluster.messages import PING
-from shardwire.cluster.periodic import run_periodically
+from shardwire.cluster.periodic import run_periodically, wait_with_checks
 from shardwire.context import ControlContext
 from shardwire.errors import (
     ArrayNotFoundError,
@@ -131,23 +130,18 @@ async def _forward_mutation(
     request: Mutation,
 ) -> Receipt:
     """Wait for the result for as long as the node answers probes."""
-    call = asyncio.create_task(
-        context.rpc.call_control(
-            address, endpoint, request, timeout=_FORWARD_TIMEOUT_SECONDS, is_mutation=True
-        )
+
+    async def probe_node() -> None:
+        try:
+            await context.rpc.call_control(address, PING, Empty(), timeout=_PROBE_TIMEOUT_SECONDS)
+        except ShardwireError as error:
+            # Whatever refused the probe, the mutation may still be running.
+            raise NodeUnreachableError(str(error)) from error
+
+    call = context.rpc.call_control(
+        address, endpoint, request, timeout=_FORWARD_TIMEOUT_SECONDS, is_mutation=True
     )
-    try:
-        while not (await asyncio.wait([call], timeout=_PROBE_INTERVAL_SECONDS))[0]:
-            try:
-                await context.rpc.call_control(
-                    address, PING, Empty(), timeout=_PROBE_TIMEOUT_SECONDS
-                )
-            except ShardwireError as error:
-                # Whatever refused the probe, the mutation may still be running.
-                raise NodeUnreachableError(str(error)) from error
-        return call.result()
-    finally:
-        call.cancel()
+    return await wait_with_checks(call, probe_node, _PROBE_INTERVAL_SECONDS)
 
 
 def build_node_ticket(context: ControlContext, version: Version, intent_id: str) -> WriteTicket:

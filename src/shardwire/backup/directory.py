@@ -28,6 +28,7 @@ from shardwire.config import NodeConfig
 from shardwire.errors import DataUnavailableError, InvalidRequestError
 from shardwire.limits import validate_name
 from shardwire.model import generate_id
+from shardwire.private_files import ensure_private_directory
 
 _MAX_FILE_NAME_BYTES = 255
 
@@ -71,6 +72,7 @@ class ArrayDirectory:
         new_paths = [path for path in paths if not path.is_dir()]
         for path in new_paths:
             path.mkdir(mode=0o700, exist_ok=True)
+        ensure_private_directory(self._path)
         # An interrupted call may have created directories without syncing them.
         own_paths = {self._path.parent, self._path, self._path / "objects"}
         for path in own_paths.union(path.parent for path in new_paths):

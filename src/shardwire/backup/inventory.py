@@ -76,8 +76,12 @@ def find_backup(
     for location in reversed(locations):
         if version in (None, location.backup.version):
             return location
+    raise _build_not_found_error(array, version)
+
+
+def _build_not_found_error(array: str, version: str | None) -> ArrayNotFoundError:
     suffix = "" if version is None else f" of version {version}"
-    raise ArrayNotFoundError(f"array {array!r} has no backup{suffix}")
+    return ArrayNotFoundError(f"array {array!r} has no backup{suffix}")
 
 
 async def delete_backups(context: ControlContext, request: messages.DeleteRequest) -> list[Backup]:
@@ -90,12 +94,20 @@ async def delete_backups(context: ControlContext, request: messages.DeleteReques
             f"nodes {inventory.silent_nodes} are unreachable, and would keep their part of the "
             "backups: start or remove them"
         )
+    locations = inventory.locations
     if request.keep is None:
-        deleted = [find_backup(inventory.locations, request.array, request.version)]
+        # An interrupted deletion leaves the backup's ID without a record.
+        if not any(key.endswith(f"-{request.version}") for key in inventory.backup_ids):
+            raise _build_not_found_error(request.array, request.version)
+        deleted = [item for item in locations if item.backup.version == request.version]
     else:
-        deleted = list(inventory.locations)
-        for location in [item for item in deleted[::-1] if not item.backup.error][: request.keep]:
-            deleted.remove(location)
+        # A backup with a damaged record does not count toward `keep`.
+        starts = [
+            0,
+            *(i for i, item in enumerate(locations) if not item.backup.error),
+            len(locations),
+        ]
+        deleted = locations[: starts[max(0, len(starts) - 1 - request.keep)]]
     kept_ids = {item.backup_id for item in inventory.locations if item not in deleted}
     removal = messages.RemoveRequest(request.array, frozenset(inventory.backup_ids - kept_ids))
     nodes = [member.node for member in context.membership.list_members()]

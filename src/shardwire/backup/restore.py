@@ -41,7 +41,7 @@ async def restore_backup(context: ControlContext, request: RestoreRequest) -> li
     async def load_and_publish() -> None:
         if await _load_commit_base(context, request) is None:
             return
-        version = await intent.renew_during(_load_version(context, array, record, intent.id))
+        version = await _load_version(context, array, record, intent.id)
         receipt = Receipt(version.id, location.backup.row_count)
         while base := await _load_commit_base(context, request):
             state, revision = base
@@ -53,7 +53,7 @@ async def restore_backup(context: ControlContext, request: RestoreRequest) -> li
 
     await intent.open()
     try:
-        await retry_step(load_and_publish, request.timeout_seconds)
+        await intent.renew_during(retry_step(load_and_publish, request.timeout_seconds))
     finally:
         await intent.close()
     return [location.backup]

@@ -60,14 +60,14 @@ def get_prefix_stop(prefix: str) -> str:
     return prefix[:-1] + chr(ord(prefix[-1]) + 1) if prefix else "\U0010ffff"
 
 
-class Snapshot(Struct, frozen=True):
+class ReadResult(Struct, frozen=True):
     revision: int
     # One list for each requested range.
     ranges: list[list[Entry]]
 
 
 class Backend(Protocol):
-    async def read(self, ranges: Sequence[KeyRange]) -> Snapshot:
+    async def read(self, ranges: Sequence[KeyRange]) -> ReadResult:
         """Read all `ranges` at one revision that includes every acknowledged transaction."""
 
     async def commit(self, transaction: Transaction) -> int | None:
@@ -91,7 +91,7 @@ class Backend(Protocol):
 
 
 async def scan_entries(
-    read: Callable[[Sequence[KeyRange]], Awaitable[Snapshot]], prefix: str, keys_only: bool
+    read: Callable[[Sequence[KeyRange]], Awaitable[ReadResult]], prefix: str, keys_only: bool
 ) -> AsyncIterator[Entry]:
     start, stop = prefix, get_prefix_stop(prefix)
     while True:

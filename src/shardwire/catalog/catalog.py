@@ -15,7 +15,7 @@ from shardwire.catalog.backend import (
     Backend,
     Entry,
     KeyRange,
-    Snapshot,
+    ReadResult,
     Transaction,
     get_prefix_stop,
     scan_entries,
@@ -107,7 +107,7 @@ class Catalog:
         """Iterate over any number of entries. Each page is a separate snapshot."""
         return scan_entries(self.read, prefix, keys_only)
 
-    async def read(self, ranges: Sequence[KeyRange]) -> Snapshot:
+    async def read(self, ranges: Sequence[KeyRange]) -> ReadResult:
         check_limit("catalog read count", len(ranges), MAX_OPERATION_COUNT)
         is_confirmation = False
         while True:
@@ -215,13 +215,13 @@ class Catalog:
 
 async def _read_with_offset(
     reader: ReadBatcher, ranges: Sequence[KeyRange], offset: int
-) -> Snapshot:
+) -> ReadResult:
     if not offset:
         return await reader.read(ranges)
     snapshot = await reader.read(
         [replace(item, min_revision=max(0, item.min_revision - offset)) for item in ranges]
     )
-    return Snapshot(
+    return ReadResult(
         snapshot.revision + offset,
         [
             [replace(entry, revision=entry.revision + offset) for entry in entries]

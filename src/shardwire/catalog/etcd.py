@@ -22,7 +22,7 @@ from shardwire.catalog.backend import (
     REQUEST_TIMEOUT_SECONDS,
     Entry,
     KeyRange,
-    Snapshot,
+    ReadResult,
     Transaction,
 )
 from shardwire.catalog.etcd_client import EtcdClient, EtcdRequest
@@ -56,7 +56,7 @@ class EtcdBackend:
     def check_responsive(self) -> None:
         self._client.check_responsive()
 
-    async def read(self, ranges: Sequence[KeyRange]) -> Snapshot:
+    async def read(self, ranges: Sequence[KeyRange]) -> ReadResult:
         request = EtcdRequest(encode_read(ranges), _compute_deadline())
         return decode_response(await self._client.send(request)).build_snapshot()
 

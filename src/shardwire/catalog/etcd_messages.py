@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct, json
 
-from shardwire.catalog.backend import Entry, KeyRange, Snapshot, Transaction
+from shardwire.catalog.backend import Entry, KeyRange, ReadResult, Transaction
 
 TRANSACTION_PATH = "kv/txn"
 
@@ -32,14 +32,14 @@ class TransactionResponse(Struct):
     succeeded: bool = False
     responses: tuple[_OperationResponse, ...] = ()
 
-    def build_snapshot(self) -> Snapshot:
+    def build_snapshot(self) -> ReadResult:
         """The result has a list of entries for each read in the branch that ran."""
         ranges = [
             [Entry(item.key.decode(), item.value, item.mod_revision) for item in result.kvs]
             for response in self.responses
             if (result := response.response_range) is not None
         ]
-        return Snapshot(self.header.revision, ranges)
+        return ReadResult(self.header.revision, ranges)
 
 
 # strict=False accepts 64-bit integers, which the gateway sends as strings.

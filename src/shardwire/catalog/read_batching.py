@@ -7,7 +7,7 @@ has long iterations, and so makes fewer requests for each read.
 import asyncio
 from collections.abc import Sequence
 
-from shardwire.catalog.backend import Backend, Entry, KeyRange, Snapshot
+from shardwire.catalog.backend import Backend, Entry, KeyRange, ReadResult
 
 # etcd's default limit on the operations of a request.
 _MAX_RANGE_COUNT = 128
@@ -33,10 +33,10 @@ class ReadBatcher:
         self._backend = backend
         self._batch: _Batch | None = None
 
-    async def read(self, ranges: Sequence[KeyRange]) -> Snapshot:
+    async def read(self, ranges: Sequence[KeyRange]) -> ReadResult:
         batch = self._batch
         if batch is None or batch.is_sent or len(batch.ranges) + len(ranges) > _MAX_RANGE_COUNT:
             batch = self._batch = _Batch(self._backend)
         batch.ranges.update(ranges)
         revision, entries = await asyncio.shield(batch.result)
-        return Snapshot(revision, [list(entries[key_range]) for key_range in ranges])
+        return ReadResult(revision, [list(entries[key_range]) for key_range in ranges])

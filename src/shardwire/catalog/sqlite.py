@@ -13,7 +13,7 @@ from shardwire.catalog.backend import (
     REQUEST_TIMEOUT_SECONDS,
     Entry,
     KeyRange,
-    Snapshot,
+    ReadResult,
     Transaction,
 )
 from shardwire.errors import CatalogUnavailableError
@@ -45,7 +45,7 @@ class SqliteBackend:
     def check_responsive(self) -> None:
         """A local file has no quorum to lose."""
 
-    async def read(self, ranges: Sequence[KeyRange]) -> Snapshot:
+    async def read(self, ranges: Sequence[KeyRange]) -> ReadResult:
         return await self._reader.run(lambda connection: _read_snapshot(connection, ranges))
 
     async def commit(self, transaction: Transaction) -> int | None:
@@ -94,11 +94,11 @@ def _open_connection(path: Path) -> sqlite3.Connection:
     return connection
 
 
-def _read_snapshot(connection: sqlite3.Connection, ranges: Sequence[KeyRange]) -> Snapshot:
+def _read_snapshot(connection: sqlite3.Connection, ranges: Sequence[KeyRange]) -> ReadResult:
     connection.execute("BEGIN")
     with connection:
         (revision,) = connection.execute(f"SELECT {_REVISION_OF_KEY}", [""]).fetchone()
-        return Snapshot(revision, [_read_range(connection, key_range) for key_range in ranges])
+        return ReadResult(revision, [_read_range(connection, key_range) for key_range in ranges])
 
 
 def _read_range(connection: sqlite3.Connection, key_range: KeyRange) -> list[Entry]:

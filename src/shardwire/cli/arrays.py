@@ -15,7 +15,9 @@ from shardwire.cli.output import (
     print_json,
     print_result,
 )
+from shardwire.cli.status import format_losses
 
+_MAX_PRINTED_RANGE_COUNT = 20
 _SHARD_FIELDS = ("node", "start", "stop", "logical_bytes", "stored_bytes")
 
 
@@ -59,6 +61,9 @@ def describe_array(arguments: argparse.Namespace) -> None:
         ],
         "shards": [{name: getattr(shard, name) for name in _SHARD_FIELDS} for shard in shards],
     }
+    losses = {"lost": description.lost_ranges, "unavailable": description.unavailable_ranges}
+    for state, ranges in losses.items():
+        result[f"{state}_ranges"] = [{"start": rows.start, "stop": rows.stop} for rows in ranges]
     sections = [
         f"{arguments.name}: {description.row_count:,} rows, "
         f"{format_bytes(description.logical_bytes)} "
@@ -73,6 +78,11 @@ def describe_array(arguments: argparse.Namespace) -> None:
             ],
         ),
     ]
+    if entries := [(state, rows.start, rows.stop) for state in losses for rows in losses[state]]:
+        sections[0] += format_losses(*(sum(map(len, ranges)) for ranges in losses.values()))
+        sections.append(format_table(["ROWS", "START", "STOP"], entries[:_MAX_PRINTED_RANGE_COUNT]))
+        if len(entries) > _MAX_PRINTED_RANGE_COUNT:
+            sections.append(f"--json lists all {len(entries):,} ranges.")
     print_result(arguments, result, "\n\n".join(sections))
 
 

@@ -1,6 +1,5 @@
 """Intents whose ID is reused, and which one holder at a time keeps open."""
 
-import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from enum import IntEnum
@@ -9,6 +8,7 @@ from typing import TypeVar
 from shardwire.arrays.records import Intent, build_close_intent, get_intent_key
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT
+from shardwire.cluster.periodic import wait_with_checks
 from shardwire.errors import (
     CatalogUnavailableError,
     OutcomeUnknownError,
@@ -79,17 +79,15 @@ class ExclusiveIntent:
         self, work: Awaitable[Result], check: Callable[[], None] = lambda: None
     ) -> Result:
         """Return the result of `work`. Cancel it if the intent is lost, or if `check` raises."""
-        task = asyncio.ensure_future(work)
         renewal = Transaction(puts={self._key: self._value})
-        try:
-            while not (await asyncio.wait([task], timeout=_RENEWAL_INTERVAL_SECONDS))[0]:
-                # Nothing expires during an outage of the catalog.
-                with suppress(CatalogUnavailableError, OutcomeUnknownError):
-                    await self._catalog.commit(await self.load_fence() | renewal)
-                check()
-        finally:
-            task.cancel()
-        return task.result()
+
+        async def renew_intent() -> None:
+            # Nothing expires during an outage of the catalog.
+            with suppress(CatalogUnavailableError, OutcomeUnknownError):
+                await self._catalog.commit(await self.load_fence() | renewal)
+            check()
+
+        return await wait_with_checks(work, renew_intent, _RENEWAL_INTERVAL_SECONDS)
 
     async def close(self) -> None:
         """Close the intent if this instance still holds it. After an error, it expires."""

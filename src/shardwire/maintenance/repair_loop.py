@@ -119,47 +119,48 @@ class RepairLoop:
     async def _repair_array(self, array: str) -> None:
         catalog = self._context.catalog
         intent = ExclusiveIntent(catalog, get_copy_intent_id(array), array, Priority.REPAIR)
+
+        def check_nodes() -> None:
+            if self._list_usable_nodes() != usable_nodes:
+                raise OverloadedError("a node failed, returned, joined or began to drain")
+
+        async def run_rounds() -> None:
+            for _ in range(_MAX_ROUND_COUNT):
+                if not await self._run_round(array, intent, usable_nodes):
+                    break
+
         async with self._slots:
+            usable_nodes = self._list_usable_nodes()
             try:
                 await intent.open()
-                for _ in range(_MAX_ROUND_COUNT):
-                    if not await self._run_round(array, intent):
-                        break
+                await intent.renew_during(run_rounds(), check_nodes)
                 await intent.close()
             except ShardwireError as error:
                 # The intent stays open for its ttl, so the next attempt finds the copies.
                 logger.warning("repair of array %r was interrupted: %s", array, error)
 
-    async def _run_round(self, array: str, intent: ExclusiveIntent) -> bool:
+    async def _run_round(
+        self, array: str, intent: ExclusiveIntent, usable_nodes: frozenset[int]
+    ) -> bool:
         """Repair each version of the array once. Return whether any shard was relocated."""
-        snapshot = await self._reader.read_snapshot()
-        usable_nodes = self._list_usable_nodes()
+        context, catalog = self._context, self._context.catalog
         has_progress = False
-        for record in self._list_repairable(snapshot, usable_nodes):
+        for record in self._list_repairable(await self._reader.read_snapshot(), usable_nodes):
             version = record.version
             if version.array != array:
                 continue
-            if replacements := await self._relocate_version(version, intent, usable_nodes):
+            results = await relocate_shards(
+                context, version, intent.id, usable_nodes, is_background=True
+            )
+            if replacements := select_replacements(array, results):
                 has_progress = True
-                await commit_replacements(
-                    self._context.catalog, array, replacements, intent, is_in_place=True
-                )
+                await commit_replacements(catalog, array, replacements, intent, is_in_place=True)
                 # If the version is still current, this fails on its revision.
-                await self._context.catalog.commit(
+                await catalog.commit(
                     build_relocate(_replace_shards(version, replacements), record.revision)
                     | await intent.load_fence()
                 )
         return has_progress
-
-    async def _relocate_version(
-        self, version: Version, intent: ExclusiveIntent, usable_nodes: frozenset[int]
-    ) -> dict[Shard, Shard]:
-        def check_nodes() -> None:
-            if self._list_usable_nodes() != usable_nodes:
-                raise OverloadedError("a node failed, returned, joined or began to drain")
-
-        work = relocate_shards(self._context, version, intent.id, usable_nodes, is_background=True)
-        return select_replacements(version.array, await intent.renew_during(work, check_nodes))
 
 
 def select_replacements(

@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from shardwire.arrays.messages import WriteTicket
+from shardwire.maintenance.messages import JobResponse
 from shardwire.model import Extent, Shard
 from shardwire.rpc.endpoint import Access, Endpoint
 
@@ -52,5 +53,7 @@ class ReplaceRequest(Struct, frozen=True):
 
 
 PLAN_RUNS = Endpoint("compaction.plan_runs", PlanRequest, Plan, Access.NODE)
-REWRITE_RUNS = Endpoint("compaction.rewrite_runs", RewriteRequest, RewriteResponse, Access.NODE)
+REWRITE_RUNS = Endpoint(
+    "compaction.rewrite_runs", RewriteRequest, JobResponse[RewriteResult], Access.NODE
+)
 REPLACE_RUNS = Endpoint("compaction.replace_runs", ReplaceRequest, Shard, Access.NODE)

@@ -21,8 +21,9 @@ from shardwire.arrays.mutations import build_node_ticket
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, ShardwireError
+from shardwire.maintenance import jobs
 from shardwire.maintenance.compaction import messages
-from shardwire.maintenance.compaction.messages import Rewrite, RewriteRequest, RewriteResult, Run
+from shardwire.maintenance.compaction.messages import Rewrite, RewriteRequest, Run
 from shardwire.maintenance.messages import JOB_POLL_TIMEOUT
 from shardwire.model import Shard, Version
 from shardwire.rpc.endpoint import Endpoint, Request, Response
@@ -103,13 +104,8 @@ class CompactionRound:
         return dict(random.sample(list(assignments.items()), len(assignments)))
 
     async def _rewrite_runs(self, node: int, request: RewriteRequest) -> None:
-        context, address = self._context, self._context.membership.get_address(node)
-        result: RewriteResult | None = None
-        while result is None:
-            response = await context.rpc.call_data(
-                address, messages.REWRITE_RUNS, request, timeout=JOB_POLL_TIMEOUT
-            )
-            result = response.result
+        context = self._context
+        result = await jobs.run_job(context, [node], messages.REWRITE_RUNS, request)
         proof = ShardProof(request.ticket.intent_id, Shard(node), sorted(result.incarnations))
         failed_nodes = await find_failed_holders(context, [proof], JOB_POLL_TIMEOUT)
         self.lacks_memory |= result.lacks_memory
