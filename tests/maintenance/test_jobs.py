@@ -24,15 +24,15 @@ def test_polls_join_one_run_of_a_long_job(monkeypatch, runner):
 
     table = jobs.JobTable(run_job)
     monkeypatch.setattr(jobs, "JOB_POLL_SECONDS", 0)
-    assert [runner.run(table.wait_for_job("copy")).result for _ in range(3)] == [None] * 3
+    assert [runner.run(table.poll_job("copy")).result for _ in range(3)] == [None] * 3
     may_finish.set()
     monkeypatch.setattr(jobs, "JOB_POLL_SECONDS", 30)
-    assert (runner.run(table.wait_for_job("copy")).result, requests) == ("COPY", ["copy"])
+    assert (runner.run(table.poll_job("copy")).result, requests) == ("COPY", ["copy"])
 
 
 def test_job_that_is_not_polled_loses_its_lease(monkeypatch, runner):
     monkeypatch.setattr(jobs, "LEASE_SECONDS", -1)
     leases = queue.Queue()
-    runner.run(jobs.JobTable(lambda request, lease: leases.put(lease)).wait_for_job("copy"))
+    runner.run(jobs.JobTable(lambda request, lease: leases.put(lease)).poll_job("copy"))
     with pytest.raises(OverloadedError, match="not polled"):
         leases.get().require_valid()

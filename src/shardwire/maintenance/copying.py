@@ -3,7 +3,6 @@
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from functools import partial
-from typing import NoReturn
 
 from shardwire.context import WorkerContext
 from shardwire.errors import CorruptDataError, DataUnavailableError
@@ -22,10 +21,6 @@ class Copier:
         self._context = context
         # Transfers have their own pool, so a slow one does not delay repair.
         self._pool = FetchPool(context.config.core_count)
-        self.has_outbound_transfers = False
-
-    def send_object(self, request: object, call: object) -> NoReturn:
-        raise DataUnavailableError("fetch_object has replaced maintenance.read_object")
 
     def copy_objects(self, request: CopyRequest, lease: Lease) -> dict[str, str]:
         """Store the objects here under the request's intent. Return the causes of failures."""

@@ -1,7 +1,6 @@
 """Long operations behind short calls: the caller repeats its request until the result is ready."""
 
 import asyncio
-import threading
 import time
 from collections.abc import Awaitable, Callable, Hashable, Iterable
 from functools import cache
@@ -47,17 +46,12 @@ class JobTable(Generic[Request, Result]):
         get_queue: Callable[[Request], Hashable] = type,
     ) -> None:
         """A job waits for a thread only behind the jobs with the same result of `get_queue`."""
-        self._loop_lock, self._runner = threading.Lock(), asyncio.Runner()
         self._run_job = run_job
         self._get_queue = get_queue
         self._get_pool = cache(lambda queue: create_bulk_pool(_MAX_RUNNING_JOB_COUNT))
         self._jobs: dict[Request, tuple[asyncio.Future[Result], Lease]] = {}
 
-    def poll_job(self, request: Request) -> Result | None:
-        with self._loop_lock:
-            return self._runner.run(self.wait_for_job(request)).result
-
-    async def wait_for_job(self, request: Request) -> JobResponse[Result]:
+    async def poll_job(self, request: Request) -> JobResponse[Result]:
         """Start or join the job, and wait for it for at most JOB_POLL_SECONDS."""
         for key in [key for key, (_, lease) in self._jobs.items() if lease.is_expired()]:
             self._jobs.pop(key)[0].cancel()
@@ -83,7 +77,7 @@ def register_job(
     get_queue: Callable[[Request], Hashable] = type,
 ) -> None:
     table = JobTable(run_job, get_queue)
-    context.server.register_async(endpoint, lambda request, _: table.wait_for_job(request))
+    context.server.register_async(endpoint, lambda request, _: table.poll_job(request))
 
 
 def run_nested_job(

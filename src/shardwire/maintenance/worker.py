@@ -50,7 +50,6 @@ def register_worker(context: WorkerContext) -> None:
         nonlocal corrupt_count
         # Read first, so that the result includes everything that a finished scrub has found.
         is_unverified = scrubber.suspects_corruption
-        copier.has_outbound_transfers = request.has_outbound_transfers
         result = collector.collect_garbage(request)
         previous_count, corrupt_count = corrupt_count, collector.get_state().corrupt_count
         if corrupt_count and not previous_count:
@@ -66,7 +65,6 @@ def register_worker(context: WorkerContext) -> None:
     context.server.register(messages.GET_STORE_STATE, lambda request, call: collector.get_state())
     context.server.register(messages.WAIT_FOR_STORE, wait_for_store)
     context.server.register(messages.COLLECT, collect_garbage)
-    context.server.register(messages.READ_OBJECT, copier.send_object)
     get_queue = attrgetter("is_background")
     register_job(context, messages.COPY_OBJECTS, copier.copy_objects, get_queue)
     register_job(context, messages.RELOCATE_SHARD, partial(relocate_shard, context), get_queue)

@@ -39,11 +39,6 @@ class RewriteResult(Struct):
     lacks_memory: bool = False
 
 
-class RewriteResponse(Struct, frozen=True):
-    # None while the job is running.
-    result: RewriteResult | None
-
-
 class ReplaceRequest(Struct, frozen=True):
     intent_id: str
     shard: Shard

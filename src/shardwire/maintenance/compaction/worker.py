@@ -19,7 +19,7 @@ from shardwire.encoding import Block, Indices, gather_blocks, list_blocks
 from shardwire.errors import CorruptDataError, DataUnavailableError, InsufficientMemoryError
 from shardwire.maintenance.compaction import messages, policy
 from shardwire.maintenance.compaction.messages import Rewrite, RewriteRequest, RewriteResult, Run
-from shardwire.maintenance.jobs import JobTable, Lease
+from shardwire.maintenance.jobs import Lease, register_job
 from shardwire.maintenance.messages import JOB_POLL_TIMEOUT
 from shardwire.manifest.bounds import measure_block_bounds
 from shardwire.manifest.deletions import decode_deletion_vector
@@ -39,18 +39,14 @@ _TASK_STORED_BYTES = 2 << 20
 
 
 def register_compaction(context: WorkerContext) -> None:
-    jobs = JobTable[RewriteRequest, RewriteResult](
-        lambda request, lease: _Rewriter(context, request).rewrite_runs(lease)
-    )
+    def rewrite_runs(request: RewriteRequest, lease: Lease) -> RewriteResult:
+        return _Rewriter(context, request).rewrite_runs(lease)
 
     def plan_runs(request: messages.PlanRequest, call: DataCall) -> messages.Plan:
         manifest = load_manifest(context, request.shard)
         ranges = policy.plan_runs(manifest, request.target_bytes, request.is_growing)
         runs = (manifest[each.start : each.stop] for each in ranges)
         return messages.Plan([tuple(replace(extent, bounds=b"") for extent in run) for run in runs])
-
-    def poll_rewrite(request: RewriteRequest, call: DataCall) -> messages.RewriteResponse:
-        return messages.RewriteResponse(jobs.poll_job(request))
 
     def replace_runs(request: messages.ReplaceRequest, call: DataCall) -> Shard:
         shard, manifest = request.shard, load_manifest(context, request.shard)
@@ -59,7 +55,7 @@ def register_compaction(context: WorkerContext) -> None:
         return save_manifest(context, request.intent_id, shard.node, compacted, request.replicas)
 
     context.server.register(messages.PLAN_RUNS, plan_runs)
-    context.server.register(messages.REWRITE_RUNS, poll_rewrite)
+    register_job(context, messages.REWRITE_RUNS, rewrite_runs)
     context.server.register(messages.REPLACE_RUNS, replace_runs)
 
 
