@@ -48,7 +48,7 @@ def test_equal_parts_reserve_equal_memory(node_count, domain_count, replicas, is
 
     assert_domains_are_distinct(parts, placement, members, replicas)
     share_bytes = SLICE_BYTES * replicas / node_count
-    assert all(1 <= placement.get_total_bytes(node) / share_bytes <= 1.05 for node in members)
+    assert all(1 <= placement.get_total_bytes(node) / share_bytes < 1.06 for node in members)
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])

@@ -19,6 +19,7 @@ def transfer(clusters):
 
 def test_source_shows_the_user_and_the_rate(clusters, transfer):
     wait_until(lambda: clusters.mother.list_outbound()[0].bytes_per_second > 0)
+    assert transfer.get_status().bottleneck == "cap"
     (pin,) = clusters.mother.list_outbound()
     assert (pin.user, pin.phase, pin.transfer_id) == ("admin", "sending", transfer.id)
     clusters.mother.limit_destination("lab")

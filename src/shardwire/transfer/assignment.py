@@ -104,7 +104,7 @@ def assign_parts(
 
 def divide_part(part: Part, free_bytes: Mapping[int, int], id_prefix: str) -> list[Part]:
     """Divide `part` among the nodes with the most `free_bytes`, in proportion to those."""
-    nodes = sorted(free_bytes, key=free_bytes.__getitem__, reverse=True)[:SCATTER_WIDTH]
+    nodes = sorted(free_bytes, key=free_bytes.__getitem__, reverse=True)[: _get_width(part)]
     row_count = part.stop - part.start
     offsets = compute_partition([row_count], [row_count], [max(free_bytes[n], 1) for n in nodes])
     return [
@@ -118,6 +118,11 @@ def divide_part(part: Part, free_bytes: Mapping[int, int], id_prefix: str) -> li
         for node, (start, stop) in zip(nodes, pairwise(offsets), strict=True)
         if start < stop
     ]
+
+
+def _get_width(part: Part) -> int:
+    """Return the number of nodes over which the part's copies, or its lost rows, are spread."""
+    return max(1, min(SCATTER_WIDTH, part.stored_bytes // MIN_EXTENT_BYTES))
 
 
 def compute_placement(
@@ -136,7 +141,7 @@ def compute_placement(
     else:
         ring, groups = _DomainRing([members[node] for node in plan.nodes if node in members]), {}
         for part in sizes:
-            width = min(SCATTER_WIDTH * plan.is_scattered, part.stored_bytes // MIN_EXTENT_BYTES)
+            width = _get_width(part) if plan.is_scattered else 1
             groups[part] = ring.choose_groups(members.get(part.node), width, replicas - 1)
     for part, size in sizes.items() if replicas > 1 else ():
         # Replication rewrites the owner's manifest.

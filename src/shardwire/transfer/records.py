@@ -6,6 +6,7 @@ transfer-log/TIME/ID   an index, newest first, for listing and expiry
 """
 
 import time
+from collections.abc import Sequence
 
 from msgspec import Struct, field
 from msgspec.structs import asdict, replace
@@ -15,6 +16,7 @@ from shardwire.catalog import Catalog, Entry, Transaction, decode_record, encode
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
 from shardwire.errors import StaleEpochError
+from shardwire.model import Shard
 from shardwire.transfer.assignment import CopyPlan
 from shardwire.transfer.messages import FINAL_STATES, TransferStatistics, TransferStatus
 from shardwire.transfer.receiver.messages import Fence, Part
@@ -51,7 +53,7 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
     source_layout: int = 0
     source_row_counts: tuple[int, ...] = ()
     parts: tuple[Part, ...] = ()
-    # The parts behind the version's shards. They differ while lost rows are pulled again.
+    # The version's shards, with exact sizes. They are not `parts` while lost rows are pulled again.
     published_parts: tuple[Part, ...] = ()
     # Parts that neither the plan nor the version will refer to again.
     dropped_part_ids: tuple[str, ...] = ()
@@ -108,8 +110,14 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
         part_ids = {part.id for part in self.parts}
         return [part for part in self.published_parts if part.id not in part_ids]
 
-    def replace_parts(self, parts: tuple[Part, ...], is_published: bool) -> "TransferRecord":
-        published_parts = parts if is_published else self.published_parts
+    def publish_parts(self, shards: Sequence[Shard]) -> "TransferRecord":
+        pairs = zip(self.parts, shards, strict=True)
+        parts = tuple(replace(part, stored_bytes=shard.stored_bytes) for part, shard in pairs)
+        return self.replace_parts(self.parts, parts)
+
+    def replace_parts(
+        self, parts: tuple[Part, ...], published_parts: tuple[Part, ...]
+    ) -> "TransferRecord":
         old_ids = {part.id for part in (*self.parts, *self.published_parts)}
         dropped_ids = sorted(old_ids - {part.id for part in (*parts, *published_parts)})
         return replace(

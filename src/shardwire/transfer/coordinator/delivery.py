@@ -9,6 +9,7 @@ from shardwire.planning import intersect_range
 from shardwire.transfer.assignment import count_shard_rows
 from shardwire.transfer.coordinator import events, pinning, planning, reporting, reservations
 from shardwire.transfer.coordinator.attempt import (
+    MAX_REPEAT_COUNT,
     RENEWAL_SECONDS,
     Attempt,
     PartReport,
@@ -90,7 +91,7 @@ def _commit_if_confirmed(attempt: Attempt, snapshot: Snapshot) -> None:
     attempt.has_tried_commit = True
     attempt.finish_phase("commit")
     shards = attempt.list_shards()
-    record = attempt.record.replace_parts(attempt.record.parts, is_published=True).update_status(
+    record = attempt.record.publish_parts(shards).update_status(
         state="committed",
         logical_bytes=sum(shard.logical_bytes for shard in shards),
         is_replicated=not attempt.record.needs_copies,
@@ -149,7 +150,9 @@ def record_report(attempt: Attempt, command: events.PollPart, status: PartStatus
         attempt.lost_wire_bytes += previous.status.wire_bytes
     if is_wiped or status.row_count < row_count:
         attempt.record_loss(part.node)
-    if attempt.is_unreliable(part.node):
+    # A node that keeps leaving and returning makes the others pull its rows again and again.
+    is_repeated = attempt.record.is_replicating and attempt.record.copy_round > 3 * MAX_REPEAT_COUNT
+    if is_repeated or attempt.is_unreliable(part.node):
         return
     if status.row_count > row_count:
         attempt.record_progress(status.idle_seconds or 0.0)

@@ -1,6 +1,7 @@
 """Makes the first plan from the source's count, and changes it when nodes are lost or full."""
 
 import zlib
+from collections import Counter
 from collections.abc import Collection, Mapping
 from itertools import chain
 
@@ -22,7 +23,6 @@ from shardwire.transfer.assignment import (
 )
 from shardwire.transfer.coordinator import events, pinning, reporting, reservations
 from shardwire.transfer.coordinator.attempt import (
-    MAX_REPEAT_COUNT,
     RENEWAL_SECONDS,
     RESTART_WAIT_SECONDS,
     RETRY_SECONDS,
@@ -151,43 +151,49 @@ def revise_plan(attempt: Attempt) -> None:
         or not attempt.placement.is_complete
         or reservations.list_refusing_nodes(attempt)
     )
-    has_returned = _has_superseded_rows(attempt)
-    if not (lost_nodes or lacks_room or has_returned):
+    returned_parts = _list_returned_parts(attempt) if record.is_replicating else []
+    if not (lost_nodes or lacks_room or returned_parts):
         attempt.plan_fault = None
         return
     if not attempt.can_issue(RECORD_KEY) or not attempt.has_passed(attempt.next_plan_time):
         return
     attempt.next_plan_time = attempt.now + MAX_POLL_SECONDS
     capacities = _get_capacities(attempt, sorted({*_list_usable_nodes(attempt)} - lost_nodes))
-    for part in () if has_returned else record.list_superseded_parts():
-        if part.node in capacities and _has_rows(attempt, part):
-            capacities[part.node] -= part.stored_bytes
+    for node in capacities.keys() - {part.node for part in returned_parts}:
+        capacities[node] -= _get_superseded_bytes(attempt, node)
     parts = (
-        record.published_parts
-        if has_returned
+        _restore_parts(record.parts, returned_parts)
+        if returned_parts
         else _move_lost_parts(attempt, lost_nodes, capacities)
     )
-    is_required = has_returned or bool(lost_nodes)
+    is_required = bool(returned_parts or lost_nodes)
     if parts and (copy_plan := _choose_copy_plan(attempt, parts, capacities, is_required)):
         if attempt.has_full_target:
             attempt.next_round_time = attempt.now + RESTART_WAIT_SECONDS
-        record = record.replace_parts(parts, is_published=False)
+        record = record.replace_parts(parts, record.published_parts)
         _save_plan(attempt, replace(record, copy_plan=copy_plan, copy_round=record.copy_round + 1))
 
 
-def _has_superseded_rows(attempt: Attempt) -> bool:
-    """Return whether the nodes whose committed rows are being pulled again are back with them."""
-    parts = attempt.record.list_superseded_parts() if attempt.record.published_parts else ()
-    return bool(parts) and all(
-        _has_rows(attempt, part) and not attempt.is_unreliable(part.node) for part in parts
-    )
+def _get_superseded_bytes(attempt: Attempt, node: int) -> int:
+    """Return the size of the rows that a node still holds of the parts that were moved from it."""
+    if attempt.placement.row_bytes[node] or not reservations.is_confirmed(attempt, node):
+        return 0
+    return attempt.node_reports[node].capacity.row_bytes
 
 
-def _has_rows(attempt: Attempt, part: Part) -> bool:
-    if not reservations.is_confirmed(attempt, part.node):
-        return False
-    request, capacity, _ = attempt.node_reports[part.node]
-    return not request.byte_count and capacity.row_bytes > 0
+def _list_returned_parts(attempt: Attempt) -> list[Part]:
+    """Return the published parts that are being pulled again, though their node is back."""
+    parts, sizes = attempt.record.list_superseded_parts(), Counter[int]()
+    for part in parts:
+        sizes[part.node] += part.stored_bytes
+    return [part for part in parts if _get_superseded_bytes(attempt, part.node) >= sizes[part.node]]
+
+
+def _restore_parts(parts: tuple[Part, ...], published_parts: list[Part]) -> tuple[Part, ...]:
+    for part in published_parts:
+        indices = [i for i, p in enumerate(parts) if part.start <= p.start < p.stop <= part.stop]
+        parts = (*parts[: indices[0]], part, *parts[indices[-1] + 1 :])
+    return parts
 
 
 def _choose_copy_plan(
@@ -209,12 +215,19 @@ def _choose_copy_plan(
 
 def _list_lost_nodes(attempt: Attempt) -> set[int]:
     lost_nodes = {node for node in attempt.unreachable_times if reservations.is_lost(attempt, node)}
-    for node, loss_count in attempt.loss_counts.items():
-        if loss_count >= MAX_REPEAT_COUNT and any(
-            part.node == node and not attempt.get_shard(part) for part in attempt.parts
-        ):
-            lost_nodes.add(node)
+    for part in attempt.parts:
+        is_unusable = attempt.is_unreliable(part.node) or _lacks_row_memory(attempt, part.node)
+        if is_unusable and not attempt.get_shard(part):
+            lost_nodes.add(part.node)
     return lost_nodes and lost_nodes & attempt.record.list_nodes()
+
+
+def _lacks_row_memory(attempt: Attempt, node: int) -> bool:
+    """Return whether other arrays took the node's memory while a restart left it unreserved."""
+    report = attempt.node_reports.get(node)
+    if report is None or not report.capacity.refusal:
+        return False
+    return _get_capacities(attempt, [node])[node] < report.request.byte_count
 
 
 def _move_lost_parts(
@@ -224,14 +237,12 @@ def _move_lost_parts(
     free_bytes = {
         node: capacity - attempt.placement.row_bytes[node]
         for node, capacity in capacities.items()
-        if not attempt.is_unreliable(node)
+        if not attempt.is_unreliable(node) and not _get_superseded_bytes(attempt, node)
     }
     parts = []
     for part in attempt.record.parts:
         if part.node not in lost_nodes or part.start == part.stop:
-            shard = attempt.get_shard(part)
-            size = min(part.stored_bytes, shard.stored_bytes) if shard else part.stored_bytes
-            parts.append(replace(part, stored_bytes=size))
+            parts.append(replace(part, stored_bytes=(attempt.get_shard(part) or part).stored_bytes))
         elif free_bytes and pinning.is_source_usable(attempt):
             for successor in divide_part(part, free_bytes, attempt.generate_part_prefix()):
                 free_bytes[successor.node] -= successor.stored_bytes

@@ -40,7 +40,7 @@ def replicate_array(attempt: Attempt) -> None:
     else:
         attempt.ready_time = None
         if not is_published and all(shards.values()) and attempt.can_issue(RECORD_KEY):
-            record = attempt.record.replace_parts(attempt.record.parts, is_published=True)
+            record = attempt.record.publish_parts(attempt.list_shards())
             record = replace(record, copy_round=record.copy_round + attempt.has_lost_copies)
             reporting.save_record(attempt, record, shards=attempt.list_shards())
     if attempt.ready_time is None:
@@ -66,6 +66,7 @@ def set_published_shards(attempt: Attempt, shards: tuple[Shard, ...] | None) -> 
 
 def reset_round(attempt: Attempt) -> None:
     attempt.copied_shards, attempt.ready_time = {}, None
+    attempt.backoffs = {key: item for key, item in attempt.backoffs.items() if key[0] != "copy"}
     attempt.has_lost_copies = attempt.has_full_target = False
     attempt.incarnations = {n: r.capacity.incarnation for n, r in attempt.node_reports.items()}
     if attempt.record.copy_round <= 1 + MAX_REPEAT_COUNT:

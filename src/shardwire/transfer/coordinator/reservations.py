@@ -30,10 +30,19 @@ def apply_plan(attempt: Attempt) -> None:
         closed_intent_ids=record.list_closed_intents(),
         dropped_part_ids=record.dropped_part_ids,
     )
+    row_bytes = placement.row_bytes.copy()
+    if record.is_replicating and not record.list_superseded_parts() and record.published_parts:
+        # The rows' sizes are now exact. Their margin goes to the copies, whose shares are not.
+        row_bytes.clear()
+        for part in record.published_parts:
+            row_bytes[part.node] += part.stored_bytes
+        row_bytes &= placement.row_bytes
     live_nodes = [node for node, member in attempt.members.items() if member.is_alive]
     attempt.reservations = {
         node: replace(
-            request, byte_count=placement.row_bytes[node], copy_bytes=placement.copy_bytes[node]
+            request,
+            byte_count=row_bytes[node],
+            copy_bytes=placement.get_total_bytes(node) - row_bytes[node],
         )
         for node in sorted({*live_nodes, *record.list_nodes()})
     }

@@ -132,7 +132,10 @@ class Receiver:
         except InsufficientMemoryError:
             store.release_reservation(request.copy_intent_id)
             set_total(request.fence.intent_id, request.byte_count)
-        set_total(request.copy_intent_id, request.copy_bytes)
+        # Page rounding can take the rows past byte_count. The attempt's total stays as planned.
+        excess_bytes = max(0, store.get_held_bytes(request.fence.intent_id) - request.byte_count)
+        excess_bytes = min(excess_bytes, request.byte_count, request.copy_bytes)
+        set_total(request.copy_intent_id, request.copy_bytes - excess_bytes)
 
     def _check_fence(self, fence: Fence) -> None:
         highest_epoch = self._epochs.get(fence.intent_id, 0)
