@@ -29,10 +29,6 @@ def wait_for_status(client, predicate, timeout_seconds=300):
     return status
 
 
-def is_repaired(status):
-    return not status.under_replicated_bytes and all(node.is_alive for node in status.nodes)
-
-
 def is_even(status):
     sizes = [node.used_bytes for node in status.nodes]
     return max(abs(size / statistics.mean(sizes) - 1) for size in sizes) <= MAX_DEVIATION
@@ -73,6 +69,12 @@ def measure_repair(platform, repeat_count):
     source, lab = platform.connect("source"), platform.connect("lab")
     source.write("events", pa.concat_tables([pa.table(generate_events(0, 0, 1_000_000))] * 16))
     node = platform.get_node("source", 2)
+    expected_bytes = source.get_status().nodes[2].used_bytes
+
+    def is_repaired(status):
+        # under_replicated_bytes changes only once a second.
+        return status.nodes[2].used_bytes >= expected_bytes
+
     loads = {"idle": lambda *_: nullcontext(), "slow_pull": run_slow_pull, "full": run_full_load}
     seconds = {name: [] for name in loads}
     for name in list(loads) * repeat_count:
@@ -82,7 +84,7 @@ def measure_repair(platform, repeat_count):
             seconds[name].append(measure_call(lambda: wait_for_status(source, is_repaired))[1])
     source.drop("events")
     idle_seconds = statistics.median(seconds["idle"])
-    return {
+    return {"bytes": expected_bytes} | {
         name: {
             "seconds": [round(value, 2) for value in values],
             "share_of_idle_speed": round(idle_seconds / statistics.median(values), 2),

@@ -54,6 +54,8 @@ def test_copies_of_a_paused_leader_are_replaced_and_it_frees_them_on_return(clus
     cluster.get_node(0).pause()
     assert cluster.get_under_replicated_bytes() > 0
     cluster.wait_until_replicated()
+    # Otherwise, rebalancing would give the node new copies while it frees the old ones.
+    cluster.client.drain_node(0, timeout=60)
     cluster.get_node(0).resume()
     cluster.wait_until(lambda: cluster.client.get_status().nodes[0].is_alive)
     cluster.wait_until(lambda: cluster.list_used_bytes()[0] == 0)

@@ -9,9 +9,11 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from shardwire.arrays.placement import is_writable
 from shardwire.catalog import Transaction, decode_record, encode_record
+from shardwire.cluster.members import Member
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, OverloadedError, ShardwireError
 from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority, get_copy_intent_id
@@ -44,8 +46,10 @@ _STATE_KEY = "rebalancing"
 
 
 class _State(Struct, frozen=True):
-    # The members' revision at which rebalancing last ended. Later records are of new arrivals.
-    view_revision: int = 0
+    # The nodes that have accepted copies ever since rebalancing last ended.
+    settled_nodes: frozenset[int] = frozenset()
+    # The revision at which a settled node failed or began to drain.
+    absence_revisions: dict[int, int] = {}
     is_running: bool = False
 
 
@@ -77,28 +81,41 @@ class Rebalancer:
 
     async def _run_round(self) -> bool:
         """Return True if nothing is left to do until the members change."""
-        context, membership = self._context, self._context.membership
-        entry = await context.catalog.get(_STATE_KEY)
-        state = decode_record(entry.value, _State) if entry else _State()
-        view_revision = membership.get_view_revision()
-        members = list(filter(is_writable, membership.list_members()))
-        arrivals = [member.node for member in members if member.revision > state.view_revision]
+        members = self._context.membership.list_members()
+        writable_nodes = frozenset(member.node for member in members if is_writable(member))
+        state = await self._record_absences(members)
+        arrivals = writable_nodes - state.settled_nodes
         if not (arrivals or state.is_running):
             return True
-        snapshot = await get_snapshot_reader(context.catalog).read_snapshot()
+        snapshot = await get_snapshot_reader(self._context.catalog).read_snapshot()
         current_keys = sorted(snapshot.records.keys() - snapshot.retired_keys)
         versions = [snapshot.records[key].version for key in current_keys]
-        if versions:
+        change_revision = max((snapshot.records[key].revision for key in current_keys), default=0)
+        # A node still has its share if no array was written or repaired in its absence.
+        candidates = {n for n in arrivals if state.absence_revisions.get(n, 0) < change_revision}
+        if candidates or state.is_running:
             nodes, _ = await asyncio.gather(self._load_capacities(), self._measure_shards(versions))
             groups = (group for each in self._groups.values() for group in each)
             if not state.is_running and balance.has_underused_node(
-                groups, nodes, nodes.keys() & arrivals
+                groups, nodes, nodes.keys() & candidates
             ):
-                state = await self._save_state(_State(state.view_revision, is_running=True))
+                state = await self._save_state(replace(state, is_running=True))
             if state.is_running and not await self._move_copies(versions, nodes):
                 return False
-        await self._save_state(_State(view_revision))
+        absences = {n: value for n, value in state.absence_revisions.items() if n not in arrivals}
+        await self._save_state(_State(writable_nodes, absences))
         return True
+
+    async def _record_absences(self, members: Sequence[Member]) -> _State:
+        entry = await self._context.catalog.get(_STATE_KEY)
+        state = decode_record(entry.value, _State) if entry else _State()
+        settled = state.settled_nodes.intersection(m.node for m in members if is_writable(m))
+        if not (absent_nodes := state.settled_nodes - settled):
+            return state
+        revisions = {m.node: m.revision for m in members if m.node in absent_nodes}
+        return await self._save_state(
+            _State(settled, state.absence_revisions | revisions, state.is_running)
+        )
 
     async def _save_state(self, state: _State) -> _State:
         await self._context.catalog.commit(Transaction(puts={_STATE_KEY: encode_record(state)}))
