@@ -41,3 +41,29 @@ its own thread and borrows idle cores.
 
 MPI ranks poll with a backoff of 20 µs to 2 ms, because 88 spinning ranks would starve each other
 on 32 cores. Other message sizes than 1 MiB and zstd levels above 1 were not tried.
+
+## The peers were still too weak on large nodes
+
+The one-to-one case had no filter, each MPI rank filtered its whole shard, Flight was one process,
+and one warm-up left Flight's allocators growing. The corrections:
+
+- One process for each core, which counts only its own batches; dictionaries without compression;
+  Polars for the gather of fixed-width columns.
+- Warm-up continues until the time stops falling **and** the peak memory stops growing. Time alone
+  is no test: Flight has stayed at 1.5 s for five runs before it reached 0.35 s.
+- Each system is timed alone as well as alternately, and keeps its better median.
+- The input files and glibc's heap use huge pages, as Shardwire's store does. Not timed by itself.
+
+1 → 1, 16 pinned cores each, a scattered 30% of 10 GB, TLS except for MPI, on an otherwise idle
+32-vCPU machine, at 1121c77 (0.2.0's transfer). Seconds:
+
+| System | First run | Alone | Alternating |
+|---|---|---|---|
+| Shardwire | 1.76 | 1.42, 1.39, 1.38 | 1.71, 1.48, 1.38 |
+| Flight, dictionaries | 2.14 | 0.56, 0.68, 0.74 | |
+| Flight, dictionaries and Polars | | 0.57, 0.60, 0.58 | 0.64, 0.60, 0.60 |
+| MPI, dictionaries | 1.26 | 0.44, 0.39, 0.40 | 0.41, 0.35, 0.37 |
+| MPI, dictionaries and Polars | | 0.48, 0.49, 0.47 | |
+
+So 0.2.0 was 0.42x Flight and 0.26x MPI. At 10 Gbit/s it took 1.50 s, at 46% of the link, against
+1.05 s for Flight with zstd and 1.11 s with LZ4 (one or two runs each).
