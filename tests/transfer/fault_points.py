@@ -89,5 +89,6 @@ async def wait_at_barrier(marker, command, result):
 execute_command, Executor.execute_command = Executor.execute_command, execute_with_faults
 Catalog.commit = add_fault_point(Catalog.commit, describe_commit)
 SourceClient._call_control = add_fault_point(
-    SourceClient._call_control, lambda client, request: (request.pin_key, client._context.catalog)
+    SourceClient._call_control,
+    lambda client, request: (getattr(request, "pin_key", ""), client._context.catalog),
 )

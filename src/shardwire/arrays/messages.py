@@ -8,6 +8,7 @@ from shardwire.cluster.members import Member
 from shardwire.model import Extent, Shard, Version
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.scan.messages import SignedShard
+from shardwire.subset import KeySet, Subset
 
 WriteMode = Literal["create", "append", "replace"]
 Identifier = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
@@ -26,6 +27,14 @@ MAX_INLINE_BYTES = 128 << 10
 
 
 class ArrayRequest(Struct, frozen=True):
+    array: str
+
+
+class SourceRequest(Struct, frozen=True):
+    source_cluster: str
+
+
+class SourceArrayRequest(SourceRequest, frozen=True):
     array: str
 
 
@@ -199,6 +208,7 @@ class OpenReadRequest(Struct, frozen=True):
     where: str | None = None
     version_id: VersionId | None = None
     shard_index: int | None = None
+    subset: Subset = Subset()
 
 
 class ReadPlan(Struct, frozen=True, kw_only=True):
@@ -218,13 +228,20 @@ class ReadPinRequest(Struct, frozen=True):
     array: str
     version_id: VersionId
     read_id: Identifier
+    keys: KeySet | None = None
 
 
 # A node forwards mutations to the array's commit node.
 MUTATION_ACCESS = Access.USER | Access.NODE
 
-LIST_ARRAYS = Endpoint("arrays.list", Empty, ArrayNames, Access.USER)
-DESCRIBE_ARRAY = Endpoint("arrays.describe", ArrayRequest, DescribedVersion, Access.USER)
+LIST_ARRAYS = Endpoint("arrays.list", Empty, ArrayNames, Access.USER | Access.PEER)
+DESCRIBE_ARRAY = Endpoint(
+    "arrays.describe", ArrayRequest, DescribedVersion, Access.USER | Access.PEER
+)
+LIST_SOURCE_ARRAYS = Endpoint("source.list", SourceRequest, ArrayNames, Access.USER)
+DESCRIBE_SOURCE_ARRAY = Endpoint(
+    "source.describe", SourceArrayRequest, DescribedVersion, Access.USER
+)
 OPEN_READ = Endpoint("arrays.open_read", OpenReadRequest, ReadPlan, Access.USER)
 PIN_READ = Endpoint("arrays.pin_read", ReadPinRequest, Empty, Access.USER)
 CLOSE_READ = Endpoint("arrays.close_read", ReadPinRequest, Empty, Access.USER)

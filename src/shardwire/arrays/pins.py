@@ -24,6 +24,7 @@ from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError, PinReleasedError
 from shardwire.model import Version, get_original_id
+from shardwire.subset import KeySet, Subset
 
 PIN_PREFIX = "pins/"
 TOMBSTONE_PREFIX = "pin-tombstones/"
@@ -51,6 +52,14 @@ class Pin(Struct, frozen=True):
     user: str | None = None
     wire_bytes: int = 0
     bytes_per_second: float = 0.0
+    subset: Subset = Subset()
+
+    @property
+    def retained_columns(self) -> tuple[str, ...] | None:
+        """The columns that the pin's holder reads, apart from those of `where`."""
+        if self.columns is None or self.subset.keys is None:
+            return self.columns
+        return tuple(dict.fromkeys(self.columns + self.subset.keys.columns))
 
     @property
     def is_second_copy(self) -> bool:
@@ -61,8 +70,9 @@ class Pin(Struct, frozen=True):
 
     def covers(self, other: "Pin") -> bool:
         """Return whether this pin retains every block that `other` reads."""
-        has_columns = self.columns is None or (
-            other.columns is not None and set(other.columns) <= set(self.columns)
+        columns, other_columns = self.retained_columns, other.retained_columns
+        has_columns = columns is None or (
+            other_columns is not None and set(other_columns) <= set(columns)
         )
         has_rows = self.where == other.where or (self.where is None and self.columns is None)
         return self.version_id == other.version_id and has_columns and has_rows
@@ -82,6 +92,7 @@ async def acquire_pin(
     version_id: str | None = None,
     ttl: float | None,
     holder: str,
+    keys: KeySet | None = None,
 ) -> Version:
     """Pin `version_id` (default: the current version), or renew the pin if it exists.
 
@@ -90,7 +101,7 @@ async def acquire_pin(
     Raises:
         ArrayNotFoundError: The array or version is gone, or the pin was released or expired.
     """
-    pin = Pin(pin_id, array, version_id or "", ttl, holder)
+    pin = Pin(pin_id, array, version_id or "", ttl, holder, subset=Subset(keys=keys))
     state = None if version_id else await load_array(catalog, array)
     return (await save_pin(catalog, pin, state)).version
 
@@ -188,7 +199,7 @@ def renew_record(stored: Pin, pin: Pin) -> Pin:
         raise ArrayNotFoundError(
             f"pin {pin.id!r} does not hold array={pin.array!r}, version_id={pin.version_id!r}"
         )
-    if (stored.columns, stored.where) != (pin.columns, pin.where):
+    if (stored.columns, stored.where, stored.subset) != (pin.columns, pin.where, pin.subset):
         raise InvalidRequestError(f"pin {pin.id!r} was taken for a different slice")
     if stored.ttl is None or pin.sequence < stored.sequence:
         return stored

@@ -7,7 +7,7 @@ from msgspec import msgpack
 
 from shardwire.arrays import messages, records
 from shardwire.arrays.access import authorize_array, list_readable_arrays, load_current_version
-from shardwire.arrays.messages import ArrayRequest, OpenReadRequest, ReadPinRequest
+from shardwire.arrays.messages import OpenReadRequest, ReadPinRequest
 from shardwire.arrays.pins import acquire_pin, list_pins, release_pin
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError
@@ -27,10 +27,6 @@ class ReadService:
     async def list_arrays(self, request: Empty, caller: Caller) -> messages.ArrayNames:
         return messages.ArrayNames(await list_readable_arrays(self._context, caller))
 
-    async def describe_array(self, request: ArrayRequest, caller: Caller) -> Version:
-        await authorize_array(self._context, caller, "read", request.array)
-        return await load_current_version(self._context, caller, request.array)
-
     async def open_read(self, request: OpenReadRequest, caller: Caller) -> messages.ReadPlan:
         context = self._context
         await authorize_array(context, caller, "read", request.array)
@@ -40,8 +36,11 @@ class ReadService:
         row_filter = None
         if request.where is not None:
             row_filter = await asyncio.to_thread(compile_filter, request.where, schema)
+        subset = request.subset
+        if request.shard_index is None:
+            subset = subset.fold_limit(request.where)
         # Equal reads get equal tickets, so they share the senders' cached selections.
-        identity = msgpack.encode((caller.name, version.id, column_indices, request.where))
+        identity = msgpack.encode((caller.name, version.id, column_indices, request.where, subset))
         ticket = ScanTicket(
             id=f"read:{hashlib.sha256(identity).hexdigest()}",
             holder=caller.name,
@@ -50,6 +49,7 @@ class ReadService:
             schema=version.schema,
             column_indices=tuple(column_indices),
             where=request.where,
+            subset=subset,
         )
         selected = _select_shards(version, request.shard_index)
         shards = sign_shards(context.signer, ticket.id, version)[selected]
@@ -58,14 +58,17 @@ class ReadService:
             for shard in version.shards[selected]
             for node in shard.manifest_holders + shard.extent_holders
         }
+        start_row = sum(shard.row_count for shard in version.shards[: selected.start])
         return messages.ReadPlan(
             version_id=version.id,
             ticket=context.signer.sign(ticket),
             schema=version.schema,
             column_indices=column_indices,
-            start_row=sum(shard.row_count for shard in version.shards[: selected.start]),
+            start_row=start_row,
             shards=shards,
-            excluded_indices=list_excluded_shards(version.shards[selected], row_filter),
+            excluded_indices=list_excluded_shards(
+                version.shards[selected], row_filter, subset, start_row
+            ),
             members=[m for m in context.membership.list_members() if m.node in holders],
         )
 
@@ -78,6 +81,7 @@ class ReadService:
             version_id=request.version_id,
             ttl=messages.LEASE_TTL_SECONDS,
             holder=caller.name,
+            keys=request.keys,
         )
         return Empty()
 

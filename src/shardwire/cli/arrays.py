@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+from contextlib import suppress
 
 from shardwire.cli.command import Commands, add_command, open_client
 from shardwire.cli.output import (
@@ -16,15 +17,21 @@ from shardwire.cli.output import (
     print_result,
 )
 from shardwire.cli.status import format_losses
+from shardwire.errors import ArrayNotFoundError
 
 _MAX_PRINTED_RANGE_COUNT = 20
+
+_ARRAY_FIELDS = ("name", "row_count", "logical_bytes", "stored_bytes")
 _SHARD_FIELDS = ("node", "start", "stop", "logical_bytes", "stored_bytes")
 
 
 def register_commands(commands: Commands) -> None:
-    add_command(commands, "ls", list_arrays, "list arrays")
+    ls = add_command(commands, "ls", list_arrays, "list arrays")
+    ls.add_argument("-l", "--long", action="store_true", help="also show rows and sizes")
     describe = add_command(commands, "describe", describe_array, "show columns and shards")
     describe.add_argument("name", help="array name")
+    for parser in (ls, describe):
+        parser.add_argument("--cluster", help="show what may be pulled from this cluster")
     pin = add_command(commands, "pin", pin_version, "keep the current version readable")
     pin.add_argument("name", help="array name")
     pin.add_argument(
@@ -40,13 +47,31 @@ def register_commands(commands: Commands) -> None:
 
 def list_arrays(arguments: argparse.Namespace) -> None:
     with open_client(arguments) as client:
-        names = client.list_arrays()
-    print_result(arguments, names, "\n".join(names))
+        names = client.list_arrays(cluster=arguments.cluster)
+        if not arguments.long:
+            print_result(arguments, names, "\n".join(names))
+            return
+        descriptions = []
+        for name in names:
+            # The array may have been dropped since the listing.
+            with suppress(ArrayNotFoundError):
+                descriptions.append(client.describe(name, cluster=arguments.cluster))
+    result = [{name: getattr(item, name) for name in _ARRAY_FIELDS} for item in descriptions]
+    rows = [
+        (
+            item.name,
+            f"{item.row_count:,}",
+            format_bytes(item.logical_bytes),
+            format_bytes(item.stored_bytes),
+        )
+        for item in descriptions
+    ]
+    print_result(arguments, result, format_table(["NAME", "ROWS", "SIZE", "STORED"], rows))
 
 
 def describe_array(arguments: argparse.Namespace) -> None:
     with open_client(arguments) as client:
-        description = client.describe(arguments.name)
+        description = client.describe(arguments.name, cluster=arguments.cluster)
     shards = description.shards
     result = {
         "name": arguments.name,

@@ -38,11 +38,6 @@ def open_client(arguments: argparse.Namespace) -> shardwire.Client:
     return shardwire.connect(arguments.profile)
 
 
-def add_selection_options(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--columns", type=parse_names, help="comma-separated column names")
-    parser.add_argument("--where", help="SQL filter expression")
-
-
 def parse_names(text: str) -> list[str]:
     return [name.strip() for name in text.split(",")]
 

@@ -14,12 +14,12 @@ from typing import TYPE_CHECKING
 from shardwire.cli.command import (
     Commands,
     add_command,
-    add_selection_options,
     open_client,
     parse_assignment,
     parse_names,
 )
 from shardwire.cli.output import format_bytes, format_schema, print_result
+from shardwire.cli.selection import add_selection_options, read_selection_options
 from shardwire.files.formats import CsvOptions, FileFormat, infer_format
 
 if TYPE_CHECKING:
@@ -100,9 +100,11 @@ def export_array(arguments: argparse.Namespace) -> None:
     path = None if arguments.path == "-" else Path(arguments.path)
     file_format = arguments.format or (infer_format(path) if path else FileFormat.CSV)
     with open_client(arguments) as client:
-        row_count = None if arguments.where else client.describe(arguments.name).row_count
+        options = read_selection_options(arguments, client, arguments.name)
+        has_all_rows = options.keys() <= {"columns"}
+        row_count = client.describe(arguments.name).row_count if has_all_rows else None
         with (
-            client.read(arguments.name, columns=arguments.columns, where=arguments.where) as source,
+            client.read(arguments.name, **options) as source,
             _track_progress(source, row_count) as (reader, totals),
         ):
             write_file(reader, path, file_format)

@@ -9,24 +9,16 @@ from contextlib import contextmanager
 from shardwire.cli.command import (
     Commands,
     add_command,
-    add_selection_options,
     open_client,
 )
 from shardwire.cli.output import format_bytes, format_table, print_result
+from shardwire.cli.selection import add_selection_options, read_selection_options
 from shardwire.client.transfers import Transfer
 from shardwire.errors import InsufficientMemoryError, ShardwireError
 from shardwire.model import generate_id
 from shardwire.transfer.messages import PullPlan, TransferStatus
 
-_SLICE_OPTIONS = (
-    "source_cluster",
-    "source_array",
-    "name",
-    "columns",
-    "where",
-    "partition",
-    "replicas",
-)
+_SLICE_OPTIONS = ("source_cluster", "source_array", "name", "partition", "replicas")
 
 
 def register_commands(commands: Commands) -> None:
@@ -65,6 +57,9 @@ def _add_pull_options(parser: argparse.ArgumentParser) -> None:
 def pull_slice(arguments: argparse.Namespace) -> None:
     options = {name: getattr(arguments, name) for name in _SLICE_OPTIONS}
     with open_client(arguments) as client:
+        options |= read_selection_options(
+            arguments, client, arguments.source_array, arguments.source_cluster
+        )
         if arguments.dry_run:
             plan = client.plan_pull(**options)
             print_result(arguments, plan, _format_plan(plan))

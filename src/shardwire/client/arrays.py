@@ -12,8 +12,9 @@ from typing import TYPE_CHECKING, Any
 
 from shardwire.arrays import messages
 from shardwire.arrays.messages import ArrayRequest, MutationRequest, OpenReadRequest, WriteMode
-from shardwire.client.arguments import convert_argument, require_instance
+from shardwire.client.arguments import build_message, convert_argument, require_instance
 from shardwire.client.session import Session
+from shardwire.client.subsets import build_subset
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import validate_name
 from shardwire.rpc.endpoint import Empty
@@ -91,12 +92,21 @@ class ArrayCommands:
         *,
         columns: Sequence[str] | None = None,
         where: str | None = None,
+        rows: range | None = None,
+        keys: Any = None,
+        sample: float | None = None,
+        seed: int = 0,
+        limit: int | None = None,
         shard: int | None = None,
         version: str | None = None,
     ) -> pa.RecordBatchReader:
         """Stream one version of the array in row order.
 
         Args:
+            rows: A range of row indices in the array.
+            keys: A table. A row matches if it equals one of the table's rows in those columns.
+            sample: The probability of each row. One version and `seed` always give the same rows.
+            limit: Keep this many of the first rows that pass all other conditions.
             shard: An index into `describe(name).shards`, to read only those rows.
             version: A `describe(name).version`. ArrayNotFoundError is raised if it is gone.
         """
@@ -106,6 +116,7 @@ class ArrayCommands:
         if isinstance(columns, str):
             raise InvalidRequestError(f"columns must be a list of names, not the str {columns!r}")
         names = list(columns) if isinstance(columns, Iterable) else columns
+        subset, stage_keys = build_subset(self._session, rows, keys, sample, seed, limit)
         request = OpenReadRequest(
             name,
             convert_argument("columns", names, list[str] | None),
@@ -113,13 +124,21 @@ class ArrayCommands:
             bind_time(convert_argument("where", where, str | None), time.time()),
             convert_argument("version", version, str | None),
             convert_argument("shard", shard, int | None),
+            subset,
         )
-        return open_reader(self._session, request)
+        with stage_keys(array=name, version_id=request.version_id):
+            return open_reader(self._session, request)
 
-    def describe(self, name: str) -> ArrayDescription:
+    def describe(self, name: str, *, cluster: str | None = None) -> ArrayDescription:
+        """Describe an array of this cluster, or one that it may pull from `cluster`."""
         from shardwire.client.description import describe_version
 
         validate_name("array", name)
+        if cluster is not None:
+            request = build_message(messages.SourceArrayRequest, source_cluster=cluster, array=name)
+            return describe_version(
+                self._session.control.call(messages.DESCRIBE_SOURCE_ARRAY, request)
+            )
         version = self._session.control.call(messages.DESCRIBE_ARRAY, ArrayRequest(name))
         return describe_version(version)
 
@@ -133,8 +152,11 @@ class ArrayCommands:
         validate_name("array", name)
         return pin_version(self._session, name)
 
-    def list_arrays(self) -> list[str]:
-        """Return the sorted names of the arrays that the user may read."""
+    def list_arrays(self, *, cluster: str | None = None) -> list[str]:
+        """Return the sorted names that the user may read, or that may be pulled from `cluster`."""
+        if cluster is not None:
+            request = build_message(messages.SourceRequest, source_cluster=cluster)
+            return self._session.control.call(messages.LIST_SOURCE_ARRAYS, request).names
         return self._session.control.call(messages.LIST_ARRAYS, Empty()).names
 
     def drop(self, name: str) -> None:

@@ -35,6 +35,7 @@ from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count
 from shardwire.scan.receiving import fetch_chunk
 from shardwire.schema import deserialize_schema
+from shardwire.subset import Subset
 
 _FETCH_THREAD_COUNT = 12
 _COUNT_THREAD_COUNT = 8
@@ -65,8 +66,12 @@ def open_reader(session: Session, request: OpenReadRequest) -> pa.RecordBatchRea
 
 def _start_reader(session: Session, request: OpenReadRequest, plan: ReadPlan) -> ClosingReader:
     scan = _Scan(session, replace(request, version_id=plan.version_id), plan)
-    pin = _ReadPin(session, ReadPinRequest(request.array, plan.version_id, generate_id()))
+    pin = _ReadPin(
+        session, ReadPinRequest(request.array, plan.version_id, generate_id(), request.subset.keys)
+    )
     batches: Iterator[pa.RecordBatch] = scan.iterate_batches()
+    if request.subset.limit is not None:
+        batches = _limit_rows(batches, request.subset.limit)
     try:
         if sum(signed.shard.logical_bytes for signed in plan.shards) <= EAGER_READ_BYTES:
             batches = iter(list(batches))
@@ -78,6 +83,13 @@ def _start_reader(session: Session, request: OpenReadRequest, plan: ReadPlan) ->
         raise
     stream = _BatchStream(batches, pin)
     return ClosingReader(scan.schema, stream, stream.close)
+
+
+def _limit_rows(batches: Iterator[pa.RecordBatch], limit: int) -> Iterator[pa.RecordBatch]:
+    for batch in batches:
+        yield batch[:limit]
+        if (limit := limit - len(batch)) <= 0:
+            return
 
 
 class _ReadPin:
@@ -239,7 +251,8 @@ class _Scan:
                 failure_count=self._failure_count,
             )
             row_count = start + sum(map(get_piece_row_count, pieces))
-            if self._request.where is None and row_count != signed.shard.row_count:
+            has_all_rows = self._request.where is None and self._request.subset == Subset()
+            if has_all_rows and row_count != signed.shard.row_count:
                 raise CorruptDataError(f"its manifest lists {row_count} rows")
         except DataUnavailableError as error:
             raise self._build_shard_error(shard_index, error) from error

@@ -3,14 +3,17 @@
 import math
 import time
 from collections.abc import Sequence
+from typing import Any
 
 import msgspec
 
 from shardwire import errors
 from shardwire.client.arguments import build_message, convert_argument
 from shardwire.client.session import Session
+from shardwire.client.subsets import build_subset
 from shardwire.model import generate_id
 from shardwire.rpc.endpoint import Empty
+from shardwire.subset import Subset
 from shardwire.transfer import messages
 from shardwire.transfer.messages import OutboundPin, PullPlan, SliceSpec, TransferStatus
 
@@ -108,6 +111,11 @@ class TransferCommands:
         name: str | None = None,
         columns: Sequence[str] | None = None,
         where: str | None = None,
+        rows: range | None = None,
+        keys: Any = None,
+        sample: float | None = None,
+        seed: int = 0,
+        limit: int | None = None,
         partition: str | Sequence[float] = "bytes",
         replicas: int | None = None,
         replace: bool = False,
@@ -118,10 +126,12 @@ class TransferCommands:
         """Start copying a slice of the source's array, and return once its snapshot is pinned.
 
         Repeating the call with the same transfer_id joins the transfer, or retries a failed one
-        on its original snapshot. Weights in `partition` divide the rows.
+        on its original snapshot. Weights in `partition` divide the rows. `read` describes the
+        arguments that select rows.
         """
+        subset, stage_keys = build_subset(self._session, rows, keys, sample, seed, limit)
         spec = _build_spec(
-            source_cluster, source_array, name, columns, where, partition, replicas, replace
+            source_cluster, source_array, name, columns, where, subset, partition, replicas, replace
         )
         request = build_message(
             messages.PullRequest,
@@ -131,6 +141,22 @@ class TransferCommands:
             deadline=deadline,
             call_id=generate_id(),
         )
+        if keys is not None and transfer_id is not None and not self._may_start_attempt(request):
+            return self._submit_pull(request)
+        with stage_keys(
+            source_cluster=spec.source_cluster, array=spec.source_array, name=spec.name
+        ):
+            return self._submit_pull(request)
+
+    def _may_start_attempt(self, request: messages.PullRequest) -> bool:
+        """Joining a transfer needs no upload of its keys, and so works without the source."""
+        try:
+            status = self.get_transfer(request.transfer_id).last_status
+        except errors.InvalidRequestError:
+            return True
+        return status.request == request.spec and status.state == "failed"
+
+    def _submit_pull(self, request: messages.PullRequest) -> Transfer:
         timeout = self._session.timeout
         if request.stall_timeout <= timeout:
             # An unreachable source then gives the transfer's error, not an unknown outcome.
@@ -167,14 +193,23 @@ class TransferCommands:
         name: str | None = None,
         columns: Sequence[str] | None = None,
         where: str | None = None,
+        rows: range | None = None,
+        keys: Any = None,
+        sample: float | None = None,
+        seed: int = 0,
+        limit: int | None = None,
         partition: str | Sequence[float] = "bytes",
         replicas: int | None = None,
     ) -> PullPlan:
         """Return the size and schedule of a pull, and whether it fits, without moving rows."""
+        subset, stage_keys = build_subset(self._session, rows, keys, sample, seed, limit)
         spec = _build_spec(
-            source_cluster, source_array, name, columns, where, partition, replicas, False
+            source_cluster, source_array, name, columns, where, subset, partition, replicas, False
         )
-        return self._session.control.call(messages.PLAN_PULL, spec)
+        with stage_keys(
+            source_cluster=spec.source_cluster, array=spec.source_array, name=spec.name
+        ):
+            return self._session.control.call(messages.PLAN_PULL, spec)
 
     def get_transfer(self, transfer_id: str) -> Transfer:
         request = build_message(messages.StatusRequest, transfer_id=transfer_id)
@@ -230,6 +265,7 @@ def _build_spec(
     name: str | None,
     columns: Sequence[str] | None,
     where: str | None,
+    subset: Subset,
     partition: str | Sequence[float],
     replicas: int | None,
     replace: bool,
@@ -246,6 +282,7 @@ def _build_spec(
         name=source_array if name is None else name,
         columns=columns,
         where=where,
+        subset=subset,
         partition=partition,
         replicas=replicas,
         replace=replace,

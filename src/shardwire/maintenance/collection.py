@@ -161,6 +161,12 @@ class CollectionLoop:
                 for key, record in sorted(snapshot.records.items())
                 if self._local_shards[record]
             ),
+            key_set_ids=frozenset(
+                pin.subset.keys.object_id
+                for pins in snapshot.pins.values()
+                for pin in pins
+                if pin.subset.keys
+            ),
             expiring_versions=snapshot.retired_keys.difference(snapshot.records),
         )
 
@@ -186,7 +192,9 @@ class CollectionLoop:
         }
         return {
             key: frozenset(
-                PinnedSelection(snapshot.records[key].version.schema, pin.columns, pin.where)
+                PinnedSelection(
+                    snapshot.records[key].version.schema, pin.retained_columns, pin.where
+                )
                 for pin in snapshot.pins[key]
             )
             for key, start_time in self._transfer_only_times.items()

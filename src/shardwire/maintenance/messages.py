@@ -62,6 +62,8 @@ class CollectRequest(Struct, frozen=True, kw_only=True):
     open_intents: frozenset[str] = frozenset()
     # The current versions and the pinned ones.
     references: tuple[Reference, ...] = ()
+    # The objects of the key sets that pins name.
+    key_set_ids: frozenset[str] = frozenset()
     # The keys of all other versions, which are deleted within seconds.
     expiring_versions: frozenset[str] = frozenset()
     has_outbound_transfers: bool = False

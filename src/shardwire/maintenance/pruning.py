@@ -6,7 +6,8 @@ from functools import lru_cache
 
 from shardwire.encoding import get_row_count, select_all_rows
 from shardwire.errors import ShardwireError
-from shardwire.expressions import Filter, compile_filter, resolve_columns
+from shardwire.expressions import Filter, compile_filter
+from shardwire.expressions.columns import ColumnResolver
 from shardwire.maintenance.messages import PinnedSelection
 from shardwire.schema import deserialize_schema
 from shardwire.store import BlockStore, StoredObject
@@ -41,7 +42,9 @@ def _compile_selection(selection: PinnedSelection) -> tuple[list[int], Filter | 
     schema = deserialize_schema(selection.schema)
     row_filter = None if selection.where is None else compile_filter(selection.where, schema)
     filter_columns = row_filter.column_indices if row_filter else ()
-    return [*filter_columns, *resolve_columns(schema, selection.columns)] or [0], row_filter
+    # A key column can repeat a selected one in another letter case.
+    columns = map(ColumnResolver(schema).get_index, selection.columns or schema.names)
+    return [*filter_columns, *columns], row_filter
 
 
 def _selects_no_row(

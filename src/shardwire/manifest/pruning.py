@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from functools import reduce
+from itertools import accumulate
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,15 +22,25 @@ from shardwire.manifest import bounds
 from shardwire.manifest.bounds import BoundRecords
 from shardwire.manifest.table import Manifest
 from shardwire.model import Shard
+from shardwire.subset import Subset
 
 Mask = NDArray[np.bool_]
 
 
-def list_excluded_shards(shards: Sequence[Shard], row_filter: Filter | None) -> frozenset[int]:
-    """Return the indices of the shards whose bounds prove that no row matches."""
-    if row_filter is None:
-        return frozenset()
-    return frozenset(i for i, shard in enumerate(shards) if not _may_match(shard, row_filter))
+def list_excluded_shards(
+    shards: Sequence[Shard],
+    row_filter: Filter | None,
+    subset: Subset | None = None,
+    start_row: int = 0,
+) -> frozenset[int]:
+    """Return the indices of the shards whose bounds or row indices prove that no row matches."""
+    offsets = list(accumulate((shard.row_count for shard in shards), initial=start_row))
+    return frozenset(
+        index
+        for index, shard in enumerate(shards)
+        if (subset is not None and not subset.may_select(offsets[index], offsets[index + 1]))
+        or (row_filter is not None and not _may_match(shard, row_filter))
+    )
 
 
 def _may_match(shard: Shard, row_filter: Filter) -> bool:

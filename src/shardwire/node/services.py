@@ -9,8 +9,10 @@ from shardwire.management import worker as management_worker
 from shardwire.monitoring import control as monitoring_control
 from shardwire.query import control as query_control
 from shardwire.query import worker as query_worker
+from shardwire.scan import keys as scan_keys
 from shardwire.scan import worker as scan_worker
 from shardwire.security import control as security_control
+from shardwire.transfer import discovery, key_staging
 from shardwire.transfer import service as transfer_control
 from shardwire.transfer.receiver import worker as transfer_worker
 
@@ -20,6 +22,8 @@ CONTROL_SERVICES = (
     arrays_control.register_control,
     maintenance_control.register_control,
     transfer_control.register_control,
+    discovery.register_control,
+    key_staging.register_control,
     query_control.register_control,
     monitoring_control.register_control,
 )
@@ -29,6 +33,7 @@ WORKER_SERVICES = (
     arrays_worker.register_worker,
     maintenance_worker.register_worker,
     scan_worker.register_worker,
+    scan_keys.register_worker,
     transfer_worker.register_worker,
     query_worker.register_worker,
 )

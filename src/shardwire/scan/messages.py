@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from shardwire.model import Shard
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
+from shardwire.subset import Subset
 
 
 class ScanTicket(Struct, frozen=True, kw_only=True):
@@ -20,6 +21,7 @@ class ScanTicket(Struct, frozen=True, kw_only=True):
     schema: bytes
     column_indices: tuple[int, ...]
     where: str | None = None
+    subset: Subset = Subset()
     # The most that one node sends to `holder`.
     bytes_per_second: float | None = None
 

@@ -5,7 +5,6 @@ import math
 import threading
 from collections.abc import Hashable, Iterator, Sequence
 from contextlib import contextmanager
-from functools import lru_cache
 
 import numpy as np
 
@@ -23,24 +22,21 @@ from shardwire.encoding import (
 from shardwire.encoding.jit import Words, Words2D
 from shardwire.encoding.tables import count_selected_rows
 from shardwire.errors import DataUnavailableError, InvalidRequestError
-from shardwire.expressions import Filter, compile_filter
+from shardwire.expressions import Filter
 from shardwire.manifest.deletions import load_live_rows
 from shardwire.scan.bitmap_cache import BitmapCache, join_bitmaps
+from shardwire.scan.keys import load_filter
 from shardwire.scan.messages import ExtentBatch, RowRange, ScanTicket
 from shardwire.scan.tickets import get_tagged_rows
 from shardwire.schema import deserialize_schema
 from shardwire.store import BlockStore
 from shardwire.store.segment import PAGE_BYTES
+from shardwire.subset import Subset
 
 SIZE_FIELD_COUNT = FIXED_BYTES + 1
 
 _MAX_SPLIT_DEPTH = 7
 _SKEW_TOLERANCE = 0.1
-
-
-@lru_cache(maxsize=128)
-def _compile_filter(where: str, schema: bytes) -> Filter:
-    return compile_filter(where, deserialize_schema(schema))
 
 
 def select_rows(
@@ -58,19 +54,22 @@ class Selection:
     def __init__(self, context: WorkerContext, ticket: ScanTicket, cache: BitmapCache) -> None:
         self.ticket = ticket
         self.job = context.scheduler.get_job(ticket.holder, ticket.id)
+        self._context = context
         self._store = context.store
         self._cache = cache
         self._column_count = len(deserialize_schema(ticket.schema))
         self._filter: Filter | None = None
-        self._has_filter_loaded = ticket.where is None
+        self._has_filter_loaded = ticket.where is None and ticket.subset == Subset()
         self._filter_lock = threading.Lock()
         self._filter_wait_lock = asyncio.Lock()
 
     def load_filter(self) -> Filter | None:
         """The first call compiles the filter, which can take seconds."""
+        if self.ticket.subset.keys is not None:
+            return load_filter(self._context, self.ticket)
         with self._filter_lock:
             if not self._has_filter_loaded:
-                self._filter = _compile_filter(self.ticket.where, self.ticket.schema)
+                self._filter = load_filter(self._context, self.ticket)
                 self._has_filter_loaded = True
         return self._filter
 
@@ -78,7 +77,7 @@ class Selection:
         """Like load_filter. All waiters together occupy one thread."""
         async with self._filter_wait_lock:
             if not self._has_filter_loaded:
-                await asyncio.to_thread(self.load_filter)
+                return await asyncio.to_thread(self.load_filter)
         return self._filter
 
     def measure_extents(self, extents: ExtentBatch) -> Words2D:

@@ -9,6 +9,7 @@ from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.scan.messages import SignedShard
 from shardwire.statement_time import bind_time
+from shardwire.subset import Subset
 
 State = Literal["accepting", "queued", "counting", "streaming", "committed", "failed", "cancelled"]
 Milestone = Literal["accepted", "finished", "replicated"]
@@ -27,6 +28,7 @@ class SliceSpec(Struct, frozen=True, kw_only=True):
     name: str
     columns: tuple[str, ...] | None = None
     where: str | None = None
+    subset: Subset = Subset()
     partition: str | tuple[float, ...] = "bytes"
     replicas: int | None = None
     replace: bool = False
@@ -177,6 +179,7 @@ class PinRequest(Struct, frozen=True, kw_only=True):
     version_id: str | None
     columns: tuple[str, ...] | None
     where: str | None
+    subset: Subset = Subset()
     ttl: Annotated[float, Meta(gt=0)]
     # If the Snapshot has this checksum, the reply leaves its other fields empty.
     known_checksum: int | None = None
@@ -190,7 +193,9 @@ class PinRequest(Struct, frozen=True, kw_only=True):
 
 def build_pin_request(spec: SliceSpec, statement_time: float, **fields: Any) -> PinRequest:
     where = bind_time(spec.where, statement_time)
-    return PinRequest(array=spec.source_array, columns=spec.columns, where=where, **fields)
+    return PinRequest(
+        array=spec.source_array, columns=spec.columns, where=where, subset=spec.subset, **fields
+    )
 
 
 class Snapshot(Struct, frozen=True, kw_only=True):
@@ -204,6 +209,8 @@ class Snapshot(Struct, frozen=True, kw_only=True):
     shards: tuple[SignedShard, ...] = ()
     # A checksum of the shards' row counts. Recovery can divide a version's rows differently.
     layout: int = 0
+    # The slice ends after this many of the rows that the ticket selects.
+    limit: int | None = None
     addresses: tuple[NodeAddress, ...] = ()
     suspects: tuple[int, ...] = ()
     # Changes with the version's holders, the source's members and the destination's limits.

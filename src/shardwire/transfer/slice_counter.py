@@ -1,7 +1,10 @@
 """Has the holders of a snapshot's shards count the rows of a slice."""
 
+import asyncio
 from collections import Counter
 from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from shardwire.context import ControlContext
 from shardwire.errors import (
@@ -9,11 +12,18 @@ from shardwire.errors import (
     NodeUnreachableError,
 )
 from shardwire.scan.fetch import get_count_timeout
-from shardwire.scan.messages import COUNT_SHARD, CountRequest, Piece, SignedShard, Size
+from shardwire.scan.messages import (
+    COUNT_SHARD,
+    CountRequest,
+    CountResponse,
+    Piece,
+    SignedShard,
+    Size,
+)
+from shardwire.scan.pieces import sum_sizes
 from shardwire.transfer.messages import (
     Snapshot,
 )
-from shardwire.transfer.tasks import gather_results
 
 # Passing a few pieces through the coordinator saves each receiver of a small pull a call.
 _MAX_INLINE_PIECE_COUNT = 32
@@ -34,44 +44,76 @@ class SliceCounter:
         return set(self._failure_counts)
 
     async def count_shards(self, snapshot: Snapshot) -> list[tuple[Size, ...]]:
-        """Return each shard's runs of selected rows."""
+        """Return each shard's runs of selected rows, up to `snapshot.limit` rows in all."""
+        indices, limit = range(len(snapshot.shards)), snapshot.limit
+        tasks = [asyncio.create_task(self._count_shard(snapshot, index)) for index in indices]
+        shard_runs: list[tuple[Size, ...]] = [()] * len(tasks)
+        try:
+            row_count = 0
+            for index, task in enumerate(tasks):
+                if row_count == limit:
+                    break
+                runs = await task
+                if limit is not None:
+                    runs = await self._truncate_runs(snapshot, index, runs, limit - row_count)
+                shard_runs[index], row_count = runs, row_count + sum_sizes(runs).row_count
+        except DataUnavailableError:
+            # The next call needs the other shards' counts.
+            await asyncio.wait(tasks)
+            raise
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+        return shard_runs
+
+    async def _count_shard(self, snapshot: Snapshot, index: int) -> tuple[Size, ...]:
+        shard = snapshot.shards[index]
+        if shard.shard.row_count and shard not in self._runs:
+            request = CountRequest(snapshot.ticket, shard, max_piece_count=_MAX_INLINE_PIECE_COUNT)
+            response = await self._request_count(snapshot, index, request)
+            self._runs[shard], self.pieces[shard] = response.runs, response.pieces
+        return self._runs.get(shard, ())
+
+    async def _truncate_runs(
+        self, snapshot: Snapshot, index: int, runs: tuple[Size, ...], stop: int
+    ) -> tuple[Size, ...]:
+        start = 0
+        for position, run in enumerate(runs):
+            if start == stop:
+                return runs[:position]
+            if start + run.row_count > stop:
+                # The extents of a run can have rows of very different sizes.
+                request = CountRequest(snapshot.ticket, snapshot.shards[index], start, stop)
+                pieces = (await self._request_count(snapshot, index, request)).pieces
+                logical_bytes = sum(piece.logical_bytes for piece in pieces)
+                stored_bytes = sum(piece.stored_bytes for piece in pieces) + pieces[-1].fixed_bytes
+                return (*runs[:position], Size(stop - start, logical_bytes, stored_bytes))
+            start += run.row_count
+        return runs
+
+    async def _request_count(
+        self, snapshot: Snapshot, index: int, request: CountRequest
+    ) -> CountResponse:
+        """Poll the holders of the shard's manifest, one after another, until one has completed."""
         addresses = {address.node: address for address in snapshot.addresses}
-
-        async def count_on_node(shard: SignedShard, node: int) -> None:
-            suspects = (*snapshot.suspects, *self._failure_counts)
-            request = CountRequest(
-                snapshot.ticket, shard, 0, None, suspects, _MAX_INLINE_PIECE_COUNT
-            )
+        holders = [node for node in request.shard.shard.manifest_holders if node in addresses]
+        holders.sort(key=lambda node: (node in snapshot.suspects, self._failure_counts[node]))
+        causes = []
+        for node in holders:
+            request = replace(request, suspects=(*snapshot.suspects, *self._failure_counts))
             timeout = get_count_timeout(self._failure_counts[node])
-            while shard not in self._runs:
-                response = await self._context.rpc.call_data(
-                    addresses[node], COUNT_SHARD, request, timeout=timeout
-                )
-                if response.is_complete:
-                    self._runs[shard] = response.runs
-                    self.pieces[shard] = response.pieces
-                if response.is_complete or response.is_progressing:
-                    self._record_progress(0.0)
-
-        async def count_shard(index: int, shard: SignedShard) -> str | None:
-            causes = []
-            holders = [node for node in shard.shard.manifest_holders if node in addresses]
-            holders.sort(key=lambda node: (node in snapshot.suspects, self._failure_counts[node]))
-            for node in holders:
-                try:
-                    await count_on_node(shard, node)
-                    return None
-                except DataUnavailableError as error:
-                    causes.append(str(error))
-                    if isinstance(error, NodeUnreachableError):
-                        self._failure_counts[node] += 1
-            return f"source shard {index} is unavailable: {'; '.join(causes)}"
-
-        faults = await gather_results(
-            count_shard(index, shard)
-            for index, shard in enumerate(snapshot.shards)
-            if shard.shard.row_count and shard not in self._runs
-        )
-        if fault := next(filter(None, faults), None):
-            raise DataUnavailableError(fault)
-        return [self._runs.get(shard, ()) for shard in snapshot.shards]
+            try:
+                while True:
+                    response = await self._context.rpc.call_data(
+                        addresses[node], COUNT_SHARD, request, timeout=timeout
+                    )
+                    if response.is_complete or response.is_progressing:
+                        self._record_progress(0.0)
+                    if response.is_complete:
+                        return response
+            except DataUnavailableError as error:
+                causes.append(str(error))
+                if isinstance(error, NodeUnreachableError):
+                    self._failure_counts[node] += 1
+        raise DataUnavailableError(f"source shard {index} is unavailable: {'; '.join(causes)}")

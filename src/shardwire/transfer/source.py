@@ -5,6 +5,7 @@ import math
 from functools import lru_cache, partial
 
 import pyarrow as pa
+from msgspec import to_builtins
 from msgspec.structs import replace
 
 from shardwire.arrays.pins import (
@@ -31,7 +32,7 @@ from shardwire.limits import (
 from shardwire.manifest.pruning import list_excluded_shards
 from shardwire.model import Shard, Version
 from shardwire.rpc.endpoint import Access, Caller, Empty
-from shardwire.scan.messages import REVOKE_TICKET, RevokeRequest, ScanTicket
+from shardwire.scan.messages import REVOKE_TICKET, RevokeRequest, ScanTicket, SignedShard
 from shardwire.scan.tickets import sign_shards
 from shardwire.schema import deserialize_schema, serialize_schema
 from shardwire.transfer import messages
@@ -79,6 +80,7 @@ def _build_pin(request: PinRequest, caller: Caller) -> Pin:
         transfer_id=request.transfer_id,
         columns=request.columns,
         where=request.where,
+        subset=request.subset,
         phase=request.phase,
         sequence=request.sequence,
         user=request.user,
@@ -124,6 +126,7 @@ class SourceService:
                 version=version.id,
                 columns=pin.columns,
                 where=pin.where,
+                subset=to_builtins(pin.subset),
                 user=pin.user,
                 node_mbit=limits.node_mbit,
             )
@@ -260,19 +263,24 @@ class SourceService:
             schema=version.schema,
             column_indices=column_indices,
             where=pin.where,
+            subset=pin.subset.fold_limit(pin.where),
             bytes_per_second=limits.node_mbit and limits.node_mbit * 1e6 / 8,
         )
-        excluded_indices = list_excluded_shards(version.shards, row_filter)
+        excluded_indices = list_excluded_shards(version.shards, row_filter, ticket.subset)
+        # The tags hold row indices, to which the excluded shards count.
         shards = tuple(
-            Shard(shard.node) if index in excluded_indices else replace(shard, bounds=())
-            for index, shard in enumerate(version.shards)
+            SignedShard(Shard(signed.shard.node), b"")
+            if index in excluded_indices
+            else replace(signed, shard=replace(signed.shard, bounds=()))
+            for index, signed in enumerate(sign_shards(context.signer, pin.id, version))
         )
         members = context.membership.list_members()
         return Snapshot(
             version_id=version.id,
             schema=schema,
             ticket=context.signer.sign(ticket),
-            shards=sign_shards(context.signer, pin.id, replace(version, shards=shards)),
+            shards=shards,
+            limit=pin.subset.limit,
             layout=compute_checksum(repr([shard.row_count for shard in version.shards]).encode()),
             addresses=tuple(member.address for member in members),
             suspects=tuple(member.node for member in members if not member.is_alive),

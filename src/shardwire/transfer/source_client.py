@@ -1,6 +1,7 @@
-"""The destination's control calls to a source cluster: pin and release."""
+"""The destination's control calls to a source cluster."""
 
 import random
+from contextlib import suppress
 
 from shardwire.context import ControlContext
 from shardwire.errors import (
@@ -17,6 +18,8 @@ from shardwire.transfer.messages import (
     Snapshot,
     UnpinRequest,
 )
+
+_NODE_ERRORS = (NodeUnreachableError, CatalogUnavailableError, OutcomeUnknownError)
 
 
 class SourceClient:
@@ -38,6 +41,14 @@ class SourceClient:
     async def release_pin(self, request: UnpinRequest) -> None:
         await self._call_control(UNPIN_SNAPSHOT, request)
 
+    async def call_any_node(
+        self, endpoint: Endpoint[Request, Response], request: Request
+    ) -> Response:
+        """Make an idempotent call for a waiting user, with one retry on another node."""
+        with suppress(*_NODE_ERRORS):
+            return await self._call_control(endpoint, request)
+        return await self._call_control(endpoint, request)
+
     async def _call_control(
         self, endpoint: Endpoint[Request, Response], request: Request
     ) -> Response:
@@ -49,7 +60,7 @@ class SourceClient:
             response = await self._context.rpc.call_control(
                 address, endpoint, request, timeout=timeout
             )
-        except (NodeUnreachableError, CatalogUnavailableError, OutcomeUnknownError):
+        except _NODE_ERRORS:
             self._failure_count += 1
             failed = (address.host, address.control_port)
             others = [a for a in self._live_addresses + seeds if (a.host, a.control_port) != failed]

@@ -1,0 +1,48 @@
+"""The options that select the columns and rows of a pull or an export."""
+
+import argparse
+import re
+import sys
+from pathlib import Path
+from typing import Any
+
+import shardwire
+from shardwire.cli.command import parse_names
+from shardwire.files.formats import CsvOptions
+
+
+def add_selection_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--columns", type=parse_names, help="comma-separated column names")
+    parser.add_argument("--where", help="SQL filter expression")
+    parser.add_argument(
+        "--rows", type=_parse_rows, metavar="START:STOP[:STEP]", help="range of row indices"
+    )
+    parser.add_argument(
+        "--keys", type=Path, metavar="FILE", help="keep the rows that equal a row of this file"
+    )
+    parser.add_argument("--sample", type=float, metavar="FRACTION", help="keep a random sample")
+    parser.add_argument("--seed", type=int, help="seed of the sample (default: 0)")
+    parser.add_argument("--limit", type=int, metavar="COUNT", help="keep only the first rows")
+
+
+def read_selection_options(
+    arguments: argparse.Namespace, client: shardwire.Client, array: str, cluster: str | None = None
+) -> dict[str, Any]:
+    """Return the keyword arguments of `pull` or `read` that were given as options."""
+    names = ("columns", "where", "rows", "sample", "seed", "limit")
+    options = {name: value for name in names if (value := getattr(arguments, name)) is not None}
+    if arguments.keys is not None:
+        from shardwire.files.reader import open_files
+
+        # A CSV file has no types, and the text 01234 must stay text for a string column.
+        schema = client.describe(array, cluster=cluster).schema
+        options["keys"] = open_files([arguments.keys], None, CsvOptions(), array_schema=schema)
+    return options
+
+
+def _parse_rows(text: str) -> range:
+    match = re.fullmatch(r"(\d*):(\d*)(?::([1-9]\d*))?", text)
+    if match is None:
+        raise argparse.ArgumentTypeError(f"expected START:STOP or START:STOP:STEP, got {text!r}")
+    start, stop, step = match.groups()
+    return range(int(start or 0), int(stop or sys.maxsize), int(step or 1))

@@ -1,0 +1,82 @@
+"""Encodes the `keys` argument and uploads it to the nodes that hold the array."""
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from typing import Any
+
+import pyarrow as pa
+
+from shardwire.client.lease import start_renewal
+from shardwire.client.session import RELEASE_TIMEOUT_SECONDS, Session
+from shardwire.client.sources import convert_data
+from shardwire.errors import DataUnavailableError, InvalidRequestError, ShardwireError
+from shardwire.limits import MAX_KEY_COLUMN_COUNT, check_limit
+from shardwire.model import generate_id
+from shardwire.scan.key_format import build_plain_schema, check_key_limits, encode_keys
+from shardwire.scan.key_messages import RELEASE_KEYS, STAGE_KEYS, StageKeysRequest
+from shardwire.scan.key_upload import send_keys
+from shardwire.schema import serialize_schema, validate_schema
+
+_RETRY_SECONDS = 0.2
+
+
+class KeyUpload:
+    def __init__(self, session: Session, keys: Any) -> None:
+        try:
+            batch = _collect_keys(keys)
+        except InvalidRequestError as error:
+            raise InvalidRequestError(f"invalid argument keys: {error}") from None
+        self.key_set, self._content = encode_keys(batch)
+        self._schema = serialize_schema(batch.schema)
+        self._session = session
+
+    @contextmanager
+    def stage_keys(self, **fields: Any) -> Iterator[None]:
+        control = self._session.control
+        request = StageKeysRequest(
+            upload_id=generate_id(), keys=self.key_set, schema=self._schema, **fields
+        )
+        renewal = start_renewal(partial(control.call, STAGE_KEYS, request))
+        try:
+            self._upload_keys(request)
+            yield
+        finally:
+            renewal.set()
+            with suppress(ShardwireError):
+                control.call(RELEASE_KEYS, request, timeout=RELEASE_TIMEOUT_SECONDS)
+
+    def _upload_keys(self, request: StageKeysRequest) -> None:
+        end_time = time.monotonic() + self._session.timeout
+        while True:
+            route = self._session.control.call(STAGE_KEYS, request)
+            try:
+                return send_keys(self._session.data, route, self._content)
+            except DataUnavailableError:
+                if time.monotonic() > end_time:
+                    raise
+                time.sleep(_RETRY_SECONDS)
+
+
+def _cast_keys(keys: pa.Array, plain_type: pa.DataType) -> pa.Array:
+    if pa.types.is_dictionary(keys.type):
+        return keys.dictionary.cast(plain_type).take(keys.indices)
+    return keys.cast(plain_type)
+
+
+def _collect_keys(keys: Any) -> pa.RecordBatch:
+    """Return the keys in a form that does not depend on how they were chunked."""
+    source = convert_data(keys)
+    check_limit("key column count", len(source.schema), MAX_KEY_COLUMN_COUNT)
+    schema = build_plain_schema(source.schema)
+    # Arrow infers the null type for an empty list.
+    validate_schema(
+        pa.schema(f.with_type(pa.bool_()) if f.type == pa.null() else f for f in schema)
+    )
+    batches, row_count, byte_count = [pa.RecordBatch.from_pylist([], schema)], 0, 0
+    for batch in source.batches:
+        check_key_limits(row_count := row_count + len(batch), byte_count + batch.nbytes)
+        batches.append(pa.record_batch(list(map(_cast_keys, batch.columns, schema.types)), schema))
+        check_key_limits(row_count, byte_count := byte_count + batches[-1].nbytes)
+    return batches[0] if pa.null() in schema.types else pa.concat_batches(batches)

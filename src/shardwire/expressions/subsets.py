@@ -1,0 +1,83 @@
+"""Adds the tests of a Subset to a filter."""
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from shardwire.errors import InvalidRequestError
+from shardwire.expressions.columns import resolve_columns
+from shardwire.expressions.conditions import HasKey, InRows, InSample
+from shardwire.expressions.data_types import (
+    MAX_DECIMAL_PRECISION,
+    Kind,
+    get_compute_type,
+    get_kind,
+    get_local_zone,
+    get_zone,
+)
+from shardwire.expressions.expression import report_evaluation_errors
+from shardwire.expressions.filters import Filter, compile_filter
+from shardwire.schema import is_string_type
+from shardwire.subset import Subset
+
+
+def compile_subset(
+    where: str | None, subset: Subset, keys: pa.RecordBatch | None, schema: pa.Schema
+) -> Filter | None:
+    """Return the filter for everything but `subset.limit`, or None if that selects all rows."""
+    tests: list[HasKey | InRows | InSample] = []
+    if subset.rows is not None:
+        tests.append(InRows(range(*subset.rows)))
+    if subset.sample is not None:
+        tests.append(InSample(subset.sample, subset.seed))
+    if keys is not None:
+        with report_evaluation_errors("the keys"):
+            tests.append(_build_key_test(keys, schema))
+    if not tests:
+        return None if where is None else compile_filter(where, schema)
+    return compile_filter("TRUE" if where is None else where, schema).restrict_rows(tests)
+
+
+def resolve_key_columns(key_schema: pa.Schema, schema: pa.Schema) -> list[int]:
+    """Return the schema index of each key column, and check that the two types are comparable."""
+    indices = resolve_columns(schema, key_schema.names)
+    for field, index in zip(key_schema, indices, strict=True):
+        column_type = schema.field(index).type
+        if field.type != pa.null() and not _are_comparable(field.type, column_type):
+            raise InvalidRequestError(
+                f"the keys of column {field.name!r} have type {field.type}, which cannot be "
+                f"compared exactly with the column's type {column_type}"
+            )
+    return indices
+
+
+def _are_comparable(*data_types: pa.DataType) -> bool:
+    kinds = {get_kind(get_compute_type(each)) for each in data_types}
+    if any(map(pa.types.is_decimal, data_types)) and any(map(pa.types.is_floating, data_types)):
+        return False
+    if any(map(get_local_zone, data_types)) and not all(map(get_zone, data_types)):
+        return False
+    return len(kinds) == 1 or kinds == {Kind.STRING, Kind.BINARY}
+
+
+def _build_key_test(keys: pa.RecordBatch, schema: pa.Schema) -> HasKey:
+    indices = resolve_key_columns(keys.schema, schema)
+    types = [schema.field(index).type for index in indices]
+    converted = pa.record_batch(list(map(_convert_keys, keys.columns, types)), keys.schema.names)
+    return HasKey(tuple(indices), tuple(converted.drop_null().columns))
+
+
+def _convert_keys(keys: pa.Array, stored_type: pa.DataType) -> pa.Array:
+    """Return the keys in the column's compute type, with null for those that equal no value."""
+    if is_string_type(stored_type):
+        return keys
+    if keys.type == pa.null():
+        return keys.cast(get_compute_type(stored_type))
+    types = (keys.type, stored_type)
+    if scales := [each.scale for each in types if pa.types.is_decimal(each)]:
+        keys = keys.cast(pa.decimal256(MAX_DECIMAL_PRECISION, max(0, *scales)))
+    converted = keys.cast(stored_type, safe=False)
+    is_exact = pc.equal(converted.cast(keys.type, safe=False), keys)
+    if all(map(pa.types.is_integer, types)):
+        # A round trip undoes the wrap-around between signed and unsigned.
+        is_exact = pc.and_(is_exact, pc.equal(pc.sign(converted), pc.sign(keys)))
+    return pc.if_else(is_exact, converted.cast(get_compute_type(stored_type), safe=False), None)

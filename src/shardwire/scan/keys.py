@@ -1,0 +1,137 @@
+"""Stores key sets in the workers, and builds the filter of a scan ticket.
+
+A key set is an object in the block store, which collection keeps while any pin names it. It is
+uploaded to a few nodes. Every node that scans with it fetches it and becomes another copy.
+"""
+
+import hashlib
+import threading
+from collections.abc import Collection
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
+from functools import partial
+
+import numpy as np
+from cachetools import cached
+from msgspec.structs import replace
+
+from shardwire.cluster.members import Member, MemberView
+from shardwire.context import WorkerContext
+from shardwire.encoding.jit import Bytes
+from shardwire.errors import DataUnavailableError, InsufficientMemoryError, PermissionDeniedError
+from shardwire.expressions import Filter
+from shardwire.expressions.subsets import compile_subset
+from shardwire.limits import MAX_KEY_BYTES, check_limit
+from shardwire.rpc.data_server import DataCall
+from shardwire.rpc.endpoint import Access, Empty
+from shardwire.scan.key_format import decode_keys, verify_keys
+from shardwire.scan.key_messages import GET_KEYS, PUT_KEYS, KeyRoute, KeyTicket, PutKeysRequest
+from shardwire.scan.key_upload import KEY_TIMEOUT_SECONDS, send_keys
+from shardwire.scan.messages import ScanTicket
+from shardwire.schema import deserialize_schema
+from shardwire.subset import KeySet, Subset
+
+# It is never opened, because pins protect the objects.
+_KEYS_INTENT = "keys"
+
+_filters: dict[tuple[str, bytes, str | None, Subset], Filter | None] = {}
+_filter_condition = threading.Condition()
+
+
+def load_filter(context: WorkerContext, ticket: ScanTicket) -> Filter | None:
+    """Return the ticket's filter. This may wait for another node.
+
+    A filter with keys is large, so callers must not keep it.
+    """
+    if ticket.subset.keys is None:
+        return compile_subset(ticket.where, ticket.subset, None, deserialize_schema(ticket.schema))
+    return _load_key_filter(context, ticket, ticket.subset.keys)
+
+
+@cached(
+    _filters,
+    key=lambda _, ticket, keys: (keys.object_id, ticket.schema, ticket.where, ticket.subset),
+    condition=_filter_condition,
+)
+def _load_key_filter(context: WorkerContext, ticket: ScanTicket, keys: KeySet) -> Filter | None:
+    batch = decode_keys(keys, _fetch_keys(context, keys))
+    return compile_subset(ticket.where, ticket.subset, batch, deserialize_schema(ticket.schema))
+
+
+def retain_key_filters(object_ids: Collection[str]) -> None:
+    """Free the filters of all other key sets."""
+    with _filter_condition:
+        for key in [key for key in _filters if key[0] not in object_ids]:
+            del _filters[key]
+
+
+def rank_key_holders(view: MemberView, keys: KeySet) -> list[Member]:
+    """Return the members in the order in which they are given, and asked for, the keys."""
+    members = view.list_members()
+    members.sort(key=lambda each: hashlib.sha256(f"{keys.digest}{each.node}".encode()).digest())
+    return sorted(members, key=lambda member: (not member.is_alive, member.is_draining))
+
+
+def _fetch_keys(context: WorkerContext, keys: KeySet) -> Bytes:
+    with suppress(DataUnavailableError), context.store.open(keys.object_id) as stored:
+        return stored.get_block(0).copy()
+    for member in rank_key_holders(context.directory, keys):
+        with suppress(DataUnavailableError):
+            _, payload = context.rpc.call(
+                member.address, GET_KEYS, keys, timeout=KEY_TIMEOUT_SECONDS
+            )
+            content = np.frombuffer(payload, np.uint8)
+            with suppress(InsufficientMemoryError):
+                _store_keys(context, keys, content)
+            return content
+    raise DataUnavailableError(
+        f"the keys of columns {list(keys.columns)} are on no reachable node; repeat the request"
+    )
+
+
+def _store_keys(context: WorkerContext, keys: KeySet, content: Bytes) -> None:
+    verify_keys(keys, content)
+    if not context.store.retag(keys.object_id, _KEYS_INTENT):
+        context.store.put(_KEYS_INTENT, keys.object_id, [content])
+
+
+def _get_keys(context: WorkerContext, keys: KeySet, call: DataCall) -> Empty:
+    stored = call.resources.enter_context(context.store.open(keys.object_id))
+    call.reply_payload.append(stored.get_block(0))
+    return Empty()
+
+
+def _forward_keys(context: WorkerContext, call: DataCall, route: KeyRoute, node_count: int) -> None:
+    content = np.frombuffer(call.payload, np.uint8)
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(send_keys, context.rpc, route, content, node_count)
+        while not wait([future], KEY_TIMEOUT_SECONDS / 4).done:
+            call.send_heartbeat()
+        future.result()
+
+
+def _put_keys(context: WorkerContext, request: PutKeysRequest, call: DataCall) -> Empty:
+    ticket = context.signer.verify(request.ticket, KeyTicket)
+    if call.caller.kind is not Access.NODE and call.caller.name != ticket.holder:
+        raise PermissionDeniedError("the key ticket belongs to another caller")
+    content = np.frombuffer(call.payload, np.uint8)
+    # Blocks can be slightly larger than their values.
+    check_limit("byte count of the encoded keys", len(content), 2 * MAX_KEY_BYTES)
+    if ticket.next_route is not None:
+        _forward_keys(context, call, ticket.next_route, node_count=1)
+        return Empty()
+    context.authorizer.recheck_read_grant(call.caller, ticket.array)
+    _store_keys(context, ticket.keys, content)
+    others = [
+        m for m in rank_key_holders(context.directory, ticket.keys) if m.node != context.config.node
+    ]
+    others.sort(key=lambda m: (not m.is_alive, m.failure_domain == context.config.failure_domain))
+    copy_ticket = context.signer.sign(replace(ticket, copy_count=1))
+    route = KeyRoute(copy_ticket, tuple(member.address for member in others))
+    _forward_keys(context, call, route, node_count=ticket.copy_count - 1)
+    return Empty()
+
+
+def register_worker(context: WorkerContext) -> None:
+    context.server.register(GET_KEYS, partial(_get_keys, context))
+    context.server.register(PUT_KEYS, partial(_put_keys, context))

@@ -1,0 +1,45 @@
+"""The ways to select rows besides `where`: by position, by keys, by chance and by count."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from shardwire.limits import MAX_KEY_COLUMN_COUNT
+
+# Sums of two such values fit in the kernels' int64.
+MAX_ROW_INDEX = 2**61
+RowIndex = Annotated[int, Meta(ge=0, le=MAX_ROW_INDEX)]
+
+
+class KeySet(Struct, frozen=True):
+    """Identifies a table of keys. The keys themselves are in the stores of the array's nodes."""
+
+    # The SHA-256 of the encoded schema and columns.
+    digest: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+    columns: Annotated[tuple[str, ...], Meta(min_length=1, max_length=MAX_KEY_COLUMN_COUNT)]
+
+    @property
+    def object_id(self) -> str:
+        return f"keys-{self.digest}"
+
+
+class Subset(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    # The start, stop and step of row indices in the version.
+    rows: tuple[RowIndex, RowIndex, Annotated[int, Meta(ge=1, le=MAX_ROW_INDEX)]] | None = None
+    keys: KeySet | None = None
+    sample: Annotated[float, Meta(ge=0, le=1)] | None = None
+    seed: Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)] = 0
+    # Applies after all other conditions.
+    limit: RowIndex | None = None
+
+    def fold_limit(self, where: str | None) -> "Subset":
+        """Narrow `rows` to the first `limit` rows, if nothing else can reject one of them."""
+        if self.limit is None or (where, self.keys, self.sample) != (None, None, None):
+            return self
+        start, stop, step = self.rows or (0, MAX_ROW_INDEX, 1)
+        return replace(self, rows=(start, min(stop, start + self.limit * step), step))
+
+    def may_select(self, start: int, stop: int) -> bool:
+        """Return False if no row with an index in [start, stop) is selected."""
+        return self.rows is None or max(start, self.rows[0]) < min(stop, self.rows[1])

@@ -1,0 +1,31 @@
+"""Lists and describes the arrays that this cluster may pull from another one."""
+
+from shardwire.arrays import messages
+from shardwire.arrays.messages import ArrayRequest
+from shardwire.arrays.read_service import ReadService
+from shardwire.context import ControlContext
+from shardwire.maintenance.losses.control import describe_array
+from shardwire.rpc.endpoint import Caller, Empty
+from shardwire.transfer.source_client import SourceClient
+
+
+def register_control(context: ControlContext) -> None:
+    # A node may read all of its own cluster, so there the user's grants must apply instead.
+    reads = ReadService(context)
+
+    async def list_arrays(request: messages.SourceRequest, caller: Caller) -> messages.ArrayNames:
+        if request.source_cluster == context.config.cluster:
+            return await reads.list_arrays(Empty(), caller)
+        source = SourceClient(context, request.source_cluster)
+        return await source.call_any_node(messages.LIST_ARRAYS, Empty())
+
+    async def describe_source_array(
+        request: messages.SourceArrayRequest, caller: Caller
+    ) -> messages.DescribedVersion:
+        if request.source_cluster == context.config.cluster:
+            return await describe_array(context, ArrayRequest(request.array), caller)
+        source = SourceClient(context, request.source_cluster)
+        return await source.call_any_node(messages.DESCRIBE_ARRAY, ArrayRequest(request.array))
+
+    context.server.register(messages.LIST_SOURCE_ARRAYS, list_arrays)
+    context.server.register(messages.DESCRIBE_SOURCE_ARRAY, describe_source_array)

@@ -1,0 +1,76 @@
+"""Pins key sets while clients upload them, in this cluster or in a source cluster."""
+
+from msgspec.structs import replace
+
+from shardwire.arrays.access import authorize_array
+from shardwire.arrays.messages import LEASE_TTL_SECONDS
+from shardwire.arrays.pins import Pin, release_pin, save_pin
+from shardwire.arrays.records import load_array
+from shardwire.context import ControlContext
+from shardwire.expressions.subsets import resolve_key_columns
+from shardwire.rpc.endpoint import Access, Caller, Empty
+from shardwire.scan.key_messages import (
+    RELEASE_KEYS,
+    STAGE_KEYS,
+    KeyRoute,
+    KeyTicket,
+    StageKeysRequest,
+)
+from shardwire.scan.keys import rank_key_holders
+from shardwire.schema import deserialize_schema
+from shardwire.subset import Subset
+from shardwire.transfer.source_client import SourceClient
+
+
+class KeyStagingService:
+    def __init__(self, context: ControlContext) -> None:
+        self._context = context
+
+    async def stage_keys(self, request: StageKeysRequest, caller: Caller) -> KeyRoute:
+        context, ticket = self._context, KeyTicket(caller.name, request.array, request.keys)
+        members = rank_key_holders(context.membership, request.keys)
+        if source := await self._authorize_request(request, caller):
+            route = await source.call_any_node(STAGE_KEYS, replace(request, source_cluster=None))
+            ticket = replace(ticket, next_route=route)
+        else:
+            pin = Pin(
+                _get_pin_id(request, caller),
+                request.array,
+                request.version_id or "",
+                LEASE_TTL_SECONDS,
+                caller.name,
+                subset=Subset(keys=request.keys),
+            )
+            state = None if pin.version_id else await load_array(context.catalog, pin.array)
+            version = (await save_pin(context.catalog, pin, state)).version
+            resolve_key_columns(*map(deserialize_schema, (request.schema, version.schema)))
+            live_count = sum(member.is_alive for member in members)
+            ticket = replace(ticket, copy_count=min(max(version.replicas, 2), max(live_count, 1)))
+        return KeyRoute(context.signer.sign(ticket), tuple(member.address for member in members))
+
+    async def release_keys(self, request: StageKeysRequest, caller: Caller) -> Empty:
+        if source := await self._authorize_request(request, caller):
+            return await source.call_any_node(RELEASE_KEYS, replace(request, source_cluster=None))
+        await release_pin(self._context.catalog, _get_pin_id(request, caller))
+        return Empty()
+
+    async def _authorize_request(
+        self, request: StageKeysRequest, caller: Caller
+    ) -> SourceClient | None:
+        """Return the cluster to forward the request to, unless the array is in this one."""
+        context, cluster = self._context, request.source_cluster
+        if cluster is None or cluster == context.config.cluster or caller.kind is not Access.USER:
+            await authorize_array(context, caller, "read", request.array)
+            return None
+        await authorize_array(context, caller, "write", request.name)
+        return SourceClient(context, cluster)
+
+
+def _get_pin_id(request: StageKeysRequest, caller: Caller) -> str:
+    return f"keys/{caller.kind.name}/{caller.name}/{request.upload_id}"
+
+
+def register_control(context: ControlContext) -> None:
+    service = KeyStagingService(context)
+    context.server.register(STAGE_KEYS, service.stage_keys)
+    context.server.register(RELEASE_KEYS, service.release_keys)
