@@ -1,6 +1,7 @@
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 import shardwire
 
@@ -13,7 +14,7 @@ def test_user_sees_exactly_what_the_cluster_may_pull(platform, mother, lab):
     mother.grant_access("read", "shared.*", cluster="lab")
 
     credentials = replace(platform.get_credentials("lab"), token=lab.create_user("analyst"))
-    with shardwire.Client(replace(lab.profile, credentials=credentials)) as analyst:
+    with shardwire.Client(structs.replace(lab.profile, credentials=credentials)) as analyst:
         assert analyst.list_arrays(cluster="mother") == ["shared.events"]
         assert analyst.describe("shared.events", cluster="mother") == mother.describe(
             "shared.events"
