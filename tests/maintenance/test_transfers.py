@@ -33,6 +33,22 @@ def test_pin_on_a_dropped_array_keeps_only_the_slice_and_survives_a_recount(clus
     cluster.assert_no_leak_after_drop()
 
 
+def test_pin_on_a_dropped_array_keeps_the_keys_and_their_column(cluster, events):
+    cluster.client.write("events", events)
+    full_bytes = sum(cluster.list_used_bytes())
+    cluster.client.limit_destination("lab", max_transfers=0)
+    lab = cluster.platform.connect("lab")
+    keys = {"EVENT_ID": events["event_id"][::7]}
+    transfer = lab.pull("mother", "events", columns=["value"], keys=keys)
+    cluster.client.drop("events")
+    cluster.wait_until(lambda: sum(cluster.list_used_bytes()) < full_bytes / 4)
+
+    cluster.client.limit_destination("lab")
+    transfer.wait(60)
+    assert lab.read("events").read_all().equals(events.select(["value"])[::7])
+    cluster.assert_no_leak_after_drop()
+
+
 def test_transfer_follows_the_rows_of_a_drained_sender(cluster, events):
     cluster.client.write("events", events, replicas=1)
     cluster.client.limit_destination("lab", node_mbit=8)

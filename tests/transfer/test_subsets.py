@@ -7,6 +7,7 @@ import pytest
 
 import shardwire
 from shardwire.limits import MAX_KEY_COUNT
+from tests.polling import wait_until
 from tests.transfer.support import (
     assert_array_equal,
     build_events,
@@ -78,6 +79,20 @@ def test_retry_must_repeat_the_selection(clusters):
     for options in ({"keys": chunked_keys[1:]}, {"keys": KEYS, "limit": 5}, {}):
         with pytest.raises(shardwire.TransferConflictError):
             pull("mother", "events", transfer_id="by_keys", **options)
+
+
+def test_open_reader_keeps_its_keys(clusters):
+    def get_used_bytes():
+        return sum(node.used_bytes for node in mother.get_status().nodes)
+
+    mother = clusters.mother
+    mother.write("events", EVENTS)
+    with mother.read("events", keys=KEYS) as reader:
+        used_bytes = get_used_bytes()
+        mother.write("garbage", EVENTS)
+        mother.drop("garbage")
+        wait_until(lambda: get_used_bytes() < 1.5 * used_bytes)
+        assert reader.read_all() == MATCHES
 
 
 @pytest.mark.parametrize("source_node", [0, 1, 2])
