@@ -3,6 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import date
 from decimal import Decimal
 
+import duckdb
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -51,11 +52,50 @@ def test_literal_lists_keep_their_meaning(where, values, expected):
 
 @pytest.mark.parametrize(
     ("where", "message"),
-    [(f"x IN ({STRINGS})", "type mismatch"), (f"x IN (1,\n{NUMBERS})\nAND )", "line 3")],
+    [
+        (f"x IN ({STRINGS})", "type mismatch"),
+        (f"(x, x) IN ({NUMBERS})", "TUPLE"),
+        (f"x IN (1,\n{NUMBERS})\nAND )", "line 3"),
+    ],
 )
 def test_errors_near_literal_lists(where, message):
     with pytest.raises(InvalidRequestError, match=message):
         select_rows(where, x=[1])
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "{}",
+        "NOT ({})",
+        "NOT {} AND x < 0",
+        "x > 5 AND {} OR y = 'b'",
+        "coalesce({}, TRUE)",
+        "({}) AND x % 2 = 0",
+        "x = 9 -- OR {}",
+        "x = 9 /* OR {} OR */",
+    ],
+)
+@pytest.mark.parametrize(
+    "term",
+    [
+        "x = {0}",
+        "(x={0} and \"y\" = '{1}')",
+        "y = '{1}' AND x = {0}\n",
+        "(x = {0}.0 AND y = '{1}')",
+    ],
+)
+def test_runs_of_equalities_match_duckdb(template, term):
+    values = [*range(-3, 70), None]
+    batch = pa.table({"x": values * 3, "y": [text for text in ("a", "b", None) for _ in values]})
+    where = template.format(" OR ".join(term.format(x, "ab"[x % 3 == 0]) for x in range(-2, 60)))
+    if "--" in where and "\n" not in where:
+        where += "\n OR x = 10"
+    rows = batch.append_column("position", pa.array(range(len(batch))))
+    relation = duckdb.from_arrow(rows).query(
+        "t", f"SELECT position FROM t WHERE {where}\nORDER BY 1"
+    )
+    assert select_rows(where, **batch.to_pydict()) == [row for (row,) in relation.fetchall()]
 
 
 def test_long_list_is_one_node_and_compiles_once():
@@ -74,5 +114,6 @@ def test_key_pairs_become_one_lookup():
     where = " OR ".join(f"(x = {3 * index} AND y = {index % 7})" for index in range(5000))
     batch = pa.record_batch({"x": np.arange(20_000), "y": np.arange(20_000) % 7})
     row_filter = compile_filter(where, batch.schema)
+    assert len(list(parse_sql(where, "filter", MAX_FILTER_LENGTH).walk())) < 30
     assert isinstance(row_filter.test, HasKey)
     assert select_batch(row_filter, [encode_batch(batch)]) == list(range(0, 15_000, 21))

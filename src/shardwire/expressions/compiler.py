@@ -1,8 +1,8 @@
 """Type-checks a syntax tree and turns it into an Expression. Unknown syntax is refused."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 
 import pyarrow as pa
 from sqlglot import exp
@@ -11,6 +11,7 @@ from shardwire.errors import InvalidRequestError
 from shardwire.expressions import functions, literals, logic, strings, times
 from shardwire.expressions.arithmetic import build_arithmetic, build_negation
 from shardwire.expressions.casts import build_cast, coerce_operand, interpret_string_literal
+from shardwire.expressions.column_tests import build_membership_test
 from shardwire.expressions.columns import ColumnResolver
 from shardwire.expressions.comparisons import (
     build_between,
@@ -19,6 +20,7 @@ from shardwire.expressions.comparisons import (
     build_not_distinct,
     build_set_lookup,
 )
+from shardwire.expressions.conditions import And, Or
 from shardwire.expressions.data_types import (
     MAX_DECIMAL_PRECISION,
     Kind,
@@ -34,7 +36,7 @@ from shardwire.expressions.expression import (
     build_constant,
     reuse_operand,
 )
-from shardwire.expressions.literal_lists import parse_members, split_literal_list
+from shardwire.expressions.literal_lists import build_literal, parse_members, split_literal_list
 from shardwire.expressions.parsing import (
     BOUND_TIME_KEY,
     build_unsupported_error,
@@ -213,13 +215,48 @@ class Compiler:
         if subquery := node.args.get("query"):
             raise build_unsupported_error(subquery)
         check_arguments(node, "this", "expressions")
-        operand, candidates = self.compile_node(node.this), node.expressions
         if literal_list := split_literal_list(node):
-            texts, are_strings = literal_list
-            if (members := parse_members(texts, are_strings, operand.type)) is not None:
-                return build_set_lookup(operand, members)
-            candidates = [exp.Literal(this=text, is_string=are_strings) for text in texts]
-        return build_in(operand, list(map(self.compile_node, candidates)))
+            operands, columns = zip(*literal_list, strict=True)
+            return self._build_literal_lookup(list(map(self.compile_node, operands)), columns)
+        return build_in(
+            self.compile_node(node.this), list(map(self.compile_node, node.expressions))
+        )
+
+    def _build_literal_lookup(
+        self, operands: list[Expression], columns: Sequence[list[str]]
+    ) -> Expression:
+        """Build the test whether `operands` equal any row of the literals in `columns`."""
+
+        @cache
+        def build_comparisons() -> Expression:
+            constants = [
+                [self.compile_node(build_literal(text)) for text in each] for each in columns
+            ]
+            if len(operands) == 1:
+                return build_in(operands[0], constants[0])
+            build_equality = partial(build_comparison, "equal")
+            rows = (
+                list(map(build_equality, operands, row)) for row in zip(*constants, strict=True)
+            )
+            return logic.build_or(list(map(logic.build_and, rows)))
+
+        members = []
+        for operand, texts in zip(operands, columns, strict=True):
+            values = parse_members(texts, operand.type)
+            if values is not None and len(operands) == 1:
+                return build_set_lookup(operand, values)
+            if values is None or len(values) < len(texts) or operand.column_index is None:
+                return build_comparisons()
+            members.append(
+                [
+                    build_membership_test(operand.column_index, [value], operand.type)
+                    for value in values
+                ]
+            )
+        condition = Or(tuple(map(And, zip(*members, strict=True))))
+        return Expression(
+            pa.bool_(), lambda rows: build_comparisons().evaluate(rows), condition=condition
+        )
 
     def _build_is(self, node: exp.Is) -> Expression:
         operand = self.compile_node(node.this)

@@ -70,7 +70,8 @@ class Simplifier:
                 test = self.select_outcome(operand, True, is_superset == outcome)
                 return test if outcome else Not(test)
             case And(operands) | Or(operands):
-                tests = [self.select_outcome(each, outcome, is_superset) for each in operands]
+                terms = _flatten_tests(operands, type(condition))
+                tests = [self.select_outcome(each, outcome, is_superset) for each in terms]
                 is_intersection = isinstance(condition, And) == outcome
                 return intersect_tests(tests) if is_intersection else self._unite_tests(tests)
             case MatchesPattern(ignores_case=True) if is_superset != outcome:

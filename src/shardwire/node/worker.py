@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
+import pyarrow as pa
 
 from shardwire.cluster.directory import Directory
 from shardwire.config import NodeConfig
@@ -78,6 +79,7 @@ def _trim_heap_while_idle(listener: DataListener) -> None:
         listener.thread.join(_TRIM_INTERVAL_SECONDS)
         if time.process_time() - start_cpu_seconds < _IDLE_CPU_SECONDS:
             _libc.malloc_trim(0)
+            pa.default_memory_pool().release_unused()
 
 
 def _configure_allocator(core_count: int) -> None:
