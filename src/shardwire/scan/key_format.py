@@ -27,7 +27,13 @@ def check_key_limits(row_count: int, byte_count: int) -> None:
 
 def build_plain_schema(schema: pa.Schema) -> pa.Schema:
     """Return the schema with one form of text and one of bytes, and without metadata."""
-    return pa.schema((field.name, get_compute_type(field.type)) for field in schema)
+    return pa.schema(
+        (
+            field.name,
+            get_compute_type(field.type) if not pa.types.is_decimal(field.type) else field.type,
+        )
+        for field in schema
+    )
 
 
 def encode_keys(keys: pa.RecordBatch) -> tuple[KeySet, Bytes]:
