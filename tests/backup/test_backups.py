@@ -5,6 +5,7 @@ import json
 import shutil
 import stat
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pyarrow as pa
@@ -255,3 +256,24 @@ def test_per_node_directories_restore_without_one_disk(tmp_path):
         node.start()
         with pytest.raises(shardwire.InvalidRequestError, match="node 1 has no backup_directory"):
             lab.create_backup("events")
+
+
+def test_restore_after_the_loss_of_all_memory_and_the_catalog():
+    with shardwire.LocalPlatform({"lab": 2}, catalog="etcd") as platform:
+        lab, etcd = platform.connect("lab"), platform.get_catalog("lab")
+        lab.write("events", EVENTS)
+        lab.create_backup("events")
+        for process in (*platform.list_nodes("lab"), *etcd.members):
+            process.kill(wipe=True)
+        etcd.start()
+        etcd.wait_until_ready()
+        restart_empty(platform, range(2))
+
+        def is_available():
+            with suppress(shardwire.DataUnavailableError):
+                return all(node.is_alive for node in lab.get_status().nodes)
+
+        lab.recover_catalog(force=True)
+        wait_until(is_available)
+        lab.restore_backup("events", replace=True)
+        assert_array_equals(lab, "events", EVENTS)

@@ -120,6 +120,8 @@ def test_arrays_can_be_read_modified_and_pulled(
         ids = expected["id"].to_pylist()
         result = client.query(f"SELECT count(*) AS row_count FROM {name} WHERE id >= 100")
         assert result["row_count"].to_pylist() == [sum(value >= 100 for value in ids)]
+        client.create_backup(name)
+        saved = expected
 
         client.write(name, expected[-5:], mode="append")
         deleted_count = client.delete(name, where="id < 45")
@@ -130,6 +132,9 @@ def test_arrays_can_be_read_modified_and_pulled(
         peer_client.pull(cluster, name, name="copy").wait()
         assert_array_equals(peer_client, "copy", expected)
         peer_client.drop("copy")
+
+        client.restore_backup(name, replace=True)
+        assert_array_equals(client, name, saved)
 
 
 def test_transfer_id_returns_its_recorded_result(upgraded_platform, records):

@@ -24,10 +24,6 @@ class JobResponse(Struct, Generic[Result], frozen=True):
     # None while the job is running.
     result: Result | None
 
-    @property
-    def shard(self) -> Result | None:
-        return self.result
-
 
 class StoreState(Struct, frozen=True):
     """Stands for a listing of the store: every object tagged up to `sequence` in `process_id`."""
@@ -66,7 +62,6 @@ class CollectRequest(Struct, frozen=True, kw_only=True):
     key_set_ids: frozenset[str] = frozenset()
     # The keys of all other versions, which are deleted within seconds.
     expiring_versions: frozenset[str] = frozenset()
-    has_outbound_transfers: bool = False
 
 
 class CollectResponse(Struct, frozen=True):
@@ -75,21 +70,6 @@ class CollectResponse(Struct, frozen=True):
     # The size of the copies that this node should hold but does not.
     # None while the worker searches for further corrupt copies.
     missing_bytes: int | None
-
-
-class ReadObjectRequest(Struct, frozen=True):
-    object_id: str
-    effort: int
-
-
-class ObjectHeader(Struct, frozen=True):
-    """The payload is the blocks that are not discarded, compressed if `effort` was positive."""
-
-    block_sizes: list[int]
-    # None for a discarded block.
-    checksums: list[int | None]
-    exclusions: tuple[bytes, ...]
-    compute_seconds: float = 0.0
 
 
 class Copy(Struct, frozen=True, array_like=True, gc=False):
@@ -143,7 +123,6 @@ class RelocateRequest(Struct, frozen=True):
 WAIT_FOR_STORE = Endpoint("maintenance.wait_for_store", StoreWaitRequest, Empty, Access.NODE)
 GET_STORE_STATE = Endpoint("maintenance.get_state", Empty, StoreState, Access.NODE)
 COLLECT = Endpoint("maintenance.collect", CollectRequest, CollectResponse, Access.NODE)
-READ_OBJECT = Endpoint("maintenance.read_object", ReadObjectRequest, ObjectHeader, Access.NODE)
 # The result has the cause for each object that no source supplied.
 COPY_OBJECTS = Endpoint(
     "maintenance.copy_objects", CopyRequest, JobResponse[dict[str, str]], Access.NODE

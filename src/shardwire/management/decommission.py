@@ -35,7 +35,7 @@ async def remove_node(context: ControlContext, request: NodeRequest, caller: Cal
     if arrays := await _list_arrays_on_node(context, request.node):
         raise InvalidRequestError(
             f"node {request.node} still holds data of arrays {arrays}: wait for repair, "
-            "or drop the arrays whose only copy it held"
+            "or delete the rows whose only copy it held (delete-lost-rows --include-unavailable)"
         )
     await context.membership.remove_member(request.node)
     context.audit.record(caller, "remove_node", "*", target_node=request.node)

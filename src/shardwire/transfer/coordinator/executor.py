@@ -80,7 +80,7 @@ class Executor:
                 return await call_worker(context, node, messages.RESERVE, reservation)
             case events.CopyShard(_, part, relocation):
                 arguments = (RELOCATE_SHARD, relocation, JOB_POLL_TIMEOUT)
-                return (await call_worker(context, part.node, *arguments)).shard
+                return (await call_worker(context, part.node, *arguments)).result
             case events.PinSnapshot():
                 return await self._source.pin_snapshot(command.request)
             case events.ReleasePin():
