@@ -1,4 +1,4 @@
-"""Bytes per row and single-core CPU cost of each stage from an Arrow batch to a first scan.
+"""Single-core CPU cost of encoding, decoding and a first scan, beside that of Arrow.
 
 Run with `python -m benchmarks.codecs`. Every round trip is checked.
 """
@@ -15,7 +15,6 @@ import pyarrow.compute as pc
 from benchmarks.scan import format_scan_query, is_numeric, scan_table
 from benchmarks.tables import TABLES
 from shardwire import encoding
-from shardwire.expressions import compile_filter
 from shardwire.query.plan import compile_query
 from shardwire.schema import serialize_schema
 
@@ -89,7 +88,6 @@ def benchmark_table(table: str, selectivity: float, arguments: argparse.Namespac
     schema, definition = batches[0].schema, TABLES[table]
     column = schema.get_field_index(definition.scatter_column)
     limit = round(selectivity * definition.scatter_limit) - 1
-    row_filter = compile_filter(f"{definition.scatter_column} <= {limit}", schema)
     extents, encode_seconds = measure(encoding.encode_batch, batches)
     source_bytes, source_rows = sum(batch.nbytes for batch in batches), sum(map(len, batches))
     stored_bytes = sum(len(block) for blocks in extents for block in blocks)
@@ -99,12 +97,7 @@ def benchmark_table(table: str, selectivity: float, arguments: argparse.Namespac
         f" s/GB\n{'stage':<16}{'B/row':>8}{'sender s/GB':>14}{'receiver s/GB':>15}"
     )
 
-    def select_rows(blocks: list[encoding.Block]) -> encoding.Indices | None:
-        if selectivity == 1:
-            return None
-        return row_filter.select_rows(blocks.__getitem__, encoding.get_row_count(blocks[column]))
-
-    selections, select_seconds = measure(select_rows, extents)
+    selections = [np.flatnonzero(batch[column].to_numpy() <= limit) for batch in batches]
     pieces = list(zip(extents, selections, strict=True))
     piece_count = max(round((arguments.chunk_kib << 10) / (batches[0].nbytes * selectivity)), 1)
     groups = [slice(start, start + piece_count) for start in range(0, len(pieces), piece_count)]
@@ -119,28 +112,7 @@ def benchmark_table(table: str, selectivity: float, arguments: argparse.Namespac
         size, sender_cost, receiver_cost = (f"{cell:.2f}" if cell else "" for cell in cells)
         print(f"{name:<16}{size:>8}{sender_cost:>14}{receiver_cost:>15}".rstrip())
 
-    report_stage("select", sender=select_seconds)
-    _, seconds = measure(lambda piece: encoding.measure_selection(*piece), pieces)
-    report_stage("measure", sender=seconds)
-    chunks, seconds = measure(encoding.gather_blocks, [pieces[group] for group in groups])
-    _, validate_seconds = measure(
-        lambda blocks: encoding.validate_blocks(blocks, encoding.get_row_count(blocks[0])), chunks
-    )
-    chunk_bytes = sum(len(block) for blocks in chunks for block in blocks)
-    report_stage("gather, validate", chunk_bytes, seconds, validate_seconds)
-
-    for effort in range(1, encoding.MAX_EFFORT + 1):
-        buffers, seconds = measure(partial(encoding.compress_blocks, effort=effort), chunks)
-        payloads = [memoryview(b"".join(parts)) for parts in buffers]
-        outputs = [[np.zeros_like(block) for block in blocks] for blocks in chunks]
-        _, decompress_seconds = measure(
-            lambda pair: encoding.decompress_blocks(*pair),
-            list(zip(payloads, outputs, strict=True)),
-        )
-        if list(map(b"".join, outputs)) != list(map(b"".join, chunks)):
-            raise RuntimeError(f"{table} changed in a round trip at effort {effort}")
-        report_stage(f"effort {effort}", sum(map(len, payloads)), seconds, decompress_seconds)
-
+    chunks = [encoding.gather_blocks(pieces[group]) for group in groups]
     decoded, seconds = measure(partial(encoding.decode_batch, schema=schema), chunks)
     if decoded != expected:
         raise RuntimeError(f"{table} differs from Arrow's filter after gathering and decoding")

@@ -12,7 +12,13 @@ import pytest
 from shardwire import encoding
 from shardwire.errors import InvalidRequestError
 from shardwire.sample_data import generate_events
-from tests.encoding.columns import INTEGER_TYPES, ROW_COUNTS, generate_column, generate_indices
+from tests.encoding.columns import (
+    INTEGER_TYPES,
+    ROW_COUNTS,
+    build_selections,
+    generate_column,
+    generate_indices,
+)
 
 
 @pytest.mark.parametrize(
@@ -84,9 +90,9 @@ def test_merged_dictionaries_that_overflow_the_index_type_decode_as_several_batc
 def test_string_larger_than_a_chunk_round_trips():
     array = pa.array(["before", "x" * (40 << 20), None, "after"])
     blocks = encoding.gather_blocks([([encoding.encode_column(array)], np.arange(1, 4))])
-    payload = b"".join(encoding.compress_blocks(blocks, 2))
+    payload = encoding.compress_chunk(encoding.borrow_table([blocks]), 2)
     output = np.empty_like(blocks[0])
-    encoding.decompress_blocks(memoryview(payload), [output])
+    encoding.decompress_chunk(payload, encoding.borrow_table([[output]]))
     assert len(payload) < 1 << 20
     assert encoding.decode_column(output, pa.string()).equals(array[1:])
 
@@ -115,10 +121,12 @@ def test_kernels_leak_no_memory_and_no_references():
 
     def run_kernels():
         gathered = encoding.gather_blocks([(blocks, indices), (encoding.encode_batch(batch), None)])
-        payload = b"".join(encoding.compress_blocks(gathered, encoding.MAX_EFFORT))
-        encoding.decompress_blocks(memoryview(payload), gathered)
-        encoding.validate_blocks(blocks, len(batch))
-        encoding.measure_selection(blocks, indices)
+        payload = encoding.compress_chunk(encoding.borrow_table([gathered]), encoding.MAX_EFFORT)
+        encoding.decompress_chunk(payload, encoding.borrow_table([gathered]))
+        encoding.validate_blocks(blocks, len(batch), batch.schema)
+        encoding.gather_chunk(
+            encoding.build_table([blocks] * 2), build_selections([np.arange(5000) % 7 == 0] * 2)
+        )
         encoding.decode_batch(blocks, batch.schema)
         reducer.reduce_blocks(blocks, lambda index: None)
         return tracemalloc.get_traced_memory()[0], list(map(sys.getrefcount, [indices, *blocks]))
@@ -138,5 +146,5 @@ def test_kernels_leak_no_memory_and_no_references():
 def test_payload_does_not_alias_its_blocks():
     values = np.random.default_rng(0).integers(-(2**63), 2**63, 20_000)
     block = encoding.encode_column(pa.array(values))
-    [payload] = encoding.compress_blocks([block], 1)
+    payload = encoding.compress_chunk(encoding.borrow_table([[block]]), 1)
     assert not np.shares_memory(payload, block)

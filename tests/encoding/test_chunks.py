@@ -193,3 +193,18 @@ def test_sizing_stays_within_a_corrupt_block(seed):
                 assert (sizes >= 0).all()
                 measured_count += 1
     assert 0.2 < measured_count / (len(ALL_TYPES) * 3 * 25) < 0.9
+
+
+@pytest.mark.parametrize("effort", range(1, encoding.MAX_EFFORT + 1))
+@pytest.mark.parametrize("name", ["events", "wide", "source-code"])
+def test_chunk_of_several_extents_survives_the_wire(name, effort):
+    batches = [TABLES[name].generate_batch(0, 0, row_count) for row_count in (6000, 1, 3000)]
+    chunk = encoding.build_table(list(map(encoding.encode_batch, batches)))
+    sizes = chunk.entries[..., encoding.SIZE]
+    received = encoding.BlockTable(~chunk.memory, encoding.build_entries(sizes))
+
+    encoding.decompress_chunk(encoding.compress_chunk(chunk, effort), received)
+    encoding.validate_chunk(received, list(map(len, batches)))
+
+    assert np.array_equal(received.memory, chunk.memory)
+    assert np.array_equal(received.entries, chunk.entries)

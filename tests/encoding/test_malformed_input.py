@@ -15,7 +15,7 @@ from shardwire.encoding import layout, streams
 from shardwire.errors import CorruptDataError, VersionMismatchError
 from shardwire.sample_data import generate_events
 from shardwire.zstd import compress_frame
-from tests.encoding.columns import ALL_TYPES, generate_column, generate_indices
+from tests.encoding.columns import ALL_TYPES, build_selections, generate_column, generate_indices
 
 # Set SHARDWIRE_FUZZ_SEEDS for a longer run.
 SEEDS = range(int(os.environ.get("SHARDWIRE_FUZZ_SEEDS", "2")))
@@ -43,9 +43,13 @@ def mutate_bytes(rng, original):
 
 
 def compress_and_restore(blocks, effort):
-    payload = np.frombuffer(b"".join(encoding.compress_blocks(blocks, effort)), np.uint8)
+    payload = np.frombuffer(
+        encoding.compress_chunk(encoding.borrow_table([blocks]), effort), np.uint8
+    )
     outputs = [copy_before_guard_page(~block) for block in blocks]
-    encoding.decompress_blocks(copy_before_guard_page(payload).data, outputs)
+    encoding.decompress_chunk(
+        copy_before_guard_page(payload).data, encoding.borrow_table([outputs])
+    )
     return outputs
 
 
@@ -59,18 +63,23 @@ def test_block_that_passes_validation_is_safe_in_every_kernel(seed):
         for _ in range(25):
             block = mutate_bytes(rng, original)
             try:
-                encoding.validate_block(block, row_count, data_type)
+                encoding.validate_blocks([block], row_count, pa.schema({"x": data_type}))
             except (CorruptDataError, VersionMismatchError):
                 rejected_count += 1
                 continue
             indices = generate_indices(rng, row_count)
             encoding.get_statistics(block)
-            encoding.measure_selection([block], indices)
+            encoding.gather_chunk(
+                encoding.build_table([[block]] * 2),
+                build_selections(rng.random((2, row_count)) < 0.3),
+            )
             encoding.decode_column(block, data_type).validate()
             reductions = [encoding.Reduction(name, 0, data_type) for name in ("sum", "min", "max")]
             encoding.BlockReducer(reductions).reduce_blocks([block], lambda index: None)
             [gathered] = encoding.gather_blocks([([block], indices), ([original], None)])
-            encoding.validate_block(gathered, encoding.get_row_count(gathered), data_type)
+            encoding.validate_blocks(
+                [gathered], encoding.get_row_count(gathered), pa.schema({"x": data_type})
+            )
             [restored] = compress_and_restore([block], encoding.MAX_EFFORT)
             assert np.array_equal(restored, block)
     assert 0.2 < rejected_count / (len(ALL_TYPES) * 3 * 25) < 0.9
@@ -85,34 +94,40 @@ def test_mutated_payload_stays_within_its_buffers(seed, effort):
     chunks += [[encoding.encode_column(generate_column(rng, item, 2100))] for item in ALL_TYPES]
     rejected_count = 0
     for blocks in chunks:
-        payload = b"".join(encoding.compress_blocks(blocks, effort))
+        payload = encoding.compress_chunk(encoding.borrow_table([blocks]), effort)
         outputs = list(map(copy_before_guard_page, blocks))
         for _ in range(30):
             try:
-                encoding.decompress_blocks(mutate_bytes(rng, payload).data, outputs)
+                encoding.decompress_chunk(
+                    mutate_bytes(rng, payload).data, encoding.borrow_table([outputs])
+                )
             except CorruptDataError:
                 rejected_count += 1
             with suppress(CorruptDataError, VersionMismatchError):
-                encoding.validate_blocks(outputs, encoding.get_row_count(blocks[0]))
+                encoding.validate_chunk(
+                    encoding.borrow_table([outputs]), [encoding.get_row_count(blocks[0])]
+                )
     assert rejected_count > 100
 
 
 def test_every_truncation_is_rejected():
     blocks = encoding.encode_batch(generate_events(0, 0, 100))
-    payload = memoryview(b"".join(encoding.compress_blocks(blocks, encoding.MAX_EFFORT)))
+    payload = encoding.compress_chunk(encoding.borrow_table([blocks]), encoding.MAX_EFFORT)
     for length in range(len(payload)):
         with pytest.raises(CorruptDataError):
-            encoding.decompress_blocks(payload[:length], list(map(np.empty_like, blocks)))
+            encoding.decompress_chunk(payload[:length], encoding.build_table([blocks]))
     for length in range(len(blocks[-1])):
         with pytest.raises(CorruptDataError):
-            encoding.validate_block(blocks[-1][:length], 100)
+            encoding.validate_chunk(encoding.borrow_table([[blocks[-1][:length]]]), [100])
 
 
 def test_oversized_frame_is_rejected_before_decompression():
     frame = compress_frame(bytes(1 << 20))
     payload = bytes(8) + len(frame).to_bytes(8, "little") + frame
     with pytest.raises(CorruptDataError, match="declares 1048576 bytes"):
-        encoding.decompress_blocks(memoryview(payload), [np.empty(1024, np.uint8)])
+        encoding.decompress_chunk(
+            memoryview(payload), encoding.build_table([[np.zeros(1024, np.uint8)]])
+        )
 
 
 @pytest.mark.parametrize(
@@ -130,18 +145,18 @@ def test_validation_names_the_defect(stream_index, field, value, message):
     block = encoding.encode_column(pa.array(["a", "bb", None] * 100))
     layout.get_stream(block.view(np.int64), stream_index)[field] = value
     with pytest.raises(CorruptDataError, match=message):
-        encoding.validate_block(block, 300)
+        encoding.validate_chunk(encoding.borrow_table([[block]]), [300])
 
 
 def test_validation_checks_row_count_type_and_version():
     block = encoding.encode_column(pa.array([1, 2, 3]))
     with pytest.raises(CorruptDataError, match="3 rows, expected 4"):
-        encoding.validate_block(block, 4)
+        encoding.validate_chunk(encoding.borrow_table([[block]]), [4])
     with pytest.raises(CorruptDataError, match="cannot hold int32"):
-        encoding.validate_block(block, 3, pa.int32())
+        encoding.validate_blocks([block], 3, pa.schema({"x": pa.int32()}))
     block[0] = 99
     with pytest.raises(VersionMismatchError, match="version 99"):
-        encoding.validate_block(block, 3)
+        encoding.validate_chunk(encoding.borrow_table([[block]]), [3])
 
 
 @pytest.mark.parametrize("indices", [[-1], [3], [1, 1], [2, 0]])

@@ -27,7 +27,7 @@ def generate_cases(data_type, case_count):
 def test_decode_returns_selected_rows(data_type):
     for seed, rng, array in generate_cases(data_type, 60):
         block = encoding.encode_column(array)
-        encoding.validate_block(block, len(array))
+        encoding.validate_blocks([block], len(array), pa.schema({"x": data_type}))
         indices = generate_indices(rng, len(array))
         decoded = encoding.decode_column(block, data_type, indices)
         block[:] = 0xFF  # The result must not alias the block.
@@ -47,7 +47,7 @@ def test_gather_concatenates_selected_rows(data_type):
             if rng.random() < 0.6:
                 array = generate_column(rng, data_type, rng.choice(ROW_COUNTS))
         [block] = encoding.gather_blocks(pieces)
-        encoding.validate_block(block, len(expected))
+        encoding.validate_blocks([block], len(expected), pa.schema({"x": data_type}))
         batch = encoding.decode_batch([block], pa.schema({"column": data_type}))
         assert list_exact_values(batch[0]) == expected, f"{seed=}"
         assert encoding.get_statistics(block).null_count == expected.count(None)
@@ -55,9 +55,9 @@ def test_gather_concatenates_selected_rows(data_type):
 
 def assert_wire_round_trip(blocks):
     for effort in range(1, encoding.MAX_EFFORT + 1):
-        payload = b"".join(encoding.compress_blocks(blocks, effort))
+        payload = encoding.compress_chunk(encoding.borrow_table([blocks]), effort)
         outputs = [np.full_like(block, 0xAA) for block in blocks]
-        encoding.decompress_blocks(memoryview(payload), outputs)
+        encoding.decompress_chunk(payload, encoding.borrow_table([outputs]))
         for seed, (output, block) in enumerate(zip(outputs, blocks, strict=True)):
             assert np.array_equal(output, block), f"{seed=}, {effort=}"
 

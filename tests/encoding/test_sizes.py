@@ -59,9 +59,9 @@ COLUMNS = {
 
 
 def measure_wire_bytes(blocks, effort):
-    payload = memoryview(b"".join(encoding.compress_blocks(blocks, effort)))
+    payload = encoding.compress_chunk(encoding.borrow_table([blocks]), effort)
     outputs = [~block for block in blocks]
-    encoding.decompress_blocks(payload, outputs)
+    encoding.decompress_chunk(payload, encoding.borrow_table([outputs]))
     assert b"".join(outputs) == b"".join(blocks)
     return len(payload)
 
@@ -80,7 +80,7 @@ def test_wire_size_is_no_worse_than_ipc_with_zstd(name, effort):
 def test_sensor_events_shrink_with_each_effort():
     blocks = encoding.encode_batch(generate_events(0, 0, 131_072))
     assert sum(map(len, blocks)) / 131_072 < 25
-    for effort, max_row_bytes in enumerate([23, 17.2, 15.8, 14.3], start=1):
+    for effort, max_row_bytes in enumerate([17.5, 17.2, 15.8, 14.3], start=1):
         assert measure_wire_bytes(blocks, effort) / 131_072 < max_row_bytes
 
 
@@ -105,20 +105,3 @@ def test_gather_merges_and_prunes_dictionaries():
     indices = np.array([0, 1, 3], np.int32)
     [block] = encoding.gather_blocks([([first], indices), ([second], indices)])
     assert encoding.decode_dictionary(block, pa.string()).dictionary.to_pylist() == ["a", "b", "d"]
-
-
-@pytest.mark.parametrize("selection", ["few", "scattered", "range", "long messages"])
-def test_measure_selection_predicts_the_gathered_size(selection):
-    batch = generate_events(0, 0, 131_072)
-    is_selected = {
-        "few": batch["channel"].to_numpy() < 5,
-        "scattered": batch["channel"].to_numpy() < 75,
-        "range": batch["event_id"].to_numpy() < 50_000,
-        "long messages": np.diff(np.frombuffer(batch["message"].buffers()[1], np.int32)) > 60,
-    }[selection]
-    blocks, indices = encoding.encode_batch(batch), np.flatnonzero(is_selected).astype(np.int32)
-    gathered = encoding.gather_blocks([(blocks, indices)])
-    logical_bytes, stored_bytes = encoding.measure_selection(blocks, indices)
-    assert logical_bytes == pytest.approx(batch.take(indices).nbytes, rel=0.02)
-    assert logical_bytes == pytest.approx(sum(map(encoding.get_logical_bytes, gathered)), rel=0.02)
-    assert 0.97 < stored_bytes / sum(map(len, gathered)) < 1.4

@@ -268,7 +268,7 @@ def test_any_valid_block_can_be_filtered(data_type):
     for _ in range(100):
         block = mutate_bytes(rng, blocks[0])
         try:
-            encoding.validate_block(block, len(batch), data_type)
+            encoding.validate_blocks([block], len(batch), pa.schema({"x": data_type}))
         except (CorruptDataError, VersionMismatchError):
             continue
         for row_filter in filters:

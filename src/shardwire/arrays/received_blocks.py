@@ -11,7 +11,7 @@ from shardwire.encoding import (
     Block,
     get_logical_bytes,
     get_statistics,
-    validate_block,
+    validate_blocks,
 )
 from shardwire.errors import (
     CorruptDataError,
@@ -27,11 +27,11 @@ def validate_inline_rows(rows: InlineRows, ticket: WriteTicket) -> list[Block]:
     blocks = [np.frombuffer(block, np.uint8) for block in rows.blocks]
     if len(blocks) != len(schema):
         raise InvalidRequestError(f"the rows have {len(blocks)} blocks, expected {len(schema)}")
+    try:
+        validate_blocks(blocks, rows.row_count, schema)
+    except (CorruptDataError, VersionMismatchError) as error:
+        raise InvalidRequestError(str(error)) from None
     for block, field in zip(blocks, schema, strict=True):
-        try:
-            validate_block(block, rows.row_count, field.type)
-        except (CorruptDataError, VersionMismatchError) as error:
-            raise InvalidRequestError(f"column {field.name!r} is invalid: {error}") from None
         if not field.nullable and get_statistics(block).null_count:
             raise InvalidRequestError(f"column {field.name!r} is not nullable but contains nulls")
     if (logical_bytes := sum(map(get_logical_bytes, blocks))) != rows.logical_bytes:

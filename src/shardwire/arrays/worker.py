@@ -18,7 +18,7 @@ from shardwire.encoding import (
     Block,
     gather_blocks,
     get_logical_bytes,
-    validate_block,
+    validate_blocks,
 )
 from shardwire.errors import (
     CorruptDataError,
@@ -162,8 +162,7 @@ def _store_extent(
         for block, source in zip(allocation.blocks, received, strict=True):
             block[:] = source
         verify_checksums(allocation.blocks, request.checksums)
-        for block, data_type in zip(allocation.blocks, schema.types, strict=True):
-            validate_block(block, request.row_count, data_type)
+        validate_blocks(allocation.blocks, request.row_count, schema)
         logical_bytes = sum(map(get_logical_bytes, allocation.blocks))
         bounds = measure_block_bounds(allocation.blocks)
         metadata = _TEMPORARY_METADATA if request.is_temporary else b""

@@ -27,7 +27,6 @@ from shardwire.encoding.selection import (
     decode_dictionary,
     gather_blocks,
     list_set_bits,
-    measure_selection,
 )
 from shardwire.encoding.tables import (
     ALL_ROWS,
@@ -47,12 +46,10 @@ from shardwire.encoding.tables import (
     verify_blocks,
     write_checksums,
 )
-from shardwire.encoding.validation import validate_block, validate_blocks, validate_chunk
+from shardwire.encoding.validation import validate_blocks, validate_chunk
 from shardwire.encoding.wire.payload import (
     MAX_EFFORT,
-    compress_blocks,
     compress_chunk,
-    decompress_blocks,
     decompress_chunk,
 )
 
@@ -80,14 +77,12 @@ __all__ = [
     "borrow_table",
     "build_entries",
     "build_table",
-    "compress_blocks",
     "compress_chunk",
     "count_selected_rows",
     "decode_batch",
     "decode_batches",
     "decode_column",
     "decode_dictionary",
-    "decompress_blocks",
     "decompress_chunk",
     "encode_batch",
     "encode_column",
@@ -99,11 +94,9 @@ __all__ = [
     "get_statistics",
     "list_blocks",
     "list_set_bits",
-    "measure_selection",
     "measure_selections",
     "run_program",
     "select_all_rows",
-    "validate_block",
     "validate_blocks",
     "validate_chunk",
     "verify_blocks",

@@ -25,7 +25,7 @@ from typing import Annotated, Any, TypeVar, cast
 import numba
 import numpy as np
 import numpy.typing as npt
-from numba.core.registry import CPUDispatcher
+from numba.extending import register_jitable
 from numba.typed import List
 
 from shardwire.checksum import compute_checksum
@@ -62,7 +62,8 @@ _MAX_COMPILER_COUNT = 6
 _MIN_FREE_CACHE_BYTES = 32 << 20
 _LARGEST_REUSED_BYTES = 31 << 20
 _OPTIONS = {"error_model": "numpy", "no_cfunc_wrapper": True}
-_SUBROUTINE_OPTIONS = {**_OPTIONS, "nopython": True, "no_cpython_wrapper": True}
+# A subroutine is compiled once for each set of its callers' options, so none may be inherited.
+_SUBROUTINE_OPTIONS = {**_OPTIONS, "no_cpython_wrapper": True, "nogil": True, "forceinline": False}
 # Compilation spends a tenth of its time in garbage collection at the default threshold.
 _COLLECTION_THRESHOLD = 100_000
 
@@ -185,19 +186,6 @@ def _lock_file(path: Path, lock_operation: int) -> Iterator[None]:
         yield
 
 
-class _Subroutine(CPUDispatcher):  # type: ignore[misc]
-    """Compiles once per argument types.
-
-    njit would compile again for each constant argument, and register_jitable per kind of caller.
-    """
-
-    def __call__(self, *arguments: Any) -> Any:
-        return self.py_func(*arguments)
-
-    def get_call_template(self, args: Any, kws: Any) -> Any:
-        return super().get_call_template(tuple(map(numba.types.unliteral, args)), kws)
-
-
 _KERNELS: list[_Kernel] = []
 _CONFIG_LOCK = threading.Lock()
 
@@ -216,9 +204,12 @@ def short_kernel(function: _Function) -> _Function:
     return cast(_Function, _Kernel(function, releases_gil=False))
 
 
-def subroutine(function: _Function) -> _Function:
-    """Make function callable from kernels. Python callers still run it uncompiled."""
-    return cast(_Function, _Subroutine(function, targetoptions=_SUBROUTINE_OPTIONS))
+def subroutine(function: _Function, **options: Any) -> _Function:
+    """Make function callable from kernels. Python callers still run it uncompiled.
+
+    njit would compile it again for each constant argument.
+    """
+    return cast(_Function, register_jitable(**_SUBROUTINE_OPTIONS | options)(function))
 
 
 def expanded_subroutine(function: _Function) -> _Function:
@@ -231,17 +222,10 @@ def expanded_subroutine(function: _Function) -> _Function:
 
 def inline_subroutine(function: _Function) -> _Function:
     """Like subroutine, for a function whose result holds constants that callers must see."""
-    return cast(
-        _Function, _Subroutine(function, targetoptions={**_SUBROUTINE_OPTIONS, "forceinline": True})
-    )
+    return subroutine(function, forceinline=True)
 
 
-def _pointer_subroutine(function: _Function) -> _Function:
-    local_types = {"pointer": numba.types.voidptr}
-    return cast(_Function, _Subroutine(function, local_types, _SUBROUTINE_OPTIONS))
-
-
-@_pointer_subroutine
+@functools.partial(subroutine, locals={"pointer": numba.types.voidptr})
 def borrow_as(array: Any, dtype: Any) -> Any:
     """Like borrow_array, with another element type. It is much faster than array.view."""
     # Without its own variable, the conversion to a pointer would leak a reference to array.
@@ -302,12 +286,6 @@ def _create_list() -> BufferList:
 def _append_buffers(buffers: BufferList, group: _BufferGroup, count: int) -> None:
     for index in range(count):
         buffers.append(group[index])
-
-
-@short_kernel
-def get_buffer(buffers: BufferList, index: int) -> Bytes:
-    """Return buffers[index]. The typed list's own methods would compile in every process."""
-    return buffers[index]
 
 
 def build_buffer_list(buffers: Iterable[Bytes]) -> BufferList:

@@ -21,10 +21,8 @@ from shardwire.encoding.jit import (
 )
 from shardwire.encoding.layout import (
     Block,
-    get_logical_bytes,
     get_row_count,
 )
-from shardwire.encoding.measure import LOGICAL_BYTES, STORED_BYTES, measure_selections
 from shardwire.encoding.packing import SCRATCH_WORDS
 from shardwire.encoding.tables import ALL_ROWS, Selections, borrow_table, list_blocks
 
@@ -54,14 +52,6 @@ def gather_blocks(pieces: Sequence[Piece]) -> list[Block]:
         return list(first_blocks)
     table = borrow_table([blocks for blocks, _ in pieces])
     return list_blocks(gather_extent(table, _build_selections(pieces), is_verified=False), 0)
-
-
-def measure_selection(blocks: Sequence[Block], indices: Indices | None) -> tuple[int, int]:
-    """Return the logical bytes and the stored bytes of the selected rows."""
-    if indices is None or not blocks:
-        return sum(map(get_logical_bytes, blocks)), sum(map(len, blocks))
-    [sizes] = measure_selections(borrow_table([blocks]), _build_selections([(blocks, indices)]))
-    return int(sizes[LOGICAL_BYTES]), int(sizes[STORED_BYTES])
 
 
 @kernel

@@ -70,7 +70,7 @@ from shardwire.encoding.tables import (
     get_block_bytes,
     list_blocks,
 )
-from shardwire.errors import CorruptDataError
+from shardwire.errors import CorruptDataError, VersionMismatchError
 
 _DEFECTS = (
     "",
@@ -243,40 +243,42 @@ def _find_first_defect(
     return 0, 0, _NO_DEFECT
 
 
-def validate_chunk(
-    table: BlockTable, row_counts: Sequence[int] | Words, writes_checksums: bool = True
-) -> Words:
+def _convert_row_counts(table: BlockTable, row_counts: Sequence[int] | Words) -> Words:
+    is_in_range = all(0 <= count <= MAX_ROW_COUNT for count in row_counts)
+    if len(row_counts) != len(table.entries) or not is_in_range:
+        raise CorruptDataError(f"expected {len(table.entries)} row counts of 0 to {MAX_ROW_COUNT}")
+    return np.array(row_counts, np.int64)
+
+
+def _raise_defect(block: Block, column: int, row_count: int, defect: int) -> None:
+    if (actual := get_row_count(block)) != row_count:
+        raise CorruptDataError(f"block {column} has {actual} rows, expected {row_count}")
+    raise CorruptDataError(f"block {column} of {len(block)} bytes is malformed: {_DEFECTS[defect]}")
+
+
+def validate_chunk(table: BlockTable, row_counts: Sequence[int] | Words) -> Words:
     """Set the checksum of each entry, and return the logical bytes of each extent.
 
     Raises CorruptDataError unless every block is well-formed and has its extent's row count, and
     VersionMismatchError for a block in another format version.
     """
-    if len(row_counts) != len(table.entries) or not all(
-        0 <= n <= MAX_ROW_COUNT for n in row_counts
-    ):
-        raise CorruptDataError(f"expected {len(table.entries)} row counts of 0 to {MAX_ROW_COUNT}")
-    logical_bytes = np.zeros(len(row_counts), np.int64)
-    extent, column, defect = _find_first_defect(
-        table, np.array(row_counts, np.int64), writes_checksums, logical_bytes
-    )
+    counts = _convert_row_counts(table, row_counts)
+    logical_bytes = np.zeros_like(counts)
+    extent, column, defect = _find_first_defect(table, counts, True, logical_bytes)
     if defect != _NO_DEFECT:
-        block = list_blocks(table, extent)[column]
-        if (actual := get_row_count(block)) != row_counts[extent]:
-            raise CorruptDataError(
-                f"block {column} has {actual} rows, expected {row_counts[extent]}"
-            )
-        raise CorruptDataError(
-            f"block {column} of {len(block)} bytes is malformed: {_DEFECTS[defect]}"
-        )
+        _raise_defect(list_blocks(table, extent)[column], column, counts[extent], defect)
     return logical_bytes
 
 
-def validate_blocks(blocks: Sequence[Block], row_count: int) -> None:
-    validate_chunk(borrow_table([blocks]), [row_count], writes_checksums=False)
-
-
-def validate_block(block: Block, row_count: int, data_type: pa.DataType | None = None) -> None:
-    """Like validate_blocks, and check that block decodes as data_type, if that is given."""
-    validate_blocks([block], row_count)
-    if data_type is not None:
-        validate_type(block, data_type)
+def validate_blocks(blocks: Sequence[Block], row_count: int, schema: pa.Schema) -> None:
+    """Like validate_chunk for one extent, and check that each block decodes as its field."""
+    table = borrow_table([blocks])
+    counts = _convert_row_counts(table, [row_count])
+    _, defective_column, defect = _find_first_defect(table, counts, False, np.zeros_like(counts))
+    for column, (block, field) in enumerate(zip(blocks, schema, strict=True)):
+        try:
+            if defect != _NO_DEFECT and column == defective_column:
+                _raise_defect(block, column, row_count, defect)
+            validate_type(block, field.type)
+        except (CorruptDataError, VersionMismatchError) as error:
+            raise type(error)(f"column {field.name!r} is invalid: {error}") from None

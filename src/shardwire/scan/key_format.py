@@ -10,7 +10,7 @@ from shardwire.encoding import (
     encode_batch,
     get_logical_bytes,
     get_row_count,
-    validate_block,
+    validate_blocks,
 )
 from shardwire.encoding.jit import Bytes
 from shardwire.errors import CorruptDataError
@@ -64,6 +64,5 @@ def decode_keys(key_set: KeySet, content: Bytes) -> pa.RecordBatch:
     validate_schema(schema)
     row_count = get_row_count(blocks[0])
     check_key_limits(row_count, sum(map(get_logical_bytes, blocks)))
-    for block, data_type in zip(blocks, schema.types, strict=True):
-        validate_block(block, row_count, data_type)
+    validate_blocks(blocks, row_count, schema)
     return decode_batch(blocks, build_plain_schema(schema))

@@ -117,7 +117,7 @@ class Sender:
                 effort = min(max(request.options.effort, 0), MAX_EFFORT)
                 if content.discarded_indices or block_sizes.sum() < _MIN_COMPRESSED_BYTES:
                     effort = 0
-                payload = compress_chunk(table, effort) if effort else list_block_runs(table)
+                payload = [compress_chunk(table, effort)] if effort else list_block_runs(table)
                 call.reply_payload = list(payload)
                 call.resources.push(resources.pop_all())
             return ChunkHeader(

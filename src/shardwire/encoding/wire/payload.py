@@ -1,15 +1,13 @@
 """The wire payload: the padded records, then zstd frames. Each part follows its size."""
 
 import struct
-from collections.abc import Sequence
 from itertools import pairwise
 
 import numpy as np
 
 from shardwire.encoding.bits import PADDING_BYTES
 from shardwire.encoding.jit import Bytes, Words2D
-from shardwire.encoding.layout import Block
-from shardwire.encoding.tables import SIZE, BlockTable, borrow_table
+from shardwire.encoding.tables import SIZE, BlockTable
 from shardwire.encoding.wire.reader import read_records
 from shardwire.encoding.wire.writer import Settings, replace_records, write_records
 from shardwire.errors import CorruptDataError
@@ -48,8 +46,8 @@ def _compress_frames(candidates: Words2D, inputs: Bytes, level: int) -> tuple[by
     return b"".join(frames), candidates[is_replaced]
 
 
-def compress_chunk(table: BlockTable, effort: int) -> list[memoryview]:
-    """Return the payload for the blocks of table, as a list of one new buffer."""
+def compress_chunk(table: BlockTable, effort: int) -> memoryview:
+    """Return the payload for the blocks of table, in a new buffer."""
     settings, level = _EFFORTS[effort]
     payload, end, candidates, inputs = write_records(table, settings, _SIZE.size)
     frames = b""
@@ -60,7 +58,7 @@ def compress_chunk(table: BlockTable, effort: int) -> list[memoryview]:
         payload[end + PADDING_BYTES :][: len(frames)] = np.frombuffer(frames, np.uint8)
     payload[end : end + PADDING_BYTES] = 0
     _SIZE.pack_into(payload.data, 0, end + PADDING_BYTES - _SIZE.size)
-    return [payload[: end + PADDING_BYTES + len(frames)].data]
+    return payload[: end + PADDING_BYTES + len(frames)].data
 
 
 def _split_payload(payload: memoryview, max_bytes: int) -> tuple[Bytes, Bytes]:
@@ -89,11 +87,3 @@ def decompress_chunk(payload: memoryview, table: BlockTable) -> None:
         raise CorruptDataError(f"payload of {len(payload)} bytes is malformed: {error}") from error
     if (index := read_records(records, frames, table)) >= 0:
         raise CorruptDataError(f"payload of {len(payload)} bytes is malformed at block {index}")
-
-
-def compress_blocks(blocks: Sequence[Block], effort: int) -> list[memoryview]:
-    return compress_chunk(borrow_table([blocks]), effort)
-
-
-def decompress_blocks(payload: memoryview, outputs: Sequence[Block]) -> None:
-    decompress_chunk(payload, borrow_table([outputs]))
