@@ -94,11 +94,11 @@ def simulate_appends(append_count, append_bytes):
     """Return the shards that the production layout policy gives, with the widest holder lists."""
     nodes, shards = list(range(SOURCE_NODE_COUNT)), ()
     for _ in range(append_count):
-        limit = layout.choose_growth_limit(shards, len(nodes))
-        owner = layout.order_append_owners(shards, nodes, limit)[0]
+        limits = layout.choose_shard_limits(shards, len(nodes), 625 * 10**9)
+        owner = layout.order_append_owners(shards, nodes, limits)[0]
         holders = tuple((owner + offset) % len(nodes) for offset in range(SCATTER_WIDTH + 1))
         added = Shard(owner, *[append_bytes] * 3, generate_id(), holders[:2], holders)
-        shards = tuple(map(merge_group, layout.group_shards(shards, [added], len(nodes))))
+        shards = tuple(map(merge_group, layout.group_shards(shards, [added], limits)))
     return shards
 
 

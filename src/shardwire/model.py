@@ -42,6 +42,8 @@ class Extent(Struct, frozen=True, array_like=True, gc=False):
     lineage: Lineage = ()
     # The rows that are still in the blocks, and that a deletion vector masks.
     deleted_count: int = 0
+    # Set by a merge of shards, until compaction has moved the rows to the shard's owner.
+    is_misplaced: bool = False
 
 
 # (column index, minimum, maximum) of the physical non-null values, for any subset of the columns.
@@ -65,7 +67,7 @@ class Shard(Struct, frozen=True, array_like=True):
     bounds: Bounds = ()
     # Zero for a manifest of format 1.
     extent_count: int = 0
-    # Whether every extent has bounds and no deletion vector.
+    # Whether every extent has bounds, has no deletion vector and is not misplaced.
     is_clean: bool = False
 
 

@@ -1,6 +1,7 @@
 from collections import Counter
 
 import pyarrow as pa
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -10,18 +11,42 @@ from shardwire.model import Shard
 from tests.arrays.helpers import build_table
 
 
-def test_shard_count_is_bounded_and_load_is_even_after_100_000_appends():
-    nodes, shards, loads = [0, 1, 2], [], Counter()
-    for _ in range(100_000):
-        growth_limit = layout.choose_growth_limit(shards, len(nodes))
-        owner = layout.order_append_owners(shards, nodes, growth_limit)[0]
-        loads[owner] += 1
-        groups = layout.group_shards(shards, [Shard(owner, 1, 1000)], len(nodes))
-        shards = [Shard(g.owner, g.logical_bytes // 1000, g.logical_bytes) for g in groups]
+def append_row(shards, node_count, memory_bytes):
+    """Return the owner of a row of 1,000 bytes, and the shards after its append."""
+    limits = layout.choose_shard_limits(shards, node_count, memory_bytes)
+    owner = layout.order_append_owners(shards, list(range(node_count)), limits)[0]
+    groups = layout.group_shards(shards, [Shard(owner, 1, 1000)], limits)
+    return owner, [build_shard(group.owner, group.logical_bytes // 1000) for group in groups]
 
-    assert len(shards) <= layout.MAX_SHARDS_PER_NODE * len(nodes)
+
+def build_shard(owner, row_count):
+    return Shard(owner, row_count, 1000 * row_count, 1000 * row_count)
+
+
+def test_shard_count_is_bounded_and_load_is_even_after_100_000_appends():
+    shards, loads = [], Counter()
+    for _ in range(100_000):
+        owner, shards = append_row(shards, 3, 80_000_000)
+        loads[owner] += 1
+
+    assert len(shards) <= layout.MAX_SHARDS_PER_NODE * 3
     assert sum(shard.row_count for shard in shards) == 100_000
     assert max(loads.values()) < 1.3 * min(loads.values())
+
+
+@pytest.mark.parametrize("node_count", [1, 2, 3, 8, 24])
+@pytest.mark.parametrize(("window_rows", "max_share"), [(2000, 1.3), (10_000, 2.5)])
+def test_small_array_has_about_one_shard_on_each_node(node_count, window_rows, max_share):
+    shards, loads = [], Counter()
+    for index in range(10_000):
+        _, shards = append_row(shards, node_count, 1 << 40)
+        if index >= window_rows:
+            shards[0] = build_shard(shards[0].node, shards[0].row_count - 1)
+    for shard in shards:
+        loads[shard.node] += shard.row_count
+
+    assert len(shards) <= node_count + 2
+    assert max(loads.values()) < max_share * window_rows / node_count
 
 
 @given(
@@ -30,7 +55,8 @@ def test_shard_count_is_bounded_and_load_is_even_after_100_000_appends():
 def test_grouping_keeps_row_order(sizes, existing_count):
     shards = [Shard(node, size, size, manifest_id=str(i)) for i, (node, size) in enumerate(sizes)]
 
-    groups = layout.group_shards(shards[:existing_count], shards[existing_count:], 2)
+    limits = layout.choose_shard_limits(shards, 2, 1 << 30)
+    groups = layout.group_shards(shards[:existing_count], shards[existing_count:], limits)
 
     assert [s for group in groups for s in group.shards] == [s for s in shards if s.row_count]
     assert len(groups) <= 2 * layout.MAX_SHARDS_PER_NODE

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from shardwire.arrays import layout
-from shardwire.arrays.assembly import assemble_shards
+from shardwire.arrays.assembly import assemble_shards, choose_shard_limits
 from shardwire.arrays.commit_queue import Change
 from shardwire.arrays.compatibility import check_schemas_match
 from shardwire.arrays.messages import AppendRowsRequest, MutationRequest, WriteTicket
@@ -58,8 +58,8 @@ async def append_inline_rows(
     for request in requests:
         check_append(current, request.schema, request.replicas)
     membership, nodes = context.membership, list_writable_nodes(context)
-    growth_limit = layout.choose_growth_limit(current.shards, len(membership.list_members()))
-    owners = layout.order_append_owners(current.shards, nodes, growth_limit)
+    limits = choose_shard_limits(context, current.shards)
+    owners = layout.order_append_owners(current.shards, nodes, limits)
     responsive = (node for node in owners if membership.is_responsive(node, context.rpc.suspects))
     rows = [request.rows for request in requests]
     row_counts = [part.row_count for part in rows]

@@ -116,6 +116,13 @@ async def find_failed_holders(
     return {node for node, is_intact in zip(requests, results, strict=True) if not is_intact}
 
 
+def choose_shard_limits(context: ControlContext, shards: Sequence[Shard]) -> layout.ShardLimits:
+    node_count = len(context.membership.list_members())
+    if not shards:
+        return layout.ShardLimits(0, layout.MAX_SHARDS_PER_NODE * node_count, False)
+    return layout.choose_shard_limits(shards, node_count, context.config.memory_bytes)
+
+
 async def assemble_shards(
     context: ControlContext,
     ticket: WriteTicket,
@@ -129,7 +136,8 @@ async def assemble_shards(
     """
     if not any(shard.row_count for shard in added):
         return existing or (added[0],)
-    groups = layout.group_shards(existing, added, len(context.membership.list_members()))
+    limits = choose_shard_limits(context, existing and (*existing, *added))
+    groups = layout.group_shards(existing, added, limits)
     added_set = set(added)
 
     async def merge_group(group: layout.ShardGroup) -> list[Shard]:
@@ -138,7 +146,15 @@ async def assemble_shards(
         run = _reserve_run(ticket.array, added_count) if ticket.mode == "append" else None
         try:
             return [
-                await _merge_shards(context, ticket, group.owner, group.shards, group_rows, run)
+                await _merge_shards(
+                    context,
+                    ticket,
+                    group.owner,
+                    group.shards,
+                    group_rows,
+                    run,
+                    limits.is_small_array,
+                )
             ]
         except DataUnavailableError:
             if not existing or len(group.shards) == 1:
@@ -170,11 +186,12 @@ async def _merge_shards(
     shards: list[Shard],
     rows: list[InlineRows],
     appended_run: tuple[str, int, int] | None = None,
+    moves_rows: bool = False,
 ) -> Shard:
     membership, suspects = context.membership, context.rpc.suspects
     # The holders of the newest shard are the most likely to have its extents too.
     holders = [node for shard in reversed(shards) for node in shard.manifest_holders]
-    nodes = list(dict.fromkeys([*(holders[:3] or [owner]), context.config.node]))
+    nodes = list(dict.fromkeys([owner, *holders[:2], context.config.node]))
     errors = {}
     for timeout in _MERGE_TIMEOUTS:
         live_nodes = [node for node in nodes if membership.is_alive(node)] or nodes
@@ -183,7 +200,13 @@ async def _merge_shards(
                 n for n in nodes if n != node and not membership.is_responsive(n, suspects)
             ]
             request = messages.MergeShardsRequest(
-                context.signer.sign(ticket), owner, shards, rows, silent_nodes, appended_run
+                context.signer.sign(ticket),
+                owner,
+                shards,
+                rows,
+                silent_nodes,
+                appended_run,
+                moves_rows,
             )
             try:
                 address = membership.get_address(node)

@@ -20,9 +20,10 @@ _EXTENTS_PER_LARGE_SHARD = 64
 _LARGE_EXTENT_BYTES = 12 << 20
 # Keeps block headers a small share of a wide table.
 _MIN_BLOCK_BYTES = 4096
-# An append rewrites the last shard's manifest, so a shard that is growing stays small.
 _MIN_GROWING_SHARD_BYTES = 16 << 10
+# Spreads a large array's recent rows over many owners.
 _MAX_GROWING_SHARD_BYTES = 256 << 20
+_SMALL_ARRAY_MEMORY_SHARE = 1 / 12
 
 
 def choose_extent_bytes(shard_bytes: float, column_count: int, min_bytes: int) -> float:
@@ -39,19 +40,45 @@ def partition_sizes(sizes: Sequence[int], part_count: int) -> list[slice]:
     return [slice(start, stop) for start, stop in pairwise([*cuts, len(sizes)])]
 
 
-def choose_growth_limit(shards: Sequence[Shard], node_count: int) -> int:
-    """Return the size at which appends leave the last shard and start one on the next node."""
-    share = sum(shard.logical_bytes for shard in shards) // (MAX_SHARDS_PER_NODE * node_count)
-    return min(max(share, _MIN_GROWING_SHARD_BYTES), _MAX_GROWING_SHARD_BYTES)
+@dataclass(frozen=True)
+class ShardLimits:
+    # The logical size at which appends leave the last shard and start one on another node.
+    growth_bytes: int
+    max_count: int
+    # A request's fixed cost per shard exceeds the scan of a small array. Such an array has about
+    # one shard a node, and the rows of a merged shard move to its owner. A large array has more
+    # shards, which balance memory without moving rows.
+    is_small_array: bool
 
 
-def order_append_owners(shards: Sequence[Shard], nodes: list[int], growth_limit: int) -> list[int]:
-    """Rotate the sorted `nodes` so that the owner of the next appended rows comes first."""
+def choose_shard_limits(shards: Sequence[Shard], node_count: int, memory_bytes: int) -> ShardLimits:
+    """`memory_bytes` is the budget of one node."""
+    share = sum(shard.logical_bytes for shard in shards) // node_count
+    stored_share = sum(shard.stored_bytes for shard in shards) // node_count
+    if stored_share <= min(_SMALL_ARRAY_MEMORY_SHARE * memory_bytes, _MAX_GROWING_SHARD_BYTES):
+        # With this margin, a rolling window empties its first shard before it needs a merge.
+        growth_bytes = max(share + share // 20, _MIN_GROWING_SHARD_BYTES)
+        return ShardLimits(growth_bytes, node_count + 2, True)
+    growth_bytes = min(share // MAX_SHARDS_PER_NODE, _MAX_GROWING_SHARD_BYTES)
+    return ShardLimits(growth_bytes, MAX_SHARDS_PER_NODE * node_count, False)
+
+
+def order_append_owners(
+    shards: Sequence[Shard], nodes: list[int], limits: ShardLimits
+) -> list[int]:
+    """Order the sorted `nodes` so that the owner of the next appended rows comes first."""
     last = next((shard for shard in reversed(shards) if shard.row_count), None)
     if last is None:
         return nodes
-    first_index = bisect_left(nodes, last.node + (last.logical_bytes >= growth_limit))
-    return nodes[first_index:] + nodes[:first_index]
+    is_full = last.logical_bytes >= limits.growth_bytes
+    first_index = bisect_left(nodes, last.node + is_full)
+    owners = nodes[first_index:] + nodes[:first_index]
+    if limits.is_small_array:
+        loads = Counter[int]()
+        for shard in shards:
+            loads[shard.node] += shard.logical_bytes
+        owners.sort(key=lambda node: ((node == last.node) == is_full, loads[node]))
+    return owners
 
 
 @dataclass
@@ -64,20 +91,21 @@ class ShardGroup:
 
 
 def group_shards(
-    existing: Sequence[Shard], added: Sequence[Shard], node_count: int
+    existing: Sequence[Shard], added: Sequence[Shard], limits: ShardLimits
 ) -> list[ShardGroup]:
-    """Lay out the non-empty shards of both lists in at most MAX_SHARDS_PER_NODE groups a node."""
-    growth_limit = choose_growth_limit(existing, node_count) if existing else 0
+    """Lay out the non-empty shards of both lists in at most `limits.max_count` groups."""
     groups = [ShardGroup(s.node, [s], s.logical_bytes) for s in existing if s.row_count]
     for shard in (shard for shard in added if shard.row_count):
         last = groups[-1] if groups else None
-        limit = _MAX_GROWING_SHARD_BYTES if last and last.owner == shard.node else growth_limit
+        limit = limits.growth_bytes
+        if last and last.owner == shard.node:
+            limit = max(2 * limit, _MAX_GROWING_SHARD_BYTES)
         if last and last.logical_bytes + shard.logical_bytes <= limit:
             last.shards.append(shard)
             last.logical_bytes += shard.logical_bytes
         else:
             groups.append(ShardGroup(shard.node, [shard], shard.logical_bytes))
-    while (excess := len(groups) - MAX_SHARDS_PER_NODE * node_count) > 0:
+    while (excess := len(groups) - limits.max_count) > 0:
         groups = _merge_smallest_pairs(groups, excess)
     return groups
 

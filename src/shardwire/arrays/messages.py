@@ -200,6 +200,8 @@ class MergeShardsRequest(Struct, frozen=True):
     silent_nodes: list[int]
     # The lineage run of the last rows, which are being appended.
     appended_run: tuple[str, int, int] | None = None
+    # Whether compaction is to give `owner` a copy of every row.
+    moves_rows: bool = False
 
 
 class OpenReadRequest(Struct, frozen=True):

@@ -11,7 +11,7 @@ from shardwire.arrays.appends import (
     check_append,
     list_writable_nodes,
 )
-from shardwire.arrays.assembly import assemble_shards, verify_staged_shards
+from shardwire.arrays.assembly import assemble_shards, choose_shard_limits, verify_staged_shards
 from shardwire.arrays.commit import Successor, publish_successor, require_version
 from shardwire.arrays.commit_queue import get_commit_queue
 from shardwire.arrays.messages import ArrayRequest, MutationRequest, Receipt, WriteTicket
@@ -57,9 +57,9 @@ class WriteService:
             current = await load_current_version(context, caller, array)
             check_append(current, request.schema, request.replicas)
             schema, replicas = current.schema, current.replicas
-            growth_limit = layout.choose_growth_limit(current.shards, len(members))
-            owners = layout.order_append_owners(current.shards, owners, growth_limit)
-            min_shard_bytes = max(growth_limit, _MIN_APPENDED_SHARD_BYTES)
+            limits = choose_shard_limits(context, current.shards)
+            owners = layout.order_append_owners(current.shards, owners, limits)
+            min_shard_bytes = max(limits.growth_bytes, _MIN_APPENDED_SHARD_BYTES)
         else:
             schema, replicas = request.schema, resolve_replicas(members, request.replicas)
             min_shard_bytes = 0

@@ -13,7 +13,7 @@ from shardwire.model import Bounds, Extent, Lineage
 MAX_PAGE_EXTENT_COUNT = 256
 NO_HOLDER = -1
 # The columns of Page.sizes.
-ROW_COUNT, LOGICAL_BYTES, STORED_BYTES, DELETED_COUNT = range(4)
+ROW_COUNT, LOGICAL_BYTES, STORED_BYTES, DELETED_COUNT, IS_MISPLACED = range(5)
 
 
 class _PageRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -41,7 +41,8 @@ class Page:
         self.sizes = np.frombuffer(record.sizes, "<i8").reshape(len(self), -1)
         self.holders = np.frombuffer(record.holders, "<i4").reshape(len(self), -1)
         self.bounds = np.frombuffer(record.bounds, BOUND_DTYPE).reshape(len(self), -1)
-        self.is_clean = self.bounds["flags"].any(axis=1) & (self.sizes[:, DELETED_COUNT] == 0)
+        needs_rewrite = self.sizes[:, [DELETED_COUNT, IS_MISPLACED]].any(axis=1)
+        self.is_clean = self.bounds["flags"].any(axis=1) & ~needs_rewrite
         self._encoded_lineages = record.lineages
         self._column_bounds: dict[int, BoundRecords] = {}
 
@@ -80,8 +81,18 @@ class Page:
             strict=True,
         )
         return [
-            Extent(key, rows, logical, stored, nodes, known if any(known) else b"", runs, deleted)
-            for key, (rows, logical, stored, deleted), nodes, known, runs in columns
+            Extent(
+                key,
+                rows,
+                logical,
+                stored,
+                nodes,
+                known if any(known) else b"",
+                runs,
+                deleted,
+                bool(is_misplaced),
+            )
+            for key, (rows, logical, stored, deleted, is_misplaced), nodes, known, runs in columns
         ]
 
 
@@ -97,7 +108,10 @@ def build_pages(extents: Sequence[Extent]) -> list[Page]:
 def _build_page(extents: Sequence[Extent]) -> Page:
     holder_count = max([len(extent.holders) for extent in extents])
     bounds_size = max([len(extent.bounds) for extent in extents])
-    sizes = [(e.row_count, e.logical_bytes, e.stored_bytes, e.deleted_count) for e in extents]
+    sizes = [
+        (e.row_count, e.logical_bytes, e.stored_bytes, e.deleted_count, e.is_misplaced)
+        for e in extents
+    ]
     holders = [e.holders + (NO_HOLDER,) * (holder_count - len(e.holders)) for e in extents]
     record = _PageRecord(
         [extent.id for extent in extents],

@@ -70,7 +70,7 @@ class Manifest(Sequence[Extent]):
 
     @cached_property
     def is_clean(self) -> NDArray[np.bool_]:
-        """Whether each extent has bounds and no deletion vector."""
+        """Whether each extent has bounds, has no deletion vector and is not misplaced."""
         return np.concatenate([np.empty(0, np.bool_), *(page.is_clean for page in self.pages)])
 
     @cached_property

@@ -1,5 +1,6 @@
 """Pure functions that choose the extents to rewrite, and apply the results to a manifest."""
 
+from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
@@ -82,6 +83,16 @@ def _select_tail(manifest: Manifest, group: range) -> range:
     starts = np.flatnonzero(2 * sizes <= sizes[::-1].cumsum()[::-1])
     tail = group[starts[0] :] if len(starts) else range(0)
     return tail if len(tail) >= MIN_TAIL_EXTENT_COUNT else range(0)
+
+
+def choose_node(owner: int, run: Sequence[Extent]) -> int:
+    """Return the node that is to rewrite `run`, and to hold the result's first copy."""
+    if any(extent.is_misplaced for extent in run) or all(owner in e.holders for e in run):
+        return owner
+    sizes = Counter[int]()
+    for extent in run:
+        sizes[extent.holders[0]] += extent.stored_bytes
+    return sizes.most_common(1)[0][0]
 
 
 def apply_rewrites(manifest: Manifest, rewrites: Sequence[Rewrite]) -> Manifest:

@@ -6,7 +6,7 @@ append. It publishes a new record with the same rows, and leaves pinned records 
 
 import asyncio
 import random
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from functools import partial
@@ -22,7 +22,7 @@ from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, ShardwireError
 from shardwire.maintenance import jobs
-from shardwire.maintenance.compaction import messages
+from shardwire.maintenance.compaction import messages, policy
 from shardwire.maintenance.compaction.messages import Rewrite, RewriteRequest, Run
 from shardwire.maintenance.messages import JOB_POLL_TIMEOUT
 from shardwire.model import Shard, Version
@@ -91,16 +91,14 @@ class CompactionRound:
                     await intents.abort_intent(catalog, intent)
 
     def _assign_runs(self) -> dict[int, list[Run]]:
-        """Give each run to the node that has the first copy of most of its bytes."""
         assignments = defaultdict(list)
-        for run in (run for runs in self._runs.values() for run in runs):
-            sizes = Counter[tuple[int, ...]]()
-            for extent in run:
-                sizes[extent.holders[:1]] += extent.stored_bytes
-            if nodes := _list_responsive(
-                self._context, sizes.most_common(1)[0][0] + run[0].holders
-            ):
-                assignments[nodes[0]].append(run)
+        for shard, run in ((shard, run) for shard, runs in self._runs.items() for run in runs):
+            nodes = (policy.choose_node(shard.node, run), *run[0].holders)
+            for node in _list_responsive(self._context, nodes)[:1]:
+                assignments[node].append(run)
+        for runs in assignments.values():
+            # A job ends when it lacks memory, so the runs that free memory come first.
+            runs.sort(key=lambda run: -sum(extent.deleted_count for extent in run))
         return dict(random.sample(list(assignments.items()), len(assignments)))
 
     async def _rewrite_runs(self, node: int, request: RewriteRequest) -> None:

@@ -8,6 +8,7 @@ from contextlib import ExitStack
 from functools import partial
 
 import numpy as np
+import pyarrow as pa
 from msgspec.structs import replace
 
 from shardwire.arrays.layout import partition_sizes
@@ -15,7 +16,14 @@ from shardwire.arrays.messages import ExtentProof
 from shardwire.arrays.placement import SCATTER_WIDTH
 from shardwire.arrays.worker import create_uploader
 from shardwire.context import WorkerContext
-from shardwire.encoding import Block, Indices, gather_blocks, list_blocks
+from shardwire.encoding import (
+    Block,
+    Indices,
+    decode_column,
+    encode_column,
+    gather_blocks,
+    list_blocks,
+)
 from shardwire.errors import CorruptDataError, DataUnavailableError, InsufficientMemoryError
 from shardwire.maintenance.compaction import messages, policy
 from shardwire.maintenance.compaction.messages import Rewrite, RewriteRequest, RewriteResult, Run
@@ -28,8 +36,10 @@ from shardwire.manifest.storage import is_responsive, load_manifest, save_manife
 from shardwire.model import Extent, Shard
 from shardwire.rpc.data_server import DataCall
 from shardwire.scan.chunks import ObjectRequest
+from shardwire.scan.holders import try_holders
 from shardwire.scan.receiving import fetch_chunk
 from shardwire.scan.scheduler import COMPACTION_TENANT
+from shardwire.schema import deserialize_schema, is_string_type
 
 logger = logging.getLogger(__name__)
 
@@ -63,6 +73,7 @@ class _Rewriter:
     def __init__(self, context: WorkerContext, request: RewriteRequest) -> None:
         self._context = context
         self._runs = request.runs
+        self._types = deserialize_schema(request.ticket.schema).types
         self._job = context.scheduler.get_job(COMPACTION_TENANT, "compaction")
         self._uploader = create_uploader(context, request.ticket, 3 * JOB_POLL_TIMEOUT)
         self._result = RewriteResult()
@@ -89,14 +100,15 @@ class _Rewriter:
                 context.scheduler.memory.reserve_bytes(byte_count, _MAX_JOB_SECONDS)
             )
             pieces = [_split_blocks(each, self._load_blocks(each, resources)) for each in run]
-            if len(run) == 1 and not run[0].deleted_count:
+            keeps_holders = len(run) == 1 and not run[0].is_misplaced
+            if keeps_holders and not run[0].deleted_count:
                 return replace(run[0], bounds=measure_block_bounds(pieces[0][0]))
             # A merge scatters its further copies, so that many nodes can serve appended rows.
             staged = self._uploader.upload_extent(
                 self._gather_pieces(pieces),
                 context.config.node,
                 random.randrange(SCATTER_WIDTH * len(context.directory.list_members())),
-                preferred_nodes=run[0].holders if len(run) == 1 else (),
+                preferred_nodes=run[0].holders if keeps_holders else (),
             )
         if staged.extent.row_count != sum(extent.row_count for extent in run):
             raise CorruptDataError("the blocks do not have the manifest's row counts")
@@ -110,7 +122,9 @@ class _Rewriter:
         for columns in partition_sizes(sizes, sum(sizes) // _TASK_STORED_BYTES + 1):
             if columns.start < columns.stop:
                 sources = [(blocks[columns], indices) for blocks, indices in pieces]
-                gathered += self._job.run_task(partial(gather_blocks, sources))
+                gathered += self._job.run_task(
+                    partial(_merge_blocks, sources, self._types[columns])
+                )
         return gathered
 
     def _load_blocks(self, extent: Extent, resources: ExitStack) -> list[Block]:
@@ -119,9 +133,26 @@ class _Rewriter:
         if context.config.node in extent.holders and context.store.contains(extent.id):
             stored = resources.enter_context(context.store.open(extent.id))
             return list(map(stored.get_block, range(stored.block_count)))
-        holders = sorted(extent.holders, key=lambda node: node == context.config.node)
-        address = context.directory.get_address(max(holders, key=partial(is_responsive, context)))
-        return list_blocks(fetch_chunk(context.rpc, address, ObjectRequest(extent.id)).table, 0)
+
+        def fetch_blocks(node: int) -> list[Block]:
+            address = context.directory.get_address(node)
+            return list_blocks(fetch_chunk(context.rpc, address, ObjectRequest(extent.id)).table, 0)
+
+        holders = [node for node in extent.holders if is_responsive(context, node)]
+        return try_holders(holders, {context.config.node}, fetch_blocks)
+
+
+def _merge_blocks(
+    pieces: Sequence[tuple[list[Block], Indices | None]], types: Sequence[pa.DataType]
+) -> list[Block]:
+    blocks = gather_blocks(pieces)
+    for index, data_type in enumerate(types if len(pieces) > 1 else ()):
+        # A gather keeps the prefixes and exponents that were chosen for a few rows each.
+        is_plain_string = is_string_type(data_type) and not pa.types.is_dictionary(data_type)
+        if is_plain_string or data_type in (pa.float32(), pa.float64()):
+            encoded = encode_column(decode_column(blocks[index], data_type))
+            blocks[index] = min(encoded, blocks[index], key=len)
+    return blocks
 
 
 def _split_blocks(extent: Extent, blocks: list[Block]) -> tuple[list[Block], Indices | None]:
