@@ -128,7 +128,7 @@ def test_kernels_leak_no_memory_and_no_references():
             encoding.build_table([blocks] * 2), build_selections([np.arange(5000) % 7 == 0] * 2)
         )
         encoding.decode_batch(blocks, batch.schema)
-        reducer.reduce_blocks(blocks, lambda index: None)
+        reducer.reduce_blocks(encoding.build_table([blocks]), lambda extent, index: None)
         return tracemalloc.get_traced_memory()[0], list(map(sys.getrefcount, [indices, *blocks]))
 
     run_kernels()

@@ -75,7 +75,9 @@ def test_block_that_passes_validation_is_safe_in_every_kernel(seed):
             )
             encoding.decode_column(block, data_type).validate()
             reductions = [encoding.Reduction(name, 0, data_type) for name in ("sum", "min", "max")]
-            encoding.BlockReducer(reductions).reduce_blocks([block], lambda index: None)
+            encoding.BlockReducer(reductions).reduce_blocks(
+                encoding.build_table([[block]]), lambda extent, index: None
+            )
             [gathered] = encoding.gather_blocks([([block], indices), ([original], None)])
             encoding.validate_blocks(
                 [gathered], encoding.get_row_count(gathered), pa.schema({"x": data_type})

@@ -9,22 +9,31 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 
-from shardwire.encoding import encode_batch
+from shardwire.encoding import ALL_ROWS, build_table, encode_batch, encode_column, select_all_rows
+from shardwire.encoding.bitmaps import build_bitmap
 from shardwire.errors import CorruptDataError
 from shardwire.expressions.literals import build_physical_array
+from shardwire.query import partitions
+from shardwire.query.groups import Groups
 from shardwire.query.plan import compile_query
+from shardwire.scan.bitmap_cache import join_bitmaps
 from shardwire.schema import is_string_type, serialize_schema
 from tests.encoding.columns import ALL_TYPES, ROW_COUNTS, generate_column, generate_indices
 
 
 def run_plan(sql, batches, selections):
     plan = compile_query(sql, serialize_schema(batches[0].schema))
-    states = [
-        plan.compute_state(encode_batch(batch).__getitem__, len(batch), indices, 0)
-        for batch, indices in zip(batches, selections, strict=True)
+    table = build_table(
+        [[encode_column(batch[i]) for i in plan.column_indices] for batch in batches]
+    )
+    row_counts = list(map(len, batches))
+    bitmaps = [
+        ALL_ROWS if indices is None else build_bitmap(indices, row_count)
+        for indices, row_count in zip(selections, row_counts, strict=True)
     ]
+    states = list(plan.compute_states(table, join_bitmaps(bitmaps, row_counts), row_counts))
     merged = plan.merge_states(pa.concat_tables(states[1:] or [plan.state_schema.empty_table()]))
-    result = plan.compute_result(pa.concat_tables([states[0], merged]))
+    result = plan.compute_result(pa.concat_tables([*states[:1], merged]))
     return list(zip(*(list_values(column.combine_chunks()) for column in result), strict=True))
 
 
@@ -112,6 +121,57 @@ def test_grouped_aggregates_are_exact(data_type):
             assert_aggregates(row[2:], expected[row[:2]], seed)
 
 
+@pytest.mark.parametrize("data_type", ALL_TYPES, ids=str)
+def test_groups_span_extents_with_different_dictionaries_and_selections(data_type, monkeypatch):
+    sql = f"SELECT a, b, {format_aggregates(data_type)} FROM t GROUP BY a, b"
+    if pa.types.is_signed_integer(data_type) or pa.types.is_floating(data_type):
+        monkeypatch.delattr(Groups, "_compute_state")
+    for seed in range(4):
+        rng = np.random.default_rng([seed, ALL_TYPES.index(data_type)])
+        batches, selections, expected = [], [], {}
+        for row_count in rng.choice([500, 4096, 9000], 3):
+            is_null = rng.random((2, row_count)) < rng.choice([0, 0, 0.2, 1], (2, 1))
+            words = rng.choice(rng.choice(["", "a", "ab", "b", "é"], 3), row_count)
+            columns = [
+                pa.array(words.tolist(), pa.string(), mask=is_null[0]).dictionary_encode(),
+                pa.array(rng.integers(-2, rng.integers(3), row_count), mask=is_null[1]),
+                generate_values(rng, data_type, row_count),
+            ]
+            batches.append(pa.record_batch(columns, names=["a", "b", "x"]))
+            selections.append(generate_indices(rng, row_count))
+            for *key, value in zip(
+                *(select_values(c, selections[-1]) for c in columns), strict=True
+            ):
+                expected.setdefault(tuple(key), []).append(value)
+
+        rows = run_plan(sql, batches, selections)
+
+        assert len(rows) == len(expected), f"{seed=}"
+        for row in rows:
+            assert_aggregates(row[2:], expected[row[:2]], seed)
+
+
+@pytest.mark.parametrize("data_type", ALL_TYPES, ids=str)
+def test_partitioned_merge_gives_the_same_groups(data_type, monkeypatch):
+    rng = np.random.default_rng(ALL_TYPES.index(data_type))
+    batch = pa.record_batch(
+        {"x": generate_values(rng, data_type, 60), "y": rng.integers(9, size=60)}
+    )
+    statements = [
+        "SELECT count(DISTINCT x), count(DISTINCT y), sum(y), round(stddev(y), 6) FROM t",
+        "SELECT y, count(DISTINCT x), count(*) FROM t GROUP BY y",
+        "SELECT x, count(DISTINCT y), max(y) FROM t GROUP BY x",
+    ]
+
+    def run_statements():
+        return [sorted(map(repr, run_plan(sql, [batch] * 3, [None] * 3))) for sql in statements]
+
+    expected = run_statements()
+    monkeypatch.setattr(partitions, "_PARTITION_ROW_COUNT", 7)
+
+    assert run_statements() == expected
+
+
 def test_extreme_string_is_found_among_prefixes_that_extend_each_other():
     for seed in range(10):
         rng = np.random.default_rng(seed)
@@ -129,7 +189,7 @@ def test_block_of_another_type_is_not_reduced():
     blocks = encode_batch(pa.record_batch({"x": ["text"]}))
 
     with pytest.raises(CorruptDataError, match="cannot hold int64"):
-        plan.compute_state(blocks.__getitem__, 1, None, 0)
+        list(plan.compute_states(build_table([blocks]), select_all_rows([1]), [0]))
 
 
 @pytest.mark.parametrize(
@@ -137,14 +197,15 @@ def test_block_of_another_type_is_not_reduced():
     [
         ("count(*), avg(x) + 1 FROM t", True),
         ("sum(x + 1) FROM t", False),
-        ("max(x) FROM t GROUP BY x", False),
+        ("max(x) FROM t GROUP BY x", True),
+        ("max(x) FROM t GROUP BY x + 1", False),
         ("x FROM t", False),
     ],
 )
-def test_only_totals_of_bare_columns_reduce_blocks(clauses, expected):
+def test_aggregates_of_bare_columns_run_in_kernels(clauses, expected):
     plan = compile_query(f"SELECT {clauses}", serialize_schema(pa.schema({"x": pa.int64()})))
 
-    assert plan.reduces_blocks == expected
+    assert plan.uses_arrow != expected
 
 
 def test_coalesce_keeps_a_negative_scale():

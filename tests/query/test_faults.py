@@ -123,7 +123,7 @@ def test_query_past_its_memory_limit_fails_and_releases_its_memory(cluster):
     assert client.query("SELECT * FROM numbers WHERE value = 0").num_rows == ROW_COUNT // 10
 
 
-def test_second_holder_has_the_result_of_a_replayed_update_and_delete(cluster):
+def test_second_holder_has_the_result_of_an_update_and_delete(cluster):
     client = cluster.connect("main")
     ids, values = write_rows(client)
     stored_bytes = get_used_bytes(client)

@@ -10,7 +10,6 @@ from shardwire.encoding.arrow import get_format
 from shardwire.encoding.bits import (
     allocate_padded,
     allocate_words,
-    borrow_words,
     compare_spans,
     copy_elements,
     copy_span,
@@ -23,10 +22,8 @@ from shardwire.encoding.bits import (
 )
 from shardwire.encoding.floats import convert_bits, unscale_floats
 from shardwire.encoding.jit import (
-    BufferList,
     Bytes,
     Words,
-    build_buffer_list,
     expanded_subroutine,
     kernel,
     subroutine,
@@ -49,12 +46,12 @@ from shardwire.encoding.layout import (
     UNSIGNED,
     VALUE_BITS,
     VALUES,
-    Block,
     get_stream,
 )
 from shardwire.encoding.numbers import read_exceptions
 from shardwire.encoding.packing import TILE_SIZE
 from shardwire.encoding.streams import COUNT, get_data, read_stream, read_tiles
+from shardwire.encoding.tables import BlockTable, get_block
 
 # A physical value: decimals and times are integers in their type's unit. None stands for NULL.
 Value = int | float | bytes | None
@@ -220,15 +217,17 @@ def _reduce_block(block: Words, function: int) -> tuple[int, int, int]:
 
 
 @kernel
-def _reduce_blocks(blocks: BufferList, requests: Words) -> tuple[Words, Bytes]:
-    """Return results and text. A request is a block's index, a function, a kind and value bits."""
-    results, text = allocate_words(len(requests) // 4 * 3), allocate_words(0)
+def _reduce_blocks(table: BlockTable, requests: Words) -> tuple[Words, Bytes]:
+    """Return results by extent, and text. A request is a column, function, kind and value bits."""
+    request_count = len(requests) // 4
+    results, text = allocate_words(len(table.entries) * request_count * 3), allocate_words(0)
     size = 0
-    for index in range(len(requests) // 4):
-        block, function = borrow_words(blocks, requests[4 * index]), requests[4 * index + 1]
+    for index in range(len(results) // 3):
+        request = requests[index % request_count * 4 :]
+        block, function = get_block(table, index // request_count, request[0]), request[1]
         kind = FLOAT if block[KIND] == SCALED_FLOAT else block[KIND]
         tag, first, second = _UNSUPPORTED, 0, 0
-        if kind == requests[4 * index + 2] and block[VALUE_BITS] == requests[4 * index + 3]:
+        if kind == request[2] and block[VALUE_BITS] == request[3]:
             tag, first, second = _reduce_block(block, function)
         if tag == _STRING:
             string = _find_extreme_string(block, 1 if function == MAX_FUNCTION else -1)
@@ -253,14 +252,14 @@ class BlockReducer:
         self.column_indices = list(positions)
 
     def reduce_blocks(
-        self, blocks: Sequence[Block], compute_fallback: Callable[[int], Value]
+        self, table: BlockTable, compute_fallback: Callable[[int, int], Value]
     ) -> list[Value]:
-        """Return the result of each reduction, given the blocks of column_indices.
+        """Return each extent's results in turn, given the verified columns column_indices.
 
-        compute_fallback gets the index of each reduction that needs decoded values: those of
-        decimals beyond 64 bits, and extremes of numbers without exact statistics.
+        compute_fallback gets the extent and the index of each reduction that needs decoded values:
+        those of decimals beyond 64 bits, and extremes of numbers without exact statistics.
         """
-        words, text = _reduce_blocks(build_buffer_list(blocks), self._requests)
+        words, text = _reduce_blocks(table, self._requests)
         floats = words.view(np.float64)[1::3].tolist()
         values: list[Value] = []
         for index, (tag, first, second) in enumerate(words.reshape(-1, 3).tolist()):
@@ -271,5 +270,6 @@ class BlockReducer:
             elif tag == _STRING:
                 values.append(text[first:second].tobytes())
             else:
-                values.append(None if tag == _NULL else compute_fallback(index))
+                position = divmod(index, len(self._requests) // 4)
+                values.append(None if tag == _NULL else compute_fallback(*position))
         return values

@@ -79,6 +79,11 @@ class BlockRows(Rows):
         self._get_block = get_block
         self._indices = indices
 
+    def select_ranks(self, ranks: Indices) -> BlockRows:
+        """Like take_rows, but the subset decodes only its own rows."""
+        indices = ranks if self._indices is None else self._indices[ranks]
+        return BlockRows(self._schema, self._get_block, len(ranks), indices)
+
     def load_columns(self, column_indices: Sequence[int]) -> None:
         """Decode columns with one kernel call, which is cheaper than loading each on first use."""
         if len(column_indices) > 1:

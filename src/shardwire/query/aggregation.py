@@ -63,6 +63,9 @@ class Aggregation(Compiler):
         is_integer = column.argument is not None and pa.types.is_integer(column.argument.type)
         return is_integer and column.function == "sum"
 
+    def list_input_columns(self) -> list[int]:
+        return sorted(self._row_compiler.column_indices)
+
     def list_state_columns(self) -> list[StateColumn]:
         """Call this after the last expression is compiled."""
         if not self._columns:

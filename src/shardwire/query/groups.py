@@ -5,21 +5,21 @@ A row carries either accumulator values or one distinct value, and is null elsew
 therefore one GROUP BY, and several distinct counts take additive, not multiplicative, space.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.acero  # Table.group_by would import this during the first query.
 
-from shardwire.encoding import aggregate_groups
 from shardwire.expressions.rows import BlockRows, Rows
 from shardwire.query.aggregation import MERGE_FUNCTIONS, StateColumn, prepare_input
+from shardwire.query.batches import RowBatch
+from shardwire.query.block_groups import BlockGroups, can_group_blocks
 from shardwire.query.moments import merge_moments
+from shardwire.query.partitions import split_partitions
 
 # The input column and Acero function of each output column.
 _Aggregates = dict[str, tuple[str | list[str], str]]
-# The kernel saves the hashing but costs more per aggregate than Acero, which wins beyond this.
-_MAX_KERNEL_AGGREGATE_COUNT = 12
 
 
 class Groups:
@@ -38,8 +38,16 @@ class Groups:
                 name = column.name
                 self._aggregates[name] = (name if column.argument else [], column.function)
                 self._merge_aggregates[name] = (name, merge_functions[column.function])
+        self.uses_arrow = not all(map(can_group_blocks, columns))
+        self._block_groups = None if self.uses_arrow else BlockGroups(columns, self.schema)
 
-    def compute_state(self, rows: BlockRows) -> pa.Table:
+    def compute_states(self, batch: RowBatch) -> Iterator[pa.Table]:
+        if self._block_groups and (state := self._block_groups.compute_state(batch)) is not None:
+            yield state
+        else:
+            yield from (self._compute_state(rows) for _, _, rows in batch.iterate_rows())
+
+    def _compute_state(self, rows: BlockRows) -> pa.Table:
         rows.load_columns(self._value_indices)
         inputs = {}
         for column in self._columns:
@@ -48,19 +56,29 @@ class Groups:
         table = pa.table(inputs)
         parts = [self._group_rows(table, [name], {}) for name in self._distinct_names]
         if self._aggregates or not parts:
-            state = self._aggregate_small_keys(inputs, rows.row_count)
-            parts.append(self._group_rows(table, [], self._aggregates) if state is None else state)
+            parts.append(self._group_rows(table, [], self._aggregates))
         return pa.concat_tables(parts)
 
     def merge_states(self, states: pa.Table) -> pa.Table:
-        return self._group_rows(states, self._distinct_names, self._merge_aggregates)
+        return pa.concat_tables(
+            self._group_rows(partition, self._distinct_names, self._merge_aggregates)
+            for partition in split_partitions(states, self._key_names + self._distinct_names)
+        )
 
     def compute_groups(self, states: pa.Table) -> Rows:
         """Return one row per group, on which the compiled expressions are evaluated."""
-        distinct_counts: _Aggregates = {
-            name: (name, "count_distinct") for name in self._distinct_names
-        }
-        groups = _run_group_by(states, self._key_names, self._merge_aggregates | distinct_counts)
+
+        def group_rows(table: pa.Table, distinct_function: str) -> pa.Table:
+            counts: _Aggregates = {name: (name, distinct_function) for name in self._distinct_names}
+            return _run_group_by(table, self._key_names, self._merge_aggregates | counts)
+
+        partitions = split_partitions(states, self._key_names + self._distinct_names)
+        parts = [group_rows(partition, "count_distinct") for partition in partitions]
+        if self._distinct_names and len(parts) > 1:
+            # Each distinct value of a group was counted in exactly one partition.
+            partitions = split_partitions(pa.concat_tables(parts), self._key_names)
+            parts = [group_rows(partition, "sum") for partition in partitions]
+        groups = pa.concat_tables(parts)
 
         def load_column(index: int) -> pa.Array:
             column = self._columns[index]
@@ -69,25 +87,6 @@ class Groups:
             return values.fill_null(0) if is_count else values
 
         return Rows(groups.num_rows, load_column)
-
-    def _aggregate_small_keys(self, inputs: dict[str, pa.Array], row_count: int) -> pa.Table | None:
-        """Return a state if the keys are dictionary codes or integers of a small range."""
-        if len(self._aggregates) > _MAX_KERNEL_AGGREGATE_COUNT:
-            return None
-        keys = [inputs[name] for name in self._key_names]
-        codes = [key.indices if isinstance(key, pa.DictionaryArray) else key for key in keys]
-        aggregates = [
-            (function, inputs[name]) if name in inputs else ("count", pa.repeat(True, row_count))
-            for name, (_, function) in self._aggregates.items()
-        ]
-        if (groups := aggregate_groups(codes, aggregates)) is None:
-            return None
-        columns = {name: inputs[name].take(groups[0]) for name in self._key_names}
-        for name, values in zip(self._aggregates, groups[1], strict=True):
-            # Arrow casts only 32-bit integers to date32.
-            is_date32 = self.schema.field(name).type == pa.date32()
-            columns[name] = values.cast(pa.int32()) if is_date32 else values
-        return self._build_state(pa.table(columns))
 
     def _group_rows(
         self, table: pa.Table, distinct_names: list[str], aggregates: _Aggregates

@@ -14,6 +14,7 @@ from shardwire.arrays.messages import (
 )
 from shardwire.model import Extent, NodeAddress, Shard, Version
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
+from shardwire.scan.messages import BatchReport, ExtentBatch
 
 MAX_TIMEOUT_SECONDS = 3600.0
 Timeout = Annotated[float, Meta(gt=0, le=MAX_TIMEOUT_SECONDS)]
@@ -69,68 +70,76 @@ class RunMutationResponse(Struct, frozen=True):
     reused_age_seconds: float
 
 
-class Task(Struct, frozen=True):
-    """The part of one shard that one node is asked to scan."""
+class ShardAssignment(Struct, frozen=True):
+    """A shard whose scan one node is asked to lead."""
 
     scan_id: str
-    timeout: float
+    array: str
     shard: Shard
     # The array's row index at which the shard begins.
     start_row: int
-    # Indices into the shard's manifest. None means all.
-    extent_indices: tuple[int, ...] | None
-    statistics_columns: tuple[int, ...]
 
 
-class RowSpan(Struct, frozen=True, array_like=True):
-    """One extent, or a whole shard if `extent_index` is None, and the nodes to ask for it."""
-
-    extent_index: int | None
-    start_row: int
-    row_count: int
-    holders: tuple[int, ...]
-
-
-# The fields of encoding.Statistics.
-ColumnStatistics = tuple[int, int, int | float | None, int | float | None, bool]
-
-
-class TaskReport(Struct, frozen=True):
-    # The requested extents of which the node has no intact copy.
-    missing: list[RowSpan]
-    # By column, over the extents that the node scanned.
-    statistics: dict[int, ColumnStatistics]
-
-
-class TaskResponse(Struct, frozen=True):
-    report: TaskReport
-
-
-class QueryTaskRequest(Struct, frozen=True):
-    task: Task
-    schema: bytes
+class QueryJob(Struct, frozen=True):
+    scan_id: str
     sql: str
+    schema: bytes
+    timeout: float
 
 
-class QueryTaskResponse(TaskResponse, frozen=True):
-    # None if no row matched.
+class QueryShardRequest(Struct, frozen=True):
+    job: QueryJob
+    assignment: ShardAssignment
+
+
+class QueryShardResponse(Struct, frozen=True):
+    # Of the state, which is None if no row matched.
+    row_count: int
     state: ResultReference | None
 
 
-class MutationTaskRequest(Struct, frozen=True):
-    task: Task
+class QueryExtentsRequest(Struct, frozen=True):
+    job: QueryJob
+    batch: ExtentBatch
+
+
+class QueryExtentsResponse(Struct, frozen=True):
+    report: BatchReport
+    state: ResultReference | None
+
+
+class MutateShardRequest(Struct, frozen=True):
     job: MutationJob
+    assignment: ShardAssignment
 
 
-class MutationTaskResponse(TaskResponse, frozen=True):
+class MutateShardResponse(Struct, frozen=True):
+    # None if no row matched.
+    shard: StagedShard | None
     row_count: int
-    # The new shard if the node scanned all of it, or else what replaces each changed extent.
-    shard: Shard | None
-    replacements: dict[int, list[Extent]]
+    # The age at the call's start of the oldest new extent that an earlier attempt had sealed.
+    reused_age_seconds: float
+
+
+class MutateExtentsRequest(MutateShardRequest, frozen=True):
+    batch: ExtentBatch
+    # The indices of the batch in the shard's manifest.
+    extent_indices: list[int]
+
+
+class Rewrite(Struct, frozen=True):
+    """What replaces an extent in which `row_count` rows match."""
+
+    row_count: int
+    extents: list[Extent]
     # The (node, store incarnation) pairs in which the new extents were sealed.
     incarnations: set[tuple[int, str]]
-    # The age at the task's start of the oldest new extent that an earlier attempt had sealed.
-    reused_age_seconds: float
+
+
+class MutateExtentsResponse(Struct, frozen=True):
+    report: BatchReport
+    # By position in the batch.
+    rewrites: dict[int, Rewrite]
 
 
 class DeriveExtentRequest(Struct, frozen=True):
@@ -162,13 +171,16 @@ DELETE = Endpoint("query.delete", MutateRequest, Receipt, MUTATION_ACCESS)
 
 RUN_QUERY = Endpoint("query.run_query", RunQueryRequest, ResultReference, Access.NODE)
 RUN_MUTATION = Endpoint("query.run_mutation", RunMutationRequest, RunMutationResponse, Access.NODE)
-QUERY_SHARD = Endpoint("query.query_shard", QueryTaskRequest, QueryTaskResponse, Access.NODE)
-MUTATE_SHARD = Endpoint(
-    "query.mutate_shard", MutationTaskRequest, MutationTaskResponse, Access.NODE
+QUERY_SHARD = Endpoint("query.query_shard", QueryShardRequest, QueryShardResponse, Access.NODE)
+QUERY_EXTENTS = Endpoint(
+    "query.query_extents", QueryExtentsRequest, QueryExtentsResponse, Access.NODE
+)
+MUTATE_SHARD = Endpoint("query.mutate_shard", MutateShardRequest, MutateShardResponse, Access.NODE)
+MUTATE_EXTENTS = Endpoint(
+    "query.mutate_extents", MutateExtentsRequest, MutateExtentsResponse, Access.NODE
 )
 DERIVE_EXTENT = Endpoint(
     "query.derive_extent", DeriveExtentRequest, DeriveExtentResponse, Access.NODE
 )
 FETCH_RESULT = Endpoint("query.fetch_result", FetchResultRequest, Empty, Access.USER | Access.NODE)
 CANCEL_SCAN = Endpoint("query.cancel_scan", CancelScanRequest, Empty, Access.NODE)
-PROBE_WORKER = Endpoint("query.probe_worker", Empty, Empty, Access.NODE)

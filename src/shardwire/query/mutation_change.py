@@ -1,5 +1,6 @@
 """Builds the change of an update or a delete for the commit queue."""
 
+import asyncio
 import time
 from collections.abc import Sequence
 from functools import partial
@@ -8,39 +9,54 @@ from shardwire.arrays.assembly import verify_staged_shards
 from shardwire.arrays.commit_queue import Change, CommitConflictError
 from shardwire.arrays.mutations import build_node_ticket
 from shardwire.context import ControlContext
+from shardwire.errors import ShardwireError
 from shardwire.model import Version
 from shardwire.query import messages
 from shardwire.query.dispatch import pin_if_slow, run_parser, scan_version
 from shardwire.query.rebase import rebase_shards
 from shardwire.query.rewrite import compile_mutation
 
-# A slow scan blocks the array's other writers only after it has lost this many races.
-_SLOW_SCAN_SECONDS = 0.1
-_MAX_CONCURRENT_SCAN_COUNT = 3
+# How long the array's other writers wait for the scan of the extents that they have changed. The
+# limit doubles after each failure, so that a loaded cluster does not starve the mutation.
+_FIRST_QUEUE_SECONDS = 0.125
+_MAX_QUEUE_SECONDS = 1.0
 # Copies that were sealed this recently need no check: a commit itself can take as long.
 _MAX_UNCHECKED_AGE_SECONDS = 1.0
 
 
 class MutationChange:
-    """Scans before it enters the commit queue, and again if a writer changes the same shards."""
+    """Scans before it enters the commit queue, and afterwards only the extents that are new."""
 
     def __init__(self, context: ControlContext, request: messages.MutateRequest) -> None:
         self._context = context
         self._request = request
         self._latest_scan: tuple[Version, Change] | None = None
-        self._scan_count = 0
-        self._may_block_queue = False
+        self._rescan: asyncio.Task[Change] | None = None
+        self._queue_seconds = _FIRST_QUEUE_SECONDS
 
     async def prepare_change(self, version: Version) -> None:
-        if not self._may_block_queue and await self._rebase_change(version) is None:
+        if rescan := self._rescan:
+            self._rescan = None
+            try:
+                await rescan
+            except ShardwireError:
+                # Its version may have had changes that were never committed.
+                self._latest_scan = None
+        if self._latest_scan is None:
             await self._scan_for_change(version)
 
     async def build_change(self, version: Version, _: Sequence[messages.MutateRequest]) -> Change:
+        if self._rescan is not None:
+            raise CommitConflictError
         if change := await self._rebase_change(version):
             return change
-        if not self._may_block_queue:
+        rescan = asyncio.create_task(self._scan_for_change(version))
+        await asyncio.wait([rescan], timeout=self._queue_seconds)
+        if not rescan.done():
+            self._rescan = rescan
+            self._queue_seconds = min(2 * self._queue_seconds, _MAX_QUEUE_SECONDS)
             raise CommitConflictError
-        return await self._scan_for_change(version)
+        return rescan.result()
 
     async def _rebase_change(self, version: Version) -> Change | None:
         if self._latest_scan is None:
@@ -75,9 +91,5 @@ class MutationChange:
         )
         changed = dict(zip(staged, verified, strict=True))
         shards = tuple(changed.get(index, shard) for index, shard in enumerate(version.shards))
-        self._scan_count += 1
-        self._may_block_queue |= (
-            seconds < _SLOW_SCAN_SECONDS or self._scan_count >= _MAX_CONCURRENT_SCAN_COUNT
-        )
         self._latest_scan = version, Change(shards, [response.row_count])
         return self._latest_scan[1]

@@ -1,121 +1,193 @@
-"""A worker's two roles in an update or delete: rewriting its extents, and assembling shards."""
+"""A worker's roles in an update or delete: coordinator, leader of a shard and holder of extents."""
 
-import threading
+import asyncio
 import time
-from collections import ChainMap, defaultdict
-from collections.abc import Mapping, MutableMapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Mapping, MutableMapping
+from contextlib import ExitStack
+from functools import partial
+from typing import TypeVar
 
+import numpy as np
 from cachetools import TTLCache
 
-from shardwire.arrays.messages import ShardProof, StagedShard, WriteTicket
+from shardwire.arrays.messages import ShardProof, StagedShard
 from shardwire.context import WorkerContext
+from shardwire.encoding import NO_ROWS, Selections
+from shardwire.errors import DataUnavailableError
+from shardwire.expressions.filters import list_selected_rows
+from shardwire.manifest.pruning import select_extents
 from shardwire.manifest.storage import load_manifest, save_manifest
-from shardwire.model import Extent, NodeAddress, Shard
+from shardwire.manifest.table import Manifest
 from shardwire.query import messages
-from shardwire.query.messages import MutationTaskRequest, MutationTaskResponse, Task
+from shardwire.query.messages import MutateExtentsRequest, MutateShardRequest, Rewrite
 from shardwire.query.replacement import ReplacementWriter
-from shardwire.query.rewrite import compile_mutation
-from shardwire.query.scatter import Scan, Scatter, TaskResult
-from shardwire.query.tasks import Match, TaskRunner
+from shardwire.query.rewrite import MutationPlan, compile_mutation
+from shardwire.query.scatter import Scatter
 from shardwire.rpc.data_server import DataCall
+from shardwire.scan.dispatcher import BatchResult, Indices
+from shardwire.scan.engine import Scan, ShardScan, get_engine, uses_arrow
+from shardwire.scan.failover import run_all
+from shardwire.scan.messages import ExtentBatch
+from shardwire.scan.scheduler import LOCAL_TENANT
+from shardwire.scan.selection import select_rows
+from shardwire.threads import create_bulk_pool
 
-_MAX_CACHED_REWRITE_COUNT = 65_536
-_REWRITE_TTL_SECONDS = 600
+Result = TypeVar("Result")
+# By extent ID: the rewrite and the time at which it started, or None if no row matches.
+_Outcomes = dict[str, tuple[Rewrite, float] | None]
 
-
-@dataclass(frozen=True, slots=True)
-class _Rewrite:
-    row_count: int
-    extents: list[Extent]
-    incarnations: set[tuple[int, str]]
-    start_time: float
+_MAX_CACHED_EXTENT_COUNT = 1 << 20
+_MAX_CACHED_JOB_COUNT = 1024
+_OUTCOME_TTL_SECONDS = 600
 
 
 class MutationService:
-    def __init__(self, context: WorkerContext, scatter: Scatter, runner: TaskRunner) -> None:
+    def __init__(self, context: WorkerContext) -> None:
         self._context = context
-        self._scatter = scatter
-        self._runner = runner
-        self._lock = threading.Lock()
-        # After a commit conflict the mutation runs again under the same intent. Extents that the
-        # other writer left alone keep their rewrite, which takes no further time or memory.
-        self._rewrites: MutableMapping[tuple[messages.MutationJob, str], _Rewrite] = TTLCache(
-            _MAX_CACHED_REWRITE_COUNT, _REWRITE_TTL_SECONDS
+        self._engine = get_engine(context)
+        # These threads wait for other holders. One batch takes at most an eighth of them.
+        self._batch_thread_count = context.config.core_count // 2 + 1
+        self._writers = create_bulk_pool(8 * self._batch_thread_count)
+        # After a commit conflict the mutation runs again under the same intent, and scans only the
+        # extents that the other writer added.
+        self._outcomes: MutableMapping[messages.MutationJob, _Outcomes] = TTLCache(
+            _MAX_CACHED_EXTENT_COUNT, _OUTCOME_TTL_SECONDS, getsizeof=_measure_outcomes
         )
 
     def run_mutation(
-        self, message: messages.RunMutationRequest, call: DataCall
-    ) -> messages.RunMutationResponse:
-        job, version = message.job, message.version
-        plan = compile_mutation(job.mutation, version.schema)
-        responses: dict[Shard, list[MutationTaskResponse]] = defaultdict(list)
+        self, request: messages.RunMutationRequest, call: DataCall
+    ) -> Awaitable[messages.RunMutationResponse]:
+        plan = compile_mutation(request.job.mutation, request.version.schema)
+        scatter = Scatter(self._engine.peers, request.version, plan.filter)
 
-        async def send_task(address: NodeAddress, task: Task) -> TaskResult:
-            task_request = MutationTaskRequest(task, job)
-            response = await self._scatter.call_worker(address, messages.MUTATE_SHARD, task_request)
+        async def mutate_shards() -> messages.RunMutationResponse:
+            async with scatter.limit_time(request.timeout):
+                responses = await run_all(
+                    scatter.call_leader(
+                        each, messages.MUTATE_SHARD, MutateShardRequest(request.job, each)
+                    )
+                    for each in scatter.assignments.values()
+                )
+            shards = zip(scatter.assignments, (each.shard for each in responses), strict=True)
+            return messages.RunMutationResponse(
+                {index: shard for index, shard in shards if shard is not None},
+                sum(response.row_count for response in responses),
+                max((response.reused_age_seconds for response in responses), default=0.0),
+            )
 
-            async def accept_response() -> None:
-                responses[task.shard].append(response)
+        return mutate_shards()
 
-            return TaskResult(response.report, accept_response)
+    def mutate_shard(
+        self, request: MutateShardRequest, call: DataCall
+    ) -> Awaitable[messages.MutateShardResponse]:
+        plan = compile_mutation(request.job.mutation, request.job.ticket.schema)
+        manifest = load_manifest(self._context, request.assignment.shard)
+        return self._lead_shard(request, plan, manifest, select_extents(manifest, plan.filter))
 
-        self._scatter.run_scan(Scan(version, plan.filter, message.timeout, send_task))
-        changed_shards = {
-            index: self._stage_shard(job, shard, responses[shard])
-            for index, shard in enumerate(version.shards)
-            if any(response.row_count for response in responses[shard])
-        }
-        accepted = [response for group in responses.values() for response in group]
-        return messages.RunMutationResponse(
-            changed_shards,
-            sum(response.row_count for response in accepted),
-            max((response.reused_age_seconds for response in accepted), default=0.0),
+    def mutate_extents(
+        self, request: MutateExtentsRequest, call: DataCall
+    ) -> Awaitable[messages.MutateExtentsResponse]:
+        plan = compile_mutation(request.job.mutation, request.job.ticket.schema)
+        return self._rewrite_batch(request, plan)
+
+    async def _lead_shard(
+        self, request: MutateShardRequest, plan: MutationPlan, manifest: Manifest, indices: Indices
+    ) -> messages.MutateShardResponse:
+        job, assignment, start_time = request.job, request.assignment, time.monotonic()
+        outcomes = self._outcomes.setdefault(job, {})
+
+        async def run_batch(node: int, batch: ExtentBatch, batch_indices: Indices) -> BatchResult:
+            message = MutateExtentsRequest(job, assignment, batch, batch_indices.tolist())
+            if node == self._context.config.node:
+                response = await self._rewrite_batch(message, plan)
+            else:
+                response = await self._engine.peers.call_node(
+                    node, messages.MUTATE_EXTENTS, message
+                )
+
+            async def accept_rewrites() -> None:
+                for position in set(range(len(batch.ids))).difference(response.report.missing):
+                    rewrite = response.rewrites.get(position)
+                    outcomes[batch.ids[position]] = (rewrite, start_time) if rewrite else None
+
+            return BatchResult(response.report, accept_rewrites)
+
+        extent_ids = manifest.ids[indices].tolist()
+        is_scanned = np.fromiter(map(outcomes.__contains__, extent_ids), np.bool_)
+        scan = self._get_scan(request, plan)
+        shard_scan = ShardScan(
+            scan, manifest, indices[~is_scanned], assignment.start_row, run_batch
+        )
+        await shard_scan.run(assignment.array)
+        self._outcomes[job] = outcomes
+        pairs = zip(indices.tolist(), map(outcomes.__getitem__, extent_ids), strict=True)
+        changes = {index: outcome for index, outcome in pairs if outcome}
+        if not changes:
+            return messages.MutateShardResponse(None, 0, 0.0)
+        rewrites = {index: rewrite for index, (rewrite, _) in changes.items()}
+        return messages.MutateShardResponse(
+            await self._run_writer(partial(self._stage_shard, request, manifest, rewrites)),
+            sum(rewrite.row_count for rewrite in rewrites.values()),
+            max(start_time - rewrite_time for _, rewrite_time in changes.values()),
         )
 
-    def mutate_shard(self, message: MutationTaskRequest, call: DataCall) -> MutationTaskResponse:
-        job, task = message.job, message.task
-        plan = compile_mutation(job.mutation, job.ticket.schema)
-        writer = ReplacementWriter(self._context, message)
-        start_time = time.monotonic()
-        rewrites: dict[int, _Rewrite] = {}
+    async def _rewrite_batch(
+        self, request: MutateExtentsRequest, plan: MutationPlan
+    ) -> messages.MutateExtentsResponse:
+        context, scan = self._context, self._get_scan(request, plan)
+        writer = ReplacementWriter(context, request.job.ticket, request.assignment.shard.node)
+        matches: dict[str, tuple[Selections, int]] = {}
+        rewrites: dict[int, Rewrite] = {}
+        writer_slots = asyncio.Semaphore(self._batch_thread_count)
 
-        def rewrite_match(match: Match) -> bool:
-            key = (job, match.extent.id)
-            with self._lock:
-                rewrite = self._rewrites.get(key)
-            if rewrite is None:
-                extents, incarnations = writer.write_extents(match, plan)
-                rewrite = _Rewrite(match.row_count, extents, incarnations, start_time)
-                with self._lock:
-                    self._rewrites[key] = rewrite
-            rewrites[match.extent_index] = rewrite
-            return True
+        def find_matches(extents: ExtentBatch) -> None:
+            selections = select_rows(context.store, extents, len(plan.schema), plan.filter)
+            for position in np.flatnonzero(selections.offsets != NO_ROWS).tolist():
+                matches[extents.ids[position]] = selections, position
 
-        report = self._runner.run_task(task, plan.filter, rewrite_match)
-        row_count = sum(rewrite.row_count for rewrite in rewrites.values())
-        replacements = {index: rewrite.extents for index, rewrite in rewrites.items()}
-        incarnations = {pair for rewrite in rewrites.values() for pair in rewrite.incarnations}
-        age = max((start_time - rewrite.start_time for rewrite in rewrites.values()), default=0.0)
-        if task.extent_indices is not None or report.missing:
-            return MutationTaskResponse(report, row_count, None, replacements, incarnations, age)
-        shard = self._replace_extents(job.ticket, task.shard, replacements)
-        return MutationTaskResponse(report, row_count, shard, {}, incarnations, age)
+        def rewrite_extent(position: int) -> None:
+            index = request.extent_indices[position]
+            base = load_manifest(context, request.assignment.shard)[index]
+            rows = list_selected_rows(*matches[base.id])
+            with ExitStack() as resources:
+                try:
+                    stored = resources.enter_context(context.store.open(base.id))
+                    blocks = scan.job.run_task(
+                        partial(plan.rewrite_extent, base, stored.get_block, rows)
+                    )
+                except DataUnavailableError:
+                    report.missing.append(position)
+                    return
+                row_count = base.row_count if rows is None else len(rows)
+                rewrites[position] = Rewrite(row_count, *writer.write_extents(base, index, blocks))
+
+        async def run_rewrite(position: int) -> None:
+            async with writer_slots:
+                await self._run_writer(partial(rewrite_extent, position))
+
+        report = await scan.run_batch(request.batch, find_matches)
+        positions = [i for i, extent_id in enumerate(request.batch.ids) if extent_id in matches]
+        await run_all(map(run_rewrite, positions))
+        return messages.MutateExtentsResponse(report, rewrites)
+
+    def _get_scan(self, request: MutateShardRequest, plan: MutationPlan) -> Scan:
+        job = self._context.scheduler.get_job(LOCAL_TENANT, request.assignment.scan_id)
+        return self._engine.get_scan(job, uses_arrow(plan.filter), has_side_effects=True)
+
+    def _run_writer(self, function: Callable[[], Result]) -> asyncio.Future[Result]:
+        return asyncio.wrap_future(self._writers.submit(function))
 
     def _stage_shard(
-        self, job: messages.MutationJob, shard: Shard, responses: Sequence[MutationTaskResponse]
+        self, request: MutateShardRequest, manifest: Manifest, rewrites: Mapping[int, Rewrite]
     ) -> StagedShard:
-        ticket = job.ticket
-        replacements = ChainMap(*(response.replacements for response in responses))
-        changed = responses[0].shard or self._replace_extents(ticket, shard, replacements)
-        incarnations = {pair for response in responses for pair in response.incarnations}
-        proof = ShardProof(ticket.intent_id, changed, sorted(incarnations))
-        return StagedShard(shard.node, self._context.signer.sign(proof))
+        ticket, owner = request.job.ticket, request.assignment.shard.node
+        extents = manifest.replace_extents({i: rewrite.extents for i, rewrite in rewrites.items()})
+        shard = save_manifest(self._context, ticket.intent_id, owner, extents, ticket.replicas)
+        incarnations = {pair for rewrite in rewrites.values() for pair in rewrite.incarnations}
+        proof = ShardProof(ticket.intent_id, shard, sorted(incarnations))
+        return StagedShard(owner, self._context.signer.sign(proof))
 
-    def _replace_extents(
-        self, ticket: WriteTicket, shard: Shard, replacements: Mapping[int, Sequence[Extent]]
-    ) -> Shard:
-        if not replacements:
-            return shard
-        extents = load_manifest(self._context, shard).replace_extents(replacements)
-        return save_manifest(self._context, ticket.intent_id, shard.node, extents, ticket.replicas)
+
+def _measure_outcomes(outcomes: _Outcomes) -> int:
+    min_size = _MAX_CACHED_EXTENT_COUNT // _MAX_CACHED_JOB_COUNT
+    return min(max(len(outcomes), min_size), _MAX_CACHED_EXTENT_COUNT)

@@ -1,42 +1,52 @@
-"""Query plans: each extent yields a state table, and merged states yield the result."""
+"""Query plans: each batch of extents yields state tables, and merged states yield the result."""
 
+import threading
 from abc import ABC, abstractmethod
-from functools import cached_property, lru_cache
+from collections.abc import Iterator, Sequence
+from functools import cached_property
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from cachetools import LRUCache, cached
 from sqlglot import exp
 
-from shardwire.encoding import Indices
+from shardwire.encoding import BlockTable, Indices, Selections
+from shardwire.encoding.jit import Words
+from shardwire.encoding.tables import count_selected_rows
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions import Filter
 from shardwire.expressions.compiler import Compiler
 from shardwire.expressions.data_types import view_physical_values
 from shardwire.expressions.masks import find_true_rows, pack_mask
 from shardwire.expressions.parsing import quote_sql
-from shardwire.expressions.rows import BlockRows, GetBlock, Rows
+from shardwire.expressions.rows import Rows
 from shardwire.query.aggregation import (
     MERGE_FUNCTIONS,
     Aggregation,
     narrow_integer_sums,
     normalize_key,
 )
+from shardwire.query.batches import RowBatch
 from shardwire.query.groups import Groups
 from shardwire.query.statement import Statement, parse_select, resolve_statement
 from shardwire.query.totals import Totals
+from shardwire.scan.engine import uses_arrow
 from shardwire.schema import deserialize_schema
 
 _ROW_INDEX = "row_index"
+_MAX_EVALUATION_BYTES = 64 << 20
 
 
-@lru_cache(maxsize=64)
+@cached(LRUCache(64), condition=threading.Condition())
 def compile_query(sql: str, serialized_schema: bytes) -> "QueryPlan":
     schema = deserialize_schema(serialized_schema)
     statement = resolve_statement(parse_select(sql), schema)
+    # A row's intermediate values grow with the statement's constants and expressions.
+    max_row_count = _MAX_EVALUATION_BYTES // len(sql)
     if statement.group_keys is None and not statement.is_distinct:
-        return _RowPlan(statement, schema)
-    return _GroupPlan(statement, schema)
+        return _RowPlan(statement, schema, max_row_count)
+    return _GroupPlan(statement, schema, max_row_count)
 
 
 class QueryPlan(ABC):
@@ -45,13 +55,18 @@ class QueryPlan(ABC):
     state_schema: pa.Schema
     # If set, the result depends only on this many matching rows at the start of the array.
     prefix_row_count: int | None = None
-    # If set, compute_state builds no value per row, so splitting an extent would save no memory.
-    reduces_blocks = False
+    # The sorted columns that states are computed from.
+    column_indices: list[int]
+    # If set, a row may cost far more than it does in a kernel.
+    uses_arrow = True
+    # The memory that a merge takes, as a multiple of its input.
+    merge_memory_factor = 1
 
-    def __init__(self, statement: Statement, compiler: Compiler) -> None:
+    def __init__(self, statement: Statement, compiler: Compiler, max_row_count: int) -> None:
         self.filter = Filter(statement.where, compiler.schema) if statement.where else None
         self._statement = statement
-        self._schema = compiler.schema
+        self.schema = compiler.schema
+        self._max_row_count = max_row_count
         self._stop = None if statement.limit is None else statement.offset + statement.limit
         for key in statement.sort_keys:
             compiler.check_sortable(key.node)
@@ -68,11 +83,29 @@ class QueryPlan(ABC):
             for key in statement.sort_keys
         ]
 
+    def compute_states(
+        self, table: BlockTable, selections: Selections, first_rows: Sequence[int]
+    ) -> Iterator[pa.Table]:
+        """Yield states of the selected rows. `table` has the columns `column_indices`.
+
+        Raises:
+            CorruptBlockError: Only before the first state.
+        """
+        row_counts = count_selected_rows(selections)
+        is_needed = row_counts > 0
+        if self.prefix_row_count is not None:
+            is_needed &= row_counts.cumsum() - row_counts < self.prefix_row_count
+        if is_needed.any():
+            batch = RowBatch(
+                self.schema, self.column_indices, table, selections, self._max_row_count
+            )
+            yield from self._compute_states(
+                batch.take_extents(is_needed), np.array(first_rows)[is_needed]
+            )
+
     @abstractmethod
-    def compute_state(
-        self, get_block: GetBlock, row_count: int, indices: Indices | None, start_row: int
-    ) -> pa.Table:
-        """Return the state of the rows at `indices` of the extent that begins at `start_row`."""
+    def _compute_states(self, batch: RowBatch, first_rows: Words) -> Iterator[pa.Table]:
+        """Every extent of `batch` has a selected row."""
 
     @abstractmethod
     def merge_states(self, states: pa.Table) -> pa.Table:
@@ -101,7 +134,7 @@ class QueryPlan(ABC):
         for node, name in zip(self._statement.outputs, self._output_names, strict=True):
             column = table[name]
             if isinstance(node, exp.Column):
-                stored_type = self._schema.field(node.name).type
+                stored_type = self.schema.field(node.name).type
                 if stored_type != column.type and not pa.types.is_dictionary(stored_type):
                     column = column.cast(stored_type)
             columns.append(column)
@@ -111,29 +144,28 @@ class QueryPlan(ABC):
 class _RowPlan(QueryPlan):
     """A state holds result rows. Their index in the array breaks ties, so results are stable."""
 
-    def __init__(self, statement: Statement, schema: pa.Schema) -> None:
-        super().__init__(statement, Compiler(schema))
+    def __init__(self, statement: Statement, schema: pa.Schema, max_row_count: int) -> None:
+        super().__init__(statement, compiler := Compiler(schema), max_row_count)
+        self.column_indices = sorted(compiler.column_indices)
         types = {name: expression.type for name, expression in self._expressions.items()}
         self.state_schema = pa.schema({**types, _ROW_INDEX: pa.int64()})
         self.prefix_row_count = None if statement.sort_keys else self._stop
         self._sort_keys.append((_ROW_INDEX, "ascending", "at_end"))
         indices = {expression.column_index for expression in self._expressions.values()}
-        self._column_indices = [index for index in indices if index is not None]
+        self._bare_column_indices = [index for index in indices if index is not None]
 
-    def compute_state(
-        self, get_block: GetBlock, row_count: int, indices: Indices | None, start_row: int
-    ) -> pa.Table:
-        rows = BlockRows(self._schema, get_block, row_count, indices)
-        if indices is None:
-            indices = np.arange(row_count, dtype=np.int32)
-        if (candidates := self._find_candidates(rows)) is not None:
-            indices = indices[candidates]
-            rows = BlockRows(self._schema, get_block, row_count, indices)
-        rows.load_columns(self._column_indices)
-        row_indices = indices.astype(np.int64) + start_row
-        return self.merge_states(
-            pa.table({**self._evaluate_expressions(rows), _ROW_INDEX: row_indices})
-        )
+    def _compute_states(self, batch: RowBatch, first_rows: Words) -> Iterator[pa.Table]:
+        for position, first_rank, rows in batch.iterate_rows():
+            if (ranks := self._find_candidates(rows)) is None:
+                ranks = np.arange(rows.row_count, dtype=np.int32)
+            else:
+                rows = rows.select_ranks(ranks)
+            rows.load_columns(self._bare_column_indices)
+            # Only the order of these indices matters.
+            row_indices = ranks.astype(np.int64) + (first_rows[position] + first_rank)
+            yield self.merge_states(
+                pa.table({**self._evaluate_expressions(rows), _ROW_INDEX: row_indices})
+            )
 
     def merge_states(self, states: pa.Table) -> pa.Table:
         is_reducible = self._stop is not None and states.num_rows > self._stop
@@ -165,7 +197,9 @@ class _RowPlan(QueryPlan):
 
 
 class _GroupPlan(QueryPlan):
-    def __init__(self, statement: Statement, schema: pa.Schema) -> None:
+    merge_memory_factor = 2
+
+    def __init__(self, statement: Statement, schema: pa.Schema, max_row_count: int) -> None:
         if statement.is_distinct:
             outputs = set(statement.outputs)
             for key in statement.sort_keys:
@@ -175,21 +209,18 @@ class _GroupPlan(QueryPlan):
                     )
         keys = statement.outputs if statement.group_keys is None else statement.group_keys
         self._aggregation = aggregation = Aggregation(schema, keys)
-        super().__init__(statement, aggregation)
+        super().__init__(statement, aggregation, max_row_count)
         having = statement.having
         self._having = aggregation.compile_node(having, pa.bool_()) if having else None
         columns = aggregation.list_state_columns()
         is_single_row = all(column.function in MERGE_FUNCTIONS for column in columns)
         self._states = Totals(columns, schema) if is_single_row else Groups(columns)
         self.state_schema = self._states.schema
-        self.reduces_blocks = is_single_row and all(
-            column.argument is None or column.column_index is not None for column in columns
-        )
+        self.column_indices = aggregation.list_input_columns()
+        self.uses_arrow = self._states.uses_arrow or uses_arrow(self.filter)
 
-    def compute_state(
-        self, get_block: GetBlock, row_count: int, indices: Indices | None, start_row: int
-    ) -> pa.Table:
-        return self._states.compute_state(BlockRows(self._schema, get_block, row_count, indices))
+    def _compute_states(self, batch: RowBatch, first_rows: Words) -> Iterator[pa.Table]:
+        return self._states.compute_states(batch)
 
     def merge_states(self, states: pa.Table) -> pa.Table:
         return self._states.merge_states(states)

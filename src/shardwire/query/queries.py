@@ -1,105 +1,236 @@
-"""A worker's two roles in a query: scanning its own extents, and merging all nodes' states."""
+"""A worker's roles in a query: coordinator, leader of a shard and holder of extents.
+
+Each role merges the states that it receives. Handlers compile on the connection's thread, and
+return a coroutine for the data server's event loop.
+"""
 
 import asyncio
-import sys
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import closing, contextmanager
 from functools import partial
+from typing import TypeVar
+
+import pyarrow as pa
 
 from shardwire.context import WorkerContext
 from shardwire.expressions.expression import report_evaluation_errors
-from shardwire.model import NodeAddress
+from shardwire.manifest.pruning import select_extents
+from shardwire.manifest.storage import load_manifest
+from shardwire.manifest.table import Manifest
 from shardwire.query import messages
 from shardwire.query.fetch import fetch_table
-from shardwire.query.messages import ResultReference, Task
-from shardwire.query.plan import QueryPlan, compile_query
-from shardwire.query.results import QueryMemory, ResultStore, StateAccumulator, open_accumulator
-from shardwire.query.scatter import Scan, Scatter, TaskResult
-from shardwire.query.tasks import Match, TaskRunner
+from shardwire.query.messages import QueryJob, ResultReference, ShardAssignment
+from shardwire.query.plan import compile_query
+from shardwire.query.results import QueryMemory, ResultStore, StateAccumulator
+from shardwire.query.scatter import Scatter
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
-from shardwire.threads import lower_thread_priority
+from shardwire.scan.dispatcher import BatchResult, Indices
+from shardwire.scan.engine import Scan, ShardScan, get_engine
+from shardwire.scan.failover import POLL_SECONDS, discard_task, run_all
+from shardwire.scan.messages import BatchReport, ExtentBatch
+from shardwire.scan.scheduler import LOCAL_TENANT
+from shardwire.scan.selection import select_rows
+
+Result = TypeVar("Result")
 
 _RESULT_TTL_SECONDS = 15.0
-_MAX_BATCH_BYTES = 64 << 20
+# The event loop merges and serializes states up to this size itself.
+_MAX_LOOP_BYTES = 32 << 10
+# A LIMIT without ORDER BY scans one extent, and then this many times more in each round.
+_LIMIT_GROWTH = 8
 
 
 class QueryService:
-    def __init__(self, context: WorkerContext, scatter: Scatter, runner: TaskRunner) -> None:
-        self._context = context
-        self._scatter = scatter
-        self._runner = runner
-        self._memory = QueryMemory(context.config.memory_bytes)
-        self._results = ResultStore(context.config, self._memory)
+    def __init__(self, context: WorkerContext) -> None:
+        self.context = context
+        self.engine = get_engine(context)
+        self.memory = QueryMemory(context.config.memory_bytes)
+        self.results = ResultStore(context.config, self.memory)
 
-    def run_query(self, request: messages.RunQueryRequest, call: DataCall) -> ResultReference:
-        plan = compile_query(request.query.sql, request.version.schema)
-        with report_evaluation_errors("the query"), open_accumulator(plan, self._memory) as states:
-            self._collect_states(request, plan, states)
-            result = plan.compute_result(states.concatenate_states())
-        reader = Caller(Access.USER, request.user)
-        return self._results.publish_table(result, reader, _RESULT_TTL_SECONDS)
+    def run_query(
+        self, request: messages.RunQueryRequest, call: DataCall
+    ) -> Awaitable[ResultReference]:
+        sql, version = request.query.sql, request.version
+        scatter = Scatter(self.engine.peers, version, compile_query(sql, version.schema).filter)
+        query = _Query(self, QueryJob(scatter.scan_id, sql, version.schema, request.query.timeout))
+        return query.coordinate_shards(scatter, Caller(Access.USER, request.user))
 
     def query_shard(
-        self, request: messages.QueryTaskRequest, call: DataCall
-    ) -> messages.QueryTaskResponse:
-        task, plan = request.task, compile_query(request.sql, request.schema)
-        # A row's intermediate values grow with the statement's constants and expressions.
-        batch_row_count = (
-            sys.maxsize if plan.reduces_blocks else _MAX_BATCH_BYTES // len(request.sql)
-        )
+        self, request: messages.QueryShardRequest, call: DataCall
+    ) -> Awaitable[messages.QueryShardResponse]:
+        query = _Query(self, request.job)
+        manifest = load_manifest(self.context, request.assignment.shard)
+        indices = select_extents(manifest, query.plan.filter)
+        return query.lead_shard(request.assignment, manifest, indices, call.caller)
 
-        def add_match(match: Match) -> bool:
-            for indices in match.split_indices(batch_row_count):
-                states.add_state(
-                    plan.compute_state(
-                        match.get_block, match.extent.row_count, indices, match.start_row
-                    )
-                )
-            return plan.prefix_row_count is None or states.row_count < plan.prefix_row_count
-
-        with report_evaluation_errors("the query"), open_accumulator(plan, self._memory) as states:
-            report = self._runner.run_task(task, plan.filter, add_match)
-            if not states.row_count:
-                return messages.QueryTaskResponse(report, None)
-            state = states.merge_states()
-        reference = self._results.publish_table(state, call.caller, task.timeout, task.scan_id)
-        return messages.QueryTaskResponse(report, reference)
+    def query_extents(
+        self, request: messages.QueryExtentsRequest, call: DataCall
+    ) -> Awaitable[messages.QueryExtentsResponse]:
+        return _Query(self, request.job).serve_batch(request.batch, call.caller)
 
     def fetch_result(self, request: messages.FetchResultRequest, call: DataCall) -> Empty:
-        call.reply_payload = [self._results.get_result(request.result_id, call.caller)]
-        call.resources.callback(self._results.discard_result, request.result_id)
+        call.reply_payload = [self.results.get_result(request.result_id, call.caller)]
+        call.resources.callback(self.results.discard_result, request.result_id)
         return Empty()
 
     def cancel_scan(self, request: messages.CancelScanRequest, call: DataCall) -> Empty:
-        self._runner.cancel_scan(request.scan_id)
-        self._results.discard_scan(request.scan_id)
+        self.context.scheduler.cancel_job(request.scan_id)
+        self.results.discard_scan(request.scan_id)
         return Empty()
 
-    def _collect_states(
-        self, request: messages.RunQueryRequest, plan: QueryPlan, states: StateAccumulator
-    ) -> None:
+
+class _Query:
+    def __init__(self, service: QueryService, job: QueryJob) -> None:
+        self.plan = compile_query(job.sql, job.schema)
+        self._service = service
+        self._context = service.context
+        self._job = job
+
+    async def coordinate_shards(self, scatter: Scatter, reader: Caller) -> ResultReference:
+        # Large states are fetched one at a time, which bounds this node's memory.
         merge_lock = asyncio.Lock()
 
-        def add_reference(reference: ResultReference) -> None:
-            states.add_state(fetch_table(self._context.rpc, reference))
-
-        async def accept_state(reference: ResultReference | None) -> None:
-            if reference is None:
-                return
+        async def accept_response(response: messages.QueryShardResponse) -> None:
             async with merge_lock:
-                if reference.holder is None and not states.needs_merge(len(reference.data)):
-                    add_reference(reference)
-                else:
-                    await asyncio.wrap_future(merge_thread.submit(add_reference, reference))
+                await self._add_reference(states, response.state)
 
-        async def send_task(address: NodeAddress, task: Task) -> TaskResult:
-            message = messages.QueryTaskRequest(task, request.version.schema, request.query.sql)
-            response = await self._scatter.call_worker(address, messages.QUERY_SHARD, message)
-            return TaskResult(response.report, partial(accept_state, response.state))
+        async def scan_shard(assignment: ShardAssignment) -> int:
+            request = messages.QueryShardRequest(self._job, assignment)
+            call = scatter.call_leader(assignment, messages.QUERY_SHARD, request, accept_response)
+            return (await call).row_count
 
-        stop_row = plan.prefix_row_count if plan.filter is None else None
-        # The thread starts only if the states are large enough to stall the shared event loop.
-        with ThreadPoolExecutor(1, "merge", lower_thread_priority) as merge_thread:
-            self._scatter.run_scan(
-                Scan(request.version, plan.filter, request.query.timeout, send_task, stop_row)
+        assignments, row_count = list(scatter.assignments.values()), self.plan.prefix_row_count
+        if row_count is not None and self.plan.filter is None:
+            assignments = [each for each in assignments if each.start_row < row_count]
+        with self._open_states() as states:
+            async with scatter.limit_time(self._job.timeout):
+                if row_count is None:
+                    await run_all(map(scan_shard, assignments))
+                elif assignments:
+                    await _scan_prefix(scan_shard, assignments, row_count)
+                return await self._publish_table(
+                    states, states.compute_result, reader, _RESULT_TTL_SECONDS, None
+                )
+
+    async def lead_shard(
+        self, assignment: ShardAssignment, manifest: Manifest, indices: Indices, reader: Caller
+    ) -> messages.QueryShardResponse:
+        row_count, scan = self.plan.prefix_row_count, self._get_scan()
+        size = len(indices) if row_count is None else 1
+        with self._open_states() as states:
+            run_batch = partial(self._run_batch, states)
+            while len(indices) and (row_count is None or states.row_count < row_count):
+                shard = ShardScan(scan, manifest, indices[:size], assignment.start_row, run_batch)
+                await shard.run(assignment.array)
+                indices, size = indices[size:], size * _LIMIT_GROWTH
+            return messages.QueryShardResponse(
+                states.row_count, await self._publish_state(states, reader)
             )
+
+    async def serve_batch(
+        self, batch: ExtentBatch, reader: Caller
+    ) -> messages.QueryExtentsResponse:
+        with self._open_states() as states:
+            report = await self._scan_batch(batch, states)
+            return messages.QueryExtentsResponse(report, await self._publish_state(states, reader))
+
+    async def _run_batch(
+        self, states: StateAccumulator, node: int, batch: ExtentBatch, indices: Indices
+    ) -> BatchResult:
+        if node != self._context.config.node:
+            request, peers = (
+                messages.QueryExtentsRequest(self._job, batch),
+                self._service.engine.peers,
+            )
+            response = await peers.call_node(node, messages.QUERY_EXTENTS, request)
+            return BatchResult(
+                response.report, partial(self._add_reference, states, response.state)
+            )
+        with self._open_states() as batch_states:
+            report = await self._scan_batch(batch, batch_states)
+        return BatchResult(report, partial(self._add_states, states, batch_states.states))
+
+    async def _scan_batch(self, batch: ExtentBatch, states: StateAccumulator) -> BatchReport:
+        plan, store = self.plan, self._context.store
+
+        def add_extents(extents: ExtentBatch) -> None:
+            selections = select_rows(store, extents, len(plan.schema), plan.filter)
+            with store.open_table(extents.ids, plan.column_indices) as table:
+                for state in plan.compute_states(table, selections, extents.first_rows):
+                    states.add_states([state])
+
+        return await self._get_scan().run_batch(batch, add_extents)
+
+    def _get_scan(self) -> Scan:
+        job = self._context.scheduler.get_job(LOCAL_TENANT, self._job.scan_id)
+        return self._service.engine.get_scan(job, self.plan.uses_arrow)
+
+    @contextmanager
+    def _open_states(self) -> Iterator[StateAccumulator]:
+        states = StateAccumulator(self.plan, self._service.memory, self._job.scan_id)
+        with report_evaluation_errors("the query"), closing(states):
+            yield states
+
+    async def _add_states(self, states: StateAccumulator, tables: Sequence[pa.Table]) -> None:
+        if states.needs_merge(tables):
+            await self._get_scan().run_task(partial(states.add_states, tables))
+        else:
+            states.add_states(tables)
+
+    async def _add_reference(self, states: StateAccumulator, state: ResultReference | None) -> None:
+        if state is not None:
+            fetch_state = partial(fetch_table, self._context.rpc, state)
+            table = await asyncio.to_thread(fetch_state) if state.holder else fetch_state()
+            await self._add_states(states, [table])
+
+    async def _publish_state(
+        self, states: StateAccumulator, reader: Caller
+    ) -> ResultReference | None:
+        if not states.row_count:
+            return None
+        job = self._job
+        return await self._publish_table(
+            states, states.merge_states, reader, job.timeout, job.scan_id
+        )
+
+    async def _publish_table(
+        self,
+        states: StateAccumulator,
+        build_table: Callable[[], pa.Table],
+        reader: Caller,
+        ttl_seconds: float,
+        scan_id: str | None,
+    ) -> ResultReference:
+        results, loop = self._service.results, asyncio.get_running_loop()
+
+        def publish_table() -> ResultReference:
+            reference = results.publish_table(build_table(), reader, scan_id)
+            if reference.holder is not None:
+                discard_result = partial(results.discard_result, reference.result_id)
+                loop.call_soon_threadsafe(loop.call_later, ttl_seconds, discard_result)
+            return reference
+
+        # The expressions of a final result can be costly whatever the size of the state.
+        if scan_id is not None and states.byte_count <= _MAX_LOOP_BYTES:
+            return publish_table()
+        return await self._get_scan().run_task(publish_table)
+
+
+async def _scan_prefix(
+    scan_shard: Callable[[ShardAssignment], Awaitable[int]],
+    assignments: Sequence[ShardAssignment],
+    row_count: int,
+) -> None:
+    """Scan until the first shards have `row_count` rows. Often the first one is enough."""
+    tasks = [asyncio.ensure_future(scan_shard(assignments[0]))]
+    try:
+        await asyncio.wait(tasks, timeout=2 * POLL_SECONDS)
+        if not tasks[0].done() or tasks[0].result() < row_count:
+            tasks += map(asyncio.ensure_future, map(scan_shard, assignments[1:]))
+        for task in tasks:
+            if (row_count := row_count - await task) <= 0:
+                break
+    finally:
+        for task in tasks:
+            discard_task(task)

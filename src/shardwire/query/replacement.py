@@ -7,7 +7,7 @@ from contextlib import suppress
 import numpy as np
 
 from shardwire.arrays.layout import MAX_EXTENT_BYTES
-from shardwire.arrays.messages import ExtentProof
+from shardwire.arrays.messages import ExtentProof, WriteTicket
 from shardwire.arrays.placement import is_writable
 from shardwire.arrays.received_blocks import split_payload, verify_checksums
 from shardwire.arrays.upload import Uploader
@@ -21,37 +21,30 @@ from shardwire.query.messages import (
     DERIVE_EXTENT,
     DeriveExtentRequest,
     DeriveExtentResponse,
-    MutationTaskRequest,
 )
-from shardwire.query.rewrite import MutationPlan
-from shardwire.query.tasks import Match
+from shardwire.query.rewrite import RewrittenBlocks
 from shardwire.rpc.data_server import DataCall
-from shardwire.schema import deserialize_schema
 
-_DERIVE_TIMEOUT = 0.5
+_DERIVE_TIMEOUT_SECONDS = 0.5
+_UPLOAD_TIMEOUT_SECONDS = 60.0
 # An extent may grow to this size before it is split, because a split shares no blocks.
 _SPLIT_THRESHOLD_BYTES = 2 * MAX_EXTENT_BYTES
 
 
 class ReplacementWriter:
-    def __init__(self, context: WorkerContext, request: MutationTaskRequest) -> None:
+    def __init__(self, context: WorkerContext, ticket: WriteTicket, owner: int) -> None:
         self._context = context
-        self._ticket = request.job.ticket
-        self._task = request.task
+        self._ticket = ticket
+        self._owner = owner
 
     def write_extents(
-        self, match: Match, plan: MutationPlan
+        self, base: Extent, extent_index: int, rewritten: RewrittenBlocks
     ) -> tuple[list[Extent], set[tuple[int, str]]]:
         """Return the new extents, and the store incarnation of each of their holders."""
-        base, extent_id = match.extent, generate_id()
+        (changed_blocks, blocks), extent_id = rewritten, generate_id()
         keeps_holders = self._has_usable_holders(base)
-        changed_blocks = plan.rewrite_blocks(match.get_block, base.row_count, match.indices)
         if not changed_blocks:
             return [], set()
-        blocks = [
-            changed_blocks[index] if index in changed_blocks else match.get_block(index)
-            for index in range(len(deserialize_schema(self._ticket.schema)))
-        ]
         pieces = _split_blocks(blocks)
         if keeps_holders and len(pieces) == 1:
             extent = Extent(
@@ -64,7 +57,7 @@ class ReplacementWriter:
             )
             with suppress(DataUnavailableError):
                 return [extent], self._derive_on_holders(base, extent_id, changed_blocks)
-        return self._upload_pieces(pieces, match.extent_index)
+        return self._upload_pieces(pieces, extent_index)
 
     def _has_usable_holders(self, base: Extent) -> bool:
         directory, suspects = self._context.directory, self._context.rpc.suspects
@@ -94,7 +87,7 @@ class ReplacementWriter:
             else:
                 address = context.directory.get_address(node)
                 response, _ = context.rpc.call(
-                    address, DERIVE_EXTENT, request, timeout=_DERIVE_TIMEOUT, payload=blocks
+                    address, DERIVE_EXTENT, request, timeout=_DERIVE_TIMEOUT_SECONDS, payload=blocks
                 )
             incarnations.add((node, response.incarnation))
         return incarnations
@@ -103,12 +96,16 @@ class ReplacementWriter:
         self, pieces: list[list[Block]], extent_index: int
     ) -> tuple[list[Extent], set[tuple[int, str]]]:
         """Store whole extents on any writable nodes, as a write does."""
-        context, ticket, task = self._context, self._ticket, self._task
+        context, ticket = self._context, self._ticket
         members = context.directory.list_members()
         uploader = Uploader(
-            context.rpc, members, context.signer.sign(ticket), ticket.replicas, task.timeout
+            context.rpc,
+            members,
+            context.signer.sign(ticket),
+            ticket.replicas,
+            _UPLOAD_TIMEOUT_SECONDS,
         )
-        staged = [uploader.upload_extent(piece, task.shard.node, extent_index) for piece in pieces]
+        staged = [uploader.upload_extent(piece, self._owner, extent_index) for piece in pieces]
         proofs = [
             context.signer.verify(proof, ExtentProof) for each in staged for proof in each.proofs
         ]

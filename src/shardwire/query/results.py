@@ -1,8 +1,7 @@
 """Accounts for the memory of query states, and holds large results until they are fetched."""
 
 import threading
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import pyarrow as pa
@@ -34,25 +33,26 @@ class QueryMemory:
     """Limits the state of each query, and of all queries together, on one node."""
 
     def __init__(self, store_budget_bytes: int) -> None:
-        self.query_limit = min(max(store_budget_bytes // 4, _MIN_QUERY_BYTES), _MAX_QUERY_BYTES)
+        max_bytes = max(_MAX_QUERY_BYTES, store_budget_bytes // 64)
+        self.query_limit = min(max(store_budget_bytes // 4, _MIN_QUERY_BYTES), max_bytes)
         self._node_limit = 2 * self.query_limit
         self._lock = threading.Lock()
-        self._usage: dict[object, int] = {}
+        # The query and the size of each accumulator and held result.
+        self._usage: dict[object, tuple[str, int]] = {}
 
-    def set_usage(self, owner: object, byte_count: int) -> None:
-        if byte_count > self.query_limit:
-            raise InsufficientMemoryError(
-                f"the query's intermediate result takes {byte_count:,} bytes, above the memory "
-                f"limit of {self.query_limit:,} per query and node; add a filter or a LIMIT, "
-                "or stream the rows with read()"
-            )
+    def set_usage(self, owner: object, query_id: str, byte_count: int) -> None:
         with self._lock:
-            if (
-                sum(self._usage.values()) - self._usage.get(owner, 0) + byte_count
-                > self._node_limit
-            ):
+            others = [usage for other, usage in self._usage.items() if other != owner]
+            query_bytes = byte_count + sum(size for query, size in others if query == query_id)
+            if query_bytes > self.query_limit:
+                raise InsufficientMemoryError(
+                    f"the query's intermediate result takes {query_bytes:,} bytes, above the "
+                    f"memory limit of {self.query_limit:,} per query and node; add a filter or a "
+                    "LIMIT, or stream the rows with read()"
+                )
+            if byte_count + sum(size for _, size in others) > self._node_limit:
                 raise OverloadedError(f"other queries fill the node's {self._node_limit:,} bytes")
-            self._usage[owner] = byte_count
+            self._usage[owner] = query_id, byte_count
 
     def release_usage(self, owner: object) -> None:
         with self._lock:
@@ -62,52 +62,57 @@ class QueryMemory:
 class StateAccumulator:
     """Collects states, and merges them whenever they have doubled in size."""
 
-    def __init__(self, plan: QueryPlan, memory: QueryMemory) -> None:
-        self.row_count = 0
-        self._lock = threading.Lock()
+    def __init__(self, plan: QueryPlan, memory: QueryMemory, query_id: str) -> None:
+        self.states: list[pa.Table] = []
+        self.row_count = self.byte_count = 0
+        self._lock = threading.RLock()
         self._plan = plan
         self._memory = memory
-        self._states: list[pa.Table] = []
-        self._byte_count = 0
+        self._query_id = query_id
         self._merge_threshold = _MIN_MERGE_BYTES
+        self._is_closed = False
 
-    def needs_merge(self, added_bytes: int) -> bool:
-        overhead_bytes = len(self._plan.state_schema) * _COLUMN_OVERHEAD_BYTES
-        return self._byte_count + added_bytes + overhead_bytes > self._merge_threshold
+    def close(self) -> None:
+        self._is_closed = True
+        self._memory.release_usage(self)
 
-    def add_state(self, state: pa.Table) -> None:
-        """Thread-safe, unlike the other methods."""
+    def needs_merge(self, added_states: Sequence[pa.Table]) -> bool:
+        return self.byte_count + sum(map(_measure_table, added_states)) > self._merge_threshold
+
+    def add_states(self, states: Sequence[pa.Table]) -> None:
         with self._lock:
-            self._states.append(state)
-            self._byte_count += _measure_table(state)
-            self.row_count += state.num_rows
-            if self._byte_count > self._merge_threshold:
-                self._compact_states()
-
-    def _compact_states(self) -> None:
-        merged = self.merge_states()
-        self._states, self._byte_count = [merged], _measure_table(merged)
-        self.row_count = merged.num_rows
-        growth = min(self._byte_count, self._memory.query_limit // 4)
-        self._merge_threshold = max(self._byte_count + growth, _MIN_MERGE_BYTES)
-        self._memory.set_usage(self, self._byte_count)
+            self.states += states
+            self.byte_count += sum(map(_measure_table, states))
+            self.row_count += sum(state.num_rows for state in states)
+            if self.byte_count > self._merge_threshold:
+                self.merge_states()
+            self._reserve_bytes(self.byte_count)
 
     def merge_states(self) -> pa.Table:
-        if len(self._states) == 1:
-            return self._states[0]
-        return self._plan.merge_states(self.concatenate_states())
+        """Replace the states, of which there must be at least one, with one state."""
+        with self._lock:
+            if len(self.states) > 1:
+                merged = self._plan.merge_states(self._prepare_merge())
+                self.states, self.byte_count = [merged], _measure_table(merged)
+                self.row_count = merged.num_rows
+            growth = min(self.byte_count, self._memory.query_limit // 8)
+            self._merge_threshold = max(self.byte_count + growth, _MIN_MERGE_BYTES)
+            return self.states[0]
 
-    def concatenate_states(self) -> pa.Table:
-        return pa.concat_tables(self._states or [self._plan.state_schema.empty_table()])
+    def compute_result(self) -> pa.Table:
+        with self._lock:
+            return self._plan.compute_result(self._prepare_merge())
 
+    def _prepare_merge(self) -> pa.Table:
+        self._reserve_bytes(self._plan.merge_memory_factor * self.byte_count)
+        return pa.concat_tables(self.states or [self._plan.state_schema.empty_table()])
 
-@contextmanager
-def open_accumulator(plan: QueryPlan, memory: QueryMemory) -> Iterator[StateAccumulator]:
-    accumulator = StateAccumulator(plan, memory)
-    try:
-        yield accumulator
-    finally:
-        memory.release_usage(accumulator)
+    def _reserve_bytes(self, byte_count: int) -> None:
+        if is_large := self.byte_count > _MIN_MERGE_BYTES:
+            self._memory.set_usage(self, self._query_id, byte_count)
+        # A task of a cancelled query can outlive the accumulator.
+        if self._is_closed or not is_large:
+            self._memory.release_usage(self)
 
 
 @dataclass(frozen=True)
@@ -115,7 +120,6 @@ class _HeldResult:
     data: pa.Buffer
     scan_id: str | None
     reader: Caller
-    expiry: threading.Timer
 
 
 class ResultStore:
@@ -127,7 +131,7 @@ class ResultStore:
         self._results: dict[str, _HeldResult] = {}
 
     def publish_table(
-        self, table: pa.Table, reader: Caller, ttl: float, scan_id: str | None = None
+        self, table: pa.Table, reader: Caller, scan_id: str | None
     ) -> ResultReference:
         sink = pa.BufferOutputStream()
         with pa.ipc.new_stream(sink, table.schema, options=_WRITE_OPTIONS) as writer:
@@ -136,11 +140,8 @@ class ResultStore:
         if data.size <= _MAX_INLINE_BYTES:
             return ResultReference(data.to_pybytes())
         result_id = generate_id()
-        self._memory.set_usage(result_id, data.size)
-        expiry = threading.Timer(ttl, self.discard_result, [result_id])
-        self._results[result_id] = _HeldResult(data, scan_id, reader, expiry)
-        expiry.daemon = True
-        expiry.start()
+        self._memory.set_usage(result_id, result_id, data.size)
+        self._results[result_id] = _HeldResult(data, scan_id, reader)
         checksum = compute_checksum(memoryview(data))
         return ResultReference(holder=self._address, result_id=result_id, checksum=checksum)
 
@@ -153,8 +154,7 @@ class ResultStore:
         return memoryview(result.data)
 
     def discard_result(self, result_id: str) -> None:
-        if result := self._results.pop(result_id, None):
-            result.expiry.cancel()
+        if self._results.pop(result_id, None):
             self._memory.release_usage(result_id)
 
     def discard_scan(self, scan_id: str) -> None:

@@ -1,13 +1,16 @@
 """Computes the blocks that an update or a delete makes of one extent."""
 
+import threading
 from collections.abc import Mapping, Sequence
-from functools import lru_cache
+from functools import cache
+from typing import NamedTuple
 
 import numpy as np
 
 # pyarrow imports it on first use, which would add 65 ms to each worker's first update.
 import numpy.ma
 import pyarrow as pa
+from cachetools import LRUCache, cached
 
 from shardwire.encoding import Block, Indices, encode_column, gather_blocks
 from shardwire.errors import InvalidRequestError
@@ -18,8 +21,15 @@ from shardwire.expressions.expression import Expression, report_evaluation_error
 from shardwire.expressions.parsing import parse_sql
 from shardwire.expressions.rows import BlockRows, GetBlock
 from shardwire.limits import MAX_QUERY_LENGTH, check_limit
+from shardwire.model import Extent
 from shardwire.query.messages import Mutation
 from shardwire.schema import deserialize_schema
+
+
+class RewrittenBlocks(NamedTuple):
+    # By column. Empty if no row remains.
+    changed: Mapping[int, Block]
+    all_columns: list[Block]
 
 
 class MutationPlan:
@@ -27,12 +37,23 @@ class MutationPlan:
 
     def __init__(self, mutation: Mutation, schema: pa.Schema) -> None:
         self.filter = None if mutation.where is None else compile_filter(mutation.where, schema)
-        self._schema = schema
+        self.schema = schema
         self._assignments = None
         if mutation.assignments is not None:
             self._assignments = _compile_assignments(mutation.assignments, schema)
 
-    def rewrite_blocks(
+    def rewrite_extent(
+        self, base: Extent, get_block: GetBlock, indices: Indices | None
+    ) -> RewrittenBlocks:
+        """`get_block` verifies a block of `base`, and `indices` are the matching stored rows."""
+        get_block = cache(get_block)
+        changed = self._rewrite_blocks(get_block, base.row_count + base.deleted_count, indices)
+        columns = range(len(self.schema) if changed else 0)
+        return RewrittenBlocks(
+            changed, [changed[i] if i in changed else get_block(i) for i in columns]
+        )
+
+    def _rewrite_blocks(
         self, get_block: GetBlock, row_count: int, indices: Indices | None
     ) -> Mapping[int, Block]:
         """Return the changed blocks by column, given the matching rows. Empty if no row remains."""
@@ -40,14 +61,14 @@ class MutationPlan:
             if indices is None:
                 return {}
             remaining = np.delete(np.arange(row_count, dtype=np.int32), indices)
-            blocks = list(map(get_block, range(len(self._schema))))
+            blocks = list(map(get_block, range(len(self.schema))))
             return dict(enumerate(gather_blocks([(blocks, remaining)])))
 
-        all_rows = BlockRows(self._schema, get_block, row_count)
-        matching_rows = BlockRows(self._schema, get_block, row_count, indices)
+        all_rows = BlockRows(self.schema, get_block, row_count)
+        matching_rows = BlockRows(self.schema, get_block, row_count, indices)
         replacements = {}
         for index, expression in self._assignments.items():
-            field = self._schema.field(index)
+            field = self.schema.field(index)
             with report_evaluation_errors(f"the assignment to column {field.name!r}"):
                 values = expression.evaluate(matching_rows)
                 if values.null_count and not field.nullable:
@@ -62,7 +83,7 @@ class MutationPlan:
         return replacements
 
 
-@lru_cache(maxsize=16)
+@cached(LRUCache(64), condition=threading.Condition())
 def compile_mutation(mutation: Mutation, serialized_schema: bytes) -> MutationPlan:
     return MutationPlan(mutation, deserialize_schema(serialized_schema))
 

@@ -4,17 +4,27 @@ A row of a state table is one MessagePack list of physical values. An Arrow colu
 cost more, for each extent and again for each merge, than reducing the extent's rows does.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from shardwire.encoding import BlockReducer, Reduction, Value
+from shardwire.encoding import (
+    ALL_ROWS,
+    BlockReducer,
+    Reduction,
+    Value,
+    gather_chunk,
+    list_blocks,
+    verify_blocks,
+)
+from shardwire.encoding.tables import count_selected_rows
 from shardwire.expressions.literals import build_single_row, get_physical_value
 from shardwire.expressions.rows import BlockRows, Rows
 from shardwire.query.aggregation import StateColumn, prepare_input
+from shardwire.query.batches import RowBatch
 
 
 class Totals:
@@ -32,19 +42,48 @@ class Totals:
         }
         self._reducer = BlockReducer(list(reductions.values()))
         self._reduced_indices = list(reductions)
+        self._evaluated_indices = [
+            index
+            for index, column in enumerate(columns)
+            if column.argument and index not in reductions
+        ]
+        self.uses_arrow = bool(self._evaluated_indices)
 
-    def compute_state(self, rows: BlockRows) -> pa.Table:
-        reduced = self._reducer.reduce_blocks(
-            rows.gather_columns(self._reducer.column_indices),
-            lambda position: _reduce_values(self._columns[self._reduced_indices[position]], rows),
-        )
-        values = dict(zip(self._reduced_indices, reduced, strict=True))
-        return self._pack_state(
-            [
-                values[index] if index in values else _reduce_values(column, rows)
-                for index, column in enumerate(self._columns)
+    def compute_states(self, batch: RowBatch) -> Iterator[pa.Table]:
+        row_count = int(count_selected_rows(batch.selections).sum())
+        values: list[list[Value]] = [[] if each.argument else [row_count] for each in self._columns]
+        if self._reduced_indices:
+            is_whole = batch.selections.offsets == ALL_ROWS
+            reduced = [
+                value
+                for mask in (is_whole, ~is_whole)
+                if mask.any()
+                for value in self._reduce_blocks(batch.take_extents(mask))
             ]
-        )
+            for position, index in enumerate(self._reduced_indices):
+                values[index] = reduced[position :: len(self._reduced_indices)]
+        for _, _, rows in batch.iterate_rows() if self.uses_arrow else ():
+            for index in self._evaluated_indices:
+                values[index].append(_reduce_values(self._columns[index], rows))
+        functions = (column.function for column in self._columns)
+        yield self._pack_state(list(map(_merge_values, functions, values)))
+
+    def _reduce_blocks(self, batch: RowBatch) -> list[Value]:
+        """Either all extents of `batch` are wholly selected, or none is."""
+        column_indices = self._reducer.column_indices
+        table = batch.take_columns(column_indices)
+        if batch.selections.offsets[0] == ALL_ROWS:
+            verify_blocks(table)
+            row_counts = batch.selections.row_counts
+        else:
+            table, row_counts = gather_chunk(table, batch.selections)
+
+        def reduce_decoded_values(extent: int, position: int) -> Value:
+            blocks = dict(zip(column_indices, list_blocks(table, extent), strict=True))
+            rows = BlockRows(batch.schema, blocks.__getitem__, int(row_counts[extent]))
+            return _reduce_values(self._columns[self._reduced_indices[position]], rows)
+
+        return self._reducer.reduce_blocks(table, reduce_decoded_values)
 
     def merge_states(self, states: pa.Table) -> pa.Table:
         return self._pack_state(self._merge_rows(states))

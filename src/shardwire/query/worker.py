@@ -7,20 +7,16 @@ from shardwire.query import messages
 from shardwire.query.mutations import MutationService
 from shardwire.query.queries import QueryService
 from shardwire.query.replacement import derive_extent
-from shardwire.query.scatter import Scatter
-from shardwire.query.tasks import TaskRunner
-from shardwire.rpc.endpoint import Empty
 
 
 def register_worker(context: WorkerContext) -> None:
-    scatter, runner = Scatter(context), TaskRunner(context)
-    queries = QueryService(context, scatter, runner)
-    mutations = MutationService(context, scatter, runner)
-    context.server.register(messages.RUN_QUERY, queries.run_query)
-    context.server.register(messages.QUERY_SHARD, queries.query_shard)
-    context.server.register(messages.FETCH_RESULT, queries.fetch_result)
-    context.server.register(messages.CANCEL_SCAN, queries.cancel_scan)
-    context.server.register(messages.RUN_MUTATION, mutations.run_mutation)
-    context.server.register(messages.MUTATE_SHARD, mutations.mutate_shard)
-    context.server.register(messages.DERIVE_EXTENT, partial(derive_extent, context))
-    context.server.register(messages.PROBE_WORKER, lambda request, call: Empty())
+    queries, mutations, server = QueryService(context), MutationService(context), context.server
+    server.register_async(messages.RUN_QUERY, queries.run_query)
+    server.register_async(messages.QUERY_SHARD, queries.query_shard)
+    server.register_async(messages.QUERY_EXTENTS, queries.query_extents)
+    server.register(messages.FETCH_RESULT, queries.fetch_result)
+    server.register(messages.CANCEL_SCAN, queries.cancel_scan)
+    server.register_async(messages.RUN_MUTATION, mutations.run_mutation)
+    server.register_async(messages.MUTATE_SHARD, mutations.mutate_shard)
+    server.register_async(messages.MUTATE_EXTENTS, mutations.mutate_extents)
+    server.register(messages.DERIVE_EXTENT, partial(derive_extent, context))

@@ -15,7 +15,7 @@ from shardwire.manifest.storage import load_manifest
 from shardwire.manifest.table import Manifest
 from shardwire.scan import messages
 from shardwire.scan.dispatcher import BatchResult, Indices
-from shardwire.scan.engine import Scan, ScanEngine, ShardScan, build_batch
+from shardwire.scan.engine import Scan, ScanEngine, ShardScan, build_batch, uses_arrow
 from shardwire.scan.failover import discard_task
 from shardwire.scan.messages import CountRequest, CountResponse, ExtentBatch, Piece, RowRange, Size
 from shardwire.scan.pieces import merge_runs, select_pieces
@@ -37,7 +37,7 @@ async def count_extents(
     def measure_extents(extents: ExtentBatch) -> None:
         sizes[first_rows.searchsorted(extents.first_rows)] = selection.measure_extents(extents)
 
-    scan = engine.get_scan(selection.job, await selection.wait_for_filter())
+    scan = engine.get_scan(selection.job, uses_arrow(await selection.wait_for_filter()))
     report = await scan.run_batch(batch, measure_extents)
     return messages.CountExtentsResponse(report, sizes.tobytes())
 
@@ -94,7 +94,7 @@ class ShardCounter:
             self._sizes = np.zeros((len(self._manifest), SIZE_FIELD_COUNT), np.int64)
             self._is_counted = np.zeros(len(self._manifest), np.bool_)
         indices = select_extents(self._manifest, row_filter)
-        scan = self._engine.get_scan(selection.job, row_filter)
+        scan = self._engine.get_scan(selection.job, uses_arrow(row_filter))
         await ShardScan(
             scan,
             self._manifest,

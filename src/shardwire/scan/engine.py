@@ -48,14 +48,16 @@ class ScanEngine:
         self.led_shard_counts = Counter["Scan"]()
         self._scans: MutableMapping[str, Scan] = LRUCache(_RETAINED_SCAN_COUNT)
 
-    def get_scan(
-        self, job: Job, row_filter: Filter | None, *, has_side_effects: bool = False
-    ) -> "Scan":
+    def get_scan(self, job: Job, is_costly: bool, *, has_side_effects: bool = False) -> "Scan":
+        """If `is_costly`, the first tasks are small."""
         if job.id not in self._scans:
-            uses_arrow = row_filter is not None and bool(row_filter._arrow_terms)
-            estimate = _INITIAL_ARROW_SECONDS_PER_ROW if uses_arrow else _INITIAL_SECONDS_PER_ROW
+            estimate = _INITIAL_ARROW_SECONDS_PER_ROW if is_costly else _INITIAL_SECONDS_PER_ROW
             self._scans[job.id] = Scan(self, job, estimate, has_side_effects)
         return self._scans[job.id]
+
+
+def uses_arrow(row_filter: Filter | None) -> bool:
+    return row_filter is not None and row_filter.uses_arrow
 
 
 @cache
@@ -178,9 +180,6 @@ class ShardScan:
             row_counts + _EXTENT_OVERHEAD_ROWS,
             lambda: scan.engine.peers.list_suspects().union(suspects),
         )
-
-    def skip_extents_after(self, index: int) -> None:
-        self._dispatcher.is_done[self._indices > index] = True
 
     async def run(self, array: str) -> None:
         counts = self._scan.engine.led_shard_counts

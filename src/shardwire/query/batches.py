@@ -1,0 +1,50 @@
+"""The selected rows of a batch of extents, for plans that evaluate Arrow expressions."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import ArrayLike
+
+from shardwire.encoding import BlockTable, Selections, list_blocks, verify_blocks
+from shardwire.expressions.filters import list_selected_rows
+from shardwire.expressions.rows import BlockRows
+
+
+@dataclass(frozen=True)
+class RowBatch:
+    """`table` has the unverified columns `column_indices` of an array with `schema`."""
+
+    schema: pa.Schema
+    column_indices: Sequence[int]
+    table: BlockTable
+    selections: Selections
+    # The most rows whose intermediate values may be in memory together.
+    max_row_count: int
+
+    def take_extents(self, mask: ArrayLike) -> "RowBatch":
+        positions, (words, offsets, row_counts) = np.flatnonzero(mask), self.selections
+        if len(positions) == len(offsets):
+            return self
+        table = BlockTable(self.table.memory, self.table.entries[positions])
+        selections = Selections(words, offsets[positions], row_counts[positions])
+        return RowBatch(self.schema, self.column_indices, table, selections, self.max_row_count)
+
+    def take_columns(self, column_indices: Sequence[int]) -> BlockTable:
+        positions = np.searchsorted(self.column_indices, column_indices)
+        return BlockTable(self.table.memory, self.table.entries.take(positions, axis=1))
+
+    def iterate_rows(self) -> Iterator[tuple[int, int, BlockRows]]:
+        """Verify all blocks. Then yield an extent's position, a rank in its selection and rows."""
+        verify_blocks(self.table)
+        for position, row_count in enumerate(self.selections.row_counts.tolist()):
+            blocks = dict(zip(self.column_indices, list_blocks(self.table, position), strict=True))
+            indices = list_selected_rows(self.selections, position)
+            rows = BlockRows(self.schema, blocks.__getitem__, row_count, indices)
+            if rows.row_count <= self.max_row_count:
+                yield position, 0, rows
+                continue
+            for start in range(0, rows.row_count, self.max_row_count):
+                stop = min(start + self.max_row_count, rows.row_count)
+                yield position, start, rows.select_ranks(np.arange(start, stop, dtype=np.int32))

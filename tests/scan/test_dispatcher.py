@@ -1,0 +1,117 @@
+"""The dispatcher against modelled holders."""
+
+import asyncio
+from collections import Counter
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from shardwire.errors import DataUnavailableError, NodeUnreachableError, OverloadedError
+from shardwire.scan.dispatcher import BatchResult, Dispatcher, ExtentsUnavailableError
+from shardwire.scan.failover import call_any_holder
+from shardwire.scan.messages import BatchReport
+
+EXTENT_COUNT = 60
+HOLDERS = np.array([[0, 1 + index % 3] for index in range(EXTENT_COUNT)], np.int32)
+FOREVER = 1e6
+
+
+def dispatch_extents(holders, run_node, suspects=(), has_side_effects=False):
+    """Return the node that scanned each extent. `run_node` returns the missing positions."""
+    accepted = []
+    workload = SimpleNamespace(
+        has_side_effects=has_side_effects,
+        get_batch_cost=lambda: 4,
+        get_min_batch_size=lambda: 1,
+        estimate_seconds=lambda costs: 0.0,
+        is_admitted=lambda: True,
+    )
+
+    async def run_batch(node, indices, is_offer):
+        assert (holders[indices] == node).any(axis=1).all()
+        missing = await run_node(node, indices, is_offer) or []
+
+        async def accept_result():
+            accepted.extend((index, node) for index in np.delete(indices, missing).tolist())
+
+        return BatchResult(BatchReport(missing, 0.0), accept_result)
+
+    costs = np.ones(len(holders), np.int64)
+    dispatcher = Dispatcher(workload, 0, holders, costs, lambda: suspects)
+    asyncio.run(asyncio.wait_for(dispatcher.run(run_batch), 60))
+    assert sorted(index for index, _ in accepted) == list(range(len(holders)))
+    return Counter(node for _, node in accepted)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_each_extent_is_accepted_once_under_delays_refusals_and_missing_copies(seed):
+    rng = np.random.default_rng(seed)
+    holders = np.array([rng.permutation(5)[:3] for _ in range(EXTENT_COUNT)], np.int32)
+    failed_node = rng.integers(1, 5)
+
+    async def run_node(node, indices, is_offer):
+        await asyncio.sleep(rng.choice([0, 0.01, 0.09, 0.3], p=[0.5, 0.3, 0.1, 0.1]))
+        if node == failed_node:
+            raise NodeUnreachableError("connection refused")
+        if is_offer and rng.random() < 0.3:
+            raise OverloadedError
+        return np.flatnonzero((holders[indices, 0] == node) & (indices % 4 == 0)).tolist()
+
+    assert failed_node not in dispatch_extents(holders, run_node)
+
+
+def test_other_holders_finish_the_scan_of_a_stalled_leader():
+    async def run_node(node, indices, is_offer):
+        await asyncio.sleep(FOREVER if node == 0 else 0)
+
+    assert dispatch_extents(HOLDERS, run_node) == {1: 20, 2: 20, 3: 20}
+
+
+def test_slow_batch_with_side_effects_is_not_repeated():
+    run_counts = Counter()
+
+    async def run_node(node, indices, is_offer):
+        run_counts.update(indices.tolist())
+        await asyncio.sleep(0.3 if node == 0 else 0)
+
+    dispatch_extents(HOLDERS, run_node, has_side_effects=True)
+
+    assert set(run_counts.values()) == {1}
+
+
+def test_suspect_is_asked_only_for_extents_without_another_holder():
+    async def run_node(node, indices, is_offer):
+        await asyncio.sleep(0.01)
+        return np.flatnonzero((indices == 30) & (node == 0)).tolist()
+
+    assert dispatch_extents(HOLDERS, run_node, suspects={1})[1] == 1
+
+
+def test_error_separates_missing_copies_from_unreachable_holders():
+    async def run_node(node, indices, is_offer):
+        if node == 1:
+            raise NodeUnreachableError("connection refused")
+        return np.flatnonzero(indices == 30).tolist()
+
+    with pytest.raises(ExtentsUnavailableError) as raised:
+        dispatch_extents(HOLDERS, run_node)
+
+    assert raised.value.indices.tolist() == [30]
+    assert raised.value.node_errors == {1: "connection refused"}
+
+
+def test_next_holder_is_called_when_the_first_becomes_a_suspect():
+    suspects = set()
+
+    async def call_holder(node):
+        if node == 0:
+            suspects.add(node)
+            await asyncio.sleep(FOREVER)
+        if node == 1:
+            raise DataUnavailableError("no manifest")
+        return node
+
+    assert asyncio.run(call_any_holder([0, 1, 2], call_holder, suspects.__contains__)) == 2
+    with pytest.raises(DataUnavailableError, match="no manifest"):
+        asyncio.run(call_any_holder([1], call_holder, suspects.__contains__))
