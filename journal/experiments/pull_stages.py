@@ -44,7 +44,7 @@ def run_case(arguments, table_name, core_count, overrides):
         catalog="etcd",
         link_mbit=10_000,
         core_count=core_count or None,
-        preload=["journal.experiments.pull_stages"],
+        preload=["journal.experiments.pull_stages", *arguments.preload],
     ) as platform:
         platform.network.set_link_rate(None)
         nodes = [[platform.get_node(c, i).pids for i in range(n)] for c, n in clusters.items()]
@@ -90,6 +90,7 @@ def main() -> None:
     parser.add_argument("--gigabytes", type=float, default=2)
     parser.add_argument("--runs", type=int, default=4)
     parser.add_argument("--pin", action="store_true")
+    parser.add_argument("--preload", nargs="+", default=[])
     parser.add_argument("--show-pids", action="store_true")
     arguments = parser.parse_args()
     for case in product(arguments.table, arguments.cores, arguments.overrides):
