@@ -31,6 +31,7 @@ def run_case(arguments, table_name, core_count, overrides):
     from benchmarks.tables import TABLES
 
     os.environ["OVERRIDES"] = overrides
+    values = ",".join(assignment.partition("=")[2] for assignment in overrides.split(";"))
     clusters = dict(zip(("source", "lab"), arguments.nodes, strict=True))
     dataset = define_dataset(table_name, arguments.gigabytes, clusters["source"], 1)
     batch_count = max(1, round(arguments.gigabytes / clusters["source"] / 0.05))
@@ -68,9 +69,9 @@ def run_case(arguments, table_name, core_count, overrides):
                 transfer.wait(600, replicated=True)
                 replicated_seconds = time.perf_counter() - start_time
                 lab.drop("t")
-            stages = status.phase_seconds | getattr(status, "limit_seconds", {})
+            stages = {name: status.phase_seconds[name] for name in ("counting", "streaming")}
             print(
-                f"{table_name} {slice_name} c{core_count} l{link_mbit} {overrides[-24:]}:",
+                f"{table_name[:6]} {slice_name[-5:]} c{core_count} l{link_mbit} {values}:",
                 *(f"{seconds:.3f}" for seconds in times),
                 f"[{replicated_seconds:.2f}] {status.wire_bytes / 1e6:.0f}MB",
                 f"n{status.peak_stream_count} cpu {cpu[0]:.2f}/{cpu[1]:.2f}",

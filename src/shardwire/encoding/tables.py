@@ -186,7 +186,7 @@ def count_selected(selections: Selections, extent: int) -> int:
     return count_bitmap_bits(get_bitmap(selections, extent))
 
 
-@kernel
+@short_kernel
 def count_selected_rows(selections: Selections) -> Words:
     """Return the number of selected rows of each extent."""
     counts = allocate_words(len(selections.offsets))

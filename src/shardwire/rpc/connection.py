@@ -1,6 +1,5 @@
 """A blocking data-port connection, as both its ends use it."""
 
-import os
 import select
 import socket
 import ssl
@@ -9,17 +8,19 @@ from collections.abc import Callable, Sequence
 from shardwire.limits import MAX_MESSAGE_BYTES
 from shardwire.rpc import frames
 from shardwire.rpc.blocking import enable_blocking_calls, transfer_all
-from shardwire.rpc.buffers import Buffer, merge_buffers
+from shardwire.rpc.buffers import EMPTY_VIEW, Buffer, merge_buffers
 from shardwire.rpc.payload import PayloadReader, send_payload
 from shardwire.rpc.protocol import SERVER_INACTIVITY_TIMEOUT
 from shardwire.rpc.sockets import (
     abort_socket,
     clear_receive_window,
     get_receive_buffer_bytes,
+    has_unsent_bytes,
     set_receive_window,
 )
 
 _MAX_WINDOW_REDUCTION = 16
+_TLS_RECORD_BYTES = 16 << 10
 # From linux/tcp.h. Some builds of Python do not define it.
 _TCP_NOTSENT_LOWAT = 25
 
@@ -34,6 +35,8 @@ class Connection:
         self._accepts_plaintext = not tls
         self._sends_plaintext = self._has_received_payload = False
         self._window_bytes: int | None = None
+        # The rest of the last TLS record.
+        self._unread = EMPTY_VIEW
 
     def perform_handshake(self) -> None:
         self.stream.settimeout(self.timeout)
@@ -55,7 +58,8 @@ class Connection:
     def send_frame(self, name: str, message: object, payload: Sequence[Buffer] = ()) -> None:
         views = merge_buffers(payload)
         size = sum(map(len, views))
-        key = os.urandom(frames.KEY_BYTES) if size and not self._sends_plaintext else b""
+        # Unlike os.urandom, OpenSSL's generator keeps the GIL.
+        key = ssl.RAND_bytes(frames.KEY_BYTES) if size and not self._sends_plaintext else b""
         frame = frames.encode_frame(
             name,
             message,
@@ -76,6 +80,8 @@ class Connection:
 
     def wait_until_sent(self) -> None:
         """Wait until the socket buffer has no unsent bytes, for at most `timeout`."""
+        if not has_unsent_bytes(self.stream):
+            return
         poller = select.poll()
         poller.register(self.stream, select.POLLOUT)
         self.stream.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, 1)
@@ -91,6 +97,9 @@ class Connection:
         self._has_received_payload |= prefix.payload_size > 0
         return frames.parse_body(prefix, self._receive_bytes(prefix.body_size))
 
+    def has_unread_bytes(self) -> bool:
+        return bool(self._unread)
+
     def open_payload(
         self, frame: frames.Frame, on_progress: Callable[[int], None] = lambda byte_count: None
     ) -> PayloadReader:
@@ -104,6 +113,9 @@ class Connection:
         return content
 
     def _read_record(self, output: memoryview) -> int:
-        if count := self.stream.recv_into(output):
-            return count
-        raise ConnectionResetError("connection closed")
+        record = self._unread or memoryview(self.stream.read(_TLS_RECORD_BYTES))
+        if not record:
+            raise ConnectionResetError("connection closed")
+        count = min(len(output), len(record))
+        output[:count], self._unread = record[:count], record[count:]
+        return count

@@ -156,10 +156,10 @@ class DataListener:
             connection.pending_result = None
             connection.send_reply()
             del connection.send_reply
-            if not connection.stream.pending():
+            if not connection.has_unread_bytes():
                 return True
         while self._serve_request(connection):
-            if connection.pending_result is not None or not connection.stream.pending():
+            if connection.pending_result is not None or not connection.has_unread_bytes():
                 return True
         return False
 

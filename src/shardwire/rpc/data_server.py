@@ -1,7 +1,6 @@
 """Authenticates data-port requests and dispatches them to handlers."""
 
 import asyncio
-import select
 import socket
 import threading
 from collections.abc import Awaitable, Callable
@@ -28,7 +27,7 @@ from shardwire.rpc.protocol import (
     decode_msgpack,
     describe_error,
 )
-from shardwire.rpc.sockets import create_listener
+from shardwire.rpc.sockets import create_listener, is_connected
 
 _MAX_UNAUTHENTICATED_MESSAGE_BYTES = 16 << 10
 _DISCONNECTION_POLL_SECONDS = 0.5
@@ -50,9 +49,7 @@ class DataCall:
 
     def is_abandoned(self) -> bool:
         """Return whether the caller has disconnected. Valid until the handler returns."""
-        poller = select.poll()
-        poller.register(self.stream, select.POLLRDHUP)
-        return bool(poller.poll(0))
+        return not is_connected(self.stream)
 
 
 class DataServer:

@@ -18,8 +18,11 @@ _SOCK_RCVBUF_LOCK = 2
 _SO_MEMINFO = 55
 _TCP_RTO_MAX_MS = 44  # Linux 6.15 and later.
 _MEMINFO_WMEM_ALLOC = struct.Struct("8xI")
+_TCP_ESTABLISHED = 1
+_TCP_INFO_STATE = struct.Struct("B")
 _TCP_INFO_ADVERTISED_MSS = struct.Struct("84xI")
 _TCP_INFO_BYTES_RECEIVED = struct.Struct("128xQ")
+_TCP_INFO_NOTSENT_BYTES = struct.Struct("144xI")
 _TCP_INFO_MIN_RTT = struct.Struct("148xI")
 # An acknowledgement is charged only a few bytes.
 _MIN_PACKET_MEMORY_BYTES = 1024
@@ -108,6 +111,15 @@ def _get_max_fixed_buffer_bytes() -> int:
 def get_round_trip_seconds(stream: socket.socket) -> float:
     """Return the lowest round-trip time that the kernel has measured on the connection."""
     return _get_tcp_info(stream, _TCP_INFO_MIN_RTT) / 1e6
+
+
+def has_unsent_bytes(stream: socket.socket) -> bool:
+    return _get_tcp_info(stream, _TCP_INFO_NOTSENT_BYTES) > 0
+
+
+def is_connected(stream: socket.socket) -> bool:
+    """Return False once either end has closed. Unlike `poll`, this keeps the GIL."""
+    return _get_tcp_info(stream, _TCP_INFO_STATE) == _TCP_ESTABLISHED
 
 
 def has_queued_packets(stream: socket.socket) -> bool:

@@ -58,14 +58,16 @@ class BitmapCache:
 
 
 def join_bitmaps(bitmaps: Sequence[Bitmap], row_counts: Sequence[int]) -> Selections:
-    parts, offsets, word_count = [np.empty(0, np.int64)], [], 0
+    content, offsets = bytearray(), []
     for bitmap in bitmaps:
         if isinstance(bitmap, int):
             offsets.append(bitmap)
         else:
-            offsets.append(word_count)
-            parts.append(bitmap)
-            word_count += len(bitmap)
+            offsets.append(len(content) // bitmap.itemsize)
+            # Unlike np.concatenate, this keeps the GIL.
+            content += bitmap.data
     return Selections(
-        np.concatenate(parts), np.array(offsets, np.int64), np.array(row_counts, np.int64)
+        np.frombuffer(content, np.int64),
+        np.array(offsets, np.int64),
+        np.array(row_counts, np.int64),
     )

@@ -21,7 +21,8 @@ class Signer:
         self._signature_key = hmac.digest(secret, b"signature", "sha256")
 
     def compute_tag(self, data: bytes) -> bytes:
-        return hmac.digest(self._tag_key, data, "sha256")
+        # hmac.digest would release the GIL, which costs far more than the hash.
+        return hmac.new(self._tag_key, data, "sha256").digest()
 
     def sign(self, message: Struct) -> bytes:
         body = msgpack.encode(message)

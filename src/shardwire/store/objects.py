@@ -72,11 +72,13 @@ def unpack_blocks(record: Record) -> list[BlockEntry]:
 def stack_block_tables(records: Sequence[Record], indices: NDArray[np.int64]) -> NDArray[np.int64]:
     """Return the entries of blocks `indices`, indexed by record, block and field."""
     size = (int(indices.max()) + 1) * BLOCK_ENTRY.size if len(indices) else 0
-    content = b"".join([record.block_table[:size] for record in records])
+    content = bytearray().join([record.block_table[:size] for record in records])
     if len(content) != size * len(records):
         raise DataUnavailableError(f"an object has no block with index={indices.max()}")
     shape = (len(records), size // BLOCK_ENTRY.size, ENTRY_WORDS)
-    return np.frombuffer(content, np.int64).reshape(shape).take(indices, axis=1)
+    entries = np.frombuffer(content, np.int64).reshape(shape)
+    # `take` releases the GIL, which costs more than the rest of this function.
+    return entries if np.array_equal(indices, np.arange(shape[1])) else entries.take(indices, 1)
 
 
 def count_stored_bytes(record: Record) -> int:
