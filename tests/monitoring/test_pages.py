@@ -62,6 +62,12 @@ def test_metrics_report_memory_arrays_and_requests(platform):
     assert metrics["request_errors_total", "/health", "PermissionDeniedError"] >= 1
 
 
+def test_metrics_count_bytes_by_peer(platform):
+    client = platform.connect("lab")
+    client.read(client.list_arrays()[0]).read_all()
+    assert fetch_metrics(platform)["sent_bytes_total", "client reads"] > 0
+
+
 def test_node_is_unhealthy_while_its_worker_does_not_answer(platform):
     worker_pid = platform.get_node("lab", 0).pids[-1]
     os.kill(worker_pid, signal.SIGSTOP)

@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
+from shardwire.traffic import Traffic
 
 
 class NodeUsage(Struct, frozen=True):
@@ -49,6 +50,7 @@ class UsageRequest(Struct, frozen=True):
 class WorkerReport(Struct, frozen=True):
     usage: NodeUsage
     view_revision: int
+    traffic: Traffic
 
 
 class RefreshRequest(Struct, frozen=True):

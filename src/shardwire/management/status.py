@@ -109,11 +109,11 @@ async def refresh_node(context: ControlContext, request: RefreshRequest) -> Empt
 async def fetch_worker_usage(context: ControlContext, timeout: float) -> NodeUsage | None:
     """Return this node's memory usage, or None if its worker does not answer."""
     with suppress(DataUnavailableError):
-        return (await _fetch_report(context, context.config.address, timeout)).usage
+        return (await fetch_worker_report(context, context.config.address, timeout)).usage
     return None
 
 
-async def _fetch_report(
+async def fetch_worker_report(
     context: ControlContext, address: NodeAddress, timeout: float = _CALL_TIMEOUT_SECONDS
 ) -> WorkerReport:
     return await context.rpc.call_data(address, GET_WORKER_USAGE, Empty(), timeout=timeout)
@@ -154,7 +154,7 @@ def _start_worker_calls(
 ) -> list[asyncio.Task[_Usage]]:
     async def fetch_usage(address: NodeAddress) -> _Usage:
         try:
-            report = await _fetch_report(context, address)
+            report = await fetch_worker_report(context, address)
         except DataUnavailableError:
             return {}
         refresh = RefreshRequest(checks_store=report.usage.missing_bytes is None)
@@ -163,7 +163,7 @@ def _start_worker_calls(
                 await context.rpc.call_control(
                     address, REFRESH_NODE, refresh, timeout=_CALL_TIMEOUT_SECONDS
                 )
-                report = await _fetch_report(context, address)
+                report = await fetch_worker_report(context, address)
         return {address.node: report.usage}
 
     return [context.start_task(fetch_usage(address)) for address in request.addresses]

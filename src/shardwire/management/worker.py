@@ -15,6 +15,7 @@ def register_worker(context: WorkerContext) -> None:
                 usage.used_bytes, usage.reserved_bytes, usage.budget_bytes, context.missing_bytes
             ),
             context.directory.get_view_revision(),
+            context.traffic.get_traffic(),
         )
 
     context.server.register(GET_WORKER_USAGE, get_usage)

@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 
+from msgspec.structs import asdict
 from prometheus_client import (
     CollectorRegistry,
     Counter,
@@ -9,7 +10,7 @@ from prometheus_client import (
     ProcessCollector,
     generate_latest,
 )
-from prometheus_client.core import GaugeMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from shardwire.arrays.pins import PIN_PREFIX
@@ -17,9 +18,10 @@ from shardwire.arrays.records import ARRAY_PREFIX
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.collection import get_missing_bytes
-from shardwire.management.status import collect_status
+from shardwire.management.status import collect_status, fetch_worker_report
 from shardwire.monitoring.health import check_health
 from shardwire.rpc.endpoint import Caller
+from shardwire.traffic import Traffic
 from shardwire.transfer.records import ACTIVE_PREFIX
 
 _LATENCY_BUCKETS = (0.005, 0.025, 0.1, 0.25, 0.5, 1, 2, 10)
@@ -50,6 +52,7 @@ class NodeMetrics(Collector):
     def __init__(self, context: ControlContext) -> None:
         self._context = context
         self._gauges: dict[str, int] = {}
+        self._traffic = Traffic()
         self._registry = CollectorRegistry()
         self._registry.register(self)
         ProcessCollector(registry=self._registry)
@@ -73,10 +76,16 @@ class NodeMetrics(Collector):
             self._errors.labels(endpoint, error_name).inc()
 
     def collect(self) -> list[Metric]:
-        return [
+        metrics: list[Metric] = [
             GaugeMetricFamily(f"shardwire_{name}", _GAUGE_DESCRIPTIONS[name], value)
             for name, value in self._gauges.items()
         ]
+        for name, byte_counts in asdict(self._traffic).items():
+            counter = CounterMetricFamily(f"shardwire_{name}", "Chunk payloads.", labels=["peer"])
+            for peer, byte_count in byte_counts.items():
+                counter.add_metric([peer], byte_count)
+            metrics.append(counter)
+        return metrics
 
     async def render_metrics(self, caller: Caller) -> bytes:
         health = await check_health(self._context)
@@ -90,6 +99,9 @@ class NodeMetrics(Collector):
             gauges["memory_used_bytes"] = health.usage.used_bytes
             gauges["memory_reserved_bytes"] = health.usage.reserved_bytes
             gauges["memory_budget_bytes"] = health.usage.budget_bytes
+            with suppress(DataUnavailableError):
+                report = await fetch_worker_report(self._context, self._context.config.address)
+                self._traffic = report.traffic
         if health.catalog_error is None and self._context.membership.is_leader():
             with suppress(DataUnavailableError):
                 gauges |= await self._measure_cluster()
