@@ -106,6 +106,7 @@ from shardwire.encoding.tables import (
 
 # Larger groups would save little more, and their scratch arrays would not stay in the cache.
 _MAX_MERGED_ROWS = 1 << 17
+_CACHE_BYTES = 512 << 10
 # Below one selected row in this many, locating each row is faster than compacting bitmaps.
 _MAX_COMPACTED_STRIDE = 16
 # A failed merge doubles the work, so a large piece must save this share of its bytes to try one.
@@ -288,6 +289,27 @@ def _write_strings(
     return grown, end
 
 
+@expanded_subroutine
+def _verify_small_blocks(table: BlockTable, group: _Group, first_column: int) -> tuple[int, int]:
+    """Verify the next columns that fit in the cache, in the order of their addresses.
+
+    Returns the first other column, and the index of a corrupt block or -1.
+    """
+    first, stop = group.first_extent, group.first_extent + len(group.row_bounds) - 1
+    column_count, stop_column, byte_count = table.entries.shape[1], first_column, 0
+    while stop_column < column_count:
+        for extent in range(first, stop):
+            byte_count += table.entries[extent, stop_column, SIZE]
+        if byte_count > _CACHE_BYTES:
+            break
+        stop_column += 1
+    for extent in range(first, stop):
+        for column in range(first_column, stop_column):
+            if not is_intact(table, extent, column):
+                return stop_column, extent * column_count + column
+    return stop_column, -1
+
+
 @subroutine
 def _gather_group(
     table: BlockTable,
@@ -337,14 +359,21 @@ def _gather_group(
     )
 
     text = allocate_words(max_size - size if max_size < INT64_MAX else 0)
+    verified_count = 0 if is_verified else len(entries)
     for index in range(len(entries)):
+        if index == verified_count:
+            verified_count, corrupt_index = _verify_small_blocks(table, group, index)
+            if corrupt_index >= 0:
+                return output, size, corrupt_index
+        is_pending = index == verified_count
+        verified_count += is_pending
         values[2 * (row_count + 1)] = 0
         fill_elements(validity, -1)
         fill_elements(steps, 0)
         for piece in range(piece_count):
             extent = first_extent + piece
             block = get_block(table, extent, index)
-            if len(block) < HEADER_WORDS or (is_verified and not is_intact(table, extent, index)):
+            if len(block) < HEADER_WORDS or (is_pending and not is_intact(table, extent, index)):
                 return output, size, extent * len(entries) + index
             kind = FLOAT if block[KIND] == SCALED_FLOAT else block[KIND]
             if piece == 0:

@@ -136,6 +136,22 @@ def _get_slot(round_index: int) -> int:
     return _LANE_COUNT + 2 * _LANE_COUNT * (round_index & (2 * _DELAY - 1))
 
 
+@expanded_subroutine
+def _sum_round(words: Words, round_index: int, state: Words, lane_count: int) -> None:
+    slot, lane = _get_slot(round_index), 0
+    while lane < lane_count:
+        product_sum = word_sum = start = 0
+        while start < _ROUND_WORDS:
+            word = words[unsigned(round_index * _ROUND_WORDS + start + lane)]
+            key = _ROUND_KEYS[unsigned(start + lane)]
+            product_sum = add_wrapping(product_sum, _multiply_halves(word ^ key))
+            word_sum = add_wrapping(word_sum, word)
+            start += _LANE_COUNT
+        state[unsigned(slot + lane)] = product_sum
+        state[unsigned(slot + _LANE_COUNT + lane)] = word_sum
+        lane += 1
+
+
 @inline_subroutine
 def _add_pair(state: Words, lane: int, even: int, even_key: int, odd: int, odd_key: int) -> None:
     state[lane] = add_wrapping(state[lane], add_wrapping(_multiply_halves(even ^ even_key), odd))
@@ -160,19 +176,10 @@ def hash_bytes(data: Bytes) -> int:
     striped_count = (size - 1) >> 3 & -_LANE_COUNT
     round_count = striped_count // _ROUND_WORDS
     # A trip count that LLVM cannot see makes it vectorize the loop over lanes, not unroll it.
-    lane_count = min(signed(words.ctypes.data), _LANE_COUNT)
+    lane_count = _LANE_COUNT + (size >> 48)  # No buffer has 2**48 bytes.
     for round_index in range(round_count + _DELAY):
-        slot, lane = _get_slot(round_index), 0
-        while lane < (lane_count if round_index < round_count else 0):
-            product_sum = word_sum = start = 0
-            while start < _ROUND_WORDS:
-                word = words[unsigned(round_index * _ROUND_WORDS + start + lane)]
-                key = _ROUND_KEYS[unsigned(start + lane)]
-                product_sum = add_wrapping(product_sum, _multiply_halves(word ^ key))
-                word_sum = add_wrapping(word_sum, word)
-                start += _LANE_COUNT
-            state[slot + lane], state[slot + _LANE_COUNT + lane] = product_sum, word_sum
-            lane += 1
+        if round_index < round_count:
+            _sum_round(words, round_index, state, lane_count)
         if round_index >= _DELAY:
             slot = _get_slot(round_index - _DELAY)
             for lane in range(_LANE_COUNT):
