@@ -69,7 +69,7 @@ def run_case(arguments, table_name, core_count, overrides):
                 transfer.wait(600, replicated=True)
                 replicated_seconds = time.perf_counter() - start_time
                 lab.drop("t")
-            stages = {name: status.phase_seconds[name] for name in ("counting", "streaming")}
+            stages = {name: status.phase_seconds[name] for name in ("count", "stream")}
             print(
                 f"{table_name[:6]} {slice_name[-5:]} c{core_count} l{link_mbit} {values}:",
                 *(f"{seconds:.3f}" for seconds in times),

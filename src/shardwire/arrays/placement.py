@@ -79,12 +79,16 @@ def assign_groups(sizes: Sequence[int], weights: Sequence[int]) -> list[int]:
     """Return a group index for each extent. No group exceeds its share by more than one extent."""
     total_size, total_weight, run_length = sum(sizes), sum(weights), _get_run_length(len(sizes))
     remaining = [total_size * weight / total_weight for weight in weights]
-    group, groups = 0, []
-    for index, size in enumerate(sizes):
-        if index % run_length == 0 or size > remaining[group]:
+    group, groups = 0, [0] * len(sizes)
+    indices = list(range(len(sizes)))
+    if run_length == 1:
+        # Each node has a different position in each owner's groups, so it gets all sizes.
+        indices.sort(key=sizes.__getitem__, reverse=True)
+    for index in indices:
+        if index % run_length == 0 or sizes[index] > remaining[group]:
             group = remaining.index(max(remaining))
-        remaining[group] -= size
-        groups.append(group)
+        remaining[group] -= sizes[index]
+        groups[index] = group
     return groups
 
 
