@@ -53,12 +53,18 @@ def read_ipc(buffer: pa.Buffer) -> pa.Table:
     return pa.ipc.open_stream(buffer, options=pa.ipc.IpcReadOptions(use_threads=False)).read_all()
 
 
-def run_query(sql: str, schema: pa.Schema, extents: list[list[encoding.Block]]) -> pa.Table:
-    plan, states = compile_query(sql, serialize_schema(schema)), []
-    for blocks in extents:
-        row_count = encoding.get_row_count(blocks[0])
-        indices = plan.filter.select_rows(blocks.__getitem__, row_count) if plan.filter else None
-        states.append(plan.compute_state(blocks.__getitem__, row_count, indices, 0))
+def run_query(
+    sql: str, schema: pa.Schema, table: encoding.BlockTable, row_counts: list[int]
+) -> pa.Table:
+    plan, selections = (
+        compile_query(sql, serialize_schema(schema)),
+        encoding.select_all_rows(row_counts),
+    )
+    if plan.filter:
+        columns = table._replace(entries=table.entries[:, plan.filter.column_indices])
+        selections, _ = plan.filter.select_batch(columns, selections)
+    columns = table._replace(entries=table.entries[:, plan.column_indices])
+    states = plan.compute_states(columns, selections, np.cumsum([0, *row_counts[:-1]]))
     return plan.compute_result(pa.concat_tables(states))
 
 
@@ -120,8 +126,11 @@ def benchmark_table(table: str, selectivity: float, arguments: argparse.Namespac
     streams, seconds = measure(write_ipc, expected)
     report_stage("IPC zstd(1)", sum(map(len, streams)), seconds, measure(read_ipc, streams)[1])
 
+    blocks, row_counts = encoding.build_table(chunks), list(map(len, expected))
     for name, (sql, scan) in list_scans(schema, definition.scatter_column, limit // 2).items():
-        report_stage(name, receiver=measure(partial(run_query, sql, schema), [chunks])[1])
+        report_stage(
+            name, receiver=measure(partial(run_query, sql, schema, blocks), [row_counts])[1]
+        )
         report_stage("  in pyarrow", receiver=measure(scan, [pa.Table.from_batches(expected)])[1])
 
 

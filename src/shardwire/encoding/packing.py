@@ -248,7 +248,9 @@ def _unpack_plain(data: Bytes, width: int, base: int, indices: Indices, values: 
     source, mask = borrow_unaligned(data), make_mask(width)
     if width & 7:
         for slot in range(len(indices)):
-            values[slot] = (load_bits(source, indices[slot] * width) & mask) + base
+            values[slot] = source[unsigned(indices[slot] * width >> 3)]
+        for slot in range(len(indices)):
+            values[slot] = (values[slot] >> ((indices[slot] & 7) * (width & 7) & 7) & mask) + base
     else:
         for slot in range(len(indices)):
             values[slot] = (source[unsigned(indices[slot] * (width >> 3))] & mask) + base

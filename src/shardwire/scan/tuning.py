@@ -32,8 +32,8 @@ _MAX_PATH_STREAM_COUNT = 24
 _TRANSPORT_CPU_FACTOR = 2
 # By effort, for typical columns: both sides' kernel time per stored byte, and the share of the
 # stored bytes that is sent. Measurements scale both.
-_SECONDS_PER_BYTE = (1.5e-9, 2.9e-9, 4.4e-9, 7.5e-9, 9.0e-9)
-_WIRE_SHARES = (1.0, 0.9, 0.69, 0.63, 0.58)
+_SECONDS_PER_BYTE = (1.5e-9, 3.3e-9, 4.4e-9, 7.5e-9, 9.0e-9)
+_WIRE_SHARES = (1.0, 0.73, 0.69, 0.63, 0.58)
 # After a chunk with a larger share, only one request in this many is compressed.
 _INCOMPRESSIBLE_WIRE_SHARE = 0.99
 _COMPRESSION_RETRY_INTERVAL = 16
