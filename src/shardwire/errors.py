@@ -65,10 +65,6 @@ class VersionMismatchError(ShardwireError):
     """A block, catalog record or message has an unsupported format version."""
 
 
-class TransferLimitError(DataUnavailableError):
-    """The source is at its cap on concurrent transfers. The pull can be retried later."""
-
-
 class TransferCancelledError(TransferFailedError):
     """The transfer was cancelled."""
 

@@ -200,6 +200,7 @@ def test_audit_log_names_who_pulled_changed_and_dropped(mother, lab, client, use
     mother.write(array_name, TABLE)
     mother.update(array_name, {"value": "value + 1"})
     lab.pull("mother", array_name, where="value > 5").wait()
+    wait_until(lambda: mother.read_audit_log(array=array_name).events[-1].action == "finish_send")
     with pytest.raises(PermissionDeniedError):
         client.drop(array_name)
     mother.drop(array_name)
@@ -209,6 +210,7 @@ def test_audit_log_names_who_pulled_changed_and_dropped(mother, lab, client, use
         ("admin", "write"),
         ("admin", "update"),
         ("lab", "send"),
+        ("lab", "finish_send"),
         (user, "denied"),
         ("admin", "drop"),
     ]
