@@ -141,7 +141,9 @@ def measure_records(arguments):
             lambda catalog: copy_transfer_record(catalog, status.id, count),
         )
         print_result(f"catalog after {count} transfer records", f"{byte_count=}")
-        print_repeats("100-row pull", lambda: lab.pull("mother", "events", replace=True).wait())
+        print_repeats(
+            "100-row pull", lambda: lab.pull("mother", "events", name=generate_id()).wait()
+        )
         print_repeats("list_transfers", lab.list_transfers)
 
 

@@ -53,7 +53,8 @@ def run_full_load(source, lab):
             if index % 4:
                 source.query("SELECT sum(value * value + sensor_id % 7) FROM events")
             else:
-                lab.pull("source", "events", name=f"copy{index}", replace=True, replicas=1).wait()
+                lab.pull("source", "events", name=f"copy{index}", replicas=1).wait()
+                lab.drop(f"copy{index}")
 
     with ThreadPoolExecutor(LOAD_CLIENT_COUNT) as pool:
         results = pool.map(repeat_command, range(LOAD_CLIENT_COUNT))
@@ -98,9 +99,10 @@ def measure_rebalancing(platform, node_mbit):
     source.limit_destination("lab", node_mbit=node_mbit)
 
     def pull_array():
-        lab.pull("source", "values", replace=True, replicas=1).wait()
+        lab.pull("source", "values", replicas=1).wait()
 
     _, seconds_before = measure_call(pull_array)
+    lab.drop("values")
     for _ in range(NODE_COUNT // 2):
         platform.add_node("source")
     status, seconds = measure_call(lambda: wait_for_status(source, is_even))

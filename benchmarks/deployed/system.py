@@ -81,11 +81,13 @@ class DeployedSystem:
             f"benchmark_result_{index}": shardwire.connect(destination_profile)
             for index in range(pull_count)
         }
+        for name in self._clients.keys() & self._destination.list_arrays():
+            self._destination.drop(name)
 
     def transfer_slice(self, predicate: Predicate) -> None:
         def pull_slice(name: str) -> tuple[shardwire.Transfer, float]:
             where = format_where(predicate)
-            transfer = self._clients[name].pull(*self._source, name=name, where=where, replace=True)
+            transfer = self._clients[name].pull(*self._source, name=name, where=where)
             transfer.wait(TRANSFER_TIMEOUT)
             return transfer, time.monotonic() - self._start_time
 

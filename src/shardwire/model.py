@@ -42,6 +42,8 @@ class Extent(Struct, frozen=True, array_like=True, gc=False):
     lineage: Lineage = ()
     # The rows that are still in the blocks, and that a deletion vector masks.
     deleted_count: int = 0
+    # The output of shardwire.manifest.provenance.encode_provenance. Empty unless it was pulled.
+    provenance: bytes = b""
     # Set by a merge of shards, until compaction has moved the rows to the shard's owner.
     is_misplaced: bool = False
 
@@ -86,6 +88,10 @@ class Version(Struct, frozen=True, kw_only=True):
     # The row count of each shard that a pending transfer published. If it then loses a receiver,
     # it splits that shard over other nodes. Empty for versions whose shards cannot split.
     published_row_counts: tuple[int, ...] = ()
+    # The encoded PullRecord of the pull that created the array. Local changes keep it.
+    pull: bytes = b""
+    # KeySet.digest of that pull's keys, which the cluster keeps for refreshes.
+    key_digest: str | None = None
 
     def list_published_shards(self) -> list[slice]:
         """Return the slice of `shards` behind each shard index that users see."""

@@ -20,6 +20,18 @@ def test_schedules_have_no_violation(batch_index):
     assert outcomes["replicated"] > outcomes["failed"] > outcomes["cancelled"] > 0
 
 
+def test_refresh_schedules_have_no_violation():
+    outcomes = Counter(run_schedule(seed, is_refresh=True) for seed in SEEDS[:1000])
+    assert outcomes["replicated"] > outcomes["failed"] > outcomes["cancelled"] > 0
+
+
+def test_simulation_detects_an_ignored_loss_of_linked_rows(monkeypatch):
+    monkeypatch.setattr(attempt.Attempt, "list_lost_holders", lambda *_: frozenset())
+    with pytest.raises(AssertionError, match="rows without a holder"):
+        for seed in SEEDS:
+            run_schedule(seed, is_refresh=True)
+
+
 def test_seed_replays_exactly():
     def record_trace(seed):
         schedule = Schedule(seed)

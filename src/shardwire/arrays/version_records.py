@@ -28,6 +28,7 @@ _MAX_CACHED_PART_BYTES = 32 << 20
 
 class _Part(Struct, frozen=True, omit_defaults=True):
     schema: bytes = b""
+    pull: bytes = b""
     shards: tuple[Shard, ...] = ()
 
 
@@ -47,6 +48,8 @@ class _Record(Struct, frozen=True, omit_defaults=True):
     pending_transfer: str | None = None
     published_row_counts: tuple[int, ...] = ()
     schema: bytes = b""
+    pull: bytes = b""
+    key_digest: str | None = None
     parts: PartKeys | None = None
     # (index, start, stop) inserts base[start:stop] at that index of the version's shards.
     base_runs: tuple[tuple[int, int, int], ...] = ()
@@ -87,8 +90,9 @@ def encode_version(key: str, version: Version, existing: PartKeys | None) -> dic
         version.shards,
         version.pending_transfer,
         version.published_row_counts,
+        key_digest=version.key_digest,
     )
-    schema_key = add_part(_Part(schema=version.schema))
+    schema_key = add_part(_Part(schema=version.schema, pull=version.pull))
     if existing is not None and existing.shards in _parts:
         record = _subtract_base(record, _parts[existing.shards][0].shards)
         record = replace(record, parts=PartKeys(schema_key, existing.shards))
@@ -119,14 +123,14 @@ def _subtract_base(record: _Record, base: Iterable[Shard]) -> _Record:
 async def decode_version(catalog: Catalog, entry: Entry) -> Version | None:
     """Return None if the record has changed since it was read, and its parts were deleted."""
     record = decode_record(entry.value, _Record)
-    schema, shards = record.schema, list(record.shards)
+    schema, pull, shards = record.schema, record.pull, list(record.shards)
     if record.parts is not None:
         parts = await _load_parts(catalog, record.parts)
         if len(parts) < len(record.parts):
             if await catalog.get(entry.key) == entry:
                 raise CorruptDataError(f"catalog record {entry.key!r} refers to a missing part")
             return None
-        schema = parts[record.parts.schema].schema
+        schema, pull = parts[record.parts.schema].schema, parts[record.parts.schema].pull
         for index, start, stop in record.base_runs:
             shards[index:index] = parts[record.parts.shards].shards[start:stop]
     return Version(
@@ -137,6 +141,8 @@ async def decode_version(catalog: Catalog, entry: Entry) -> Version | None:
         shards=tuple(shards),
         pending_transfer=record.pending_transfer,
         published_row_counts=record.published_row_counts,
+        pull=pull,
+        key_digest=record.key_digest,
     )
 
 

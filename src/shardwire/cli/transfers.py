@@ -1,10 +1,11 @@
-"""The `pull`, `wait`, `transfers` and `cancel` commands."""
+"""The `pull`, `refresh`, `wait`, `transfers` and `cancel` commands."""
 
 import argparse
 import shlex
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 
 from shardwire.cli.command import (
     Commands,
@@ -24,9 +25,13 @@ _SLICE_OPTIONS = ("source_cluster", "source_array", "name", "partition", "replic
 def register_commands(commands: Commands) -> None:
     pull = add_command(commands, "pull", pull_slice, "copy a slice of another cluster's array")
     _add_pull_options(pull)
+    refresh = add_command(commands, "refresh", refresh_slice, "bring a pulled array up to date")
+    refresh.add_argument("name")
+    refresh.add_argument("--where", help="a new SQL filter (default: that of the last pull)")
+    _add_transfer_options(refresh, has_dry_run=False)
     wait = add_command(commands, "wait", wait_for_transfer, "follow a transfer until it ends")
     wait.add_argument("transfer_id")
-    for parser in (pull, wait):
+    for parser in (pull, refresh, wait):
         parser.add_argument("--replicated", action="store_true", help="also wait for all copies")
     add_command(commands, "transfers", list_transfers, "list transfers into this cluster")
     cancel = add_command(commands, "cancel", cancel_transfer, "cancel a transfer")
@@ -46,11 +51,16 @@ def _add_pull_options(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument("--replicas", type=int, help="number of copies (default: 2)")
     parser.add_argument("--replace", action="store_true", help="replace an existing array")
+    _add_transfer_options(parser, has_dry_run=True)
+
+
+def _add_transfer_options(parser: argparse.ArgumentParser, has_dry_run: bool) -> None:
     parser.add_argument("--transfer-id", help="repeat an ID to join or retry its transfer")
     parser.add_argument("--stall-timeout", type=float, default=60, help="seconds without progress")
     parser.add_argument("--deadline", type=float, help="seconds for the whole transfer")
     mode = parser.add_mutually_exclusive_group()
-    mode.add_argument("--dry-run", action="store_true", help="show the size and the schedule")
+    if has_dry_run:
+        mode.add_argument("--dry-run", action="store_true", help="show the size and the schedule")
     mode.add_argument("--no-wait", action="store_true", help="print the ID once it is accepted")
 
 
@@ -66,19 +76,26 @@ def pull_slice(arguments: argparse.Namespace) -> None:
             if not plan.fits:
                 raise InsufficientMemoryError(f"the slice does not fit on {client.cluster!r}")
             return
-        transfer_id = arguments.transfer_id or generate_id()
-        with _explain_interrupt(arguments, transfer_id):
-            transfer = client.pull(
-                **options,
-                replace=arguments.replace,
-                transfer_id=transfer_id,
-                stall_timeout=arguments.stall_timeout,
-                deadline=arguments.deadline,
-            )
-            if arguments.no_wait:
-                print_result(arguments, transfer.last_status, transfer.id)
-            else:
-                _follow_transfer(arguments, transfer)
+        _run_transfer(arguments, partial(client.pull, **options, replace=arguments.replace))
+
+
+def refresh_slice(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client:
+        _run_transfer(arguments, partial(client.refresh, arguments.name, where=arguments.where))
+
+
+def _run_transfer(arguments: argparse.Namespace, start_transfer: Callable[..., Transfer]) -> None:
+    transfer_id = arguments.transfer_id or generate_id()
+    with _explain_interrupt(arguments, transfer_id):
+        transfer = start_transfer(
+            transfer_id=transfer_id,
+            stall_timeout=arguments.stall_timeout,
+            deadline=arguments.deadline,
+        )
+        if arguments.no_wait:
+            print_result(arguments, transfer.last_status, transfer.id)
+        else:
+            _follow_transfer(arguments, transfer)
 
 
 def wait_for_transfer(arguments: argparse.Namespace) -> None:
@@ -119,8 +136,9 @@ def cancel_transfer(arguments: argparse.Namespace) -> None:
 
 def format_summary(status: TransferStatus) -> str:
     phases = ", ".join(f"{name} {seconds:.2f} s" for name, seconds in status.phase_seconds.items())
+    reused = f" ({status.reused_row_count:,} reused)" if status.reused_row_count else ""
     return (
-        f"Committed {status.request.name}: {status.row_count:,} rows, "
+        f"Committed {status.request.name}: {status.row_count:,} rows{reused}, "
         f"{format_bytes(status.logical_bytes)} ({format_bytes(status.wire_bytes)} on the wire)\n"
         f"Phases: {phases}"
     )

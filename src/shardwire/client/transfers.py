@@ -133,20 +133,38 @@ class TransferCommands:
         spec = _build_spec(
             source_cluster, source_array, name, columns, where, subset, partition, replicas, replace
         )
-        request = build_message(
-            messages.PullRequest,
-            transfer_id=generate_id() if transfer_id is None else transfer_id,
-            spec=spec,
-            stall_timeout=stall_timeout,
-            deadline=deadline,
-            call_id=generate_id(),
-        )
+        request = _build_request(spec, transfer_id, stall_timeout, deadline)
         if keys is not None and transfer_id is not None and not self._may_start_attempt(request):
             return self._submit_pull(request)
         with stage_keys(
             source_cluster=spec.source_cluster, array=spec.source_array, name=spec.name
         ):
             return self._submit_pull(request)
+
+    def refresh(
+        self,
+        name: str,
+        *,
+        where: str | None = None,
+        transfer_id: str | None = None,
+        stall_timeout: float = 60,
+        deadline: float | None = None,
+    ) -> Transfer:
+        """Repeat the array's pull on the source's current version. Only changed rows move.
+
+        The result equals that of the same pull with replace=True, so local changes are lost.
+        A `where` replaces the filter, also for later refreshes.
+        """
+        query = build_message(messages.StoredPullRequest, name=name, transfer_id=transfer_id)
+        where = convert_argument("where", where, str | None)
+        spec = self._session.control.call(messages.GET_PULL, query)
+        where = spec.where if where is None else where
+        spec = msgspec.structs.replace(spec, name=query.name, where=where, replace=True)
+        if spec.subset.keys is not None:
+            raise errors.InvalidRequestError(
+                f"array {name!r} was pulled with keys; repeat that pull with replace=True"
+            )
+        return self._submit_pull(_build_request(spec, transfer_id, stall_timeout, deadline))
 
     def _may_start_attempt(self, request: messages.PullRequest) -> bool:
         """Joining a transfer needs no upload of its keys, and so works without the source."""
@@ -257,6 +275,19 @@ def _require_success(status: TransferStatus, replicated: bool = False) -> Transf
     if replicated and not status.is_replicated:
         raise errors.DataUnavailableError(f"transfer {status.id!r} committed, but {status.error}")
     return status
+
+
+def _build_request(
+    spec: SliceSpec, transfer_id: str | None, stall_timeout: float, deadline: float | None
+) -> messages.PullRequest:
+    return build_message(
+        messages.PullRequest,
+        transfer_id=generate_id() if transfer_id is None else transfer_id,
+        spec=spec,
+        stall_timeout=stall_timeout,
+        deadline=deadline,
+        call_id=generate_id(),
+    )
 
 
 def _build_spec(

@@ -24,8 +24,15 @@ class Copier:
 
     def copy_objects(self, request: CopyRequest, lease: Lease) -> dict[str, str]:
         """Store the objects here under the request's intent. Return the causes of failures."""
-        retag, intent_id = self._context.store.retag, request.intent_id
-        copies = [copy for copy in request.copies if not retag(copy.object_id, intent_id)]
+        store, intent_id = self._context.store, request.intent_id
+
+        def keep_existing(copy: Copy) -> bool:
+            # A version refers to a listed holder's copy, so the intent's end must not free it.
+            if self._context.config.node in copy.sources:
+                return store.contains(copy.object_id)
+            return store.retag(copy.object_id, intent_id)
+
+        copies = [copy for copy in request.copies if not keep_existing(copy)]
         failures = self.fetch_objects(iter(copies), intent_id, lease.is_expired)
         lease.require_valid()
         return failures

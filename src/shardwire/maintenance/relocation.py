@@ -69,6 +69,11 @@ class _Relocation:
         ]
         for index, move in self._moves.items():
             self._holders[index].remove(move.source)
+        # A refresh lists the holders of reused extents. They confirm their copies like targets.
+        self._listed_holders = self._holders
+        if not request.is_background:
+            owner = request.shard.node
+            self._holders = [[owner] if owner in nodes else [] for nodes in self._holders]
         self._target_errors: dict[int, Exception] = {}
         self._source_errors: dict[str, str] = {}
 
@@ -128,7 +133,7 @@ class _Relocation:
                 chosen: Sequence[int] = [
                     *holders,
                     *(node for node in planned_targets.get(index, ()) if node not in holders),
-                ]
+                ][:replicas]
                 if len(chosen) < replicas and self._may_choose_targets():
                     chosen = choose_holders(
                         members, owner, slot, len(self._extents), replicas, chosen
@@ -146,8 +151,18 @@ class _Relocation:
         groups = [[node for node in group if node not in self._target_errors] for group in weights]
         if not groups:
             return {}
-        sizes = [extent.stored_bytes for extent in self._extents]
-        return dict(enumerate(groups[n] for n in assign_groups(sizes, list(weights.values()))))
+        listed, owner = self._listed_holders, self._request.shard.node
+        pairs = zip(self._extents, listed, strict=True)
+        sizes = [e.stored_bytes * (len(nodes) < self._request.replicas) for e, nodes in pairs]
+        domains = {m.node: m.failure_domain for m in self._context.directory.list_members()}
+        targets = {}
+        for index, group_index in enumerate(assign_groups(sizes, list(weights.values()))):
+            by_domain: dict[str | None, int] = {}
+            for node in (*self._holders[index], *listed[index], owner, *groups[group_index]):
+                if node in self._holders[index] or node not in self._target_errors:
+                    by_domain.setdefault(domains.get(node), node)
+            targets[index] = list(by_domain.values())
+        return targets
 
     def _may_choose_targets(self) -> bool:
         """A transfer waits for an unreachable target, whose share is reserved nowhere else."""

@@ -24,10 +24,12 @@ class _PageRecord(msgspec.Struct, frozen=True, array_like=True):
     holders: memoryview
     bounds: memoryview
     lineages: msgspec.Raw
+    provenances: msgspec.Raw
 
 
 _record_decoder = msgspec.msgpack.Decoder(_PageRecord)
 _lineage_decoder = msgspec.msgpack.Decoder(list[Lineage])
+_provenance_decoder = msgspec.msgpack.Decoder(list[bytes])
 
 
 class Page:
@@ -44,6 +46,7 @@ class Page:
         needs_rewrite = self.sizes[:, [DELETED_COUNT, IS_MISPLACED]].any(axis=1)
         self.is_clean = self.bounds["flags"].any(axis=1) & ~needs_rewrite
         self._encoded_lineages = record.lineages
+        self._encoded_provenances = record.provenances
         self._column_bounds: dict[int, BoundRecords] = {}
 
     def __len__(self) -> int:
@@ -58,7 +61,7 @@ class Page:
         return frozenset(map(_strip_padding, self.holders.tolist()))
 
     @cached_property
-    def _lineages(self) -> list[Lineage]:
+    def lineages(self) -> list[Lineage]:
         return _lineage_decoder.decode(self._encoded_lineages)
 
     def get_bounds(self, column: int) -> BoundRecords:
@@ -77,7 +80,8 @@ class Page:
             self.sizes[indices].tolist(),
             map(_strip_padding, self.holders[indices].tolist()),
             [data[i * size : (i + 1) * size] for i in range(len(bounds))],
-            self._lineages[indices],
+            self.lineages[indices],
+            _provenance_decoder.decode(self._encoded_provenances)[indices],
             strict=True,
         )
         return [
@@ -90,9 +94,11 @@ class Page:
                 known if any(known) else b"",
                 runs,
                 deleted,
+                spans,
                 bool(is_misplaced),
             )
-            for key, (rows, logical, stored, deleted, is_misplaced), nodes, known, runs in columns
+            for key, sizes, nodes, known, runs, spans in columns
+            for rows, logical, stored, deleted, is_misplaced in [sizes]
         ]
 
 
@@ -119,6 +125,7 @@ def _build_page(extents: Sequence[Extent]) -> Page:
         memoryview(np.array(holders, "<i4").tobytes()),
         memoryview(b"".join([extent.bounds.ljust(bounds_size, b"\0") for extent in extents])),
         msgspec.Raw(msgspec.msgpack.encode([extent.lineage for extent in extents])),
+        msgspec.Raw(msgspec.msgpack.encode([extent.provenance for extent in extents])),
     )
     return Page(msgspec.msgpack.encode(record))
 

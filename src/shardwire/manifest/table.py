@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from shardwire.manifest import pages
 from shardwire.manifest.bounds import BOUND_DTYPE, BoundRecords, merge_bounds
 from shardwire.manifest.pages import MAX_PAGE_EXTENT_COUNT, NO_HOLDER, Page, build_pages
-from shardwire.model import Extent, Shard
+from shardwire.model import Extent, Lineage, Shard
 
 
 class Manifest(Sequence[Extent]):
@@ -81,6 +81,30 @@ class Manifest(Sequence[Extent]):
         for page, start in zip(self.pages, self._page_offsets, strict=False):
             holders[start : start + len(page), : page.holders.shape[1]] = page.holders
         return holders
+
+    @cached_property
+    def lineages(self) -> list[Lineage]:
+        return [lineage for page in self.pages for lineage in page.lineages]
+
+    @cached_property
+    def _sorted_runs(self) -> list[tuple[str, int, int, int, int]]:
+        """Each lineage run, followed by its extent's index and its first live row there."""
+        runs = []
+        columns = zip(self.ids.tolist(), self.row_counts.tolist(), self.lineages, strict=True)
+        for index, (extent_id, row_count, lineage) in enumerate(columns):
+            row = 0
+            for origin, start, stop in lineage or ((extent_id, 0, row_count),):
+                runs.append((origin, start, stop, index, row))
+                row += stop - start
+        return sorted(runs)
+
+    def find_rows(self, origin: str, start: int, stop: int) -> tuple[int, int] | None:
+        """Return the extent's index and first live row, if one run has those rows of `origin`."""
+        if position := bisect_right(self._sorted_runs, (origin, start + 1)):
+            run_origin, run_start, run_stop, index, row = self._sorted_runs[position - 1]
+            if run_origin == origin and start < stop <= run_stop:
+                return index, row + start - run_start
+        return None
 
     def get_bounds(self, column: int) -> BoundRecords:
         # NumPy concatenates structured arrays field by field, which is far slower.

@@ -27,6 +27,8 @@ class ChunkRequest(Struct, frozen=True):
     ticket: bytes
     ranges: tuple[RowRange, ...]
     options: ChunkOptions = ChunkOptions()
+    # Asks for ChunkContent.spans. For each range, live rows at which a span must begin.
+    run_starts: tuple[tuple[int, ...], ...] = ()
 
 
 class ObjectRequest(Struct, frozen=True):
@@ -34,6 +36,16 @@ class ObjectRequest(Struct, frozen=True):
 
     object_id: str
     options: ChunkOptions = ChunkOptions()
+
+
+class ChunkSpan(Struct, frozen=True, array_like=True, gc=False):
+    """The selected rows among live rows [start, stop) of a requested range's extent."""
+
+    range_index: int
+    start: int
+    stop: int
+    row_count: int
+    digest: bytes
 
 
 class ChunkContent(Struct, frozen=True, array_like=True):
@@ -44,6 +56,7 @@ class ChunkContent(Struct, frozen=True, array_like=True):
     # For an object: the blocks that collection has discarded, and Record.exclusions.
     discarded_indices: tuple[int, ...] = ()
     exclusions: tuple[bytes, ...] = ()
+    spans: tuple[ChunkSpan, ...] = ()
 
 
 class ChunkHeader(Struct, frozen=True, kw_only=True):

@@ -73,6 +73,10 @@ class ShardCounter:
             self._task = None
         return CountResponse(True, scanned_count, task.result(), self._list_pieces(request))
 
+    def get_result(self) -> tuple[Manifest, int, Indices]:
+        """Return the manifest, its first row in the version, and each extent's selected rows."""
+        return self._manifest, self._start_row, self._sizes[:, SELECTED_ROWS]
+
     def _is_progressing(self) -> bool:
         calls, peers = self._call_times.items(), self._engine.peers
         if self._selection.job.is_busy or any(starmap(peers.has_answered_probe, calls)):
@@ -144,8 +148,9 @@ class ShardCounter:
             return ()
         batch, pieces = build_batch(self._manifest, indices, self._start_row), []
         sign = partial(compute_object_tag, self._engine.context.signer, self._selection.ticket.id)
-        for extent_id, tag, (row_count, logical_bytes, stored_bytes, fixed_bytes), nodes in zip(
+        for extent_id, index, tag, (row_count, logical_bytes, stored_bytes, fixed), nodes in zip(
             batch.ids,
+            indices.tolist(),
             map(sign, batch.ids, batch.first_rows, batch.row_counts),
             self._sizes[indices].tolist(),
             self._manifest.holders[indices].tolist(),
@@ -153,6 +158,7 @@ class ShardCounter:
         ):
             rows = RowRange(extent_id, tag, 0, row_count)
             holders = tuple(node for node in nodes if node != NO_HOLDER)
-            pieces.append(Piece(rows, logical_bytes, stored_bytes, holders, fixed_bytes))
+            lineage = self._manifest.lineages[index]
+            pieces.append(Piece(rows, logical_bytes, stored_bytes, holders, fixed, lineage))
         offset = int(stops[indices[0]] - row_counts[indices[0]])
         return select_pieces(pieces, request.start - offset, stop - offset)

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from shardwire.model import Shard
+from shardwire.model import Lineage, Shard
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.subset import Subset
 
@@ -59,6 +59,8 @@ class Piece(Struct, frozen=True, array_like=True, gc=False):
     holders: tuple[int, ...]
     # The most that each cut through the piece adds to stored_bytes.
     fixed_bytes: int = 0
+    # That of the whole extent.
+    lineage: Lineage = ()
 
 
 class CountRequest(Struct, frozen=True):

@@ -28,6 +28,7 @@ def slice_piece(piece: Piece, start: int, stop: int) -> Piece:
         piece.stored_bytes * (stop - start) // row_count,
         piece.holders,
         piece.fixed_bytes,
+        piece.lineage,
     )
 
 

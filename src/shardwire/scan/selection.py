@@ -19,6 +19,7 @@ from shardwire.encoding import (
     Selections,
     measure_selections,
 )
+from shardwire.encoding.intervals import compact_selections
 from shardwire.encoding.jit import Words, Words2D
 from shardwire.encoding.tables import count_selected_rows
 from shardwire.errors import DataUnavailableError, InvalidRequestError
@@ -89,7 +90,7 @@ class Selection:
             # Collection has freed their blocks, because the pin does not need them.
             positions = np.flatnonzero([extent_id not in excluded for extent_id in extents.ids])
             extents = extents.take_extents(positions.tolist())
-        words, offsets, row_counts = self._select_rows(extents)
+        words, offsets, row_counts = self.select_rows(extents)
         if len(matches := np.flatnonzero(offsets != NO_ROWS)):
             extent_ids = [extents.ids[position] for position in matches.tolist()]
             with self._store.open_table(extent_ids, self.ticket.column_indices) as table:
@@ -139,11 +140,18 @@ class Selection:
 
     @contextmanager
     def _open_extents(self, extents: ExtentBatch) -> Iterator[tuple[BlockTable, Selections]]:
-        selections = self._select_rows(extents)
+        selections = self.select_rows(extents)
         with self._store.open_table(extents.ids, self.ticket.column_indices) as table:
             yield table, selections
 
-    def _select_rows(self, extents: ExtentBatch) -> Selections:
+    def omit_deleted_rows(self, extent_ids: Sequence[str], selections: Selections) -> Selections:
+        """Return the same selection with a bit only for each live row, as lineage counts them."""
+        live_rows = load_live_rows(
+            self._store, extent_ids, self._column_count, selections.row_counts
+        )
+        return compact_selections(selections, live_rows)
+
+    def select_rows(self, extents: ExtentBatch) -> Selections:
         if (row_filter := self.load_filter()) is None:
             return select_rows(self._store, extents, self._column_count, None)
         keys: Sequence[Hashable] = extents.ids

@@ -18,7 +18,7 @@ from shardwire.encoding import (
     gather_chunk,
     measure_selections,
 )
-from shardwire.encoding.tables import ALL_ROWS, OFFSET, SIZE, BlockTable, verify_blocks
+from shardwire.encoding.tables import ALL_ROWS, OFFSET, SIZE, BlockTable, Selections, verify_blocks
 from shardwire.limits import check_limit
 from shardwire.rpc.buffers import borrow_buffer
 from shardwire.rpc.data_server import DataCall
@@ -37,6 +37,7 @@ from shardwire.scan.chunks import (
 from shardwire.scan.messages import RowRange
 from shardwire.scan.scheduler import REPAIR_TENANT, Job
 from shardwire.scan.selection import Selection
+from shardwire.scan.spans import describe_spans
 from shardwire.scan.tuning import PROBE_CHUNK_BYTES
 from shardwire.store.objects import list_block_runs
 from shardwire.traffic import CLIENTS_PEER
@@ -62,7 +63,7 @@ class Sender:
     def send_rows(self, selection: Selection, request: ChunkRequest, call: DataCall) -> ChunkHeader:
         """The caller has checked that the selection's ticket covers the ranges."""
         selection.load_filter()
-        load_blocks = partial(_load_rows, selection, request.ranges)
+        load_blocks = partial(_load_rows, selection, request)
         send_blocks = partial(self._send_blocks, selection.job, request, load_blocks, call)
         destination, rate = selection.ticket.holder, selection.ticket.bytes_per_second
         if rate is None:
@@ -148,9 +149,20 @@ class Sender:
 
 
 def _load_rows(
-    selection: Selection, ranges: tuple[RowRange, ...], resources: ExitStack
+    selection: Selection, request: ChunkRequest, resources: ExitStack
 ) -> tuple[BlockTable, ChunkContent]:
-    table, selections = resources.enter_context(selection.open_rows(ranges))
+    table, selections = resources.enter_context(selection.open_rows(request.ranges))
+    chunk, content = _gather_rows(table, selections, request.ranges, resources)
+    if not request.run_starts:
+        return chunk, content
+    selections = selection.omit_deleted_rows([r.extent_id for r in request.ranges], selections)
+    spans = describe_spans(request, selections, int(chunk.entries[..., SIZE].sum()))
+    return chunk, replace(content, spans=spans)
+
+
+def _gather_rows(
+    table: BlockTable, selections: Selections, ranges: tuple[RowRange, ...], resources: ExitStack
+) -> tuple[BlockTable, ChunkContent]:
     row_counts = [rows.stop - rows.start for rows in ranges]
     is_whole = row_counts == selections.row_counts.tolist()
     if is_whole and (selections.offsets == ALL_ROWS).all():

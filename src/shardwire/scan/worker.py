@@ -20,6 +20,15 @@ from shardwire.scan.chunks import (
 )
 from shardwire.scan.count import ShardCounter, count_extents
 from shardwire.scan.engine import get_engine
+from shardwire.scan.locating import digest_extents, locate_spans
+from shardwire.scan.locating_messages import (
+    DIGEST_INTERVALS,
+    LOCATE_SPANS,
+    DigestRequest,
+    DigestResponse,
+    LocateRequest,
+    LocateResponse,
+)
 from shardwire.scan.selection import Selection
 from shardwire.scan.sender import Sender
 from shardwire.scan.tickets import get_tagged_rows, verify_object_tag
@@ -41,10 +50,27 @@ class ScanService:
         self, request: messages.CountRequest, call: DataCall
     ) -> Awaitable[messages.CountResponse]:
         selection = self._get_selection(request.ticket, call.caller)
-        shard, tag = request.shard.shard, request.shard.tag
-        if shard.manifest_id is not None:
-            verify_object_tag(self._context.signer, selection.ticket.id, shard.manifest_id, tag)
+        self._verify_shard(selection, request.shard)
         return self._poll_count(selection, request)
+
+    def locate_spans(self, request: LocateRequest, call: DataCall) -> Awaitable[LocateResponse]:
+        selection = self._get_selection(request.ticket, call.caller)
+        self._verify_shard(selection, request.shard)
+
+        async def locate_after_count() -> LocateResponse:
+            if (counter := self._get_counter(selection, request.shard)) is None:
+                return LocateResponse([None] * len(request.spans))
+            count = messages.CountRequest(request.ticket, request.shard, 0, 0, request.suspects)
+            response = await counter.poll_count(count)
+            if response.is_complete:
+                return LocateResponse(await locate_spans(self._engine, selection, counter, request))
+            return LocateResponse([])
+
+        return locate_after_count()
+
+    def digest_extents(self, request: DigestRequest, call: DataCall) -> Awaitable[DigestResponse]:
+        selection = self._get_selection(request.ticket, call.caller)
+        return digest_extents(self._engine, selection, request)
 
     def count_extents(
         self, request: messages.CountExtentsRequest, call: DataCall
@@ -55,12 +81,22 @@ class ScanService:
     async def _poll_count(
         self, selection: Selection, request: messages.CountRequest
     ) -> messages.CountResponse:
-        if (manifest_id := request.shard.shard.manifest_id) is None:
-            return messages.CountResponse(True, 0)
-        key, (start_row, _) = (selection.ticket.id, manifest_id), get_tagged_rows(request.shard.tag)
+        counter = self._get_counter(selection, request.shard)
+        return await counter.poll_count(request) if counter else messages.CountResponse(True, 0)
+
+    def _verify_shard(self, selection: Selection, signed: messages.SignedShard) -> None:
+        if (manifest_id := signed.shard.manifest_id) is not None:
+            verify_object_tag(self._context.signer, selection.ticket.id, manifest_id, signed.tag)
+
+    def _get_counter(
+        self, selection: Selection, signed: messages.SignedShard
+    ) -> ShardCounter | None:
+        if (manifest_id := signed.shard.manifest_id) is None:
+            return None
+        key, (start_row, _) = (selection.ticket.id, manifest_id), get_tagged_rows(signed.tag)
         counter = self._counters.get(key) or ShardCounter(self._engine, selection, start_row)
         self._counters[key] = counter
-        return await counter.poll_count(request)
+        return counter
 
     def send_chunk(self, request: ChunkRequest, call: DataCall) -> ChunkHeader:
         selection = self._get_selection(request.ticket, call.caller)
@@ -98,6 +134,8 @@ def register_worker(context: WorkerContext) -> None:
     service = ScanService(context)
     context.server.register_async(messages.COUNT_SHARD, service.count_shard)
     context.server.register_async(messages.COUNT_EXTENTS, service.count_extents)
+    context.server.register_async(LOCATE_SPANS, service.locate_spans)
+    context.server.register_async(DIGEST_INTERVALS, service.digest_extents)
     context.server.register(FETCH_CHUNK, service.send_chunk)
     context.server.register(FETCH_OBJECT, service.sender.send_object)
     context.server.register(messages.REVOKE_TICKET, service.revoke_ticket)

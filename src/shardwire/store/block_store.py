@@ -269,11 +269,27 @@ class BlockStore:
             )
             self._insert([ObjectState(record)], allocation, retag=True)
 
+    def link_objects(self, intent_id: str, links: Mapping[str, tuple[str, bytes]]) -> list[str]:
+        """Create objects that share all blocks of their bases. Return the bases that are unusable.
+
+        `links` maps a base's ID to the new object's ID and metadata.
+        """
+        states, missing_ids = [], []
+        with self._index_lock:
+            self._check_intent(intent_id)
+            for base_id, (link_id, metadata) in links.items():
+                if (base := self._get_intact_state(base_id)) is None:
+                    missing_ids.append(base_id)
+                    continue
+                record = replace(base.record, id=link_id, intent_id=intent_id, metadata=metadata)
+                states.append(ObjectState(record))
+            self._publish(states)
+        return missing_ids
+
     def retag(self, object_id: str, intent_id: str) -> bool:
         """Tag an object with an intent. Return False if it is absent, corrupt or partial."""
         with self._index_lock:
-            state = self._objects.get(object_id)
-            if state is None or state in self._corrupt or state in self._partial:
+            if (state := self._get_intact_state(object_id)) is None:
                 return False
             self._retag(state, intent_id)
             return True
@@ -426,6 +442,10 @@ class BlockStore:
             )
             if record.block_table != state.record.block_table:
                 self._publish([ObjectState(record)])
+
+    def _get_intact_state(self, object_id: str) -> ObjectState | None:
+        state = self._objects.get(object_id)
+        return None if state in self._corrupt or state in self._partial else state
 
     def _list_current_ids(self, states: set[ObjectState]) -> set[str]:
         return {s.record.id for s in list(states) if self._objects.get(s.record.id) is s}

@@ -8,6 +8,7 @@ from itertools import accumulate, chain, pairwise, product
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from shardwire.arrays.layout import MIN_EXTENT_BYTES
 from shardwire.arrays.placement import SCATTER_WIDTH
@@ -70,6 +71,17 @@ def count_shard_rows(shard_runs: Sequence[Sequence[Size]]) -> tuple[int, ...]:
     return tuple(sum(run.row_count for run in runs) for runs in shard_runs)
 
 
+def compute_weights(
+    nodes: Sequence[int], usable_nodes: Collection[int], partition: str | Sequence[float]
+) -> list[float]:
+    validate_partition(partition, len(nodes))
+    shares = [1.0] * len(nodes) if isinstance(partition, str) else partition
+    weights = [w * (node in usable_nodes) for w, node in zip(shares, nodes, strict=True)]
+    if not any(weights):
+        raise DataUnavailableError("no destination node with a positive weight is reachable")
+    return weights
+
+
 def assign_parts(
     shard_runs: Sequence[Sequence[Size]],
     nodes: Sequence[int],
@@ -78,11 +90,7 @@ def assign_parts(
     id_prefix: str,
 ) -> tuple[Part, ...]:
     """Return one part for each of `nodes`. Only those of `usable_nodes` have rows."""
-    validate_partition(partition, len(nodes))
-    requested = [1.0] * len(nodes) if isinstance(partition, str) else partition
-    weights = [w * (node in usable_nodes) for w, node in zip(requested, nodes, strict=True)]
-    if not any(weights):
-        raise DataUnavailableError("no destination node with a positive weight is reachable")
+    weights = compute_weights(nodes, usable_nodes, partition)
     runs = list(chain.from_iterable(shard_runs))
     row_counts = [run.row_count for run in runs]
     costs = [run.logical_bytes for run in runs] if partition == "bytes" else row_counts
@@ -107,17 +115,19 @@ def divide_part(part: Part, free_bytes: Mapping[int, int], id_prefix: str) -> li
     nodes = sorted(free_bytes, key=free_bytes.__getitem__, reverse=True)[: _get_width(part)]
     row_count = part.stop - part.start
     offsets = compute_partition([row_count], [row_count], [max(free_bytes[n], 1) for n in nodes])
-    return [
-        Part(
-            f"{id_prefix}-{node}",
-            node,
-            part.start + start,
-            part.start + stop,
-            part.stored_bytes * (stop - start) // row_count,
-        )
-        for node, (start, stop) in zip(nodes, pairwise(offsets), strict=True)
-        if start < stop
-    ]
+    parts = []
+    for node, (start, stop) in zip(nodes, pairwise(offsets), strict=True):
+        size = part.stored_bytes * (stop - start) // row_count
+        start, stop, reuse = part.start + start, part.start + stop, part.reuse
+        if reuse is not None:
+            # The linked rows have other holders, but need a new copy.
+            clipped = ((max(first, start), min(last, stop)) for first, last in reuse.ranges)
+            ranges = tuple((first, last) for first, last in clipped if first < last)
+            reuse = replace(
+                reuse, ranges=ranges, row_bytes=min(size, part.row_bytes), copy_bytes=size
+            )
+        parts.append(Part(f"{id_prefix}-{node}", node, start, stop, size, reuse))
+    return [each for each in parts if each.start < each.stop]
 
 
 def _get_width(part: Part) -> int:
@@ -129,10 +139,10 @@ def compute_placement(
     parts: Sequence[Part], plan: CopyPlan, members: Mapping[int, Member], replicas: int
 ) -> Placement:
     """Choose the holders of each part's copies, and compute every node's reservations."""
-    sizes = {p: int(p.stored_bytes * _RESERVATION_FACTOR) for p in parts if p.start < p.stop}
+    sizes = {p: int(p.copy_bytes * _RESERVATION_FACTOR) for p in parts if p.start < p.stop}
     row_bytes, copy_bytes = Counter[int](), Counter[int]()
-    for part, size in sizes.items():
-        row_bytes[part.node] += size + _MARGIN_BYTES
+    for part in sizes:
+        row_bytes[part.node] += int(part.row_bytes * _RESERVATION_FACTOR) + _MARGIN_BYTES
     if plan.capacities:
         capacities = zip(plan.nodes, plan.capacities, strict=True)
         free_bytes = {node: size - row_bytes[node] for node, size in capacities if node in members}

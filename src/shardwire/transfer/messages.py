@@ -74,6 +74,8 @@ class TransferStatus(TransferStatistics, frozen=True, kw_only=True):
     source_version: str | None = None
     row_count: int = 0
     logical_bytes: int = 0
+    # The rows that were kept from the replaced array. It is set at the commit.
+    reused_row_count: int = 0
     phase_seconds: dict[str, float] = {}
     # True once the destination has all its copies and has tried to release the source's pin.
     is_replicated: bool = False
@@ -114,6 +116,13 @@ class PullRequest(Struct, frozen=True, kw_only=True):
     # These distinguish a repeated message from a user's retry, which starts a new attempt.
     call_id: Annotated[str, Meta(max_length=64)]
     has_joined: bool = False
+
+
+class StoredPullRequest(Struct, frozen=True):
+    """Asks for the request of `transfer_id` if that exists, or else for the array's pull."""
+
+    name: str
+    transfer_id: str | None
 
 
 class TransferReference(Struct, frozen=True):
@@ -163,6 +172,7 @@ class PullPlan(Struct, frozen=True, kw_only=True):
 
 
 PULL = Endpoint("pull", PullRequest, TransferStatus, Access.USER)
+GET_PULL = Endpoint("get_pull", StoredPullRequest, SliceSpec, Access.USER)
 PLAN_PULL = Endpoint("plan_pull", SliceSpec, PullPlan, Access.USER)
 GET_TRANSFER = Endpoint("get_transfer", StatusRequest, TransferStatus, Access.USER | Access.NODE)
 LIST_TRANSFERS = Endpoint("list_transfers", Empty, TransferList, Access.USER)

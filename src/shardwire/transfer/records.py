@@ -93,7 +93,10 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
         return f"{self.intent_id}-{self.copy_round}"
 
     def list_open_intents(self) -> set[str]:
-        return {self.intent_id, self.copy_intent_id} if self.is_running else set()
+        if not self.is_running:
+            return set()
+        link_intent_ids = [self.fence.link_intent_id] if self.status.request.replace else []
+        return {self.intent_id, self.copy_intent_id, *link_intent_ids}
 
     def list_closed_intents(self) -> tuple[str, ...]:
         rounds = range(1, self.copy_round)[-_MAX_LISTED_ROUND_COUNT:]
@@ -128,7 +131,8 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
         )
 
     def writes_to(self, node: int) -> bool:
-        return self.is_running and node in self.list_nodes()
+        holds_links = any(part.reuse and node in part.reuse.holders for part in self.parts)
+        return self.is_running and (holds_links or node in self.list_nodes())
 
     def update_status(self, **changes: object) -> "TransferRecord":
         return replace(self, status=replace(self.status, **changes))

@@ -7,6 +7,7 @@ from contextlib import suppress
 
 from msgspec.structs import asdict
 
+from shardwire.arrays.access import authorize_array, load_current_version
 from shardwire.arrays.placement import resolve_replicas
 from shardwire.arrays.records import get_array_key
 from shardwire.catalog import Transaction
@@ -46,6 +47,7 @@ from shardwire.transfer.records import (
     load_records,
     save_record,
 )
+from shardwire.transfer.reuse.search import decode_pull
 from shardwire.transfer.source import register_source
 
 _MAX_WAIT_SECONDS = 1.0
@@ -88,6 +90,20 @@ class TransferService:
             with suppress(StaleEpochError):
                 record = await self._start_attempt(request, caller, previous, Transaction())
                 return await self._wait_for_acceptance(record)
+
+    async def get_pull(self, request: messages.StoredPullRequest, caller: Caller) -> SliceSpec:
+        context, name = self._context, request.name
+        await authorize_array(context, caller, "write", name)
+        if request.transfer_id is not None:
+            validate_name("transfer", request.transfer_id)
+            if record := await load_record(context.catalog, request.transfer_id):
+                await self._require_owner(record, caller)
+                return record.status.request
+        if (pull := decode_pull(await load_current_version(context, caller, name))) is None:
+            raise InvalidRequestError(
+                f"array {name!r} has no recorded pull to repeat; pull it with replace=True first"
+            )
+        return pull.spec
 
     async def plan_pull(self, spec: SliceSpec, caller: Caller) -> messages.PullPlan:
         await self._authorize_slice(spec, caller)
@@ -309,6 +325,7 @@ def register_control(context: ControlContext) -> None:
     supervisor = Supervisor(context)
     service = TransferService(context, supervisor)
     context.server.register(messages.PULL, service.start_pull)
+    context.server.register(messages.GET_PULL, service.get_pull)
     context.server.register(messages.PLAN_PULL, service.plan_pull)
     context.server.register(messages.GET_TRANSFER, service.get_transfer)
     context.server.register(messages.LIST_TRANSFERS, service.list_transfers)

@@ -3,21 +3,22 @@
 import argparse
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
 from shardwire.transfer.coordinator import events
 from tests.transfer.simulation.schedule import Schedule, run_schedule
 
 
-def describe_outcome(seed):
+def describe_outcome(is_refresh, seed):
     try:
-        return run_schedule(seed)
+        return run_schedule(seed, is_refresh)
     except Exception as error:
         print(f"{seed=}: {error!r}", flush=True)
         return "violation"
 
 
-def print_trace(seed):
-    schedule = Schedule(seed)
+def print_trace(is_refresh, seed):
+    schedule = Schedule(seed, is_refresh)
     schedule.platform.trace = []
     print(schedule.record, schedule.platform.workers, sep="\n")
     try:
@@ -36,11 +37,13 @@ if __name__ == "__main__":
     parser.add_argument("--count", type=int, default=100_000)
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--trace", type=int, metavar="SEED", help="print one schedule's events")
+    parser.add_argument("--refresh", action="store_true", help="simulate refreshes")
     arguments = parser.parse_args()
     if arguments.trace is not None:
-        raise SystemExit(print_trace(arguments.trace))
+        raise SystemExit(print_trace(arguments.refresh, arguments.trace))
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with ProcessPoolExecutor(arguments.processes) as pool:
-        outcomes = Counter(pool.map(describe_outcome, seeds, chunksize=50))
+        describe_seed = partial(describe_outcome, arguments.refresh)
+        outcomes = Counter(pool.map(describe_seed, seeds, chunksize=50))
     print(dict(outcomes))
     raise SystemExit(int("violation" in outcomes))

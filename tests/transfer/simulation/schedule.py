@@ -7,9 +7,11 @@ from shardwire.scan.messages import Size
 from shardwire.transfer.assignment import CopyPlan, assign_parts, compute_placement
 from shardwire.transfer.messages import FINAL_STATES, SliceSpec, TransferStatus
 from shardwire.transfer.records import TransferRecord
+from shardwire.transfer.reuse.layout import TOLERANCE
 from tests.transfer.simulation import faults
 from tests.transfer.simulation.model import ROW_BYTES, Catalog, Source, Worker
 from tests.transfer.simulation.platform import CALL_TIMEOUT_SECONDS, WATCH_SECONDS, Platform
+from tests.transfer.simulation.refresh import RefreshPlatform
 
 # Longer than any chain of repeated pulls and stall timeouts that the drawn faults can cause.
 _OUTCOME_SECONDS = 90.0
@@ -17,13 +19,19 @@ _RECOVERY_SECONDS = 15.0
 
 
 class Schedule:
-    def __init__(self, seed):
+    def __init__(self, seed, is_refresh=False):
         self.random = random = Random(seed)
         node_count = random.randint(2, 5)
         replicas = min(node_count, random.choice([1, 2, 2, 2, 3]))
         weights = (1.0, *(random.choice([0.0, 1.0, 3.0]) for _ in range(node_count - 1)))
         partition = random.choice(["bytes", "bytes", "rows", weights])
-        spec = SliceSpec(source_cluster="mother", source_array="a", name="a", partition=partition)
+        spec = SliceSpec(
+            source_cluster="mother",
+            source_array="a",
+            name="a",
+            partition=partition,
+            replace=is_refresh,
+        )
         self.record = TransferRecord(
             status=TransferStatus(id="transfer", request=spec, owner="analyst"),
             creation_time=0,
@@ -42,7 +50,8 @@ class Schedule:
         workers = [Worker(size) for size in self._compute_budgets(catalog.members, row_counts)]
         self.stream_seconds = random.choice([0.05, 1.0, 2.5])
         rows_per_second = max(1, sum(row_counts)) / node_count / self.stream_seconds
-        self.platform = Platform(random, catalog, source, workers, rows_per_second)
+        platform_type = RefreshPlatform if is_refresh else Platform
+        self.platform = platform_type(random, catalog, source, workers, rows_per_second)
 
         # The duration of each fault that has started, and the generators of the permanent ones.
         self.started_faults, self._permanent_steps = [], []
@@ -61,6 +70,9 @@ class Schedule:
             parts, CopyPlan(tuple(members)), members, self.record.replicas
         )
         sizes = [placement.get_total_bytes(node) for node in members]
+        if self.record.status.request.replace:
+            # A refresh may have more parts than a first pull, and less even ones.
+            sizes = [size * (1 + 2 * TOLERANCE) + (512 << 10) for size in sizes]
         if self.memory_share < 0.1:
             sizes = [max(sizes)] * len(sizes)
         return [math.ceil(size / self.memory_share) for size in sizes]
@@ -178,9 +190,10 @@ class Schedule:
         return outage_seconds >= self.record.stall_timeout
 
 
-def run_schedule(seed):
+def run_schedule(seed, is_refresh=False):
     try:
-        return Schedule(seed).run()
+        return Schedule(seed, is_refresh).run()
     except Exception as error:
-        error.add_note(f"replay: python -m tests.transfer.simulation --trace {seed}")
+        options = f"--trace {seed}" + " --refresh" * is_refresh
+        error.add_note(f"replay: python -m tests.transfer.simulation {options}")
         raise

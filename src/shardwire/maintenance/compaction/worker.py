@@ -32,6 +32,7 @@ from shardwire.maintenance.messages import JOB_POLL_TIMEOUT
 from shardwire.manifest.bounds import measure_block_bounds
 from shardwire.manifest.deletions import decode_deletion_vector
 from shardwire.manifest.lineage import concatenate_lineages
+from shardwire.manifest.provenance import concatenate_provenance
 from shardwire.manifest.storage import is_responsive, load_manifest, save_manifest
 from shardwire.model import Extent, Shard
 from shardwire.rpc.data_server import DataCall
@@ -114,7 +115,8 @@ class _Rewriter:
             raise CorruptDataError("the blocks do not have the manifest's row counts")
         for proof in (context.signer.verify(each, ExtentProof) for each in staged.proofs):
             self._result.incarnations.add((proof.extent.holders[0], proof.incarnation))
-        return replace(staged.extent, lineage=concatenate_lineages(run))
+        provenance = concatenate_provenance(staged.extent.id, run)
+        return replace(staged.extent, lineage=concatenate_lineages(run), provenance=provenance)
 
     def _gather_pieces(self, pieces: Sequence[tuple[list[Block], Indices | None]]) -> list[Block]:
         sizes = np.sum([list(map(len, blocks)) for blocks, _ in pieces], axis=0).tolist()

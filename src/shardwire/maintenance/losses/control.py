@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 from functools import partial
 from itertools import accumulate
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from shardwire.arrays import records
 from shardwire.arrays.access import authorize_array, load_current_version
@@ -60,7 +60,7 @@ async def describe_array(
         load_current_version(context, caller, request.array), _load_hints(context)
     )
     losses = await _find_losses(context, version, hints)
-    return DescribedVersion(**asdict(version), **asdict(losses))
+    return DescribedVersion(**asdict(replace(version, pull=b"")), **asdict(losses))
 
 
 async def find_current_losses(

@@ -191,7 +191,21 @@ class Attempt(Struct, kw_only=True):
     def get_shard(self, part: Part) -> Shard | None:
         """Return the part's shard, unless it is incomplete or known to be lost."""
         report = self.part_reports.get(part.id)
-        return report.status.shard if report else self.published_shards.get(part.id)
+        if report is None:
+            return self.published_shards.get(part.id)
+        return None if self.list_lost_holders(report) else report.status.shard
+
+    def list_lost_holders(self, report: PartReport | None) -> frozenset[int]:
+        """Return the other nodes on which a part depends for reused extents, and that are lost."""
+        if report is None or not report.status.holder_incarnations:
+            return frozenset()
+        nodes, reports = self.record.list_nodes(), self.node_reports
+        return frozenset(
+            node
+            for node, incarnation in report.status.holder_incarnations.items()
+            if node not in nodes
+            or (node in reports and reports[node].capacity.incarnation != incarnation)
+        )
 
     def list_shards(self) -> tuple[Shard, ...]:
         return tuple(self.get_shard(part) or Shard(part.node) for part in self.record.parts)

@@ -38,7 +38,10 @@ MAX_REPORT_AGE_SECONDS = 0.05
 def stream_and_commit(attempt: Attempt) -> None:
     needs_copies = attempt.record.needs_copies
     is_delivered = all(
-        attempt.get_shard(part) and part.node not in attempt.unreachable_times
+        attempt.get_shard(part)
+        and attempt.unreachable_times.keys().isdisjoint(
+            (part.node, *attempt.part_reports[part.id].status.holder_incarnations)
+        )
         for part in attempt.parts
     )
     is_committing = needs_copies and (
@@ -94,6 +97,7 @@ def _commit_if_confirmed(attempt: Attempt, snapshot: Snapshot) -> None:
     record = attempt.record.publish_parts(shards).update_status(
         state="committed",
         logical_bytes=sum(shard.logical_bytes for shard in shards),
+        reused_row_count=sum(r.status.reused_row_count for r in attempt.part_reports.values()),
         is_replicated=not attempt.record.needs_copies,
     )
     reporting.save_record(attempt, record, attempt.grant_conditions, shards, snapshot.schema)
@@ -120,12 +124,12 @@ def poll_parts(attempt: Attempt, interval_seconds: float) -> None:
         report = attempt.part_reports.get(part.id)
         if report is not None and not attempt.has_passed(report.next_poll_time):
             continue
-        is_complete = report is not None and report.status.shard and report.time >= min_time
+        is_complete = report is not None and attempt.get_shard(part) and report.time >= min_time
         if report and is_complete and not attempt.has_passed(report.time + interval_seconds):
             continue
         seconds = attempt.get_poll_seconds()
         request: ReceiveRequest | PollRequest = PollRequest(attempt.record.fence, part.id, seconds)
-        if report is None or report.snapshot is not snapshot:
+        if report is None or report.snapshot is not snapshot or attempt.list_lost_holders(report):
             request, seconds = _build_request(attempt, part, snapshot), MIN_POLL_SECONDS
         attempt.issue_command(events.PollPart(key, part, request, snapshot, attempt.now + seconds))
 
@@ -186,6 +190,7 @@ def _build_request(attempt: Attempt, part: Part, snapshot: Snapshot) -> ReceiveR
     )
     shards = [source.shard.shard for source in sources]
     nodes = {node for s in shards for node in (*s.manifest_holders, *s.extent_holders)}
+    unplanned_nodes = {*part.reuse.holders} - record.list_nodes() if part.reuse else set()
     return ReceiveRequest(
         fence=record.fence,
         transfer_id=record.status.id,
@@ -196,4 +201,5 @@ def _build_request(attempt: Attempt, part: Part, snapshot: Snapshot) -> ReceiveR
         is_sender_bound=largest_share > max_owner_share,
         addresses=tuple(address for address in snapshot.addresses if address.node in nodes),
         suspects=tuple(nodes & {*snapshot.suspects, *(count.suspects if count else ())}),
+        lost_holders=attempt.list_lost_holders(attempt.part_reports.get(part.id)) | unplanned_nodes,
     )

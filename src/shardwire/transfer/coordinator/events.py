@@ -17,6 +17,7 @@ from shardwire.scan.messages import Piece, SignedShard, Size
 from shardwire.transfer.messages import PinRequest, Snapshot, UnpinRequest
 from shardwire.transfer.receiver.messages import Part, PollRequest, ReceiveRequest, ReserveRequest
 from shardwire.transfer.records import Checkpoint, TransferRecord
+from shardwire.transfer.reuse.messages import Reuse
 
 Key = tuple[str, int | str]
 RECORD_KEY: Key = ("record", "")
@@ -82,6 +83,8 @@ class CountSlice(Command, frozen=True):
     """Returns a SliceCount, and reports Scanned events until then."""
 
     snapshot: Snapshot
+    # Whether to find and link the slice's rows in the array that it replaces.
+    finds_reuse: bool = False
 
 
 class SliceCount(Struct, frozen=True):
@@ -90,6 +93,7 @@ class SliceCount(Struct, frozen=True):
     # The pieces of the shards that have few.
     pieces: Mapping[SignedShard, tuple[Piece, ...]]
     suspects: frozenset[int]
+    reuse: Reuse = Reuse()
 
 
 class ReserveMemory(Command, frozen=True):

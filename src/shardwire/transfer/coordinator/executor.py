@@ -24,6 +24,8 @@ from shardwire.transfer.coordinator import events
 from shardwire.transfer.messages import SliceSpec
 from shardwire.transfer.receiver import messages
 from shardwire.transfer.records import TransferRecord
+from shardwire.transfer.reuse.messages import Reuse
+from shardwire.transfer.reuse.search import ReuseSearch, encode_pull
 from shardwire.transfer.slice_counter import SliceCounter
 from shardwire.transfer.source_client import SourceClient
 
@@ -65,7 +67,8 @@ class Executor:
         # Only the fields that are constant during an attempt are read from this.
         self._record = record
         self._spec = record.status.request
-        self._counter = SliceCounter(context, lambda age: report_event(events.Scanned(age)))
+        self._report_event = report_event
+        self._counter = SliceCounter(context, self._record_scan)
 
     async def execute_command(self, command: events.Command) -> object:
         context, spec = self._context, self._spec
@@ -86,10 +89,8 @@ class Executor:
             case events.ReleasePin():
                 await self._source.release_pin(command.request)
                 return None
-            case events.CountSlice(_, snapshot):
-                runs, counter = await self._counter.count_shards(snapshot), self._counter
-                pieces, suspects = dict(counter.pieces), frozenset(counter.suspects)
-                return events.SliceCount(snapshot.layout, runs, pieces, suspects)
+            case events.CountSlice():
+                return await self._count_slice(command)
             case events.AuthorizeOwner():
                 owner, grants = self._record.status.owner, list_required_grants(context, spec)
                 return await context.authorizer.fence_grants(owner, self._record.owner_id, grants)
@@ -105,6 +106,19 @@ class Executor:
                 deletion = records.build_delete_record(record) | intents
                 return await records.commit_change(context.catalog, record, deletion)
         raise TypeError(f"unknown command {command!r}")
+
+    def _record_scan(self, age_seconds: float) -> None:
+        self._report_event(events.Scanned(age_seconds))
+
+    async def _count_slice(self, command: events.CountSlice) -> events.SliceCount:
+        snapshot, counter = command.snapshot, self._counter
+        if command.finds_reuse:
+            search = ReuseSearch(self._context, self._record, snapshot, counter, self._record_scan)
+            runs, reuse = await search.count_slice()
+        else:
+            runs, reuse = await counter.count_shards(snapshot), Reuse()
+        pieces, suspects = dict(counter.pieces), frozenset(counter.suspects)
+        return events.SliceCount(snapshot.layout, runs, pieces, suspects, reuse)
 
     async def _load_transfer(self) -> events.StoredTransfer:
         context = self._context
@@ -143,6 +157,8 @@ class Executor:
                 replicas=record.replicas,
                 shards=command.shards or (),
                 pending_transfer=pending_transfer,
+                pull=encode_pull(record),
+                key_digest=keys.digest if (keys := self._spec.subset.keys) else None,
             )
             # The transaction compares the name, so a name that must be unused needs no read.
             state = await load_array(catalog, name) if self._spec.replace else ArrayState(name)

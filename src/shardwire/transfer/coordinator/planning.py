@@ -14,7 +14,6 @@ from shardwire.errors import DataUnavailableError, InsufficientMemoryError, Inva
 from shardwire.scan.pieces import sum_sizes
 from shardwire.transfer.assignment import (
     CopyPlan,
-    assign_parts,
     compute_placement,
     count_shard_rows,
     divide_part,
@@ -32,13 +31,15 @@ from shardwire.transfer.coordinator.events import COUNT_KEY, RECORD_KEY, SliceCo
 from shardwire.transfer.messages import Snapshot
 from shardwire.transfer.receiver.messages import MAX_POLL_SECONDS, Part
 from shardwire.transfer.records import TransferRecord
+from shardwire.transfer.reuse.parts import plan_parts
 
 _MAX_REFUSAL_COUNT = 5
 
 
 def count_slice(attempt: Attempt, snapshot: Snapshot) -> None:
     if attempt.can_issue(COUNT_KEY):
-        attempt.issue_command(events.CountSlice(COUNT_KEY, snapshot))
+        finds_reuse = attempt.record.status.request.replace and not attempt.record.parts
+        attempt.issue_command(events.CountSlice(COUNT_KEY, snapshot, finds_reuse))
 
 
 def record_count(attempt: Attempt, command: events.CountSlice, count: SliceCount) -> None:
@@ -76,7 +77,8 @@ def _propose_plan(attempt: Attempt, count: SliceCount) -> None:
         attempt.finish_phase("count")
     partition, prefix = record.status.request.partition, attempt.generate_part_prefix()
     try:
-        parts = assign_parts(count.shard_runs, [*attempt.members], set(nodes), partition, prefix)
+        arguments = ([*attempt.members], nodes, partition, record.replicas, prefix)
+        parts, copy_plan = plan_parts(count.shard_runs, count.reuse, *arguments)
     except DataUnavailableError as error:
         attempt.plan_fault = str(error)
         return
@@ -84,7 +86,6 @@ def _propose_plan(attempt: Attempt, count: SliceCount) -> None:
         attempt.failure = error
         return
     total = sum_sizes(list(chain.from_iterable(count.shard_runs)))
-    copy_plan = CopyPlan(tuple(nodes) if record.replicas > 1 and total.row_count else ())
     if attempt.refusal_count:
         capacities = _get_capacities(attempt, nodes)
         copy_plan = find_copy_plan(parts, capacities, attempt.members, record.replicas) or copy_plan
@@ -185,7 +186,8 @@ def _list_returned_parts(attempt: Attempt) -> list[Part]:
     """Return the published parts that are being pulled again, though their node is back."""
     parts, sizes = attempt.record.list_superseded_parts(), Counter[int]()
     for part in parts:
-        sizes[part.node] += part.stored_bytes
+        # Links do not count as stored rows, but the part's manifest does.
+        sizes[part.node] += 1 if part.reuse else part.stored_bytes
     return [part for part in parts if _get_superseded_bytes(attempt, part.node) >= sizes[part.node]]
 
 

@@ -85,11 +85,12 @@ def _copy_shards(attempt: Attempt) -> None:
     for part in attempt.parts:
         key = ("copy", part.id)
         if part.id not in attempt.copied_shards and attempt.can_issue(key):
+            shard = attempt.published_shards[part.id]
             request = RelocateRequest(
                 record.copy_intent_id,
-                attempt.published_shards[part.id],
+                shard,
                 record.replicas,
-                excluded_nodes=frozenset(),
+                excluded_nodes=frozenset(shard.extent_holders) - record.list_nodes(),
                 is_background=False,
                 target_groups=attempt.placement.target_groups[part.id],
             )

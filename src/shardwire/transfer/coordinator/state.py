@@ -280,7 +280,8 @@ def _clean_up(attempt: Attempt) -> None:
     record = attempt.record
     request = ReserveRequest(record.fence, 0, copy_intent_id=record.copy_intent_id)
     if record.status.state != "committed":
-        request = replace(request, closed_intent_ids=(record.intent_id, record.copy_intent_id))
+        intent_ids = (record.intent_id, record.copy_intent_id, record.fence.link_intent_id)
+        request = replace(request, closed_intent_ids=intent_ids)
     releases: list[Command] = [
         events.FreeMemory(("reserve", node), node, request, attempt.now)
         for node in attempt.reservations

@@ -1,12 +1,15 @@
 """The resume ledger: each sealed extent records which slice rows it holds."""
 
+from collections.abc import Mapping, Sequence
 from itertools import pairwise
+from operator import itemgetter
 
 import msgspec
 
 from shardwire.encoding.tables import SIZE
 from shardwire.errors import CorruptDataError
 from shardwire.manifest.bounds import measure_bounds
+from shardwire.manifest.provenance import Span, encode_provenance, slice_spans
 from shardwire.model import Extent, generate_id
 from shardwire.scan.receiving import Chunk
 from shardwire.store import BlockStore
@@ -24,11 +27,18 @@ class LedgerEntry(msgspec.Struct, frozen=True, array_like=True, order=True):
     stored_bytes: int
     wire_bytes: int
     bounds: bytes = b""
+    provenance: bytes = b""
+
+    def build_extent(self, node: int) -> Extent:
+        sizes = (self.stop - self.start, self.logical_bytes, self.stored_bytes)
+        return Extent(self.extent_id, *sizes, (node,), self.bounds, provenance=self.provenance)
 
 
-def build_entries(part_id: str, start: int, chunk: Chunk) -> list[LedgerEntry]:
+def build_entries(
+    part_id: str, start: int, chunk: Chunk, spans: Sequence[Span]
+) -> list[LedgerEntry]:
     """Name the extents of a chunk whose first row is slice row `start`."""
-    entries, wire_bytes = [], chunk.sample.wire_bytes
+    entries, wire_bytes, first_row = [], chunk.sample.wire_bytes, start
     for row_count, logical_bytes, stored_bytes, bounds in zip(
         chunk.header.content.row_counts,
         chunk.logical_bytes,
@@ -37,7 +47,10 @@ def build_entries(part_id: str, start: int, chunk: Chunk) -> list[LedgerEntry]:
         strict=True,
     ):
         stop, sizes = start + row_count, (logical_bytes, stored_bytes, wire_bytes)
-        entries.append(LedgerEntry(part_id, start, stop, generate_id(), *sizes, bounds))
+        extent_id = generate_id()
+        extent_spans = slice_spans(spans, start - first_row, stop - first_row)
+        provenance = encode_provenance(extent_id, extent_spans)
+        entries.append(LedgerEntry(part_id, start, stop, extent_id, *sizes, bounds, provenance))
         start, wire_bytes = stop, 0
     return entries
 
@@ -56,18 +69,17 @@ def load_ledger(store: BlockStore, intent_id: str, part: Part) -> list[LedgerEnt
     return sorted(entry for entry in entries if entry.part_id == part.id)
 
 
-def list_part_extents(entries: list[LedgerEntry], part: Part) -> list[Extent]:
-    """Return the part's manifest, after checking that the entries tile its rows exactly."""
-    entries = sorted(entries)
-    bounds = [(part.start, part.start), *((e.start, e.stop) for e in entries), (part.stop, 0)]
+def list_part_extents(
+    entries: list[LedgerEntry], reused: Mapping[int, Extent], part: Part
+) -> list[Extent]:
+    """Return the part's manifest, after checking that the extents tile its rows exactly."""
+    extents = [(entry.start, entry.build_extent(part.node)) for entry in entries]
+    extents = sorted([*extents, *reused.items()], key=itemgetter(0))
+    bounds = [(start, start + extent.row_count) for start, extent in extents]
+    bounds = [(part.start, part.start), *bounds, (part.stop, 0)]
     for (_, stop), (start, _) in pairwise(bounds):
         if stop != start:
             raise CorruptDataError(
                 f"a sealed extent ends at row {stop}; the next starts at {start}"
             )
-    return [
-        Extent(
-            e.extent_id, e.stop - e.start, e.logical_bytes, e.stored_bytes, (part.node,), e.bounds
-        )
-        for e in entries
-    ]
+    return [extent for _, extent in extents]

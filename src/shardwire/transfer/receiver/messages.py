@@ -7,6 +7,17 @@ from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.scan.messages import Piece, SignedShard
 
 
+class PartReuse(Struct, frozen=True, array_like=True):
+    """The slice rows within which a part adopts links, and the nodes that may have those."""
+
+    ranges: tuple[tuple[int, int], ...]
+    holders: tuple[int, ...]
+    replicas: int
+    # Estimates of what remains to be stored, for the rows and for each further copy.
+    row_bytes: int
+    copy_bytes: int
+
+
 class Part(Struct, frozen=True, array_like=True):
     """Slice rows [start, stop), assigned to one receiver. It becomes one shard."""
 
@@ -15,6 +26,15 @@ class Part(Struct, frozen=True, array_like=True):
     start: int
     stop: int
     stored_bytes: int
+    reuse: PartReuse | None = None
+
+    @property
+    def row_bytes(self) -> int:
+        return self.reuse.row_bytes if self.reuse else self.stored_bytes
+
+    @property
+    def copy_bytes(self) -> int:
+        return self.reuse.copy_bytes if self.reuse else self.stored_bytes
 
 
 class SourceRange(Struct, frozen=True, array_like=True):
@@ -32,6 +52,11 @@ class Fence(Struct, frozen=True, array_like=True):
 
     intent_id: str
     epoch: int
+
+    @property
+    def link_intent_id(self) -> str:
+        """Links take no memory, so they must not count toward the attempt's reservation."""
+        return f"{self.intent_id}-links"
 
 
 class ReserveRequest(Struct, frozen=True):
@@ -70,6 +95,8 @@ class ReceiveRequest(Struct, frozen=True, kw_only=True):
     is_sender_bound: bool
     addresses: tuple[NodeAddress, ...]
     suspects: tuple[int, ...]
+    # Destination nodes whose links the part must not depend on.
+    lost_holders: frozenset[int] = frozenset()
 
 
 class PartStatus(Struct, frozen=True, kw_only=True):
@@ -87,6 +114,9 @@ class PartStatus(Struct, frozen=True, kw_only=True):
     shard: Shard | None
     # The streams' time by what limited them: "cap", "queue", "sender_cpu", "link", "receiver_cpu".
     limit_seconds: dict[str, float] = {}
+    reused_row_count: int = 0
+    # The incarnations of the nodes that hold the extents which the receiver does not.
+    holder_incarnations: dict[int, str] = {}
 
 
 class PollRequest(Struct, frozen=True, array_like=True):

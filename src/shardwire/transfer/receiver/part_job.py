@@ -7,14 +7,19 @@ import math
 import threading
 import time
 from collections import Counter, defaultdict, deque
+from collections.abc import Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import partial
+from itertools import accumulate
+
+from msgspec.structs import replace
 
 from shardwire.context import WorkerContext
 from shardwire.errors import CorruptDataError, DataUnavailableError, ShardwireError
 from shardwire.manifest.storage import save_manifest
-from shardwire.model import Shard
+from shardwire.model import Extent, Shard
+from shardwire.planning import intersect_range
 from shardwire.rpc.data_client import CallHandle
 from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.chunks import ChunkHeader, ChunkOptions, ChunkRequest
@@ -23,7 +28,9 @@ from shardwire.scan.fetch_pool import FetchJob, FetchPool, Step
 from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count, select_pieces
 from shardwire.scan.receiving import Chunk, fetch_chunk
+from shardwire.scan.spans import list_run_starts, resolve_spans
 from shardwire.store.lazy_allocation import LazyAllocation
+from shardwire.store.ranges import RangeSet
 from shardwire.transfer.receiver.hedging import Activity, HedgePolicy
 from shardwire.transfer.receiver.ledger import (
     LedgerEntry,
@@ -32,8 +39,16 @@ from shardwire.transfer.receiver.ledger import (
     list_part_extents,
     load_ledger,
 )
-from shardwire.transfer.receiver.messages import PartStatus, ReceiveRequest
-from shardwire.transfer.receiver.scheduler import RETRY_SECONDS, ChunkScheduler, Fetch, build_tasks
+from shardwire.transfer.receiver.messages import PartReuse, PartStatus, ReceiveRequest, SourceRange
+from shardwire.transfer.receiver.scheduler import (
+    RETRY_SECONDS,
+    ChunkScheduler,
+    Fetch,
+    Task,
+    build_tasks,
+)
+from shardwire.transfer.reuse.links import get_linker
+from shardwire.transfer.reuse.messages import AdoptRequest
 
 logger = logging.getLogger(__name__)
 
@@ -75,6 +90,12 @@ class PartJob(FetchJob):
         self._pieces: dict[int, tuple[Piece, ...]] = {}
         self._streams: dict[Fetch, _Stream] = {}
         self._entries: list[LedgerEntry] = []
+        # The adopted extents by their first slice row.
+        self._reused: dict[int, Extent] = {}
+        self._reused_row_count = 0
+        self.holder_incarnations: dict[int, str] = {}
+        # The parts of the request's sources that have missing rows, by their first slice row.
+        self._sources: dict[int, SourceRange] = {}
         self._is_stopped = self._has_failed_since_seal = False
         self._shard: Shard | None = None
         self._fault: str | None = None
@@ -99,8 +120,9 @@ class PartJob(FetchJob):
 
     def is_intact(self) -> bool:
         """Return whether the part is complete, and the store has discarded no corrupt extent."""
-        contains = self._context.store.contains
-        return self._shard is not None and all(contains(e.extent_id) for e in self._entries)
+        extent_ids = [entry.extent_id for entry in self._entries]
+        extent_ids += [e.id for e in self._reused.values() if self.request.part.node in e.holders]
+        return self._shard is not None and all(map(self._context.store.contains, extent_ids))
 
     def get_status(self) -> PartStatus:
         with self._pool.lock:
@@ -115,6 +137,8 @@ class PartJob(FetchJob):
                 limit_seconds=dict(self._limit_seconds),
                 fault=self._fault,
                 shard=self._shard,
+                reused_row_count=self._reused_row_count,
+                holder_incarnations=self.holder_incarnations,
             )
 
     def start_step(self, has_free_stream: bool) -> Step | None:
@@ -178,22 +202,48 @@ class PartJob(FetchJob):
     def _load_ledger(self) -> None:
         request, part = self.request, self.request.part
         entries = load_ledger(self._context.store, request.fence.intent_id, part)
+        missing = RangeSet([(part.start, part.stop)])
+        for entry in entries:
+            missing.remove(entry.start, entry.stop)
+        if part.reuse is not None:
+            self._adopt_links(part.reuse, missing)
         with self._pool.lock:
             self._add_entries(entries)
+            self._row_count += self._reused_row_count
             if self._row_count == part.stop - part.start:
                 self._steps.append(self._save_manifest)
                 return
-            for index, source in enumerate(request.sources):
+            self._sources = _narrow_sources(part.start, request.sources, list(missing))
+            for index, source in self._sources.items():
                 if source.shard_pieces:
                     pieces = select_pieces(source.shard_pieces, source.start, source.stop)
                     self._pieces[index] = pieces
                 else:
                     self._steps.append(partial(self._list_source, index))
-            if len(self._pieces) == len(request.sources):
+            if len(self._pieces) == len(self._sources):
                 self._steps.append(self._create_scheduler)
 
+    def _adopt_links(self, reuse: PartReuse, missing: RangeSet) -> None:
+        """Take the linked extents whose rows are all missing, and remove those from `missing`."""
+        request = AdoptRequest(
+            intent_id=self.request.fence.intent_id,
+            link_intent_id=self.request.fence.link_intent_id,
+            ranges=reuse.ranges,
+            receiver=self.request.part.node,
+        )
+        nodes = sorted({*reuse.holders} - self.request.lost_holders)
+        extents, self.holder_incarnations = get_linker(self._context).adopt_from_holders(
+            request, nodes, reuse.replicas, partial(self._record_scan, True)
+        )
+        for start, extent in extents:
+            rows = start, start + extent.row_count
+            if missing.intersect(*rows) == [rows]:
+                missing.remove(*rows)
+                self._reused[start] = extent
+                self._reused_row_count += extent.row_count
+
     def _list_source(self, index: int) -> None:
-        source = self.request.sources[index]
+        source = self._sources[index]
         self._failure_counts[index] += 1
         pieces = list_pieces(
             self._context.rpc,
@@ -211,7 +261,7 @@ class PartJob(FetchJob):
             raise CorruptDataError(f"the source listed {row_count} rows; {expected=}")
         with self._pool.lock:
             self._pieces[index] = pieces
-            if len(self._pieces) == len(self.request.sources):
+            if len(self._pieces) == len(self._sources):
                 self._steps.append(self._create_scheduler)
 
     def _record_scan(self, is_progressing: bool) -> None:
@@ -223,14 +273,20 @@ class PartJob(FetchJob):
 
     def _create_scheduler(self) -> None:
         request, now = self.request, time.monotonic()
-        pieces = [piece for _, pieces in sorted(self._pieces.items()) for piece in pieces]
         sealed_ranges = [(entry.start, entry.stop) for entry in self._entries]
-        tasks = build_tasks(request.part.start, pieces, sealed_ranges)
+        sealed_ranges += [(start, start + e.row_count) for start, e in self._reused.items()]
+        sealed_ranges.sort()
+        tasks: list[Task] = []
+        for start, pieces in sorted(self._pieces.items()):
+            added = build_tasks(start, pieces, sealed_ranges)
+            if tasks and tasks[-1].stop == start:
+                tasks[-1].successor = added[0]
+            tasks += added
         self._scheduler = ChunkScheduler(tasks, self._suspects, now, request.is_sender_bound)
 
     def _save_manifest(self) -> None:
         part, intent_id = self.request.part, self.request.fence.intent_id
-        extents = list_part_extents(self._entries, part)
+        extents = list_part_extents(self._entries, self._reused, part)
         # Replication copies the manifest later, together with the extents.
         self._shard = save_manifest(self._context, intent_id, part.node, extents, 1)
         self.stop()
@@ -258,19 +314,22 @@ class PartJob(FetchJob):
         if fetch.holder not in self._addresses:
             raise DataUnavailableError(f"node {fetch.holder} has no known address")
         request, store = self.request, self._context.store
-        ranges = tuple([task.piece.rows for task in fetch.tasks])
+        pieces = [task.piece for task in fetch.tasks]
+        ranges = tuple([piece.rows for piece in pieces])
         # Each fetch has its own allocation, so late bytes never touch sealed rows.
         with LazyAllocation(store, request.fence.intent_id) as target:
+            options = ChunkOptions(stream.effort, fetch.max_load)
             chunk = fetch_chunk(
                 self._context.rpc,
                 self._addresses[fetch.holder],
-                ChunkRequest(request.ticket, ranges, ChunkOptions(stream.effort, fetch.max_load)),
+                ChunkRequest(request.ticket, ranges, options, tuple(map(list_run_starts, pieces))),
                 allocate=target.allocate_table,
                 handle=stream.handle,
                 clock=self.tuner.clock,
                 record_header=partial(self._record_header, scheduler, fetch, stream),
             )
-            entries = build_entries(request.part.id, fetch.tasks[0].start, chunk)
+            spans = resolve_spans(pieces, chunk.header.content.spans)
+            entries = build_entries(request.part.id, fetch.tasks[0].start, chunk, spans)
             metadata_by_id = {entry.extent_id: encode_entry(entry) for entry in entries}
             self.tuner.record_chunk(chunk.sample)
             self._context.traffic.record_received(request.source_cluster, chunk.sample.wire_bytes)
@@ -340,6 +399,23 @@ class PartJob(FetchJob):
         if not isinstance(error, ShardwireError):
             extra = {"transfer_id": self.request.transfer_id}
             logger.error("receiving a part failed", exc_info=error, extra=extra)
+
+
+def _narrow_sources(
+    start: int, sources: Sequence[SourceRange], missing: Sequence[tuple[int, int]]
+) -> dict[int, SourceRange]:
+    """Return each source from its first to its last missing row, by that first slice row."""
+    offsets = list(accumulate((source.stop - source.start for source in sources), initial=start))
+    bounds: dict[int, tuple[int, int]] = {}
+    for index, first, last in (
+        each for rows in missing for each in intersect_range(offsets, *rows)
+    ):
+        bounds[index] = bounds.get(index, (first,))[0], last
+    narrowed = {}
+    for index, (first, last) in bounds.items():
+        shift = sources[index].start - offsets[index]
+        narrowed[first] = replace(sources[index], start=first + shift, stop=last + shift)
+    return narrowed
 
 
 def _describe_fetch(fetch: Fetch) -> str:

@@ -25,6 +25,7 @@ from shardwire.transfer.receiver.messages import (
     ReceiveRequest,
 )
 from shardwire.transfer.receiver.part_job import PartJob
+from shardwire.transfer.reuse.matching import register_reuse
 
 # A restart discards the chunks in flight, so only a job that is idle this long gets new holders.
 _IDLE_SECONDS = 1.0
@@ -177,6 +178,8 @@ class Receiver:
 
 
 def _needs_restart(job: PartJob, request: ReceiveRequest) -> bool:
+    if any(node in job.holder_incarnations for node in request.lost_holders):
+        return True
     if job.finished.done():
         return not job.is_intact()
     if request is job.request:
@@ -191,6 +194,7 @@ def _needs_restart(job: PartJob, request: ReceiveRequest) -> bool:
 
 def register_worker(context: WorkerContext) -> None:
     receiver = Receiver(context)
+    register_reuse(context)
     context.server.register(messages.RESERVE, receiver.reserve_memory)
     context.server.register(messages.GET_CAPACITY, receiver.get_capacity)
     context.server.register_async(messages.RECEIVE_PART, receiver.receive_part)

@@ -1,0 +1,1 @@
+"""Lets a pull that replaces an array, its *base*, keep the rows that have not changed."""

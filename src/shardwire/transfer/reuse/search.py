@@ -1,0 +1,216 @@
+"""Counts a slice and finds the rows that its base already has. The coordinator sees only totals.
+
+Rows never change their order. So a few spans of each base shard, its *probes*, show which source
+shards may have the spans between them. A step that fails leaves its rows to the transfer.
+"""
+
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from itertools import accumulate
+
+from msgspec.structs import replace
+
+from shardwire.arrays.records import load_array
+from shardwire.catalog import decode_record, encode_record
+from shardwire.context import ControlContext
+from shardwire.errors import DataUnavailableError
+from shardwire.maintenance.jobs import run_job
+from shardwire.manifest.provenance import Span
+from shardwire.model import Shard, Version, get_original_id
+from shardwire.planning import compute_overlaps
+from shardwire.scan.locating_messages import (
+    LOCATE_SPANS,
+    LOCATE_TIMEOUT_SECONDS,
+    MAX_LOCATED_SPAN_COUNT,
+    LocateRequest,
+)
+from shardwire.scan.messages import Size
+from shardwire.statement_time import bind_time
+from shardwire.transfer.assignment import count_shard_rows
+from shardwire.transfer.messages import Snapshot
+from shardwire.transfer.records import TransferRecord
+from shardwire.transfer.reuse import messages
+from shardwire.transfer.reuse.messages import Match, MatchRequest, PullRecord, Reuse, Route
+from shardwire.transfer.slice_counter import SliceCounter
+from shardwire.transfer.tasks import gather_results
+
+_MIN_PROBE_COUNT = 4
+
+ShardRuns = Sequence[Sequence[Size]]
+
+
+def encode_pull(record: TransferRecord) -> bytes:
+    """Return Version.pull for the version that `record` publishes."""
+    return encode_record(
+        PullRecord(
+            spec=record.status.request,
+            statement_time=record.statement_time,
+            source_version=record.status.source_version,
+            source_layout=record.source_layout,
+            source_row_counts=record.source_row_counts,
+            version_id=record.intent_id,
+        )
+    )
+
+
+def decode_pull(version: Version | None) -> PullRecord | None:
+    return decode_record(version.pull, PullRecord) if version and version.pull else None
+
+
+def route_spans(
+    probes: Sequence[tuple[int, int]], locations: Sequence[int | None], source_count: int
+) -> dict[int, dict[int, tuple[int, int]]]:
+    """Return the first and last span to locate, by base shard and source shard.
+
+    A probe is a base shard and a span index. `locations` has each probe's source shard.
+    """
+    lows = list(accumulate((index or 0 for index in locations), max))
+    last_indices = (source_count - 1 if index is None else index for index in locations[::-1])
+    highs = list(accumulate(last_indices, min))[::-1]
+    routes: dict[int, dict[int, tuple[int, int]]] = {}
+    for position, (shard, first) in enumerate(probes):
+        has_next = position + 1 < len(probes) and probes[position + 1][0] == shard
+        spans = routes.setdefault(shard, {})
+        for source in range(lows[position], highs[position + has_next] + 1):
+            spans[source] = spans.get(source, (first,))[0], probes[position + has_next][1]
+    found = {shard for (shard, _), at in zip(probes, locations, strict=True) if at is not None}
+    # Otherwise a replaced source would make every node send its spans to every source shard.
+    return {
+        shard: spans
+        for shard, spans in routes.items()
+        if shard in found or 0 < len(spans) <= _MIN_PROBE_COUNT
+    }
+
+
+class ReuseSearch:
+    def __init__(
+        self,
+        context: ControlContext,
+        record: TransferRecord,
+        snapshot: Snapshot,
+        counter: SliceCounter,
+        record_progress: Callable[[float], None],
+    ) -> None:
+        self._context = context
+        self._record = record
+        self._snapshot = snapshot
+        self._counter = counter
+        self._record_progress = record_progress
+
+    async def count_slice(self) -> tuple[ShardRuns, Reuse]:
+        spec, snapshot = self._record.status.request, self._snapshot
+        base = (await load_array(self._context.catalog, spec.name)).version
+        pull = decode_pull(base)
+        source = pull and (pull.spec.source_cluster, pull.spec.source_array)
+        has_same_source = source == (spec.source_cluster, spec.source_array)
+        if not (base and pull and has_same_source and base.schema == snapshot.schema):
+            return await self._counter.count_shards(snapshot), Reuse()
+        nodes = frozenset[int]()
+        if self._is_unchanged(base, pull):
+            runs, requests = self._repeat_count(base, pull)
+            nodes = frozenset(shard.node for shard in base.shards)
+        else:
+            runs = await self._counter.count_shards(snapshot)
+            requests = await self._route_shards(base, count_shard_rows(runs))
+        matches = await gather_results(map(self._match_shard, requests))
+        return runs, Reuse(tuple(matches), spec.partition == pull.spec.partition, nodes)
+
+    def _is_unchanged(self, base: Version, pull: PullRecord) -> bool:
+        """Return whether the base is the result of the same selection on the same version."""
+        record, snapshot, spec = self._record, self._snapshot, self._record.status.request
+        return (
+            get_original_id(base.id) == pull.version_id
+            and get_original_id(snapshot.version_id) == pull.source_version
+            and snapshot.layout == pull.source_layout
+            and spec.subset == pull.spec.subset
+            and bind_time(spec.where, record.statement_time)
+            == bind_time(pull.spec.where, pull.statement_time)
+        )
+
+    def _repeat_count(
+        self, base: Version, pull: PullRecord
+    ) -> tuple[ShardRuns, list[MatchRequest]]:
+        offsets = [0, *accumulate(shard.row_count for shard in base.shards)]
+        runs: list[list[Size]] = [[] for _ in pull.source_row_counts]
+        for overlap in compute_overlaps([0, *accumulate(pull.source_row_counts)], offsets):
+            shard, row_count = base.shards[overlap.destination_index], overlap.stop - overlap.start
+            sizes = (shard.logical_bytes, shard.stored_bytes)
+            run = Size(row_count, *(size * row_count // shard.row_count for size in sizes))
+            runs[overlap.source_index].append(run)
+        return runs, [
+            replace(self._build_request(shard), start_row=start_row)
+            for shard, start_row in zip(base.shards, offsets, strict=False)
+            if shard.row_count
+        ]
+
+    def _build_request(self, shard: Shard) -> MatchRequest:
+        link_intent_id, replicas = self._record.fence.link_intent_id, self._record.replicas
+        return MatchRequest(link_intent_id=link_intent_id, shard=shard, replicas=replicas)
+
+    async def _route_shards(self, base: Version, row_counts: Sequence[int]) -> list[MatchRequest]:
+        snapshot, offsets = self._snapshot, [0, *accumulate(row_counts)]
+        sources = [index for index, row_count in enumerate(row_counts) if row_count]
+        shards = [shard for shard in base.shards if shard.row_count]
+        if not sources or not shards:
+            return []
+        scale = 2 * len(sources) / sum(shard.row_count for shard in shards)
+        listings = await gather_results(
+            self._list_probes(shard, _MIN_PROBE_COUNT + int(scale * shard.row_count))
+            for shard in shards
+        )
+        probes = [(shard, index) for shard, listing in enumerate(listings) for index in listing]
+        spans = [span for listing in listings for span in listing.values()]
+        found = await gather_results(self._locate_probes(index, spans) for index in sources)
+        locations = {probe: source for source, each in enumerate(found) for probe in each}
+        routed = route_spans(probes, list(map(locations.get, range(len(probes)))), len(sources))
+        requests = []
+        for shard, bounds in routed.items():
+            routes = [
+                Route(snapshot.shards[index], *bounds[source], offsets[index], offsets[index + 1])
+                for source, index in enumerate(sources)
+                if source in bounds
+            ]
+            nodes = {node for route in routes for node in route.shard.shard.manifest_holders}
+            request = replace(
+                self._build_request(shards[shard]),
+                routes=tuple(routes),
+                ticket=snapshot.ticket,
+                addresses=tuple(each for each in snapshot.addresses if each.node in nodes),
+                suspects=self._list_suspects(),
+            )
+            requests.append(request)
+        return requests
+
+    def _list_suspects(self) -> tuple[int, ...]:
+        return (*self._snapshot.suspects, *self._counter.suspects)
+
+    async def _list_probes(self, shard: Shard, count: int) -> dict[int, Span]:
+        request, nodes = messages.ProbeRequest(shard, count), shard.manifest_holders
+        with suppress(DataUnavailableError):
+            return await run_job(self._context, nodes, messages.LIST_PROBES, request)
+        return {}
+
+    async def _locate_probes(self, shard_index: int, spans: list[Span]) -> list[int]:
+        """Return the indices of the spans that the source shard has."""
+        snapshot, suspects = self._snapshot, self._list_suspects()
+        shard, positions = snapshot.shards[shard_index], list[int | None]()
+        addresses = {address.node: address for address in snapshot.addresses}
+        holders = [node for node in shard.shard.manifest_holders if node in addresses]
+        for node in sorted(holders, key=suspects.__contains__):
+            with suppress(DataUnavailableError):
+                while batch := spans[len(positions) :][:MAX_LOCATED_SPAN_COUNT]:
+                    request = LocateRequest(snapshot.ticket, shard, batch, suspects)
+                    response = await self._context.rpc.call_data(
+                        addresses[node], LOCATE_SPANS, request, timeout=LOCATE_TIMEOUT_SECONDS
+                    )
+                    positions += response.positions
+                    self._record_progress(0.0)
+        return [index for index, position in enumerate(positions) if position is not None]
+
+    async def _match_shard(self, request: MatchRequest) -> Match:
+        nodes = request.shard.manifest_holders
+        with suppress(DataUnavailableError):
+            match = await run_job(self._context, nodes, messages.MATCH_SHARD, request)
+            self._record_progress(0.0)
+            return match
+        return Match()
