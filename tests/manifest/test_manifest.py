@@ -113,6 +113,13 @@ def test_merge_and_delete_keep_row_identities_or_start_a_new_origin(row_counts, 
     run_count = sum((origin, index - 1) not in kept for origin, index in kept)
     assert list_identities(runs) == (kept if run_count <= lineage.MAX_RUN_COUNT else [])
 
+    is_changed = np.isin(np.arange(merged.row_count), ranks)
+    if updated := list_identities(lineage.mark_changed_rows(merged, is_changed)):
+        assert [new != old for new, old in zip(updated, expected, strict=True)] == list(is_changed)
+        assert len({*updated, *expected}) == len(expected) + len(ranks)
+    else:
+        assert 2 * len(ranks) + len(lineage.get_lineage(merged)) > lineage.MAX_RUN_COUNT
+
 
 @pytest.mark.parametrize("share", [0.0001, 0.04, 0.5, 0.999])
 def test_deletion_vector_is_exact_and_at_most_a_bit_per_row(share):

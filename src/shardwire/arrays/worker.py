@@ -109,7 +109,9 @@ class ExtentWriter:
         parts: list[Sequence[Extent]] = [load_manifest(context, shard) for shard in request.shards]
         for index, shard in enumerate(request.shards):
             if request.moves_rows and shard.node != request.owner:
-                parts[index] = [replace(e, is_misplaced=request.owner not in e.holders) for e in parts[index]]
+                parts[index] = [
+                    replace(e, is_misplaced=request.owner not in e.holders) for e in parts[index]
+                ]
         if request.rows:
             pieces = [validate_inline_rows(rows, ticket) for rows in request.rows]
             blocks = gather_blocks([(p, None) for p in pieces]) if len(pieces) > 1 else pieces[0]

@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+import time
 from collections.abc import Mapping
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from shardwire.client.arguments import Timeout, convert_argument
 from shardwire.client.session import Session
-from shardwire.errors import DataUnavailableError, InvalidRequestError
+from shardwire.errors import DataUnavailableError, InsufficientMemoryError, InvalidRequestError
 from shardwire.query import messages
 
 if TYPE_CHECKING:
@@ -17,6 +18,8 @@ if TYPE_CHECKING:
 # The cluster enforces the time limit. The client waits this much longer for the error.
 _REPLY_MARGIN_SECONDS = 1.0
 _MAX_RERUN_COUNT = 2
+# On a full node, the compaction after an earlier delete occupies the headroom for a few seconds.
+_HEADROOM_WAIT_SECONDS = 10.0
 
 
 class QueryCommands:
@@ -60,7 +63,13 @@ class QueryCommands:
     def delete(self, name: str, *, where: str) -> int:
         """Atomically delete the rows for which `where` is true, and return their count."""
         _require_text("where", where)
-        return self._mutate_array(name, messages.Mutation(where, None))
+        mutation = messages.Mutation(where, None)
+        deadline = time.monotonic() + min(self._session.timeout, _HEADROOM_WAIT_SECONDS)
+        while time.monotonic() < deadline:
+            with suppress(InsufficientMemoryError):
+                return self._mutate_array(name, mutation)
+            time.sleep(_HEADROOM_WAIT_SECONDS / 10)
+        return self._mutate_array(name, mutation)
 
     def _mutate_array(self, name: str, mutation: messages.Mutation) -> int:
         intent_id = self._session.open_intent(name)

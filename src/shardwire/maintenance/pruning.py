@@ -34,6 +34,8 @@ def prune_extent(
                 excluding_filters.append(selection.where)
             else:
                 retained_columns.update(columns)
+            # The deletion vector, if there is one.
+            retained_columns.add(len(deserialize_schema(selection.schema)))
         store.retain_blocks(extent_id, retained_columns, excluding_filters, max_sequence)
 
 

@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from shardwire.encoding import Block, decode_column, encode_column
+from shardwire.encoding import Block, Indices, decode_column, encode_column
 from shardwire.encoding.layout import VALUE_BITS, read_header
 from shardwire.encoding.tables import Selections, select_all_rows
 from shardwire.store import BlockStore
@@ -28,6 +28,10 @@ def decode_deletion_vector(block: Block, row_count: int) -> NDArray[np.bool_]:
     is_deleted = np.zeros(row_count, np.bool_)
     is_deleted[decode_column(block, data_type).to_numpy(zero_copy_only=False)] = True
     return is_deleted
+
+
+def list_live_rows(is_deleted: NDArray[np.bool_]) -> Indices:
+    return np.flatnonzero(~is_deleted).astype(np.int32)
 
 
 def load_live_rows(

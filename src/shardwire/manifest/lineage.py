@@ -1,17 +1,19 @@
 """Row identity: a row is (origin, index), and equal identities have equal values.
 
-An origin is an extent, or a sequence of appends. Rows keep their identity through compaction,
-repair and the deletion of other rows. An update makes its extent a new origin, and so does any
-change after which an extent would need more than MAX_RUN_COUNT runs.
+An origin is an extent, a sequence of appends or an update. Rows keep their identity through
+compaction, repair and changes to other rows. An extent that would need more than MAX_RUN_COUNT runs
+becomes a new origin.
 """
 
 from collections.abc import Iterable, Sequence
+from itertools import pairwise
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from shardwire.encoding import Indices
-from shardwire.model import Extent, Lineage
+from shardwire.model import Extent, Lineage, generate_id
 
 MAX_RUN_COUNT = 32
 
@@ -40,6 +42,18 @@ def concatenate_lineages(extents: Iterable[Extent]) -> Lineage:
         if runs and runs[-1][0] == origin and runs[-1][2] == start:
             start = runs.pop()[1]
         runs.append((origin, start, stop))
+    return tuple(runs) if len(runs) <= MAX_RUN_COUNT else ()
+
+
+def mark_changed_rows(extent: Extent, is_changed: NDArray[np.bool_]) -> Lineage:
+    """Return `Extent.lineage` for the live rows of `extent` after an update of some."""
+    cuts = np.flatnonzero(np.diff(is_changed)) + 1
+    if len(cuts) >= MAX_RUN_COUNT:
+        return ()
+    origin, runs = generate_id(), list[tuple[str, int, int]]()
+    for start, stop in pairwise([0, *cuts.tolist(), len(is_changed)]):
+        ranks = np.arange(start, stop, dtype=np.int32)
+        runs += [(origin, start, stop)] if is_changed[start] else select_lineage(extent, ranks)
     return tuple(runs) if len(runs) <= MAX_RUN_COUNT else ()
 
 

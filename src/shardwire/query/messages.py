@@ -143,18 +143,21 @@ class MutateExtentsResponse(Struct, frozen=True):
 
 
 class DeriveExtentRequest(Struct, frozen=True):
-    """The payload holds the blocks that replace those of `column_indices` in the base extent."""
+    """The payload holds the blocks that replace those at `block_indices` in the base extent."""
 
     intent_id: str
     extent_id: str
     base_id: str
-    column_indices: list[int]
+    block_indices: list[int]
     block_sizes: list[int]
     checksums: list[int]
+    # The only block is then the deletion vector.
+    is_delete: bool
 
 
 class DeriveExtentResponse(Struct, frozen=True):
     incarnation: str
+    stored_bytes: int
 
 
 class FetchResultRequest(Struct, frozen=True):

@@ -1,7 +1,6 @@
 """Stores the extents that replace an updated extent, with all their copies."""
 
 import math
-from collections.abc import Mapping
 from contextlib import suppress
 
 import numpy as np
@@ -13,7 +12,18 @@ from shardwire.arrays.received_blocks import split_payload, verify_checksums
 from shardwire.arrays.upload import Uploader
 from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
-from shardwire.encoding import Block, gather_blocks, get_logical_bytes, get_row_count
+from shardwire.encoding import (
+    LOGICAL_BYTES,
+    Block,
+    Indices,
+    Selections,
+    borrow_table,
+    gather_blocks,
+    get_logical_bytes,
+    get_row_count,
+    measure_selections,
+)
+from shardwire.encoding.bitmaps import build_bitmap
 from shardwire.errors import DataUnavailableError
 from shardwire.manifest.bounds import measure_block_bounds
 from shardwire.model import Extent, generate_id
@@ -41,56 +51,63 @@ class ReplacementWriter:
         self, base: Extent, extent_index: int, rewritten: RewrittenBlocks
     ) -> tuple[list[Extent], set[tuple[int, str]]]:
         """Return the new extents, and the store incarnation of each of their holders."""
-        (changed_blocks, blocks), extent_id = rewritten, generate_id()
-        keeps_holders = self._has_usable_holders(base)
-        if not changed_blocks:
+        blocks, indices = rewritten.all_columns, rewritten.live_indices
+        if not blocks:
             return [], set()
-        pieces = _split_blocks(blocks)
-        if keeps_holders and len(pieces) == 1:
-            extent = Extent(
-                extent_id,
-                get_row_count(blocks[0]),
-                sum(map(get_logical_bytes, blocks)),
-                sum(map(len, blocks)),
-                base.holders,
-                measure_block_bounds(blocks),
-            )
+        if self._has_usable_holders(base, rewritten.is_delete) and (
+            rewritten.is_delete or not _needs_split(blocks)
+        ):
             with suppress(DataUnavailableError):
-                return [extent], self._derive_on_holders(base, extent_id, changed_blocks)
-        return self._upload_pieces(pieces, extent_index)
+                return self._derive_on_holders(base, rewritten)
+        blocks = blocks if indices is None else gather_blocks([(blocks, indices)])
+        return self._upload_pieces(_split_blocks(blocks), extent_index)
 
-    def _has_usable_holders(self, base: Extent) -> bool:
+    def _has_usable_holders(self, base: Extent, is_delete: bool) -> bool:
+        """A delete does not move rows off a draining node, because the others may be full."""
         directory, suspects = self._context.directory, self._context.rpc.suspects
         return len(base.holders) >= self._ticket.replicas and all(
-            member and is_writable(member) and member.address not in suspects
+            member
+            and (member.is_alive if is_delete else is_writable(member))
+            and member.address not in suspects
             for member in map(directory.get_member, base.holders)
         )
 
     def _derive_on_holders(
-        self,
-        base: Extent,
-        extent_id: str,
-        changed_blocks: Mapping[int, Block],
-    ) -> set[tuple[int, str]]:
+        self, base: Extent, rewritten: RewrittenBlocks
+    ) -> tuple[list[Extent], set[tuple[int, str]]]:
         """Store only the changed blocks, or raise DataUnavailableError if any holder fails."""
-        context, intent_id = self._context, self._ticket.intent_id
-        blocks = list(changed_blocks.values())
-        sizes, checksums = list(map(len, blocks)), list(map(compute_checksum, blocks))
+        context, blocks = self._context, list(rewritten.changed.values())
         request = DeriveExtentRequest(
-            intent_id, extent_id, base.id, list(changed_blocks), sizes, checksums
+            self._ticket.intent_id,
+            generate_id(),
+            base.id,
+            list(rewritten.changed),
+            list(map(len, blocks)),
+            list(map(compute_checksum, blocks)),
+            rewritten.is_delete,
         )
         incarnations = set()
         for node in base.holders:
             if node == context.config.node:
-                context.store.derive(intent_id, extent_id, base.id, changed_blocks)
-                response = DeriveExtentResponse(context.store.incarnation)
+                response = _derive_local_extent(context, request, blocks)
             else:
                 address = context.directory.get_address(node)
                 response, _ = context.rpc.call(
                     address, DERIVE_EXTENT, request, timeout=_DERIVE_TIMEOUT_SECONDS, payload=blocks
                 )
             incarnations.add((node, response.incarnation))
-        return incarnations
+        row_count, logical_bytes = _measure_live_rows(rewritten.all_columns, rewritten.live_indices)
+        extent = Extent(
+            request.extent_id,
+            row_count,
+            logical_bytes,
+            response.stored_bytes,
+            base.holders,
+            measure_block_bounds(rewritten.all_columns),
+            rewritten.lineage,
+            get_row_count(rewritten.all_columns[0]) - row_count,
+        )
+        return [extent], incarnations
 
     def _upload_pieces(
         self, pieces: list[list[Block]], extent_index: int
@@ -118,15 +135,45 @@ def derive_extent(
 ) -> DeriveExtentResponse:
     blocks = split_payload(call.payload, request.block_sizes)
     verify_checksums(blocks, request.checksums)
-    changed_blocks = dict(zip(request.column_indices, blocks, strict=True))
-    context.store.derive(request.intent_id, request.extent_id, request.base_id, changed_blocks)
-    return DeriveExtentResponse(context.store.incarnation)
+    return _derive_local_extent(context, request, blocks)
+
+
+def _derive_local_extent(
+    context: WorkerContext, request: DeriveExtentRequest, blocks: list[Block]
+) -> DeriveExtentResponse:
+    context.store.derive(
+        request.intent_id,
+        request.extent_id,
+        request.base_id,
+        dict(zip(request.block_indices, blocks, strict=True)),
+        # The base may have no deletion vector yet.
+        [*range(request.block_indices[0]), 0] if request.is_delete else None,
+        uses_headroom=request.is_delete,
+    )
+    (info,) = context.store.describe_objects([request.extent_id])
+    return DeriveExtentResponse(context.store.incarnation, info.stored_bytes)
+
+
+def _measure_live_rows(blocks: list[Block], indices: Indices | None) -> tuple[int, int]:
+    """Return the row count and the logical bytes."""
+    row_count = get_row_count(blocks[0])
+    if indices is None:
+        return row_count, sum(map(get_logical_bytes, blocks))
+    selections = Selections(build_bitmap(indices, row_count), np.array([0]), np.array([row_count]))
+    return len(indices), int(
+        measure_selections(borrow_table([blocks]), selections)[0, LOGICAL_BYTES]
+    )
+
+
+def _needs_split(blocks: list[Block]) -> bool:
+    logical_bytes = sum(map(get_logical_bytes, blocks))
+    return get_row_count(blocks[0]) > 1 and logical_bytes > _SPLIT_THRESHOLD_BYTES
 
 
 def _split_blocks(blocks: list[Block]) -> list[list[Block]]:
-    row_count, logical_bytes = get_row_count(blocks[0]), sum(map(get_logical_bytes, blocks))
-    if row_count == 1 or logical_bytes <= _SPLIT_THRESHOLD_BYTES:
+    if not _needs_split(blocks):
         return [blocks]
+    row_count, logical_bytes = get_row_count(blocks[0]), sum(map(get_logical_bytes, blocks))
     piece_count = min(row_count, math.ceil(logical_bytes / MAX_EXTENT_BYTES))
     return [
         piece

@@ -12,7 +12,7 @@ import numpy.ma
 import pyarrow as pa
 from cachetools import LRUCache, cached
 
-from shardwire.encoding import Block, Indices, encode_column, gather_blocks
+from shardwire.encoding import Block, Indices, encode_column
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions import compile_filter, resolve_columns
 from shardwire.expressions.compiler import Compiler
@@ -21,15 +21,28 @@ from shardwire.expressions.expression import Expression, report_evaluation_error
 from shardwire.expressions.parsing import parse_sql
 from shardwire.expressions.rows import BlockRows, GetBlock
 from shardwire.limits import MAX_QUERY_LENGTH, check_limit
-from shardwire.model import Extent
+from shardwire.manifest.deletions import (
+    decode_deletion_vector,
+    encode_deletion_vector,
+    list_live_rows,
+)
+from shardwire.manifest.lineage import mark_changed_rows, select_lineage
+from shardwire.model import Extent, Lineage
 from shardwire.query.messages import Mutation
 from shardwire.schema import deserialize_schema
 
 
 class RewrittenBlocks(NamedTuple):
-    # By column. Empty if no row remains.
+    # By block index. A delete changes only the deletion vector. Empty if no row remains.
     changed: Mapping[int, Block]
     all_columns: list[Block]
+    # The stored rows that are not deleted, or None for all.
+    live_indices: Indices | None = None
+    lineage: Lineage = ()
+
+    @property
+    def is_delete(self) -> bool:
+        return len(self.all_columns) in self.changed
 
 
 class MutationPlan:
@@ -46,28 +59,36 @@ class MutationPlan:
         self, base: Extent, get_block: GetBlock, indices: Indices | None
     ) -> RewrittenBlocks:
         """`get_block` verifies a block of `base`, and `indices` are the matching stored rows."""
-        get_block = cache(get_block)
-        changed = self._rewrite_blocks(get_block, base.row_count + base.deleted_count, indices)
-        columns = range(len(self.schema) if changed else 0)
-        return RewrittenBlocks(
-            changed, [changed[i] if i in changed else get_block(i) for i in columns]
-        )
-
-    def _rewrite_blocks(
-        self, get_block: GetBlock, row_count: int, indices: Indices | None
-    ) -> Mapping[int, Block]:
-        """Return the changed blocks by column, given the matching rows. Empty if no row remains."""
+        if self._assignments is None and (indices is None or len(indices) == base.row_count):
+            return RewrittenBlocks({}, [])
+        get_block, column_count = cache(get_block), len(self.schema)
+        is_deleted = np.zeros(base.row_count + base.deleted_count, np.bool_)
+        if base.deleted_count:
+            is_deleted = decode_deletion_vector(get_block(column_count), len(is_deleted))
+        is_match, was_live = np.zeros_like(is_deleted), ~is_deleted
+        is_match[slice(None) if indices is None else indices] = True
         if self._assignments is None:
-            if indices is None:
-                return {}
-            remaining = np.delete(np.arange(row_count, dtype=np.int32), indices)
-            blocks = list(map(get_block, range(len(self.schema))))
-            return dict(enumerate(gather_blocks([(blocks, remaining)])))
+            is_deleted |= is_match
+            changed = {column_count: encode_deletion_vector(is_deleted)}
+            lineage = select_lineage(base, list_live_rows(is_deleted[was_live]))
+        else:
+            changed = self._assign_columns(self._assignments, get_block, len(is_deleted), indices)
+            lineage = mark_changed_rows(base, is_match[was_live])
+        blocks = [changed[i] if i in changed else get_block(i) for i in range(column_count)]
+        live_indices = list_live_rows(is_deleted) if is_deleted.any() else None
+        return RewrittenBlocks(changed, blocks, live_indices, lineage)
 
+    def _assign_columns(
+        self,
+        assignments: Mapping[int, Expression],
+        get_block: GetBlock,
+        row_count: int,
+        indices: Indices | None,
+    ) -> dict[int, Block]:
         all_rows = BlockRows(self.schema, get_block, row_count)
         matching_rows = BlockRows(self.schema, get_block, row_count, indices)
         replacements = {}
-        for index, expression in self._assignments.items():
+        for index, expression in assignments.items():
             field = self.schema.field(index)
             with report_evaluation_errors(f"the assignment to column {field.name!r}"):
                 values = expression.evaluate(matching_rows)
