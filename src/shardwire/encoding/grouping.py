@@ -62,6 +62,8 @@ NULLS, SUM, HIGH_SUM, MIN, MAX = range(5)
 _ACCUMULATOR_COUNT = 5
 _WINDOW_SIZE = 2 * TILE_SIZE
 _BUFFER_SIZE = _WINDOW_SIZE + 64
+# With few groups, consecutive rows use separate slots, so that their additions can overlap.
+_LANE_COUNT = 8
 _MIN_SLOT_LIMIT = 4096
 _MAX_ACCUMULATOR_WORDS = 1 << 22
 _LOW_MASK = 2**32 - 1
@@ -79,7 +81,7 @@ class KeyDomain(NamedTuple):
 
 
 class GroupTotals(NamedTuple):
-    """The last index of each array is the group."""
+    """The last index of each array is the group. Several groups can have the same keys."""
 
     domains: list[KeyDomain]
     digits: Sequence[Words]
@@ -178,7 +180,8 @@ class _Window(NamedTuple):
     slots: Words
     values: Words
     # For a block with nulls, the index in `rows` of each value.
-    positions: Words
+    positions: Indices
+    value_slots: Words
     value_indices: Indices
     scratch: Words
 
@@ -197,6 +200,10 @@ def _locate_values(block: Words, window: _Window, start: int, count: int, rank: 
     if block[NULL_COUNT] == block[ROW_COUNT]:
         return 0
     validity, ranks, value_count = get_validity(block)[start >> 6 :], window.scratch, 0
+    if count == _WINDOW_SIZE:
+        for index in range(count):
+            indices[index] = rank + index
+        return write_set_bits(validity[: count >> 6], positions, window.scratch)
     for index in range((rows[count - 1] >> 6) + 1):
         ranks[index] = rank
         rank += count_set_bits(validity[index])
@@ -280,21 +287,23 @@ def _accumulate_floats(
 @subroutine
 def _remove_null_slots(window: _Window, count: int, value_count: int, null_counts: Words) -> Words:
     """Count the rows without a value, and return the slots of the others."""
-    slots, positions, index = window.slots, window.positions, 0
+    slots, positions, value_slots, index = window.slots, window.positions, window.value_slots, 0
+    positions[value_count] = count
     for value_index in range(value_count + 1):
-        stop = positions[value_index] if value_index < value_count else count
-        while index < stop:
-            null_counts[unsigned(slots[unsigned(index)])] += 1
-            index += 1
-        positions[value_index] = slots[unsigned(index)]
-        index += 1
-    return positions
+        position = positions[value_index]
+        value_slots[value_index] = slots[unsigned(position)]
+        if position != index:
+            for null_index in range(index, position):
+                null_counts[unsigned(slots[unsigned(null_index)])] += 1
+        index = position + 1
+    return value_slots
 
 
 @kernel
 def _accumulate_groups(
     table: BlockTable,
     selections: Selections,
+    first_slots: Words,
     key_fields: Words,
     digits: Words,
     functions: Words,
@@ -312,7 +321,15 @@ def _accumulate_groups(
     size, stride = _ACCUMULATOR_COUNT * len(row_counts), _BUFFER_SIZE
     words, indices = borrow_array(word_buffer), borrow_array(index_buffer)
     rows, slots, scratch = indices[:stride], words[:stride], words[3 * stride :]
-    window = _Window(rows, slots, words[stride:], words[2 * stride :], indices[stride:], scratch)
+    window = _Window(
+        rows,
+        slots,
+        words[stride:],
+        indices[2 * stride :],
+        words[2 * stride :],
+        indices[stride:],
+        scratch,
+    )
     ranks = allocate_words(column_count)
     for extent in range(len(table.entries)):
         bitmap, row_count = get_bitmap(selections, extent), selections.row_counts[extent]
@@ -329,7 +346,7 @@ def _accumulate_groups(
             first_word, stop_word = start >> 6, (start + count + 63) >> 6
             if selections.offsets[extent] != ALL_ROWS:
                 count = write_set_bits(bitmap[first_word:stop_word], rows, scratch)
-            fill_elements(slots[:count], 0)
+            copy_elements(first_slots[:count], slots)
             for column in range(column_count):
                 block, rank = get_block(table, extent, column), ranks[column]
                 if 0 < block[NULL_COUNT] < row_count:
@@ -398,8 +415,9 @@ def aggregate_groups(
         key_fields += [domain.minimum, slot_count, digit_offset]
         slot_count *= domain.digit_count
         digit_offset += len(domain.digits)
-    row_counts = np.zeros(slot_count, np.int64)
-    accumulators = np.zeros((len(functions), _ACCUMULATOR_COUNT, slot_count), np.int64)
+    lane_count = _LANE_COUNT if slot_count <= _LANE_COUNT**2 else 1
+    row_counts = np.zeros(lane_count * slot_count, np.int64)
+    accumulators = np.zeros((len(functions), _ACCUMULATOR_COUNT, len(row_counts)), np.int64)
     for totals, mask, has_floats in zip(accumulators, functions, is_float, strict=True):
         if mask >> MIN:
             # As a float, INT64_MAX is a NaN.
@@ -407,15 +425,18 @@ def aggregate_groups(
     if not _accumulate_groups(
         table,
         selections,
+        (np.arange(_WINDOW_SIZE) & (lane_count - 1)) * slot_count,
         np.array(key_fields, np.int64),
         np.concatenate([domain.digits for domain in domains]),
         np.array(functions, np.int64),
         row_counts,
         accumulators.reshape(-1),
         np.empty(3 * _BUFFER_SIZE + SCRATCH_WORDS, np.int64),
-        np.empty(2 * _BUFFER_SIZE, np.int32),
+        np.empty(3 * _BUFFER_SIZE, np.int32),
     ):
         return None
     slots = np.flatnonzero(row_counts)
-    digits = np.unravel_index(slots, [domain.digit_count for domain in domains], order="F")
+    digits = np.unravel_index(
+        slots % slot_count, [domain.digit_count for domain in domains], order="F"
+    )
     return GroupTotals(domains, digits, row_counts[slots], accumulators.take(slots, axis=2))

@@ -109,6 +109,8 @@ class StateAccumulator:
 
     def _reserve_bytes(self, byte_count: int) -> None:
         if is_large := self.byte_count > _MIN_MERGE_BYTES:
+            # Arrow's allocator would keep the freed hash tables of each thread.
+            pa.default_memory_pool().release_unused()
             self._memory.set_usage(self, self._query_id, byte_count)
         # A task of a cancelled query can outlive the accumulator.
         if self._is_closed or not is_large:
@@ -133,10 +135,10 @@ class ResultStore:
     def publish_table(
         self, table: pa.Table, reader: Caller, scan_id: str | None
     ) -> ResultReference:
-        sink = pa.BufferOutputStream()
-        with pa.ipc.new_stream(sink, table.schema, options=_WRITE_OPTIONS) as writer:
-            writer.write_table(table)
-        data = sink.getvalue()
+        # A growing stream would take up to three times the result's size.
+        _write_table(table, counter := pa.MockOutputStream())
+        data = pa.allocate_buffer(counter.size())
+        _write_table(table, pa.FixedSizeBufferWriter(data))
         if data.size <= _MAX_INLINE_BYTES:
             return ResultReference(data.to_pybytes())
         result_id = generate_id()
@@ -161,6 +163,11 @@ class ResultStore:
         for result_id, result in self._results.copy().items():
             if result.scan_id == scan_id:
                 self.discard_result(result_id)
+
+
+def _write_table(table: pa.Table, sink: pa.NativeFile) -> None:
+    with pa.ipc.new_stream(sink, table.schema, options=_WRITE_OPTIONS) as writer:
+        writer.write_table(table)
 
 
 def _measure_table(table: pa.Table) -> int:
