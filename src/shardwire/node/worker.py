@@ -121,7 +121,7 @@ def _start_services(config: NodeConfig, credentials: NodeCredentials) -> DataLis
         rpc=DataClient(credentials),
         authorizer=authorizer,
         signer=load_signer(config.credentials.secret_file),
-        server=DataServer(credentials, authorizer.authenticate_token),
+        server=DataServer(credentials, authorizer.authenticate_token, config.core_count),
         scheduler=Scheduler(config.core_count, max(_MIN_WORKING_BYTES, config.memory_bytes // 32)),
     )
     for register_worker in WORKER_SERVICES:

@@ -26,6 +26,9 @@ logger = logging.getLogger(__name__)
 # A thread exits after this time without a request, unless it is one of the last few.
 _THREAD_IDLE_TIMEOUT = 30.0
 _MIN_IDLE_THREAD_COUNT = 3
+# Past the thread limit, the last idle thread is replaced only if no request ends within this time.
+# A hard limit could deadlock nodes whose handlers call each other.
+_STALL_SECONDS = 0.02
 _ONE_READ = select.EPOLLIN | select.EPOLLONESHOT
 _ONE_WRITE = select.EPOLLOUT | select.EPOLLONESHOT
 _ACCEPT_RETRY_DELAY = 0.05
@@ -49,6 +52,7 @@ class DataListener:
         credentials: NodeCredentials,
         table: ConnectionTable,
         serve_request: Callable[[AcceptedConnection], bool],
+        get_thread_limit: Callable[[], int],
     ) -> None:
         self._listener = listener
         self._tls = credentials.tls
@@ -59,7 +63,9 @@ class DataListener:
         self._idle: dict[int, tuple[AcceptedConnection, float]] = {}
         self._is_closed = False
         self._selector = select.epoll()
+        self._get_thread_limit = get_thread_limit
         self._idle_thread_count = 0
+        self._busy_threads: set[int] = set()
         self._start_thread()
         self.thread = threading.Thread(target=self._run_listener, name="listener", daemon=True)
         self.thread.start()
@@ -134,16 +140,23 @@ class DataListener:
                 if self._is_closed:
                     return None
                 self._idle_thread_count += 1
+                self._busy_threads.discard(threading.get_ident())
+                self._lock.notify_all()
             events = self._selector.poll(_THREAD_IDLE_TIMEOUT, maxevents=1)
             with self._lock:
                 other_count = self._idle_thread_count = self._idle_thread_count - 1
                 if self._is_closed or (not events and other_count >= _MIN_IDLE_THREAD_COUNT):
-                    self._lock.notify()
+                    self._lock.notify_all()
                     return None
                 if not events:
                     continue
                 connection, _ = self._idle.pop(events[0][0])
-            if not other_count:
+                self._busy_threads.add(threading.get_ident())
+                needs_thread = not other_count and (
+                    len(self._busy_threads) < self._get_thread_limit()
+                    or not self._lock.wait(_STALL_SECONDS)
+                )
+            if needs_thread:
                 self._start_thread()
             return connection
 

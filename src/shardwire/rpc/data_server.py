@@ -33,6 +33,7 @@ _MAX_UNAUTHENTICATED_MESSAGE_BYTES = 16 << 10
 _DISCONNECTION_POLL_SECONDS = 0.5
 # For the blocking calls of asynchronous handlers.
 _LOOP_THREAD_COUNT = 16
+_MIN_THREAD_LIMIT = 32
 
 
 @dataclass(slots=True)
@@ -56,11 +57,17 @@ class DataServer:
     """`authenticate_token` runs on each request of a user, so revocation covers open sockets."""
 
     def __init__(
-        self, credentials: NodeCredentials, authenticate_token: Callable[[str], Caller]
+        self,
+        credentials: NodeCredentials,
+        authenticate_token: Callable[[str], Caller],
+        core_count: int = 1,
     ) -> None:
         self.endpoints: dict[str, Endpoint[Any, Any]] = {}
         self._handlers: dict[str, Callable[[Any, DataCall], Any]] = {}
         self._async_names: set[str] = set()
+        self._stream_names: set[str] = set()
+        self._stream_connections: set[AcceptedConnection] = set()
+        self._thread_limit = _MIN_THREAD_LIMIT + 4 * core_count
         self._loop: asyncio.AbstractEventLoop | None = None
         self._credentials = credentials
         self._authenticate_token = authenticate_token
@@ -77,6 +84,15 @@ class DataServer:
             raise ValueError(f"data endpoint {endpoint.name!r} is already registered")
         self.endpoints[endpoint.name] = endpoint
         self._handlers[endpoint.name] = handler
+
+    def register_stream(
+        self,
+        endpoint: Endpoint[Request, Response],
+        handler: Callable[[Request, DataCall], Response],
+    ) -> None:
+        """Register a handler that bounds its own requests. The thread limit excludes them."""
+        self.register(endpoint, handler)
+        self._stream_names.add(endpoint.name)
 
     def register_async(
         self,
@@ -98,7 +114,11 @@ class DataServer:
     def listen(self, host: str, port: int) -> DataListener:
         """Serve on background threads until the returned listener is closed."""
         return DataListener(
-            create_listener(host, port), self._credentials, self._table, self._serve_request
+            create_listener(host, port),
+            self._credentials,
+            self._table,
+            self._serve_request,
+            lambda: self._thread_limit + len(self._stream_connections),
         )
 
     def _serve_request(self, connection: AcceptedConnection) -> bool:
@@ -123,6 +143,9 @@ class DataServer:
                 connection.send_frame(FAILURE, describe_error(frame.name, error))
                 return connection.caller is not None
             run_handler = partial(self._handlers[frame.name], request, call)
+            if frame.name in self._stream_names:
+                self._stream_connections.add(connection)
+                resources.callback(self._stream_connections.remove, connection)
             if frame.name in self._async_names:
                 self._start_handler(connection, frame.name, call, run_handler)
             else:
