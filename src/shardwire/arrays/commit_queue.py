@@ -26,6 +26,7 @@ from shardwire.arrays.commit import (
 from shardwire.arrays.messages import MutationRequest, Receipt
 from shardwire.context import ControlContext
 from shardwire.errors import InvalidRequestError, OverloadedError
+from shardwire.futures import await_shielded
 from shardwire.model import Shard, Version
 
 # Each change adds two writes to a transaction that can have 120.
@@ -101,7 +102,7 @@ class CommitQueue:
             revision = states.open_revisions[intent_id]
             entry = _Entry(request, build_change, state, revision, asyncio.Future())
             with suppress(CommitConflictError):
-                return await asyncio.shield(self._queues[array].setdefault(intent_id, entry).result)
+                return await await_shielded(self._queues[array].setdefault(intent_id, entry).result)
 
     async def _drain_queue(self, array: str) -> None:
         queue = self._queues[array]

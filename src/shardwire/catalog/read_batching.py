@@ -8,6 +8,7 @@ import asyncio
 from collections.abc import Sequence
 
 from shardwire.catalog.backend import Backend, Entry, KeyRange, ReadResult
+from shardwire.futures import await_shielded
 
 # etcd's default limit on the operations of a request.
 _MAX_RANGE_COUNT = 128
@@ -38,5 +39,5 @@ class ReadBatcher:
         if batch is None or batch.is_sent or len(batch.ranges) + len(ranges) > _MAX_RANGE_COUNT:
             batch = self._batch = _Batch(self._backend)
         batch.ranges.update(ranges)
-        revision, entries = await asyncio.shield(batch.result)
+        revision, entries = await await_shielded(batch.result)
         return ReadResult(revision, [list(entries[key_range]) for key_range in ranges])

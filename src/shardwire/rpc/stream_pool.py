@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Hashable
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
+from shardwire.futures import await_shielded
 from shardwire.rpc.pool import EXPIRY_INTERVAL, IdleConnections
 
 Target = TypeVar("Target", bound=Hashable)
@@ -80,7 +81,7 @@ class StreamPool(Generic[Target]):
             stream = self._idle.pop(target) or await self._wait_for_stream(target)
             exchange = self._start_task(exchange_messages(stream))
             try:
-                return await asyncio.shield(exchange)
+                return await await_shielded(exchange)
             except asyncio.CancelledError:
                 asyncio.get_running_loop().call_later(_DRAIN_TIMEOUT, exchange.cancel)
                 raise

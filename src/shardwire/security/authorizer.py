@@ -14,6 +14,7 @@ from shardwire.errors import (
     OverloadedError,
     PermissionDeniedError,
 )
+from shardwire.futures import await_shielded
 from shardwire.rpc.control_server import Prediction
 from shardwire.rpc.endpoint import Access, Caller
 from shardwire.security.audit import AuditLog, get_principal_kind
@@ -117,7 +118,7 @@ class Authorizer:
             if len(self._lookups) >= _MAX_LOOKUP_COUNT and not is_known:
                 raise OverloadedError(f"more than {_MAX_LOOKUP_COUNT} users are authenticating")
             lookup = self._lookups[key] = asyncio.create_task(self.registry.load_principal(*key))
-        return await asyncio.shield(lookup)
+        return await await_shielded(lookup)
 
 
 def _has_token(principal: Principal, token: str) -> bool:

@@ -1,0 +1,13 @@
+"""Waiting for a future that outlives its waiters."""
+
+import asyncio
+from typing import TypeVar
+
+Result = TypeVar("Result")
+
+
+async def await_shielded(future: asyncio.Future[Result]) -> Result:
+    """Like asyncio.shield, which from Python 3.14 logs the error of an abandoned `future`."""
+    future.add_done_callback(lambda done: done.cancelled() or done.exception())
+    await asyncio.wait([future])
+    return future.result()
