@@ -10,18 +10,15 @@ from shardwire.limits import MAX_KEY_COLUMN_COUNT
 # Sums of two such values fit in the kernels' int64.
 MAX_ROW_INDEX = 2**61
 RowIndex = Annotated[int, Meta(ge=0, le=MAX_ROW_INDEX)]
+Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 
 
 class KeySet(Struct, frozen=True):
     """Identifies a table of keys. The keys themselves are in the stores of the array's nodes."""
 
     # The SHA-256 of the encoded schema and columns.
-    digest: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+    digest: Digest
     columns: Annotated[tuple[str, ...], Meta(min_length=1, max_length=MAX_KEY_COLUMN_COUNT)]
-
-    @property
-    def object_id(self) -> str:
-        return f"keys-{self.digest}"
 
 
 class Subset(Struct, frozen=True, kw_only=True, omit_defaults=True):

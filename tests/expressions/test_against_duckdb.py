@@ -10,6 +10,7 @@ import pytest
 
 from shardwire.encoding import encode_batch
 from shardwire.expressions import compile_filter
+from tests.expressions.test_filter_kernels import select_batch
 
 SECONDS_AT_2026 = 1_767_225_600
 DAYS_AT_2026 = SECONDS_AT_2026 // 86_400
@@ -123,11 +124,7 @@ def test_random_filters_match_duckdb(seed):
     for _ in range(250):
         where = generate_sql(rng, "boolean", depth=3)
         row_filter = compile_filter(where, batches[0].schema)
-        actual = []
-        for index, blocks in enumerate(extents):
-            indices = row_filter.select_rows(blocks.__getitem__, row_count)
-            selected = range(row_count) if indices is None else indices.tolist()
-            actual += [index * row_count + row for row in selected]
+        actual = select_batch(row_filter, extents)
 
         expected = oracle.sql(f"SELECT row_index FROM rows WHERE {where} ORDER BY 1").fetchall()
         assert actual == [row for (row,) in expected], where

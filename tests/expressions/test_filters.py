@@ -13,6 +13,7 @@ from shardwire.expressions import compile_filter, resolve_columns
 from shardwire.expressions.literals import build_physical_array
 from shardwire.expressions.masks import find_true_rows
 from shardwire.limits import MAX_FILTER_DEPTH, MAX_FILTER_LENGTH
+from tests.expressions.test_filter_kernels import select_batch
 
 OPERATORS = {
     "=": operator.eq,
@@ -29,9 +30,7 @@ SCHEMA = pa.schema(
 
 def select_rows(where, values):
     batch = pa.record_batch({"x": values})
-    blocks = encode_batch(batch)
-    indices = compile_filter(where, batch.schema).select_rows(blocks.__getitem__, len(values))
-    return list(range(len(values))) if indices is None else indices.tolist()
+    return select_batch(compile_filter(where, batch.schema), [encode_batch(batch)])
 
 
 @pytest.mark.parametrize(
@@ -93,7 +92,7 @@ def test_decimal_columns_with_negative_scales_compare_exactly(symbol, types):
 
     row_filter = compile_filter(f"x {symbol} y", batch.schema)
 
-    assert row_filter.select_rows(encode_batch(batch).__getitem__, len(rows)).tolist() == expected
+    assert select_batch(row_filter, [encode_batch(batch)]) == expected
 
 
 @pytest.mark.parametrize("symbol", OPERATORS)
@@ -221,4 +220,4 @@ def test_dates_outside_the_nanosecond_range_compare_with_a_timestamp_column(symb
             and OPERATORS[symbol](row[left] * units[left], row[right] * units[right])
         ]
         row_filter = compile_filter(f"{left} {symbol} {right}", schema)
-        assert row_filter.select_rows(blocks.__getitem__, len(rows)).tolist() == expected
+        assert select_batch(row_filter, [blocks]) == expected

@@ -42,6 +42,7 @@ NODE_ONLY = [
     "probe_worker",
     "fetch_principals",
     "get_capacity",
+    "keys.get",
     "list_coordinated",
     "maintenance.collect",
     "maintenance.copy_objects",
@@ -96,6 +97,10 @@ AUTHORIZED = [
     "fetch_chunk",
     "get_transfer",
     "grant_access",
+    "keys.put",
+    "keys.release",
+    "keys.retain",
+    "keys.stage",
     "limit_destination",
     "list_outbound",
     "pin_snapshot",
@@ -105,6 +110,7 @@ AUTHORIZED = [
     "read_audit_log",
     "revoke_access",
     "revoke_token",
+    "source.describe",
     # Fuzzing runs these last, because they can change the array.
     "query.update",
     "query.delete",
@@ -127,10 +133,11 @@ ANY_USER = [
     "list_addresses",
     "list_principals",
     "list_transfers",
+    "source.list",
 ]
 # A cluster can release its own pins after it has lost its grant.
-ANY_PEER = ["unpin_snapshot"]
-ALL_NAMES = NODE_ONLY + AUTHORIZED + ANY_USER + ANY_PEER
+ANY_PEER = ["arrays.list", "unpin_snapshot"]
+ALL_NAMES = list(dict.fromkeys(NODE_ONLY + AUTHORIZED + ANY_USER + ANY_PEER))
 
 
 @pytest.fixture(scope="module")
@@ -180,6 +187,7 @@ def create_resources(mother, admin, array):
             "sql": sql,
             "schema": schema,
             "token_hash": "0" * 64,
+            "digest": "0" * 64,
             "version_id": read.version_id,
             "intent_id": write.intent.intent_id,
             "ticket": write.ticket if endpoint.name.startswith("arrays.") else read.ticket,

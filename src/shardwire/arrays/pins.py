@@ -28,6 +28,8 @@ from shardwire.subset import KeySet, Subset
 
 PIN_PREFIX = "pins/"
 TOMBSTONE_PREFIX = "pin-tombstones/"
+# key-sets/DIGEST/TRANSFER keeps a running transfer's keys in its destination.
+KEY_SET_PREFIX = "key-sets/"
 
 # What a transfer uses its pin for. "planning" is a dry run.
 PinPhase = Literal["planning", "queued", "sending", "committing", "committed"]

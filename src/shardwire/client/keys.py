@@ -2,55 +2,89 @@
 
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 
 from shardwire.client.lease import start_renewal
 from shardwire.client.session import RELEASE_TIMEOUT_SECONDS, Session
 from shardwire.client.sources import convert_data
+from shardwire.encoding.jit import Bytes
 from shardwire.errors import DataUnavailableError, InvalidRequestError, ShardwireError
 from shardwire.limits import MAX_KEY_COLUMN_COUNT, check_limit
 from shardwire.model import generate_id
+from shardwire.rpc.endpoint import Endpoint, Request
 from shardwire.scan.key_format import build_plain_schema, check_key_limits, encode_keys
-from shardwire.scan.key_messages import RELEASE_KEYS, STAGE_KEYS, StageKeysRequest
+from shardwire.scan.key_messages import (
+    RELEASE_KEYS,
+    RETAIN_KEYS,
+    STAGE_KEYS,
+    KeyRoute,
+    RetainKeysRequest,
+    StageKeysRequest,
+)
 from shardwire.scan.key_upload import send_keys
 from shardwire.schema import serialize_schema, validate_schema
+from shardwire.subset import KeySet
 
 _RETRY_SECONDS = 0.2
 
 
 class KeyUpload:
+    _content: Bytes
+    _schema: bytes | None
+
     def __init__(self, session: Session, keys: Any) -> None:
+        """`keys` is a table, or the KeySet of keys that the session's cluster retains."""
+        self._session = session
+        if isinstance(keys, KeySet):
+            self.key_set, self._content, self._schema = keys, np.empty(0, np.uint8), None
+            return
         try:
             batch = _collect_keys(keys)
         except InvalidRequestError as error:
             raise InvalidRequestError(f"invalid argument keys: {error}") from None
         self.key_set, self._content = encode_keys(batch)
         self._schema = serialize_schema(batch.schema)
-        self._session = session
+
+    def _retain_keys(self, name: str) -> None:
+        """Store the keys of an accepted pull in the session's cluster, for refreshes of `name`."""
+        # The pull goes on regardless, and a refresh reports missing keys.
+        with suppress(ShardwireError):
+            self._upload_keys(RETAIN_KEYS, RetainKeysRequest(name, self.key_set.digest))
 
     @contextmanager
-    def stage_keys(self, **fields: Any) -> Iterator[None]:
+    def stage_keys(
+        self, *, is_joining: bool = False, retains_keys: bool = False, **fields: Any
+    ) -> Iterator[None]:
+        """`fields` are those of a StageKeysRequest. A running transfer has its keys already."""
+        with nullcontext() if is_joining else self._pin_keys(**fields):
+            yield
+        if retains_keys:
+            self._retain_keys(fields["name"])
+
+    @contextmanager
+    def _pin_keys(self, **fields: Any) -> Iterator[None]:
         control = self._session.control
         request = StageKeysRequest(
             upload_id=generate_id(), keys=self.key_set, schema=self._schema, **fields
         )
         renewal = start_renewal(partial(control.call, STAGE_KEYS, request))
         try:
-            self._upload_keys(request)
+            self._upload_keys(STAGE_KEYS, request)
             yield
         finally:
             renewal.set()
             with suppress(ShardwireError):
                 control.call(RELEASE_KEYS, request, timeout=RELEASE_TIMEOUT_SECONDS)
 
-    def _upload_keys(self, request: StageKeysRequest) -> None:
+    def _upload_keys(self, endpoint: Endpoint[Request, KeyRoute], request: Request) -> None:
         end_time = time.monotonic() + self._session.timeout
         while True:
-            route = self._session.control.call(STAGE_KEYS, request)
+            route = self._session.control.call(endpoint, request)
             try:
                 return send_keys(self._session.data, route, self._content)
             except DataUnavailableError:

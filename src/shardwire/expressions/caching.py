@@ -5,7 +5,7 @@ import threading
 from collections.abc import Callable, Hashable
 from functools import wraps
 from operator import itemgetter
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from cachetools import LRUCache, cached
 
@@ -22,7 +22,7 @@ _long_text_lock = threading.RLock()
 
 
 def cache_compilation(
-    get_schema_key: Callable[[Schema], Hashable],
+    get_schema_key: Callable[[Any], Hashable],
 ) -> Callable[[Callable[[str, Schema], Result]], Callable[[str, Schema], Result]]:
     """Decorate a function of a text and a schema. Equal concurrent calls wait for the first."""
 

@@ -13,10 +13,8 @@ from shardwire.encoding import (
     BlockTable,
     Indices,
     Selections,
-    build_table,
     list_blocks,
     list_set_bits,
-    select_all_rows,
 )
 from shardwire.encoding.bitmaps import build_bitmap, count_bitmap_words
 from shardwire.encoding.filtering.program import (
@@ -33,13 +31,11 @@ from shardwire.expressions.expression import report_evaluation_errors
 from shardwire.expressions.lowering import lower_test
 from shardwire.expressions.masks import find_true_rows
 from shardwire.expressions.parsing import parse_sql
-from shardwire.expressions.rows import BlockRows, GetBlock
+from shardwire.expressions.rows import BlockRows
 from shardwire.expressions.simplification import (
-    GetStatistics,
     Simplifier,
     intersect_tests,
     is_exact,
-    may_have_outcome,
 )
 from shardwire.limits import MAX_FILTER_LENGTH
 
@@ -78,10 +74,6 @@ class Filter:
             instructions += [Instruction(Operation.VERIFY, each) for each in self.column_indices]
         self._program = assemble_program(instructions, self.column_indices)
 
-    def may_match(self, get_column_statistics: GetStatistics) -> bool:
-        """Return False if no row that the statistics describe can satisfy the condition."""
-        return may_have_outcome(self.test, True, get_column_statistics)
-
     def select_batch(
         self,
         table: BlockTable,
@@ -110,11 +102,6 @@ class Filter:
             with report_evaluation_errors("the filter"):
                 selections = self._apply_arrow_terms(table, selections, counts)
         return selections, counts
-
-    def select_rows(self, get_block: GetBlock, row_count: int) -> Indices | None:
-        """Return the sorted indices of an extent's matching rows, or None if all rows match."""
-        table = build_table([list(map(get_block, self.column_indices))])
-        return list_selected_rows(self.select_batch(table, select_all_rows([row_count]))[0], 0)
 
     def _apply_arrow_terms(
         self, table: BlockTable, candidates: Selections, counts: Words

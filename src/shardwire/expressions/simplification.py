@@ -5,14 +5,13 @@ In the result, a test is false on null rows, and `Not` is the complement.
 
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from functools import reduce
 from operator import itemgetter
 from typing import Any
 
 import pyarrow as pa
 
-from shardwire.encoding import Statistics
 from shardwire.expressions.conditions import (
     FALSE,
     TRUE,
@@ -33,8 +32,6 @@ from shardwire.expressions.conditions import (
 )
 from shardwire.expressions.data_types import get_compute_type
 from shardwire.expressions.literals import build_physical_array
-
-GetStatistics = Callable[[int], Statistics]
 
 # Up to this many vectorized comparisons are cheaper than one lookup per row.
 MAX_UNROLLED_KEY_COUNT = 8
@@ -168,26 +165,3 @@ def _intersect_ranges(
             intersection.append((max(low, right[index][0]), min(high, right[index][1])))
             index += 1
     return tuple(intersection)
-
-
-def may_have_outcome(test: Condition, outcome: bool, get_statistics: GetStatistics) -> bool:
-    """Return False if the statistics prove that a two-valued test has `outcome` on no row."""
-    match test:
-        case Not(operand):
-            return may_have_outcome(operand, not outcome, get_statistics)
-        case And(operands) | Or(operands):
-            combine = all if isinstance(test, And) == outcome else any
-            return combine(may_have_outcome(each, outcome, get_statistics) for each in operands)
-        case ColumnTest(column) | IsNotNull(column):
-            row_count, null_count, minimum, maximum, has_nan = get_statistics(column)
-            if null_count == row_count or (null_count and not outcome):
-                return not outcome
-            if isinstance(test, IsNotNull):
-                return outcome
-            if isinstance(test, InRanges) and minimum is not None and maximum is not None:
-                index = bisect_left(test.ranges, minimum, key=itemgetter(1))
-                if index == len(test.ranges):
-                    return not outcome
-                low, high = test.ranges[index]
-                return low <= maximum if outcome else has_nan or minimum < low or high < maximum
-    return True

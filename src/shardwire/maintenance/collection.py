@@ -33,6 +33,7 @@ from shardwire.maintenance.messages import (
 from shardwire.maintenance.snapshot import CatalogSnapshot, VersionRecord, get_snapshot_reader
 from shardwire.model import Shard
 from shardwire.rpc.endpoint import Empty
+from shardwire.scan.keys import MIN_KEY_COPY_COUNT, rank_key_holders
 
 logger = logging.getLogger(__name__)
 
@@ -153,6 +154,9 @@ class CollectionLoop:
         }
         selections = self._list_pinned_selections(snapshot)
         self._awaits_pruning = len(selections) < len(self._transfer_only_times)
+        pins = [pin for version_pins in snapshot.pins.values() for pin in version_pins]
+        pinned_digests = frozenset(pin.subset.keys.digest for pin in pins if pin.subset.keys)
+        digests = pinned_digests | snapshot.key_digests
         return CollectRequest(
             state=state,
             open_intents=snapshot.open_intents,
@@ -161,14 +165,15 @@ class CollectionLoop:
                 for key, record in sorted(snapshot.records.items())
                 if self._local_shards[record]
             ),
-            key_set_ids=frozenset(
-                pin.subset.keys.object_id
-                for pins in snapshot.pins.values()
-                for pin in pins
-                if pin.subset.keys
-            ),
+            key_digests=digests,
+            pinned_key_digests=pinned_digests,
+            held_key_digests=frozenset(filter(self._is_key_holder, digests)),
             expiring_versions=snapshot.retired_keys.difference(snapshot.records),
         )
+
+    def _is_key_holder(self, digest: str) -> bool:
+        holders = rank_key_holders(self._context.membership, digest)[:MIN_KEY_COPY_COUNT]
+        return any(member.node == self._context.config.node for member in holders)
 
     def _get_local_shards(self, record: VersionRecord) -> tuple[Shard, ...]:
         if record in self._local_shards:

@@ -12,7 +12,7 @@ from shardwire.maintenance.pruning import prune_extent
 from shardwire.maintenance.references import ReferenceTracker, Selections
 from shardwire.manifest.table import Manifest
 from shardwire.model import Shard, generate_id, get_original_id
-from shardwire.scan.keys import retain_key_filters
+from shardwire.scan.keys import get_key_object_id
 from shardwire.store import BlockStore, ObjectInfo
 
 # Pruning evaluates filters, so it is spread over passes and cannot delay freeing for long.
@@ -46,7 +46,6 @@ class Collector:
         """Free what the snapshot does not need, and report what it needs but the store lacks."""
         if request.state.process_id != self._process_id:
             raise DataUnavailableError("the worker restarted after the store was listed")
-        retain_key_filters(request.key_set_ids)
         references = self._references
         with self._lock:
             for intent_id, sequence in self._store.list_reservations().items():
@@ -74,7 +73,7 @@ class Collector:
 
     def _list_candidates(self, request: CollectRequest) -> list[ObjectInfo]:
         object_ids = self._references.candidate_ids.difference(
-            self._pruned_selections, request.key_set_ids
+            self._pruned_selections, map(get_key_object_id, request.key_digests)
         )
         # Running scans may still use a manifest that repair has replaced.
         manifest_ids = set(map(get_original_id, self._references.list_manifest_ids()))

@@ -58,8 +58,10 @@ class CollectRequest(Struct, frozen=True, kw_only=True):
     open_intents: frozenset[str] = frozenset()
     # The current versions and the pinned ones.
     references: tuple[Reference, ...] = ()
-    # The objects of the key sets that pins name.
-    key_set_ids: frozenset[str] = frozenset()
+    # The digests of all key sets, of those that scans may use, and of those this node must hold.
+    key_digests: frozenset[str] = frozenset()
+    pinned_key_digests: frozenset[str] = frozenset()
+    held_key_digests: frozenset[str] = frozenset()
     # The keys of all other versions, which are deleted within seconds.
     expiring_versions: frozenset[str] = frozenset()
 

@@ -4,7 +4,7 @@ import asyncio
 from dataclasses import dataclass
 from functools import cache, cached_property
 
-from shardwire.arrays.pins import PIN_PREFIX, Pin
+from shardwire.arrays.pins import KEY_SET_PREFIX, PIN_PREFIX, Pin
 from shardwire.arrays.records import INTENT_PREFIX, RETIRED_PREFIX, VERSION_PREFIX, get_version_key
 from shardwire.arrays.version_records import decode_version
 from shardwire.catalog import Catalog, Entry, decode_record
@@ -40,6 +40,8 @@ class VersionRecord:
 class CatalogSnapshot:
     revision: int
     open_intents: frozenset[str]
+    # The key sets of the transfers into this cluster.
+    key_digests: frozenset[str]
     # The remaining fields are indexed by version key. `records` omits retired, unpinned versions.
     records: dict[str, VersionRecord]
     pins: dict[str, list[Pin]]
@@ -54,11 +56,17 @@ class SnapshotReader:
     async def read_snapshot(self) -> CatalogSnapshot:
         ranges = [
             KeyRange(prefix, get_prefix_stop(prefix), keys_only=prefix != PIN_PREFIX)
-            for prefix in (VERSION_PREFIX, RETIRED_PREFIX, INTENT_PREFIX, PIN_PREFIX)
+            for prefix in (
+                VERSION_PREFIX,
+                RETIRED_PREFIX,
+                INTENT_PREFIX,
+                PIN_PREFIX,
+                KEY_SET_PREFIX,
+            )
         ]
         while True:
             listing = await self._catalog.read(ranges)
-            versions, retirements, intents, pin_entries = listing.ranges
+            versions, retirements, intents, pin_entries, key_sets = listing.ranges
             retired_keys = frozenset(
                 VERSION_PREFIX + entry.key.removeprefix(RETIRED_PREFIX) for entry in retirements
             )
@@ -71,7 +79,10 @@ class SnapshotReader:
             )
             if records is not None:
                 intent_ids = frozenset(entry.key.removeprefix(INTENT_PREFIX) for entry in intents)
-                return CatalogSnapshot(listing.revision, intent_ids, records, pins, retired_keys)
+                digests = frozenset(entry.key.split("/")[1] for entry in key_sets)
+                return CatalogSnapshot(
+                    listing.revision, intent_ids, digests, records, pins, retired_keys
+                )
 
     async def _load_records(self, listed: list[Entry]) -> dict[str, VersionRecord] | None:
         """Return each record at exactly its listed revision, or None if one has changed since."""

@@ -17,6 +17,7 @@ from shardwire.maintenance.restoration import Restorer, Scrubber
 from shardwire.manifest.storage import read_manifest, register_manifest_endpoints
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Empty
+from shardwire.scan.keys import restore_key_sets, retain_key_filters
 
 _CHECK_INTERVAL_SECONDS = 1.0
 # Changes leave their garbage on the nodes that store their results. So a store is collected early
@@ -55,6 +56,8 @@ def register_worker(context: WorkerContext) -> None:
         if corrupt_count and not previous_count:
             scrubber.report_corruption()
             is_unverified = True
+        retain_key_filters(request.pinned_key_digests)
+        restore_key_sets(context, request.held_key_digests)
         restorer.set_missing_copies(result.missing_copies)
         context.missing_bytes = None if is_unverified else result.missing_bytes
         is_complete = result.is_complete and not is_unverified

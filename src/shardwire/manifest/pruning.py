@@ -1,15 +1,15 @@
 """Finds the shards and extents whose bounds allow a filter to match."""
 
-from collections.abc import Sequence
-from functools import reduce
-from itertools import accumulate
+from collections.abc import Callable, Sequence
+from functools import cache, partial, reduce
+from itertools import accumulate, pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shardwire.encoding import Statistics
 from shardwire.expressions import Filter
 from shardwire.expressions.conditions import (
+    TRUE,
     And,
     ColumnTest,
     Condition,
@@ -35,55 +35,58 @@ def list_excluded_shards(
 ) -> frozenset[int]:
     """Return the indices of the shards whose bounds or row indices prove that no row matches."""
     offsets = list(accumulate((shard.row_count for shard in shards), initial=start_row))
+    test = TRUE if row_filter is None else row_filter.test
+    may_match = _find_outcome(cache(partial(_get_shard_bounds, shards)), len(shards), test, True)
     return frozenset(
         index
-        for index, shard in enumerate(shards)
-        if (subset is not None and not subset.may_select(offsets[index], offsets[index + 1]))
-        or (row_filter is not None and not _may_match(shard, row_filter))
+        for index, (start, stop) in enumerate(pairwise(offsets))
+        if not may_match[index] or (subset is not None and not subset.may_select(start, stop))
     )
 
 
-def _may_match(shard: Shard, row_filter: Filter) -> bool:
-    def get_column_statistics(column_index: int) -> Statistics:
-        # One null in two rows stands for a column that may have both nulls and values.
+def _get_shard_bounds(shards: Sequence[Shard], column: int) -> BoundRecords:
+    records = np.zeros(len(shards), bounds.BOUND_DTYPE)
+    for position, shard in enumerate(shards):
         for index, minimum, maximum in shard.bounds:
-            if index == column_index:
-                return Statistics(2, 1, minimum, maximum, has_nan=False)
-        return Statistics(2, 1, None, None, has_nan=True)
-
-    return row_filter.may_match(get_column_statistics)
+            if index == column:
+                flag = bounds.SIGNED_RANGE if minimum < 0 else bounds.UNSIGNED_RANGE
+                words = np.array([minimum, maximum], bounds.RANGE_DTYPES[flag]).view(np.int64)
+                records[position] = (column, flag, *words)
+    return records
 
 
 def select_extents(manifest: Manifest, row_filter: Filter | None) -> NDArray[np.int64]:
     """Return the sorted indices of the extents that may have a matching row."""
     if row_filter is None:
         return np.arange(len(manifest), dtype=np.int64)
-    return np.flatnonzero(_find_outcome(manifest, row_filter.test, True))
+    return np.flatnonzero(_find_outcome(manifest.get_bounds, len(manifest), row_filter.test, True))
 
 
-def _find_outcome(manifest: Manifest, test: Condition, outcome: bool) -> Mask:
-    """Return whether the two-valued `test` may have `outcome` on a row of each extent."""
+def _find_outcome(
+    get_bounds: Callable[[int], BoundRecords], count: int, test: Condition, outcome: bool
+) -> Mask:
+    """Return whether the two-valued `test` may have `outcome` on a row of each extent or shard."""
     match test:
         case Not(operand):
-            return _find_outcome(manifest, operand, not outcome)
+            return _find_outcome(get_bounds, count, operand, not outcome)
         case And(operands) | Or(operands):
             needs_all = isinstance(test, And) == outcome
-            masks = (_find_outcome(manifest, operand, outcome) for operand in operands)
+            masks = (_find_outcome(get_bounds, count, operand, outcome) for operand in operands)
             combine = np.logical_and if needs_all else np.logical_or
-            return reduce(combine, masks, np.full(len(manifest), needs_all))
+            return reduce(combine, masks, np.full(count, needs_all))
         case ColumnTest(column) | IsNotNull(column):
-            records = manifest.get_bounds(column)
+            records = get_bounds(column)
             if isinstance(test, InRanges):
                 mask = _find_range_outcome(records, test, outcome)
             else:
-                mask = np.full(len(manifest), outcome or not isinstance(test, IsNotNull))
+                mask = np.full(count, outcome or not isinstance(test, IsNotNull))
             # Every test is false on a null.
             if outcome:
                 mask &= records["flags"] & bounds.ONLY_NULL == 0
             else:
                 mask |= records["flags"] & bounds.NO_NULL == 0
             return mask
-    return np.ones(len(manifest), np.bool_)
+    return np.ones(count, np.bool_)
 
 
 def _find_range_outcome(records: BoundRecords, test: InRanges, outcome: bool) -> Mask:

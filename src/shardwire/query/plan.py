@@ -1,6 +1,5 @@
 """Query plans: each batch of extents yields state tables, and merged states yield the result."""
 
-import threading
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from functools import cached_property
@@ -8,7 +7,6 @@ from functools import cached_property
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from cachetools import LRUCache, cached
 from sqlglot import exp
 
 from shardwire.encoding import BlockTable, Indices, Selections
@@ -16,6 +14,7 @@ from shardwire.encoding.jit import Words
 from shardwire.encoding.tables import count_selected_rows
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions import Filter
+from shardwire.expressions.caching import cache_compilation
 from shardwire.expressions.compiler import Compiler
 from shardwire.expressions.data_types import view_physical_values
 from shardwire.expressions.masks import find_true_rows, pack_mask
@@ -38,7 +37,7 @@ _ROW_INDEX = "row_index"
 _MAX_EVALUATION_BYTES = 64 << 20
 
 
-@cached(LRUCache(64), condition=threading.Condition())
+@cache_compilation(get_schema_key=bytes)
 def compile_query(sql: str, serialized_schema: bytes) -> "QueryPlan":
     schema = deserialize_schema(serialized_schema)
     statement = resolve_statement(parse_select(sql), schema)

@@ -44,9 +44,9 @@ def encode_keys(keys: pa.RecordBatch) -> tuple[KeySet, Bytes]:
     return KeySet(hashlib.sha256(content.data).hexdigest(), tuple(keys.schema.names)), content
 
 
-def verify_keys(key_set: KeySet, content: Bytes) -> None:
-    if hashlib.sha256(content.data).hexdigest() != key_set.digest:
-        raise CorruptDataError(f"the keys do not have the digest {key_set.digest}")
+def verify_keys(digest: str, content: Bytes) -> None:
+    if hashlib.sha256(content.data).hexdigest() != digest:
+        raise CorruptDataError(f"the keys do not have the digest {digest}")
 
 
 def decode_keys(key_set: KeySet, content: Bytes) -> pa.RecordBatch:

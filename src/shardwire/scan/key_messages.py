@@ -2,6 +2,8 @@
 
 A client pins the key set with STAGE_KEYS, sends it with PUT_KEYS, and releases its pin once the
 transfer has its own or the read has ended. It calls only its own cluster, which forwards each call.
+
+Once a pull is accepted, the client also stores the keys in its own cluster, for later refreshes.
 """
 
 from typing import Annotated
@@ -10,7 +12,7 @@ from msgspec import Meta, Struct
 
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
-from shardwire.subset import KeySet
+from shardwire.subset import Digest, KeySet
 
 
 class StageKeysRequest(Struct, frozen=True, kw_only=True):
@@ -24,7 +26,17 @@ class StageKeysRequest(Struct, frozen=True, kw_only=True):
     name: str = ""
     upload_id: Annotated[str, Meta(max_length=64)]
     keys: KeySet
-    schema: bytes
+    # None for retained keys.
+    schema: bytes | None
+
+
+class RetainKeysRequest(Struct, frozen=True):
+    name: str
+    digest: Digest
+
+
+class GetKeysRequest(Struct, frozen=True):
+    digest: Digest
 
 
 class KeyRoute(Struct, frozen=True):
@@ -37,15 +49,16 @@ class KeyRoute(Struct, frozen=True):
 class KeyTicket(Struct, frozen=True):
     # The Caller.name that may use the ticket.
     holder: str
-    array: str
-    keys: KeySet
+    # The array that the holder must still be allowed to read.
+    array: str | None
+    digest: str
     copy_count: int = 0
     # If set, the worker stores nothing and passes the keys on.
     next_route: KeyRoute | None = None
 
 
 class PutKeysRequest(Struct, frozen=True):
-    """The payload is the result of `encode_keys`."""
+    """The payload is the result of `encode_keys`, or empty for keys that the cluster retains."""
 
     ticket: bytes
 
@@ -53,5 +66,6 @@ class PutKeysRequest(Struct, frozen=True):
 _CLIENTS = Access.USER | Access.PEER
 STAGE_KEYS = Endpoint("keys.stage", StageKeysRequest, KeyRoute, _CLIENTS)
 RELEASE_KEYS = Endpoint("keys.release", StageKeysRequest, Empty, _CLIENTS)
+RETAIN_KEYS = Endpoint("keys.retain", RetainKeysRequest, KeyRoute, Access.USER)
 PUT_KEYS = Endpoint("keys.put", PutKeysRequest, Empty, _CLIENTS | Access.NODE)
-GET_KEYS = Endpoint("keys.get", KeySet, Empty, Access.NODE)
+GET_KEYS = Endpoint("keys.get", GetKeysRequest, Empty, Access.NODE)

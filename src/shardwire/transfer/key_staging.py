@@ -11,12 +11,14 @@ from shardwire.expressions.subsets import resolve_key_columns
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.scan.key_messages import (
     RELEASE_KEYS,
+    RETAIN_KEYS,
     STAGE_KEYS,
     KeyRoute,
     KeyTicket,
+    RetainKeysRequest,
     StageKeysRequest,
 )
-from shardwire.scan.keys import rank_key_holders
+from shardwire.scan.keys import MIN_KEY_COPY_COUNT, rank_key_holders
 from shardwire.schema import deserialize_schema
 from shardwire.subset import Subset
 from shardwire.transfer.source_client import SourceClient
@@ -27,32 +29,43 @@ class KeyStagingService:
         self._context = context
 
     async def stage_keys(self, request: StageKeysRequest, caller: Caller) -> KeyRoute:
-        context, ticket = self._context, KeyTicket(caller.name, request.array, request.keys)
-        members = rank_key_holders(context.membership, request.keys)
+        catalog, ticket = (
+            self._context.catalog,
+            KeyTicket(caller.name, request.array, request.keys.digest),
+        )
         if source := await self._authorize_request(request, caller):
             route = await source.call_any_node(STAGE_KEYS, replace(request, source_cluster=None))
-            ticket = replace(ticket, next_route=route)
-        else:
-            pin = Pin(
-                _get_pin_id(request, caller),
-                request.array,
-                request.version_id or "",
-                LEASE_TTL_SECONDS,
-                caller.name,
-                subset=Subset(keys=request.keys),
-            )
-            state = None if pin.version_id else await load_array(context.catalog, pin.array)
-            version = (await save_pin(context.catalog, pin, state)).version
+            return self._build_route(replace(ticket, next_route=route))
+        pin = Pin(
+            _get_pin_id(request, caller),
+            request.array,
+            request.version_id or "",
+            LEASE_TTL_SECONDS,
+            caller.name,
+            subset=Subset(keys=request.keys),
+        )
+        state = None if pin.version_id else await load_array(catalog, pin.array)
+        version = (await save_pin(catalog, pin, state)).version
+        if request.schema is not None:
             resolve_key_columns(*map(deserialize_schema, (request.schema, version.schema)))
-            live_count = sum(member.is_alive for member in members)
-            ticket = replace(ticket, copy_count=min(max(version.replicas, 2), max(live_count, 1)))
-        return KeyRoute(context.signer.sign(ticket), tuple(member.address for member in members))
+        return self._build_route(ticket, version.replicas)
+
+    async def retain_keys(self, request: RetainKeysRequest, caller: Caller) -> KeyRoute:
+        """No pin is needed, because the accepted transfer or its result names the keys."""
+        await authorize_array(self._context, caller, "write", request.name)
+        return self._build_route(KeyTicket(caller.name, None, request.digest))
 
     async def release_keys(self, request: StageKeysRequest, caller: Caller) -> Empty:
         if source := await self._authorize_request(request, caller):
             return await source.call_any_node(RELEASE_KEYS, replace(request, source_cluster=None))
         await release_pin(self._context.catalog, _get_pin_id(request, caller))
         return Empty()
+
+    def _build_route(self, ticket: KeyTicket, replicas: int = 0) -> KeyRoute:
+        members = rank_key_holders(self._context.membership, ticket.digest)
+        live_count = max(1, sum(member.is_alive for member in members))
+        ticket = replace(ticket, copy_count=min(max(replicas, MIN_KEY_COPY_COUNT), live_count))
+        return KeyRoute(self._context.signer.sign(ticket), tuple(each.address for each in members))
 
     async def _authorize_request(
         self, request: StageKeysRequest, caller: Caller
@@ -73,4 +86,5 @@ def _get_pin_id(request: StageKeysRequest, caller: Caller) -> str:
 def register_control(context: ControlContext) -> None:
     service = KeyStagingService(context)
     context.server.register(STAGE_KEYS, service.stage_keys)
+    context.server.register(RETAIN_KEYS, service.retain_keys)
     context.server.register(RELEASE_KEYS, service.release_keys)
