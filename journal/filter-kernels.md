@@ -54,15 +54,15 @@ A short list is now one automaton with several start bits, which takes one pass 
 | 25,000 integers | 0.75 to 0.90 | 0.024 |
 | 25,000 floats | 1.9 to 3.1 | 0.022 |
 | 25,000 strings | 1.5 to 1.6 | 0.027 |
-| 5,000 `OR`-ed pairs | 2.9 | 0.95 |
+| 5,000 `OR`-ed pairs | 2.9 | 0.08 |
 
 Over half of the time for the pairs was garbage collection of the growing syntax tree, with pauses
-of up to 0.34 s under the GIL, so collection is suspended while a long text compiles. The rest has a
+of up to 0.34 s under the GIL, so collection is suspended while a long text compiles. That alone
+gave 0.95 s, which still outlasted the pin call's timeout: a pull took 5 s. The rest has a
 flat profile: tokenizer, parser and compiler each take about a third. A list of plain literals is
 therefore masked before tokenizing and stays one node. The mask counts only if the real tokenizer
-finds it directly after `IN (`, so a match inside a string or a comment changes nothing. The pairs
-have no such shortcut, because operator precedence decides where a run of them starts; `keys` serves
-that case.
+finds it directly after `IN (`, so a match inside a string or a comment changes nothing. A run of
+`OR`-ed equalities is masked in the same way, from its second term on.
 
 ## Key sets
 
@@ -79,3 +79,26 @@ for one hashed column and 3.1 for two.
 
 A sample hashes the seed and the row's index among the version's live rows. An extent ID and a
 position would be cheaper to pass around, but compaction changes both within one version.
+
+## End to end
+
+`python -m benchmarks.filters --runs 3`: 6 GB on one node with four cores, in milliseconds, as the
+median and range of alternating runs. Other work kept the machine's load at 50 on 32 cores, so the
+ratios are only indicative. A pull's count also sizes every column of the selection and takes a pin.
+
+```
+Milliseconds                                              DuckDB               plan_pull                   query
+one integer                                        36 (36 to 40)           52 (46 to 71)           33 (30 to 38)
+one scaled float                                   64 (63 to 69)          95 (81 to 116)           45 (43 to 80)
+one raw float                                      83 (70 to 89)         104 (97 to 109)           49 (48 to 55)
+two comparisons                                    74 (72 to 89)           73 (57 to 89)           56 (41 to 73)
+boolean and float                                  83 (73 to 89)          83 (72 to 113)           50 (34 to 61)
+IN, 3 integers                                  116 (112 to 130)         103 (58 to 111)           61 (42 to 77)
+IN, 3 strings                                   307 (288 to 328)          86 (82 to 116)           57 (55 to 66)
+LIKE, substring                                 694 (662 to 716)        630 (569 to 660)        464 (408 to 525)
+IN, 25,000 integers                           1148 (879 to 1254)        315 (298 to 334)        200 (193 to 207)
+OR, 5,000 pairs                                 271 (237 to 289)        326 (315 to 421)        249 (197 to 258)
+100,000 keys: sensor_id                         279 (238 to 289)        117 (100 to 133)
+100,000 keys: event_id                          137 (108 to 186)        156 (152 to 158)
+100,000 keys: sensor_id, channel                280 (258 to 385)        133 (126 to 159)
+```

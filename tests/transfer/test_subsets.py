@@ -95,6 +95,22 @@ def test_open_reader_keeps_its_keys(clusters):
         assert reader.read_all() == MATCHES
 
 
+def test_refresh_uses_the_retained_keys_after_each_node_was_lost(clusters):
+    mother, lab = clusters.mother, clusters.lab
+    mother.write("events", EVENTS[:50_000])
+    lab.pull("mother", "events", keys=KEYS).wait(60, replicated=True)
+    for node in clusters.platform.list_nodes("lab"):
+        node.kill(wipe=True)
+        node.start()
+        wait_until(lambda: all(each.used_bytes for each in lab.get_status().nodes))
+        wait_until(lambda: lab.get_status().under_replicated_bytes == 0)
+    mother.write("events", EVENTS[50_000:], mode="append")
+
+    lab.refresh("events").wait(60)
+
+    assert_array_equal(lab, "events", MATCHES)
+
+
 @pytest.mark.parametrize("source_node", [0, 1, 2])
 def test_keys_outlive_the_client_the_coordinator_and_a_source_node(clusters, source_node):
     """The pull is queued, so only the two nodes of the upload have the keys when one is lost."""

@@ -10,7 +10,6 @@ from shardwire.client.arguments import build_message, require_instance
 from shardwire.client.session import Session
 from shardwire.errors import InvalidRequestError
 from shardwire.subset import MAX_ROW_INDEX, Subset
-from shardwire.transfer.messages import SliceSpec
 
 # See KeyUpload.stage_keys. The array's nodes have the keys until the context exits.
 StageKeys = Callable[..., AbstractContextManager[None]]
@@ -32,12 +31,6 @@ def build_subset(
 
     upload = KeyUpload(session, keys)
     return replace(subset, keys=upload.key_set), upload.stage_keys
-
-
-def restage_keys(session: Session, spec: SliceSpec) -> AbstractContextManager[None]:
-    """Give the source the keys, if any, that an earlier pull has left in the session's cluster."""
-    _, stage_keys = build_subset(session, None, spec.subset.keys, None, 0, None)
-    return stage_keys(source_cluster=spec.source_cluster, array=spec.source_array, name=spec.name)
 
 
 def _convert_rows(rows: range | None) -> list[int] | None:

@@ -10,7 +10,7 @@ import msgspec
 from shardwire import errors
 from shardwire.client.arguments import build_message, convert_argument
 from shardwire.client.session import Session
-from shardwire.client.subsets import build_subset
+from shardwire.client.subsets import StageKeys, build_subset
 from shardwire.model import generate_id
 from shardwire.rpc.endpoint import Empty
 from shardwire.subset import Subset
@@ -134,12 +134,7 @@ class TransferCommands:
             source_cluster, source_array, name, columns, where, subset, partition, replicas, replace
         )
         request = _build_request(spec, transfer_id, stall_timeout, deadline)
-        if keys is not None and transfer_id is not None and not self._may_start_attempt(request):
-            return self._submit_pull(request)
-        with stage_keys(
-            source_cluster=spec.source_cluster, array=spec.source_array, name=spec.name
-        ):
-            return self._submit_pull(request)
+        return self._start_pull(request, stage_keys)
 
     def refresh(
         self,
@@ -160,11 +155,21 @@ class TransferCommands:
         spec = self._session.control.call(messages.GET_PULL, query)
         where = spec.where if where is None else where
         spec = msgspec.structs.replace(spec, name=query.name, where=where, replace=True)
-        if spec.subset.keys is not None:
-            raise errors.InvalidRequestError(
-                f"array {name!r} was pulled with keys; repeat that pull with replace=True"
-            )
-        return self._submit_pull(_build_request(spec, transfer_id, stall_timeout, deadline))
+        _, stage_keys = build_subset(self._session, None, spec.subset.keys, None, 0, None)
+        return self._start_pull(
+            _build_request(spec, transfer_id, stall_timeout, deadline), stage_keys
+        )
+
+    def _start_pull(self, request: messages.PullRequest, stage_keys: StageKeys) -> Transfer:
+        spec = request.spec
+        with stage_keys(
+            is_joining=spec.subset.keys is not None and not self._may_start_attempt(request),
+            retains_keys=True,
+            source_cluster=spec.source_cluster,
+            array=spec.source_array,
+            name=spec.name,
+        ):
+            return self._submit_pull(request)
 
     def _may_start_attempt(self, request: messages.PullRequest) -> bool:
         """Joining a transfer needs no upload of its keys, and so works without the source."""

@@ -156,7 +156,8 @@ class CollectionLoop:
         self._awaits_pruning = len(selections) < len(self._transfer_only_times)
         pins = [pin for version_pins in snapshot.pins.values() for pin in version_pins]
         pinned_digests = frozenset(pin.subset.keys.digest for pin in pins if pin.subset.keys)
-        digests = pinned_digests | snapshot.key_digests
+        retained_digests = (record.version.key_digest for record in snapshot.records.values())
+        digests = pinned_digests.union(snapshot.key_digests, filter(None, retained_digests))
         return CollectRequest(
             state=state,
             open_intents=snapshot.open_intents,

@@ -98,6 +98,9 @@ class ShardCounter:
             self._sizes = np.zeros((len(self._manifest), SIZE_FIELD_COUNT), np.int64)
             self._is_counted = np.zeros(len(self._manifest), np.bool_)
         indices = select_extents(self._manifest, row_filter)
+        if (rows := selection.ticket.subset.rows) is not None:
+            offsets = self._start_row + self._manifest.row_offsets
+            indices = indices[(offsets[indices] < rows[1]) & (offsets[indices + 1] > rows[0])]
         scan = self._engine.get_scan(selection.job, uses_arrow(row_filter))
         await ShardScan(
             scan,

@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from msgspec import Struct, field
 from msgspec.structs import asdict, replace
 
+from shardwire.arrays.pins import KEY_SET_PREFIX
 from shardwire.arrays.records import build_close_intent, build_open_intent
 from shardwire.catalog import Catalog, Entry, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
@@ -199,6 +200,9 @@ def build_change_intents(previous: TransferRecord | None, record: TransferRecord
         transaction |= build_close_intent(intent_id)
     for intent_id in new_ids - old_ids:
         transaction |= build_open_intent(intent_id, record.status.request.name, None)
+    if (keys := record.status.request.subset.keys) and bool(old_ids) != bool(new_ids):
+        key = f"{KEY_SET_PREFIX}{keys.digest}/{record.status.id}"
+        transaction |= Transaction(puts={key: b""}) if new_ids else Transaction(deletes=[key])
     return transaction
 
 
