@@ -172,7 +172,8 @@ def find_copy_plan(
 ) -> CopyPlan | None:
     """Return the most even plan with which the parts and all their copies fit in `capacities`."""
     for is_scattered in (not prefers_exact, prefers_exact):
-        for limits in ((), tuple(capacities.values())):
+        # Shares by capacity leave the most room for an extent too many.
+        for limits in sorted([(), tuple(capacities.values())], reverse=prefers_exact):
             plan = CopyPlan(tuple(capacities), limits, is_scattered) if replicas > 1 else CopyPlan()
             placement = compute_placement(parts, plan, members, replicas)
             required_bytes = placement.row_bytes + placement.copy_bytes

@@ -125,6 +125,7 @@ class Attempt(Struct, kw_only=True):
     part_reports: dict[str, PartReport] = {}
     # When only fresh reports were still missing for the commit, or for the end of replication.
     ready_time: float | None = None
+    is_delivered: bool = False
     has_tried_commit: bool = False
 
     # By part ID: the version's shards, and their replacements with all copies.

@@ -5,7 +5,9 @@ from collections.abc import Sequence
 from itertools import accumulate
 
 from shardwire.catalog import Transaction
+from shardwire.limits import MAX_PAYLOAD_BYTES
 from shardwire.planning import intersect_range
+from shardwire.store.segment import PAGE_BYTES
 from shardwire.transfer.assignment import count_shard_rows
 from shardwire.transfer.coordinator import events, pinning, planning, reporting, reservations
 from shardwire.transfer.coordinator.attempt import (
@@ -33,6 +35,8 @@ _UNEVEN_SHARE_FACTOR = 1.15
 _NEARLY_DELIVERED_SECONDS = 0.3
 # A receiver may restart empty after it reports, so an older report is confirmed before commit.
 MAX_REPORT_AGE_SECONDS = 0.05
+# One chunk in this many, or one page in this many, is within the reservations' margin.
+_MIN_CHUNK_COUNT = 32
 
 
 def stream_and_commit(attempt: Attempt) -> None:
@@ -44,6 +48,9 @@ def stream_and_commit(attempt: Attempt) -> None:
         )
         for part in attempt.parts
     )
+    if is_delivered and not attempt.is_delivered:
+        attempt.finish_phase("stream")
+    attempt.is_delivered = is_delivered
     is_committing = needs_copies and (
         is_delivered or attempt.has_tried_commit or _is_nearly_delivered(attempt)
     )
@@ -87,7 +94,6 @@ def _is_nearly_delivered(attempt: Attempt) -> bool:
 def _commit_if_confirmed(attempt: Attempt, snapshot: Snapshot) -> None:
     if attempt.ready_time is None:
         attempt.ready_time = attempt.now
-        attempt.finish_phase("stream")
     min_time = attempt.ready_time - MAX_REPORT_AGE_SECONDS
     if any(report.time < min_time for report in attempt.part_reports.values()):
         return
@@ -171,6 +177,18 @@ def _get_source_offsets(attempt: Attempt, snapshot: Snapshot) -> Sequence[int]:
     return [0, *accumulate(row_counts)]
 
 
+def _get_max_chunk_bytes(attempt: Attempt, part: Part) -> int:
+    """Each share of the copies can be one extent too large, which the spare memory must cover."""
+    reports = [r for r in attempt.node_reports.values() if r.request.copy_bytes]
+    free_bytes = min(
+        [0 if r.capacity.refusal else r.capacity.available_bytes for r in reports],
+        default=MAX_PAYLOAD_BYTES,
+    )
+    spare_bytes = free_bytes // len(attempt.placement.target_groups[part.id])
+    row_bytes = attempt.placement.row_bytes[part.node]
+    return max(spare_bytes, row_bytes // _MIN_CHUNK_COUNT, _MIN_CHUNK_COUNT * PAGE_BYTES)
+
+
 def _build_request(attempt: Attempt, part: Part, snapshot: Snapshot) -> ReceiveRequest:
     record, count, offsets = attempt.record, attempt.count, _get_source_offsets(attempt, snapshot)
     overlaps = intersect_range(offsets, part.start, part.stop)
@@ -198,6 +216,7 @@ def _build_request(attempt: Attempt, part: Part, snapshot: Snapshot) -> ReceiveR
         part=part,
         ticket=snapshot.ticket,
         sources=sources,
+        max_chunk_bytes=_get_max_chunk_bytes(attempt, part),
         is_sender_bound=largest_share > max_owner_share,
         addresses=tuple(address for address in snapshot.addresses if address.node in nodes),
         suspects=tuple(nodes & {*snapshot.suspects, *(count.suspects if count else ())}),

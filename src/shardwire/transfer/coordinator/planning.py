@@ -240,6 +240,8 @@ def _move_lost_parts(
         node: capacity - attempt.placement.row_bytes[node]
         for node, capacity in capacities.items()
         if not attempt.is_unreliable(node) and not _get_superseded_bytes(attempt, node)
+        # Until it answers, a node that has returned may still hold the rows that left it.
+        if attempt.placement.row_bytes[node] or reservations.is_confirmed(attempt, node)
     }
     parts = []
     for part in attempt.record.parts:

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from shardwire.limits import MAX_PAYLOAD_BYTES
 from shardwire.model import NodeAddress, Shard
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.scan.messages import Piece, SignedShard
@@ -95,6 +96,8 @@ class ReceiveRequest(Struct, frozen=True, kw_only=True):
     is_sender_bound: bool
     addresses: tuple[NodeAddress, ...]
     suspects: tuple[int, ...]
+    # Keeps extents small enough for their copies to fit in a nearly full cluster.
+    max_chunk_bytes: int = MAX_PAYLOAD_BYTES
     # Destination nodes whose links the part must not depend on.
     lost_holders: frozenset[int] = frozenset()
 

@@ -147,7 +147,8 @@ class PartJob(FetchJob):
             return partial(self._run_step, self._steps.popleft())
         if self._scheduler is None or not has_free_stream:
             return None
-        fetch = self._scheduler.start_fetch(now, tuner.chunk_bytes, tuner.stream_limit)
+        chunk_bytes = min(tuner.chunk_bytes, self.request.max_chunk_bytes)
+        fetch = self._scheduler.start_fetch(now, chunk_bytes, tuner.stream_limit)
         if fetch is None:
             return None
         effort = tuner.start_request()
