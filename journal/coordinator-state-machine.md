@@ -43,3 +43,8 @@ of about 50, without a run of 0.2.0 beside it.
 | Time outside streaming and the pin's extension, 15 pulls of 400,000 rows | Median 76 ms, 44 to 245 ms |
 | 200 simultaneous pulls, until all are replicated | 21 s; 0.14 CPU s a pull in the destination's control processes |
 | One simulated schedule | 7 ms of CPU time |
+
+The first run of seeds 0 to 99,999 had two violations, seeds 22178 and 65884. After their fixes it
+had none: 64,821 transfers were replicated, 30,348 failed, 4,382 were cancelled, 353 were rejected and
+96 were left to repair after a forced release. Where parts are unequal, the model frees some memory
+after the last fault before it requires replication, because such parts have no exact placement.

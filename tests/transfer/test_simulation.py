@@ -27,9 +27,14 @@ def test_refresh_schedules_have_no_violation():
 
 def test_simulation_detects_an_ignored_loss_of_linked_rows(monkeypatch):
     monkeypatch.setattr(attempt.Attempt, "list_lost_holders", lambda *_: frozenset())
-    with pytest.raises(AssertionError, match="rows without a holder"):
-        for seed in SEEDS:
+    for seed in SEEDS:
+        try:
             run_schedule(seed, is_refresh=True)
+        except AssertionError as error:
+            # The defect also keeps some transfers from ending.
+            if "rows without a holder" in str(error):
+                return
+    pytest.fail("no schedule lost rows")
 
 
 @pytest.mark.parametrize("seed", [4409, 4935, 19284, 22178, 65884])
