@@ -53,3 +53,18 @@ zero after the drop. Append latency was 76 ms at p50, 1.3 s at p99 and 2.6 s at 
 The first version had two gaps, found by reading the code. An append failed if the last shard's only
 holder was down, and a full node stopped all appends, because the rotation advances only on success.
 Now the merge is optional and appends skip full nodes.
+
+## False failures
+
+A committed append could raise `CatalogUnavailableError`. An audit of the retries and forwards outside
+transfers found five paths of this kind.
+
+| Path | Fix |
+|---|---|
+| The stream pool resent a forwarded mutation, and only the second reply was judged | Mutations are sent at most once |
+| A refused probe of the commit node became the mutation's error | Any probe failure means that the mutation may have executed |
+| A node reported a lost reply to a forwarded recovery as a definite failure | The client treats `NodeUnreachableError` in a reply as unknown |
+| The catalog read after a membership change or a drain failed | The change succeeds, or its outcome is unknown |
+| An internal error left the intent open | Every non-retryable error aborts the intent first |
+
+[compaction.md](compaction.md) replaces the merge inside the commit, and the layout of small arrays.

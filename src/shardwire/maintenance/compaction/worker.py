@@ -30,7 +30,7 @@ from shardwire.maintenance.compaction.messages import Rewrite, RewriteRequest, R
 from shardwire.maintenance.jobs import Lease, register_job
 from shardwire.maintenance.messages import JOB_POLL_TIMEOUT
 from shardwire.manifest.bounds import measure_block_bounds
-from shardwire.manifest.deletions import decode_deletion_vector
+from shardwire.manifest.deletions import decode_deletion_vector, list_live_rows
 from shardwire.manifest.lineage import concatenate_lineages
 from shardwire.manifest.provenance import concatenate_provenance
 from shardwire.manifest.storage import is_responsive, load_manifest, save_manifest
@@ -162,4 +162,4 @@ def _split_blocks(extent: Extent, blocks: list[Block]) -> tuple[list[Block], Ind
     if not extent.deleted_count:
         return blocks, None
     is_deleted = decode_deletion_vector(blocks[-1], extent.row_count + extent.deleted_count)
-    return blocks[:-1], np.flatnonzero(~is_deleted).astype(np.int32)
+    return blocks[:-1], list_live_rows(is_deleted)
