@@ -35,6 +35,8 @@ from shardwire.scan.selection import select_rows
 Result = TypeVar("Result")
 
 _RESULT_TTL_SECONDS = 15.0
+# Nobody fetches or cancels the state of a batch that another holder finished first.
+_BATCH_TTL_SECONDS = 30.0
 # The event loop merges and serializes states up to this size itself.
 _MAX_LOOP_BYTES = 32 << 10
 # A LIMIT without ORDER BY scans one extent, and then this many times more in each round.
@@ -125,7 +127,7 @@ class _Query:
                 await shard.run(assignment.array)
                 indices, size = indices[size:], size * _LIMIT_GROWTH
             return messages.QueryShardResponse(
-                states.row_count, await self._publish_state(states, reader)
+                states.row_count, await self._publish_state(states, reader, self._job.timeout)
             )
 
     async def serve_batch(
@@ -133,7 +135,9 @@ class _Query:
     ) -> messages.QueryExtentsResponse:
         with self._open_states() as states:
             report = await self._scan_batch(batch, states)
-            return messages.QueryExtentsResponse(report, await self._publish_state(states, reader))
+            return messages.QueryExtentsResponse(
+                report, await self._publish_state(states, reader, _BATCH_TTL_SECONDS)
+            )
 
     async def _run_batch(
         self, states: StateAccumulator, node: int, batch: ExtentBatch, indices: Indices
@@ -185,13 +189,12 @@ class _Query:
             await self._add_states(states, [table])
 
     async def _publish_state(
-        self, states: StateAccumulator, reader: Caller
+        self, states: StateAccumulator, reader: Caller, ttl_seconds: float
     ) -> ResultReference | None:
         if not states.row_count:
             return None
-        job = self._job
         return await self._publish_table(
-            states, states.merge_states, reader, job.timeout, job.scan_id
+            states, states.merge_states, reader, ttl_seconds, self._job.scan_id
         )
 
     async def _publish_table(

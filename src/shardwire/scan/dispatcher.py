@@ -89,7 +89,8 @@ class Dispatcher:
         self.is_done = np.zeros(len(costs), np.bool_)
         self._workload = workload
         self._local_node = local_node
-        self._holders = holders.T.copy()
+        columns, nodes = holders.T.copy(), {local_node, *holders.ravel().tolist()} - {NO_HOLDER}
+        self._is_held = {node: np.logical_or.reduce(columns == node) for node in nodes}
         self._costs = costs
         self._list_suspects = list_suspects
         self._run_counts = np.zeros(len(costs), np.int8)
@@ -127,7 +128,7 @@ class Dispatcher:
         local_node, now = self._local_node, time.monotonic()
         batch_counts = Counter(batch.node for batch in self._batches.values())
         is_pending = ~self.is_done & (self._run_counts == 0)
-        is_local = self._find_held(local_node)
+        is_local = self._is_held[local_node]
         for _ in range(_LOCAL_BATCH_COUNT - batch_counts[local_node]):
             if len(indices := np.flatnonzero(is_pending & is_local)):
                 yield (batch := self._build_batch(local_node, indices))
@@ -139,18 +140,20 @@ class Dispatcher:
 
         suspects = self._list_suspects()
         is_overdue = self._find_overdue(suspects, now)
-        nodes = set(self._holders[:, is_pending | is_overdue].ravel().tolist()) - {NO_HOLDER}
-        is_trusted = ~np.isin(self._holders, [NO_HOLDER, *suspects]).all(axis=0)
+        nodes, is_all_local = self._is_held.keys(), is_local.all()
         offer_size = np.count_nonzero(is_pending) // (len(nodes) + 1) + 1
         for node in sorted(nodes - set(batch_counts), key=self._decline_counts.__getitem__):
-            is_held = self._find_held(node)
+            may_offer = node in self._helpers or poll_count + self._offer_balance > 0
+            if is_all_local and not may_offer and node != local_node:
+                continue
+            is_held = self._is_held[node]
             if node in suspects and node != local_node:
-                is_held &= ~(is_trusted | is_local)
+                others = [self._is_held[other] for other in nodes if other not in suspects]
+                is_held = is_held & ~np.any([is_local, *others], axis=0)
             is_candidate = is_held & is_pending
             if not is_candidate.any():
                 is_candidate = is_held & is_overdue
             is_required = is_candidate if node == local_node else is_candidate & ~is_local
-            may_offer = node in self._helpers or poll_count + self._offer_balance > 0
             if len(indices := np.flatnonzero(is_required)):
                 batch = self._build_batch(node, indices)
             elif may_offer and len(indices := np.flatnonzero(is_candidate)):
@@ -160,9 +163,6 @@ class Dispatcher:
                 continue
             is_pending[batch.indices] = is_overdue[batch.indices] = False
             yield batch
-
-    def _find_held(self, node: int) -> NDArray[np.bool_]:
-        return np.asarray((self._holders == node).any(axis=0))
 
     def _find_overdue(self, suspects: Collection[int], now: float) -> NDArray[np.bool_]:
         is_overdue = ~self.is_done & (self._run_counts > 0)
@@ -215,9 +215,8 @@ class Dispatcher:
             self._remove_holder(batch.node, batch.indices[result.report.missing])
 
     def _remove_holder(self, node: int, indices: Indices) -> None:
-        holders = self._holders[:, indices]
-        holders[holders == node] = NO_HOLDER
-        self._holders[:, indices] = holders
-        is_unavailable = (holders == NO_HOLDER).all(axis=0) & ~self.is_done[indices]
+        self._is_held[node][indices] = False
+        has_holder = np.any([is_held[indices] for is_held in self._is_held.values()], axis=0)
+        is_unavailable = ~has_holder & ~self.is_done[indices]
         if is_unavailable.any():
             raise ExtentsUnavailableError(indices[is_unavailable], self._node_errors)
