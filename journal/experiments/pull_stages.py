@@ -30,7 +30,9 @@ def run_case(arguments, table_name, core_count, overrides):
     from benchmarks.slices import build_predicate, format_where
     from benchmarks.tables import TABLES
 
+    # The client needs them too, so each case must also set those of the earlier ones.
     os.environ["OVERRIDES"] = overrides
+    apply_overrides()
     values = ",".join(assignment.partition("=")[2] for assignment in overrides.split(";"))
     clusters = dict(zip(("source", "lab"), arguments.nodes, strict=True))
     dataset = define_dataset(table_name, arguments.gigabytes, clusters["source"], 1)
