@@ -8,9 +8,13 @@ import argparse
 import ast
 import importlib
 import os
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import product
+from pathlib import Path
+
+SAMPLE_PATH = Path(__file__).parents[2] / "build" / "chunk-samples.txt"
 
 
 def apply_overrides() -> None:
@@ -18,6 +22,33 @@ def apply_overrides() -> None:
         name, value = assignment.split("=")
         module, attribute = name.rsplit(".", 1)
         setattr(importlib.import_module(f"shardwire.{module}"), attribute, ast.literal_eval(value))
+
+
+def log_samples() -> None:
+    from shardwire.scan.tuning import LinkTuner
+
+    record_chunk, lines = LinkTuner.record_chunk, []
+
+    def record_and_log(tuner, sample):
+        record_chunk(tuner, sample)
+        seconds = (sample.sender_seconds, sample.receive_seconds, sample.receiver_seconds)
+        lines.append(" ".join(map(str, (sample.effort, *(1000 * each for each in seconds)))))
+        if len(lines) == 1:
+            threading.Timer(1.5, save_lines).start()
+
+    def save_lines():
+        SAMPLE_PATH.write_text("\n".join(lines))
+        lines.clear()
+
+    SAMPLE_PATH.parent.mkdir(exist_ok=True)
+    LinkTuner.record_chunk = record_and_log
+
+
+def format_samples() -> str:
+    """Return one receiver's chunks in 1.5 s, their mean effort, and the ms of their stages."""
+    time.sleep(1.6)
+    rows = [list(map(float, line.split())) for line in SAMPLE_PATH.read_text().splitlines()]
+    return f"{len(rows)}x" + "/".join(f"{sum(c) / len(c):.1f}" for c in zip(*rows, strict=False))
 
 
 def run_case(arguments, table_name, core_count, overrides):
@@ -78,6 +109,7 @@ def run_case(arguments, table_name, core_count, overrides):
                 f"[{replicated_seconds:.2f}] {status.wire_bytes / 1e6:.0f}MB",
                 f"n{status.peak_stream_count} cpu {cpu[0]:.2f}/{cpu[1]:.2f}",
                 *(f"{name[:3]}={seconds:.3f}" for name, seconds in stages.items()),
+                format_samples(),
                 flush=True,
             )
 
@@ -104,3 +136,4 @@ if __name__ == "__main__":
     main()
 else:
     apply_overrides()
+    log_samples()

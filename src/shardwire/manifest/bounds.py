@@ -1,7 +1,8 @@
 """Value ranges of extents and shards, copied from the block headers."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import reduce
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,39 +26,49 @@ MAX_SHARD_COLUMN_COUNT = 6
 
 def measure_bounds(table: BlockTable) -> list[bytes]:
     """Return `Extent.bounds` for each extent. `table` has all columns, and must be verified."""
-    offsets = table.entries[..., OFFSET, None] + np.arange(8 * layout.HEADER_WORDS)
-    return list(map(_encode_bounds, table.memory[offsets].view(np.int64)))
+    results = []
+    for offsets in table.entries[..., OFFSET]:
+        columns = np.arange(len(offsets))
+        if len(columns) > MAX_EXTENT_COLUMN_COUNT:
+            priorities = _get_priority(table.memory[offsets + 8 * layout.KIND])
+            columns = np.argsort(priorities, kind="stable")[:MAX_EXTENT_COLUMN_COUNT]
+        blocks = {column: table.memory[offsets[column] :] for column in columns.tolist()}
+        results.append(_encode_bounds(blocks))
+    return results
 
 
 def measure_block_bounds(blocks: Sequence[Block]) -> bytes:
     """Like measure_bounds, for the blocks of one extent."""
-    return _encode_bounds(np.array(list(map(layout.read_header, blocks)), np.int64))
+    return _encode_bounds(dict(enumerate(blocks)))
 
 
-def _encode_bounds(headers: NDArray[np.int64]) -> bytes:
-    kinds = headers[:, layout.KIND]
-    is_float = (kinds == layout.FLOAT) | (kinds == layout.SCALED_FLOAT)
-    # Rows are more often ordered by a time or an integer than by a float. Strings have no range.
-    priorities = is_float + 2 * (kinds >= layout.STRING)
-    columns = np.argsort(priorities, kind="stable")[:MAX_EXTENT_COLUMN_COUNT]
-    headers, is_float = headers[columns], is_float[columns]
-    ranges = headers[:, [layout.MINIMUM, layout.MAXIMUM]]
-    for value_bits in set(headers[is_float, layout.VALUE_BITS].tolist()) - {64}:
-        is_narrow, width = is_float & (headers[:, layout.VALUE_BITS] == value_bits), value_bits // 8
-        values = ranges[is_narrow].astype(f"i{width}").view(f"f{width}")
-        ranges[is_narrow] = values.astype(np.float64).view(np.int64)
-    integer_flags = np.where(kinds[columns] == layout.SIGNED, SIGNED_RANGE, UNSIGNED_RANGE)
-    block_flags, null_counts = headers[:, layout.FLAGS], headers[:, layout.NULL_COUNT]
-    records = np.empty(len(columns), BOUND_DTYPE)
-    records["column"] = columns
-    records["minimum"], records["maximum"] = ranges.T
-    records["flags"] = (
-        np.where(is_float, FLOAT_RANGE, integer_flags) * (block_flags & layout.HAS_RANGE != 0)
-        | NO_NAN * (block_flags & layout.HAS_NAN == 0)
-        | NO_NULL * (null_counts == 0)
-        | ONLY_NULL * (null_counts == headers[:, layout.ROW_COUNT])
-    )
-    return records.tobytes()
+def _get_priority(kind: Any) -> Any:
+    """Rows are more often ordered by a time or an integer than by a float. Strings come last."""
+    return ((kind == layout.FLOAT) | (kind == layout.SCALED_FLOAT)) + 2 * (kind >= layout.STRING)
+
+
+def _encode_bounds(blocks: Mapping[int, Block]) -> bytes:
+    """For so few columns, NumPy would be slower, and would release the GIL several times."""
+    headers = {column: layout.read_header(block) for column, block in blocks.items()}
+    columns = sorted(headers, key=lambda column: _get_priority(headers[column][layout.KIND]))
+    records = []
+    for column in columns[:MAX_EXTENT_COLUMN_COUNT]:
+        header = headers[column]
+        limits = header[layout.MINIMUM], header[layout.MAXIMUM]
+        range_flag = SIGNED_RANGE if header[layout.KIND] == layout.SIGNED else UNSIGNED_RANGE
+        if header[layout.KIND] in (layout.FLOAT, layout.SCALED_FLOAT):
+            width = header[layout.VALUE_BITS] // 8
+            values = np.array(limits).astype(f"i{width}").view(f"f{width}")
+            range_flag, limits = FLOAT_RANGE, values.astype(np.float64).view(np.int64).tolist()
+        block_flags, null_count = header[layout.FLAGS], header[layout.NULL_COUNT]
+        flags = (
+            range_flag * (block_flags & layout.HAS_RANGE != 0)
+            | NO_NAN * (block_flags & layout.HAS_NAN == 0)
+            | NO_NULL * (null_count == 0)
+            | ONLY_NULL * (null_count == header[layout.ROW_COUNT])
+        )
+        records.append((column, flags, *limits))
+    return np.array(records, BOUND_DTYPE).tobytes()
 
 
 def select_column(records: BoundRecords, column: int) -> BoundRecords:

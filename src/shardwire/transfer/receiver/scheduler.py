@@ -25,6 +25,7 @@ _SLOW_HOLDER_LOAD = 32
 _LOAD_TOLERANCE = 2
 # Larger chunks amortize nothing more, and their buffers leave the cache.
 _MAX_COALESCED_BYTES = 8 << 20
+_STREAMS_PER_CORE = 3
 # A run of second copies needs a request and often a handshake of its own, and cuts the owner's
 # chunks. That costs as much as sending this many bytes, or fewer if the owners are the bottleneck.
 _RUN_COST_BYTES = _MAX_COALESCED_BYTES
@@ -185,7 +186,7 @@ class ChunkScheduler:
         if not first.fetches:
             self._split_task(first, chunk_bytes)
         # The last chunks shrink, so that all streams finish together.
-        share_bytes = max(self._pending_bytes // stream_count, MIN_CHUNK_BYTES)
+        share_bytes = max(_STREAMS_PER_CORE * self._pending_bytes // stream_count, MIN_CHUNK_BYTES)
         max_bytes = min(chunk_bytes, share_bytes, _MAX_COALESCED_BYTES)
         node = queue.holder.node
         fetch = Fetch(node, _coalesce_tasks(first, node, max_bytes), max_load)
