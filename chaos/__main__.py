@@ -3,34 +3,46 @@
 import argparse
 import dataclasses
 import multiprocessing
+import os
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count, product
 from pathlib import Path
 
 from chaos.defects import DEFECTS
 from chaos.history import SIDES
+from chaos.profiles import PROFILES, Profile, WorkloadOptions
 from chaos.report import report_histories
-from chaos.runner import PlatformOptions, WorkloadOptions, run_local_seed, run_workload
+from chaos.runner import run_local_seed, run_workload
 from chaos.schedule import FAULT_KINDS
 
 _CHOICES = {"kinds": FAULT_KINDS, "defects": list(DEFECTS)}
+_CORES_PER_RUN = 6
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m chaos", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     local = commands.add_parser("local", help="start a platform for each seed and inject faults")
-    local.add_argument("--seeds", type=int, nargs="+", default=[1], help="run in parallel")
-    _add_options(local, PlatformOptions)
+    local.add_argument("--seeds", type=int, nargs="+", default=[1])
+    local.add_argument("--profiles", nargs="+", choices=PROFILES, default=["standard"])
+    _add_options(local, Profile)
+    suite = commands.add_parser("suite", help="run every profile once: over 1,000 faults")
+    suite.add_argument("--first-seed", type=int, default=1, help="each profile takes the next")
+    for command in (local, suite):
+        job_count = max(1, len(os.sched_getaffinity(0)) // _CORES_PER_RUN)
+        command.add_argument("--jobs", type=int, default=job_count, help="concurrent runs")
     deployed = commands.add_parser("deployed", help="use running clusters and inject no faults")
     for side in SIDES:
         deployed.add_argument(f"--{side}", type=Path, required=True, help="a profile file")
     deployed.add_argument("--seed", type=int, default=1)
     deployed.add_argument("--seconds", type=float, default=120.0, help="the workload's duration")
     for command in (local, deployed):
-        command.add_argument("--output-directory", type=Path, help="default: a temporary one")
         _add_options(command, WorkloadOptions)
+    for command in (local, suite, deployed):
+        command.add_argument("--output-directory", type=Path, help="default: a temporary one")
     check = commands.add_parser("check", help="check saved histories")
     check.add_argument("directories", type=Path, nargs="+")
     return parser.parse_args()
@@ -40,19 +52,19 @@ def _add_options(parser: argparse.ArgumentParser, options_type: type) -> None:
     for field in dataclasses.fields(options_type):
         flag = f"--{field.name.replace('_', '-')}"
         if choices := _CHOICES.get(field.name):
-            parser.add_argument(flag, nargs="+", choices=choices, default=field.default)
-        else:
-            parser.add_argument(flag, type=field.type, default=field.default, help="%(default)s")
+            parser.add_argument(flag, nargs="+", choices=choices)
+        elif field.type in (int, float):
+            parser.add_argument(flag, type=field.type)
 
 
-def _build_options(arguments: argparse.Namespace, options_type: type):
-    fields = dataclasses.fields(options_type)
-    return options_type(**{field.name: getattr(arguments, field.name) for field in fields})
+def _override_options(options, arguments: argparse.Namespace):
+    values = {f.name: getattr(arguments, f.name, None) for f in dataclasses.fields(options)}
+    return dataclasses.replace(options, **{k: v for k, v in values.items() if v is not None})
 
 
-def _create_directories(parent: Path | None, seeds: list[int]) -> list[Path]:
+def _create_directories(parent: Path | None, names: list[str]) -> list[Path]:
     parent = (parent or Path(tempfile.mkdtemp(prefix="chaos-"))).absolute()
-    directories = [parent / f"seed-{seed}" for seed in seeds]
+    directories = [parent / name for name in names]
     for directory in directories:
         if directory.exists():
             sys.exit(f"{directory} already exists; choose another --output-directory")
@@ -61,25 +73,30 @@ def _create_directories(parent: Path | None, seeds: list[int]) -> list[Path]:
     return directories
 
 
-def run_local(arguments: argparse.Namespace) -> list[Path]:
-    directories = _create_directories(arguments.output_directory, arguments.seeds)
-    options = [_build_options(arguments, cls) for cls in (PlatformOptions, WorkloadOptions)]
-    context = multiprocessing.get_context("spawn")
-    processes = [
-        context.Process(target=run_local_seed, args=(seed, directory, *options), daemon=True)
-        for seed, directory in zip(arguments.seeds, directories, strict=True)
-    ]
-    for process in processes:
+def run_profiles(runs: list[tuple[str, int]], arguments: argparse.Namespace) -> list[Path]:
+    def run_profile(run: tuple[str, int], directory: Path) -> None:
+        name, seed = run
+        profile = _override_options(PROFILES[name], arguments)
+        workload = _override_options(profile.workload, arguments)
+        process = multiprocessing.get_context("spawn").Process(
+            target=run_local_seed,
+            args=(seed, directory, dataclasses.replace(profile, workload=workload)),
+            daemon=True,
+        )
         process.start()
-    for process in processes:
         process.join()
+
+    names = [f"{name}-{seed}" for name, seed in runs]
+    directories = _create_directories(arguments.output_directory, names)
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        list(pool.map(run_profile, runs, directories))
     return directories
 
 
 def run_deployed(arguments: argparse.Namespace) -> list[Path]:
-    [directory] = _create_directories(arguments.output_directory, [arguments.seed])
+    [directory] = _create_directories(arguments.output_directory, [f"deployed-{arguments.seed}"])
     profiles = {side: str(getattr(arguments, side).absolute()) for side in SIDES}
-    options = _build_options(arguments, WorkloadOptions)
+    options = _override_options(WorkloadOptions(), arguments)
     with run_workload(arguments.seed, profiles, directory, options):
         print(f"the workload runs for {arguments.seconds} s; inject faults now", flush=True)
         time.sleep(arguments.seconds)
@@ -88,10 +105,18 @@ def run_deployed(arguments: argparse.Namespace) -> list[Path]:
 
 def main() -> int:
     arguments = parse_arguments()
-    if arguments.command == "check":
-        directories = arguments.directories
-    else:
-        directories = (run_local if arguments.command == "local" else run_deployed)(arguments)
+    match arguments.command:
+        case "local":
+            runs = list(product(arguments.profiles, arguments.seeds))
+            directories = run_profiles(runs, arguments)
+        case "suite":
+            if os.geteuid() != 0:
+                sys.exit("the suite's network faults require root")
+            directories = run_profiles(list(zip(PROFILES, count(arguments.first_seed))), arguments)
+        case "deployed":
+            directories = run_deployed(arguments)
+        case _:
+            directories = arguments.directories
     return 1 if report_histories(directories) else 0
 
 

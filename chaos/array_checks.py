@@ -9,27 +9,38 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from chaos import model
-from chaos.history import FINAL_CLIENT, History, Operation, Violation
+from chaos.history import FINAL_CLIENT, History, Operation, Request, Violation
 from chaos.linearizability import SearchLimitError, Step, find_counterexample
 from chaos.model import Contents
+from chaos.subsets import SAMPLE_ARGUMENTS, select_subset
 from chaos.tables import SCHEMA
 from chaos.transfer_checks import TransferHistory, group_transfers
 
 _MUTATIONS = ("create", "append", "replace", "update", "delete", "drop")
 _OBSERVATIONS = ("read", "select", "query", "totals", "describe")
+_MAX_SAMPLE_DEVIATION = 0.01
 
 
 def check_arrays(history: History) -> Iterator[Violation]:
-    steps = defaultdict(list)
+    steps, operations, sample = defaultdict(list), defaultdict(list), b""
     for operation in history.operations:
-        if operation.request.kind in _MUTATIONS + _OBSERVATIONS:
-            steps[operation.request.side, operation.request.array] += _build_steps(operation)
+        request = operation.request
+        operations[request.side, request.array].append(operation)
+        if request.kind in _MUTATIONS + _OBSERVATIONS:
+            steps[request.side, request.array] += _build_steps(operation, sample)
+        elif operation.response.sample:
+            sample = operation.response.sample
+            fraction = operation.response.row_count / request.operand
+            if abs(fraction - SAMPLE_ARGUMENTS["sample"]) > _MAX_SAMPLE_DEVIATION:
+                yield Violation("P2", f"{SAMPLE_ARGUMENTS} selects {fraction:.3f} of the rows")
     for transfer in group_transfers(history):
-        destination_steps = steps["destination", transfer.request.array]
-        delivery = _find_delivery(transfer, destination_steps)
+        key = "destination", transfer.request.array
+        delivery = _find_delivery(transfer, operations[key])
         yield from _check_columns(transfer, delivery)
-        destination_steps += _build_commit_steps(transfer, delivery)
-        steps["source", transfer.request.source_array] += _build_snapshot_steps(transfer, delivery)
+        steps[key] += _build_commit_steps(transfer, delivery)
+        source_steps = steps["source", transfer.request.source_array]
+        source_steps += _build_absence_steps(transfer, operations[key])
+        source_steps += _build_snapshot_steps(transfer, delivery, sample)
     listings = [o for o in history.operations if o.response.names is not None]
     for (side, name), array_steps in steps.items():
         side_listings = [listing for listing in listings if listing.request.side == side]
@@ -56,7 +67,7 @@ def _check_steps(array: str, steps: list[Step]) -> Iterator[Violation]:
     )
 
 
-def _build_steps(operation: Operation) -> Iterator[Step]:
+def _build_steps(operation: Operation, sample: bytes) -> Iterator[Step]:
     kind, start, end = operation.request.kind, operation.start, operation.end
     if operation.has_error("ArrayNotFoundError", "ArrayExistsError"):
         is_absent = operation.has_error("ArrayNotFoundError")
@@ -69,8 +80,18 @@ def _build_steps(operation: Operation) -> Iterator[Step]:
             lambda state: _is_response_possible(operation, state),
             lambda state: _apply_mutation(operation, state),
         )
+    elif operation.is_successful and operation.request.subset:
+        request, contents = operation.request, operation.response.contents
+        yield Step(operation, start, end, lambda s: _select_slice(s, request, sample) == contents)
     elif operation.is_successful:
         yield Step(operation, start, end, lambda state: _is_response_possible(operation, state))
+
+
+def _select_slice(state: Contents | None, request: Request, sample: bytes) -> Contents | None:
+    if state is None:
+        return None
+    selected = model.select_rows(state, request.selection)
+    return select_subset(state, selected, request.subset, sample) if request.subset else selected
 
 
 def _is_response_possible(operation: Operation, state: Contents | None) -> bool:
@@ -105,11 +126,40 @@ def _apply_mutation(operation: Operation, state: Contents | None) -> Contents | 
     return request.contents
 
 
-def _find_delivery(transfer: TransferHistory, steps: list[Step]) -> Operation | None:
-    """Return the first result that is not from the replaced array. Aggregates lack row order."""
-    operations = [step.operation for step in steps]
-    replaced = [o.request.contents for o in operations if o.start < transfer.pulls[0].start]
-    candidates = [o for o in operations if o.response.contents not in (None, *replaced)]
+def _find_delivery(transfer: TransferHistory, operations: list[Operation]) -> Operation | None:
+    """Return the first result that is not from the replaced array. Aggregates lack row order.
+
+    The workload reads an array before it refreshes it, and before it changes a pulled one.
+    """
+    start = transfer.pulls[0].start
+    earlier = [operation for operation in operations if operation.start < start]
+    known_ids = {transfer.request.id, *(operation.request.id for operation in earlier)}
+    end = min(
+        (
+            o.start
+            for o in operations[len(earlier) :]
+            if o.request.id not in known_ids or o.request.kind in set(_MUTATIONS) - {"drop"}
+        ),
+        default=math.inf,
+    )
+    results = [o for o in operations if o.response.contents is not None and o.end < end]
+    if transfer.request.refresh_id:
+        own_reads = (o for o in results if o.end < start and o.request.kind == "read")
+        previous = max(own_reads, key=lambda operation: operation.start)
+        results = [result for result in results if result.start > previous.start]
+        replaced = [previous.response.contents]
+    else:
+        replaced = [o.request.contents for o in earlier if o.request.kind == "create"]
+    # From then on, the replaced array is gone.
+    reports = [r for r in transfer.reports if r.response.status.state == "committed"]
+    drops = [o for o in operations if o.request.kind == "drop" and o.is_successful]
+    removal_time = min((operation.end for operation in reports + drops), default=math.inf)
+    candidates = [
+        result
+        for result in results
+        if result.start > removal_time
+        or not any(_is_response_possible(result, c) for c in replaced)
+    ]
     return min(candidates, key=lambda o: (o.request.kind == "query", o.end), default=None)
 
 
@@ -134,20 +184,34 @@ def _build_commit_steps(transfer: TransferHistory, delivery: Operation | None) -
         )
 
 
-def _build_snapshot_steps(transfer: TransferHistory, delivery: Operation | None) -> Iterator[Step]:
+def _build_absence_steps(transfer: TransferHistory, operations: list[Operation]) -> Iterator[Step]:
+    """A refresh also raises ArrayNotFoundError once the destination's array has been dropped."""
+    drops = [o for o in operations if o.request.kind == "drop" and transfer.request.refresh_id]
     first_pull = transfer.pulls[0]
-    for pull in transfer.pulls:
-        if pull.has_error("ArrayNotFoundError"):
-            yield Step(pull, first_pull.start, pull.end, lambda state: state is None)
+    refusals = [
+        pull
+        for pull in transfer.pulls
+        if pull.has_error("ArrayNotFoundError") and all(pull.end < drop.start for drop in drops)
+    ]
+    failure = transfer.find_first_report(
+        lambda status: status.source_version is None and status.error_type == "ArrayNotFoundError"
+    )
+    for operation in filter(None, [*refusals, failure]):
+        yield Step(first_pull, first_pull.start, operation.end, lambda state: state is None)
+
+
+def _build_snapshot_steps(
+    transfer: TransferHistory, delivery: Operation | None, sample: bytes
+) -> Iterator[Step]:
+    first_pull = transfer.pulls[0]
     commit = transfer.find_first_report(lambda status: status.state == "committed")
     acceptance = transfer.find_first_report(lambda status: status.source_version is not None)
     if commit is None or acceptance is None:
         return
 
     def is_snapshot(state: Contents | None) -> bool:
-        if state is None:
+        if (selected := _select_slice(state, transfer.request, sample)) is None:
             return False
-        selected = model.select_rows(state, transfer.request.selection)
         has_row_count = model.count_rows(selected) == commit.response.status.row_count
         return has_row_count and (delivery is None or _is_response_possible(delivery, selected))
 

@@ -1,13 +1,14 @@
 """Checks a recorded history against promises P1 to P6. It performs no I/O."""
 
-import math
 from collections.abc import Iterator
 
 from chaos.array_checks import check_arrays
-from chaos.history import FINAL_CLIENT, PROBE_CLIENT, SIDES, History, Operation, Side, Violation
+from chaos.history import FINAL_CLIENT, REVOCATION_KINDS, History, Operation, Violation
+from chaos.latency_checks import check_latency
 from chaos.transfer_checks import check_transfers
 
-LATENCY_LIMIT = 2.0
+# After a fault has ended, a node may still be restoring its copies or pulling lost rows again.
+_RECOVERY_SECONDS = 10.0
 
 
 def check_history(history: History) -> list[Violation]:
@@ -16,7 +17,7 @@ def check_history(history: History) -> list[Violation]:
         *_check_errors(history),
         *check_arrays(history),
         *check_transfers(history),
-        *_check_latency(history),
+        *check_latency(history),
         *_check_durability(history),
         *_check_usage(history),
     ]
@@ -26,70 +27,35 @@ def _check_errors(history: History) -> Iterator[Violation]:
     for operation in history.operations:
         if operation.has_error("ContentMismatchError"):
             yield Violation("P1", f"partial or corrupt result: {operation.format_summary()}")
-        elif operation.response.error_types and not _is_error_documented(operation, history):
-            yield Violation("error", f"undocumented error: {operation.format_summary()}")
+        elif operation.response.error_types and not _is_error_permitted(operation, history):
+            yield Violation("error", f"unexplained error: {operation.format_summary()}")
 
 
-def _is_error_documented(operation: Operation, history: History) -> bool:
+def _is_error_permitted(operation: Operation, history: History) -> bool:
     """The array and transfer checks decide whether an error about a name or an ID is true."""
+    request, start, end = operation.request, operation.start, operation.end
+    if operation.has_error(
+        "ArrayExistsError", "ArrayNotFoundError", "TransferConflictError", "TransferFailedError"
+    ):
+        return True
     if operation.has_error("InvalidRequestError"):
-        return operation.request.kind == "status"
-    return _is_injected_memory_error(operation, history) or operation.has_error(
-        "ArrayExistsError",
-        "ArrayNotFoundError",
-        "DataUnavailableError",
-        "OutcomeUnknownError",
-        "TransferConflictError",
-        "TransferFailedError",
-    )
-
-
-def _is_injected_memory_error(operation: Operation, history: History) -> bool:
-    return operation.has_error("InsufficientMemoryError") and _overlaps_fault(
-        operation, history, "fill_memory"
-    )
-
-
-def _overlaps_fault(operation: Operation, history: History, *kinds: str) -> bool:
-    return any(
-        fault.side == operation.request.side and fault.overlaps(operation.start, operation.end)
-        for fault in history.faults
-        if fault.kind in kinds
-    )
-
-
-def list_probe_latencies(history: History, side: Side) -> list[float]:
-    """Return sorted latencies, with infinity for an error.
-
-    P3 does not apply without a catalog quorum or a running node, or to a write that does not fit.
-    """
-    latencies = []
-    for operation in history.operations:
-        if operation.client != PROBE_CLIENT or operation.request.side != side:
-            continue
-        exemptions = ["kill_leader", "pause_leader", "kill_quorum", "pause_quorum", "kill_all"]
-        if operation.request.kind == "replace":
-            exemptions.append("fill_memory")
-        if not _overlaps_fault(operation, history, *exemptions):
-            is_answered = operation.is_successful or operation.has_error("ArrayNotFoundError")
-            latencies.append(operation.end - operation.start if is_answered else math.inf)
-    return sorted(latencies)
-
-
-def get_percentile(sorted_values: list[float], percent: float) -> float:
-    return sorted_values[math.ceil(len(sorted_values) * percent / 100) - 1]
-
-
-def _check_latency(history: History) -> Iterator[Violation]:
-    for side in SIDES:
-        latencies = list_probe_latencies(history, side)
-        if latencies and (latency := get_percentile(latencies, 99)) > LATENCY_LIMIT:
-            miss_count = sum(value > LATENCY_LIMIT for value in latencies)
-            message = (
-                f"the {side}'s p99 latency is {latency:.2f} s: {miss_count} of "
-                f"{len(latencies)} commands failed or exceeded {LATENCY_LIMIT} s"
-            )
-            yield Violation("P3", message, is_timing=True)
+        return request.kind == "status"
+    if operation.has_error("PermissionDeniedError"):
+        return request.kind == "pull" and history.has_fault(start, end, REVOCATION_KINDS)
+    if operation.has_error("InsufficientMemoryError"):
+        if request.kind in ("delete", "drop"):
+            return history.has_fault(start, end, ["fill_memory"], request.side)
+        # The source stores the keys of a pull.
+        sides = {request.side, "source"} if request.subset else {request.side}
+        return any(history.lacks_memory(start, end, side) for side in sides)
+    if operation.has_error("DataUnavailableError", "OutcomeUnknownError"):
+        return any(
+            operation.client.startswith(fault.target)
+            if fault.role == "client"
+            else fault.outage_seconds > 0
+            for fault in history.list_faults(start - _RECOVERY_SECONDS, end)
+        )
+    return False
 
 
 def _check_durability(history: History) -> Iterator[Violation]:
@@ -101,6 +67,8 @@ def _check_durability(history: History) -> Iterator[Violation]:
     for read in last_reads.values():
         if read.has_error("DataUnavailableError"):
             yield Violation("P6", f"unreadable after the last fault: {read.format_summary()}")
+    if losses := [sample for sample in history.samples if sample.lost_row_count]:
+        yield Violation("P6", f"{len(losses)} statuses report lost rows, first {losses[0]}")
 
 
 def _check_usage(history: History) -> Iterator[Violation]:

@@ -81,7 +81,8 @@ def main() -> None:
     client = name if is_probe else f"{name}_{start_count}"
     address_offset = zlib.crc32(f"{config.seed}/{client}".encode())
     recorder = Recorder(client, directory, config.profiles, address_offset)
-    request_loops = [*[Workload.run_requests] * config.thread_count, Workload.run_small_requests]
+    request_loops = [Workload.run_requests] * config.thread_count
+    request_loops += [Workload.run_small_requests, Workload.run_refreshes]
     loops = [Workload.run_probes] if is_probe else request_loops
     stop = threading.Event()
     with ThreadPoolExecutor(len(loops)) as pool:

@@ -5,8 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from chaos.history import (
-    FINAL_STATES,
     SIDES,
     Operation,
     Request,
@@ -87,7 +88,7 @@ def _wait_for_repair(recorder: Recorder, side: Side, timeout: float) -> None:
 
 
 def _resolve_transfer(recorder: Recorder, deadline: float, pull: Request) -> None:
-    request = Request("status", "destination", pull.array)
+    request = replace(pull, kind="status")
     status = _execute_with_retry(recorder, deadline, request).response.status
     if status is not None and status.state in ("committed", "cancelled"):
         recorder.execute(pull)
@@ -102,7 +103,9 @@ def _execute_with_retry(recorder: Recorder, deadline: float, request: Request) -
     while True:
         operation = recorder.execute(request)
         status = operation.response.status
-        is_running = status is not None and status.state not in FINAL_STATES
+        is_running = status is not None and not (
+            status.is_replicated or status.state in ("failed", "cancelled")
+        )
         is_transient = operation.has_error("DataUnavailableError", "OutcomeUnknownError")
         if not (is_running or is_transient) or time.monotonic() > deadline:
             return operation

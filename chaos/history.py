@@ -1,6 +1,8 @@
 """The records of a run. All times come from the monotonic clock of the runner's machine."""
 
 import math
+from collections import defaultdict
+from collections.abc import Collection
 from pathlib import Path
 from typing import Literal
 
@@ -8,6 +10,7 @@ import msgspec
 from msgspec import Struct
 
 from chaos.model import Contents, Selection, Totals
+from chaos.subsets import Subset
 
 Side = Literal["source", "destination"]
 SIDES: tuple[Side, ...] = ("source", "destination")
@@ -15,7 +18,13 @@ SIDES: tuple[Side, ...] = ("source", "destination")
 PROBE_CLIENT = "probe"
 FINAL_CLIENT = "final"
 CORRUPTION_MARKER = "corruption that no fault caused"
+ACTIVITY_MARKER = "committed a round of"
 FINAL_STATES = ("committed", "cancelled", "failed")
+REVOCATION_KINDS = ("revoke", "revoke_committed")
+_HARMLESS_KINDS = ("skew_clock", "cancel_pin")
+# The workload's concurrent requests fit on a node that has used or reserved less of its budget.
+_FULL_NODE_FRACTION = 0.9
+_SAMPLE_MARGIN_SECONDS = 3.0
 
 
 class Request(Struct, frozen=True, omit_defaults=True):
@@ -25,7 +34,12 @@ class Request(Struct, frozen=True, omit_defaults=True):
     selection: Selection = Selection()
     contents: Contents = ()
     operand: int = 0
-    # The remaining fields apply to pulls, whose transfer ID equals `array`.
+    subset: Subset | None = None
+    replicas: int | None = None
+    # The remaining fields apply to pulls. A pull with a `refresh_id` is a refresh of `array`.
+    refresh_id: str = ""
+    # False if the refresh omits `where`, so that `selection` is that of the previous pull.
+    changes_filter: bool = False
     source_array: str = ""
     columns: tuple[str, ...] | None = None
     partition: str = "bytes"
@@ -33,16 +47,30 @@ class Request(Struct, frozen=True, omit_defaults=True):
     stall_timeout: float = 0.0
     deadline: float | None = None
 
+    @property
+    def id(self) -> str:
+        """The transfer ID."""
+        return self.refresh_id or self.array
+
 
 class TransferStatus(Struct, frozen=True, omit_defaults=True):
     state: str
     attempt: int = 1
     coordinator: int = 0
     progress: float = 0.0
+    replication_progress: float = 0.0
+    is_replicated: bool = False
     source_version: str | None = None
     row_count: int = 0
     error: str | None = None
     error_type: str | None = None
+
+    @property
+    def has_outcome(self) -> bool:
+        """After commit, that needs all copies or the cause of their absence."""
+        if self.state == "committed":
+            return self.is_replicated or self.error is not None
+        return self.state in FINAL_STATES
 
 
 class Response(Struct, frozen=True, omit_defaults=True):
@@ -50,10 +78,11 @@ class Response(Struct, frozen=True, omit_defaults=True):
     columns: tuple[str, ...] | None = None
     row_count: int | None = None
     totals: Totals | None = None
+    # One bit for each row index.
+    sample: bytes | None = None
     names: frozenset[str] | None = None
     status: TransferStatus | None = None
-    # A committed transfer with rows and no stream was relayed by its coordinator.
-    peak_stream_count: int = 0
+    wire_bytes: int = 0
     # The exception's class and its base classes, most specific first.
     error_types: tuple[str, ...] = ()
     error: str = ""
@@ -84,7 +113,7 @@ class Operation(Struct, frozen=True, omit_defaults=True, tag=True):
         request, response = self.request, self.response
         outcome = f"{response.error_types[0]}: {response.error}" if response.error_types else ""
         return (
-            f"{self.id} {request.kind} {request.side}/{request.array} "
+            f"{self.id} {request.kind} {request.side}/{request.id} "
             f"[{self.start:.2f}, {self.end:.2f}] -> "
             f"{outcome or msgspec.json.encode(response).decode()[:400]}"
         )
@@ -99,9 +128,43 @@ class Fault(Struct, frozen=True, tag=True):
     end: float
     # False if it had no effect, such as payload corruption on a node that sent no payload.
     is_triggered: bool = True
+    # From the end of the calls that applied it to the start of those that undid it.
+    effective_range: tuple[float, float] = (0.0, 0.0)
+    # The length of each outage of a flapping link.
+    down_seconds: float | None = None
+
+    @property
+    def outage_seconds(self) -> float:
+        """The longest time for which the fault can have made a node or rows unreachable."""
+        if self.role == "client" or self.kind in _HARMLESS_KINDS or not self.is_triggered:
+            return 0.0
+        return self.down_seconds or self.end - self.start
+
+    def covers(self, start: float, end: float) -> bool:
+        return self.effective_range[0] <= start and end <= self.effective_range[1]
 
     def overlaps(self, start: float, end: float) -> bool:
         return self.start <= end and start <= self.end
+
+
+class Sample(Struct, frozen=True, tag=True):
+    """A cluster's status. The fractions refer to the memory budgets of its live nodes."""
+
+    side: Side
+    time: float
+    used_fraction: float = 0.0
+    # Includes reservations.
+    max_node_fraction: float = 0.0
+    lost_row_count: int = 0
+    # The one-minute load average of the runner's machine.
+    load_per_core: float = 0.0
+
+
+class Activity(Struct, frozen=True, tag=True):
+    """The rounds of compaction or rebalancing that the nodes committed."""
+
+    name: str
+    round_count: int
 
 
 class Usage(Struct, frozen=True, tag=True):
@@ -120,7 +183,7 @@ class Violation(Struct, frozen=True, tag=True):
     is_timing: bool = False
 
 
-Record = Operation | Fault | Usage | Violation
+Record = Operation | Fault | Sample | Activity | Usage | Violation
 
 
 class History(Struct):
@@ -129,6 +192,31 @@ class History(Struct):
     usages: list[Usage] = []
     # What the runner observed directly, such as a process that exited.
     violations: list[Violation] = []
+    samples: list[Sample] = []
+    activities: list[Activity] = []
+    # The argument of the workload's writes and pulls.
+    replicas: int | None = None
+
+    def list_faults(self, start: float, end: float) -> list[Fault]:
+        return [fault for fault in self.faults if fault.overlaps(start, end)]
+
+    def list_cluster_faults(
+        self, start: float, end: float, side: Side | None = None
+    ) -> list[Fault]:
+        faults = self.list_faults(start, end)
+        return [fault for fault in faults if fault.outage_seconds and side in (None, fault.side)]
+
+    def has_fault(
+        self, start: float, end: float, kinds: Collection[str], side: Side | None = None
+    ) -> bool:
+        return any(fault.kind in kinds for fault in self.list_cluster_faults(start, end, side))
+
+    def lacks_memory(self, start: float, end: float, side: Side) -> bool:
+        return self.has_fault(start, end, ["fill_memory"], side) or any(
+            start - _SAMPLE_MARGIN_SECONDS <= sample.time <= end + _SAMPLE_MARGIN_SECONDS
+            for sample in self.samples
+            if sample.side == side and sample.max_node_fraction >= _FULL_NODE_FRACTION
+        )
 
 
 def append_record(directory: Path, writer: str, record: Record) -> None:
@@ -138,7 +226,7 @@ def append_record(directory: Path, writer: str, record: Record) -> None:
 
 def load_history(directory: Path) -> History:
     decoder = msgspec.json.Decoder(Record)
-    records: dict[type, list] = {Operation: [], Fault: [], Usage: [], Violation: []}
+    records: dict[type, list] = defaultdict(list)
     for path in directory.glob("*.jsonl"):
         # A killed client can leave an unterminated last line.
         for line in path.read_bytes().split(b"\n")[:-1]:
@@ -146,4 +234,6 @@ def load_history(directory: Path) -> History:
             records[type(record)].append(record)
     latest = {operation.id: operation for operation in records[Operation]}
     operations = sorted(latest.values(), key=lambda operation: operation.start)
-    return History(operations, records[Fault], records[Usage], records[Violation])
+    others = (records[record_type] for record_type in (Fault, Usage, Violation, Sample, Activity))
+    replicas = next(filter(None, (operation.request.replicas for operation in operations)), None)
+    return History(operations, *others, replicas)

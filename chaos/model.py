@@ -57,9 +57,10 @@ def generate_batch(generator: random.Random, row_count: int) -> Batch:
     return Batch(generator.getrandbits(30) << _ROW_COUNT_BITS | row_count)
 
 
-def build_opaque_contents(row_count: int) -> Contents:
-    """Represent an array of which clients observed only the row count."""
-    return (Batch(row_count * GROUP_COUNT, (0,) + (None,) * (GROUP_COUNT - 1)),)
+def build_opaque_contents(row_count: int, digest: int = 0) -> Contents:
+    """Represent an array of which the history has only the row count, and possibly a digest."""
+    counters = (digest,) + (None,) * (GROUP_COUNT - 1)
+    return (Batch(row_count * GROUP_COUNT, counters),) if row_count else ()
 
 
 def count_rows(contents: Contents) -> int:

@@ -2,13 +2,32 @@
 
 import logging
 import os
+import random
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+
+import numpy as np
 
 from chaos.defects import DEFECTS, DEFECTS_VARIABLE, wrap_attribute
-from chaos.history import CORRUPTION_MARKER
+from chaos.history import ACTIVITY_MARKER, CORRUPTION_MARKER
 from chaos.switches import Switches, install_clock_skew, install_payload_corruption, map_switches
-from shardwire.errors import CorruptDataError
+from shardwire.checksum import compute_checksum
+from shardwire.errors import CorruptDataError, DataUnavailableError
+from shardwire.maintenance import worker as maintenance_worker
+from shardwire.maintenance.compaction.rounds import CompactionRound
+from shardwire.management import rebalancing
 from shardwire.node import main
+from shardwire.store import BlockStore
+from shardwire.store.objects import unpack_blocks
 from shardwire.store.segment import Segment
+
+_POLL_SECONDS = 0.01
+_FLIP_POLL_SECONDS = 0.2
+_FLIP_PROBABILITY = 0.1
+
+logger = logging.getLogger(__name__)
 
 
 def _install_full_memory(switches: Switches) -> None:
@@ -24,13 +43,66 @@ def _install_full_memory(switches: Switches) -> None:
     wrap_attribute(Segment, "get_available_bytes")(fail_if_full)
 
 
+def _install_copy_delay(switches: Switches) -> None:
+    @wrap_attribute(maintenance_worker, "relocate_shard")
+    def relocate_after_delay(relocate_shard, *arguments):
+        while switches.delays_copies:
+            time.sleep(_POLL_SECONDS)
+        return relocate_shard(*arguments)
+
+
+def _install_bit_flips(switches: Switches) -> None:
+    """Corrupt a share of the stored blocks, including manifests, keys and uncommitted rows."""
+
+    def flip_on_request(store: BlockStore) -> None:
+        while True:
+            time.sleep(_FLIP_POLL_SECONDS)
+            if not switches.has_flipped_bits:
+                continue
+            for block, _ in _iterate_blocks(store):
+                if random.random() < _FLIP_PROBABILITY:
+                    block[random.randrange(len(block))] ^= 1 << random.randrange(8)
+                    switches.is_triggered = True
+            while any(compute_checksum(block) != value for block, value in _iterate_blocks(store)):
+                time.sleep(_FLIP_POLL_SECONDS)
+            switches.has_flipped_bits = False
+
+    @wrap_attribute(BlockStore, "__init__")
+    def start_thread(initialize, store, *arguments):
+        initialize(store, *arguments)
+        threading.Thread(target=flip_on_request, args=(store,), daemon=True).start()
+
+
+def _iterate_blocks(store: BlockStore) -> Iterator[tuple[np.ndarray, int]]:
+    """Yield each writable block and its recorded checksum. The store verifies nothing."""
+    for object_id in store.list_object_ids():
+        with suppress(DataUnavailableError), store.open(object_id) as stored:
+            for offset, size, checksum in unpack_blocks(stored.record):
+                if size:
+                    yield store._segment.memory[offset : offset + size], checksum
+
+
+def _log_activities() -> None:
+    @wrap_attribute(CompactionRound, "compact_runs")
+    async def log_compaction(compact_runs, compaction, *arguments, **options):
+        await compact_runs(compaction, *arguments, **options)
+        if compaction.rewrites:
+            logger.warning("%s compaction", ACTIVITY_MARKER)
+
+    @wrap_attribute(rebalancing, "commit_replacements")
+    async def log_rebalancing(commit_replacements, *arguments, **options):
+        if is_committed := await commit_replacements(*arguments, **options):
+            logger.warning("%s rebalancing", ACTIVITY_MARKER)
+        return is_committed
+
+
 def _log_corruption() -> None:
     """Decryption rejects injected bit flips, so any other mismatch is a bug that a retry hides."""
 
     @wrap_attribute(CorruptDataError, "__init__")
     def log_error(initialize, error, *arguments):
         initialize(error, *arguments)
-        logging.getLogger(__name__).error("%s: %s", CORRUPTION_MARKER, error)
+        logger.error("%s: %s", CORRUPTION_MARKER, error)
 
 
 @wrap_attribute(main, "run_node")
@@ -39,6 +111,9 @@ def _run_node_with_faults(run_node, config, **options) -> None:
     install_clock_skew(switches)
     install_payload_corruption(switches)
     _install_full_memory(switches)
+    _install_copy_delay(switches)
+    _install_bit_flips(switches)
+    _log_activities()
     if config.tls:
         _log_corruption()
     run_node(config, **options)

@@ -7,12 +7,15 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 import shardwire
 from chaos import tables
 from chaos.history import Operation, Request, Response, Side, TransferStatus, append_record
 from chaos.model import TOTALS_SQL, format_assignments
+from chaos.subsets import SAMPLE_ARGUMENTS, SUBSET_SUFFIX
+from shardwire import DataUnavailableError
 
 _CLIENT_TIMEOUT = 20.0
 _WAIT_TIMEOUT = 0.7
@@ -59,11 +62,18 @@ def _connect(profile: str, address_offset: int) -> shardwire.Client:
 
 def _call_client(client: shardwire.Client, request: Request, source_cluster: str) -> Response:
     name, where = request.array, request.selection.format_sql()
+    subset = request.subset.build_arguments() if request.subset else {}
     match request.kind:
         case "create" | "append" | "replace":
             table = tables.build_table(request.contents)
-            client.write(name, table, mode=request.kind)
+            client.write(name, table, mode=request.kind, replicas=request.replicas)
             return Response()
+        case "find_sample":
+            client.write(name, {"position": np.arange(request.operand)})
+            table = client.read(name, **SAMPLE_ARGUMENTS).read_all()
+            client.drop(name)
+            mask = np.bincount(table["position"].to_numpy(), minlength=request.operand) > 0
+            return Response(sample=np.packbits(mask).tobytes(), row_count=table.num_rows)
         case "drop":
             client.drop(name)
             return Response()
@@ -74,12 +84,12 @@ def _call_client(client: shardwire.Client, request: Request, source_cluster: str
             return Response(row_count=client.delete(name, where=where or "TRUE"))
         case "read" | "select":
             if request.kind == "read":
-                table = client.read(name, where=where).read_all()
+                table = client.read(name, where=where, **subset).read_all()
             else:
                 table = client.query(f"SELECT * FROM {name} WHERE {where or 'TRUE'}")
-            return Response(
-                contents=tables.summarize_table(table), columns=tuple(table.schema.names)
-            )
+            is_subset = subset or name.endswith(SUBSET_SUFFIX)
+            summarize = tables.summarize_subset if is_subset else tables.summarize_table
+            return Response(contents=summarize(table), columns=tuple(table.schema.names))
         case "query":
             result = client.query(tables.format_query(name, where))
             return Response(contents=tables.summarize_aggregates(result))
@@ -91,6 +101,14 @@ def _call_client(client: shardwire.Client, request: Request, source_cluster: str
             return Response(row_count=client.describe(name).row_count)
         case "list":
             return Response(names=frozenset(client.list_arrays()))
+        case "pull" if request.refresh_id:
+            transfer = client.refresh(
+                name,
+                where=(where or "TRUE") if request.changes_filter else None,
+                transfer_id=request.id,
+                stall_timeout=request.stall_timeout,
+                deadline=request.deadline,
+            )
         case "pull" | "conflicting_pull":
             transfer = client.pull(
                 source_cluster,
@@ -98,22 +116,26 @@ def _call_client(client: shardwire.Client, request: Request, source_cluster: str
                 name=name,
                 columns=request.columns,
                 where=where if request.kind == "pull" else "row_index = 1",
+                **subset,
                 partition=request.partition,
+                replicas=request.replicas,
                 replace=request.replace,
-                transfer_id=name,
+                transfer_id=request.id,
                 stall_timeout=request.stall_timeout,
                 deadline=request.deadline,
             )
         case "status":
-            transfer = client.get_transfer(name)
+            transfer = client.get_transfer(request.id)
         case "cancel":
-            transfer = client.get_transfer(name)
+            transfer = client.get_transfer(request.id)
             transfer.cancel()
         case "wait":
-            transfer = client.get_transfer(name)
-            with suppress(TimeoutError, shardwire.TransferFailedError):
-                transfer.wait(_WAIT_TIMEOUT)
+            transfer = client.get_transfer(request.id)
+            is_committed = transfer.last_status.state == "committed"
+            # The status has the cause of a failure and of a stalled replication.
+            with suppress(TimeoutError, shardwire.TransferFailedError, DataUnavailableError):
+                transfer.wait(_WAIT_TIMEOUT, replicated=is_committed)
         case _:
             raise ValueError(f"unknown request kind {request.kind!r}")
     status = msgspec.convert(transfer.last_status, TransferStatus, from_attributes=True)
-    return Response(status=status, peak_stream_count=transfer.last_status.peak_stream_count)
+    return Response(status=status, wire_bytes=transfer.last_status.wire_bytes)

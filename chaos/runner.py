@@ -1,11 +1,14 @@
 """Runs one seed, on a local platform or on deployed clusters, and saves its history."""
 
 import os
+import random
+import re
 import shutil
 import time
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
-from dataclasses import dataclass
+from dataclasses import replace
 from pathlib import Path
 from unittest.mock import patch
 
@@ -16,45 +19,32 @@ from chaos import final_phase
 from chaos.client_process import CONFIG_FILE, ClientProcess
 from chaos.defects import DEFECTS_VARIABLE
 from chaos.history import (
+    ACTIVITY_MARKER,
     CORRUPTION_MARKER,
     FINAL_CLIENT,
     PROBE_CLIENT,
     SIDES,
+    Activity,
+    Request,
     Side,
     Violation,
     append_record,
 )
 from chaos.injector import Injector
+from chaos.model import generate_batch
+from chaos.monitor import record_samples, take_sample
+from chaos.profiles import Profile, WorkloadOptions
 from chaos.recorder import Recorder
-from chaos.schedule import FAULT_KINDS, NETWORK_KINDS
+from chaos.schedule import NETWORK_KINDS
 from chaos.workload import WorkloadConfig
 
-_ERROR_MARKERS = ("Traceback (most recent call last)", "Fatal Python error", CORRUPTION_MARKER)
+_ERROR_MARKERS = ("Traceback (most recent call last)", "Fatal Python error")
 _LINK_MBIT = 1000
-_NODE_MEMORY_BYTES = 1 << 30
 # At this rate for each sender, a transfer of a few megabytes lasts long enough to meet a fault.
 _TRANSFER_MBIT = 8
-
-
-@dataclass(frozen=True, kw_only=True)
-class WorkloadOptions:
-    client_count: int = 3
-    thread_count: int = 3
-    max_row_count: int = 150_000
-    stall_timeout: float = 60.0
-    # A killed client's pins and staged rows expire after 20 s.
-    cleanup_timeout: float = 90.0
-
-
-@dataclass(frozen=True, kw_only=True)
-class PlatformOptions:
-    source_node_count: int = 5
-    destination_node_count: int = 4
-    fault_count: int = 100
-    kinds: tuple[str, ...] = tuple(
-        kind for kind in FAULT_KINDS if os.geteuid() == 0 or kind not in NETWORK_KINDS
-    )
-    defects: tuple[str, ...] = ()
+_STATIC_ROW_COUNT = 400_000
+# No array grows beyond this multiple of max_row_count.
+_MAX_GROWTH_FACTOR = 16
 
 
 @contextmanager
@@ -71,11 +61,17 @@ def run_workload(
         thread_count=options.thread_count,
         max_row_count=options.max_row_count,
         stall_timeout=options.stall_timeout,
+        replicas=options.replicas or None,
     )
     (directory / CONFIG_FILE).write_bytes(msgspec.json.encode(config))
     with closing(Recorder(FINAL_CLIENT, directory, profiles)) as recorder:
         baselines = {side: final_phase.measure_usage(recorder, side) for side in SIDES}
+        name, row_count = f"{config.prefix}positions", _MAX_GROWTH_FACTOR * options.max_row_count
+        recorder.execute(Request("find_sample", "source", name, operand=row_count))
+        for side in SIDES:
+            _fill_cluster(recorder, config, side, options.fill_fraction)
         with ExitStack() as resources:
+            resources.enter_context(record_samples(profiles, directory))
             clients = []
             for name in [PROBE_CLIENT, *(f"client{i}" for i in range(options.client_count))]:
                 clients.append(ClientProcess(name, directory))
@@ -91,16 +87,26 @@ def run_workload(
         final_phase.record_final_usage(recorder, baselines, options.cleanup_timeout)
 
 
-def run_local_seed(
-    seed: int, directory: Path, options: PlatformOptions, workload: WorkloadOptions
-) -> None:
+def _fill_cluster(recorder: Recorder, config: WorkloadConfig, side: Side, fraction: float) -> None:
+    generator = random.Random(f"{config.seed}/{side}")
+    while take_sample(recorder.clients[side], side).used_fraction < fraction:
+        batch = generate_batch(generator, _STATIC_ROW_COUNT)
+        name = f"{config.prefix}static_{batch.id}"
+        request = Request("create", side, name, contents=(batch,), replicas=config.replicas)
+        if not (operation := recorder.execute(request)).is_successful:
+            raise RuntimeError(f"cannot fill the {side}: {operation.format_summary()}")
+
+
+def run_local_seed(seed: int, directory: Path, profile: Profile) -> None:
     """Odd seeds leave payloads unencrypted, so that only checksums can detect corruption."""
-    with patch.dict(os.environ, {DEFECTS_VARIABLE: " ".join(options.defects)}):
+    if os.geteuid() != 0:
+        profile = replace(profile, kinds=tuple(set(profile.kinds) - set(NETWORK_KINDS)))
+    with patch.dict(os.environ, {DEFECTS_VARIABLE: " ".join(profile.defects)}):
         platform = shardwire.LocalPlatform(
-            {"source": options.source_node_count, "destination": options.destination_node_count},
+            {"source": profile.source_node_count, "destination": profile.destination_node_count},
             catalog="etcd",
-            link_mbit=_LINK_MBIT if set(options.kinds) & set(NETWORK_KINDS) else None,
-            node_memory_bytes=_NODE_MEMORY_BYTES,
+            link_mbit=_LINK_MBIT if set(profile.kinds) & set(NETWORK_KINDS) else None,
+            node_memory_bytes=profile.node_memory_bytes,
             tls=seed % 2 == 0,
             core_count=2,
             preload=["chaos.preload"],
@@ -109,19 +115,23 @@ def run_local_seed(
         platform.connect("source").limit_destination("destination", node_mbit=_TRANSFER_MBIT)
         profiles = {side: str(platform.get_profile_path(side)) for side in SIDES}
         try:
-            with run_workload(seed, profiles, directory, workload) as clients:
-                injector = Injector(platform, clients, directory)
-                injector.inject_faults(seed, options.kinds, options.fault_count)
+            with run_workload(seed, profiles, directory, profile.workload) as clients:
+                Injector(platform, clients, directory).inject_faults(seed, profile)
         finally:
-            _save_node_logs(platform, directory)
+            _save_node_logs(platform, directory, profile)
 
 
-def _save_node_logs(platform: shardwire.LocalPlatform, directory: Path) -> None:
+def _save_node_logs(platform: shardwire.LocalPlatform, directory: Path, profile: Profile) -> None:
+    markers = _ERROR_MARKERS + (() if "flip_bits" in profile.kinds else (CORRUPTION_MARKER,))
+    activities, errors = Counter(), []
     for side in SIDES:
         for node in platform.list_nodes(side):
             path = shutil.copy(node.log_path, directory / f"{side}-{node.config.node}.log")
             log = node.read_log()
-            for marker in _ERROR_MARKERS:
-                if marker in log:
-                    violation = Violation("error", f"{path} contains {marker!r}")
-                    append_record(directory, "runner", violation)
+            activities.update(re.findall(rf"{ACTIVITY_MARKER} (\w+)", log))
+            errors += [f"{path} contains {marker!r}" for marker in markers if marker in log]
+    errors += [f"{name} never ran" for name in profile.required_activities if not activities[name]]
+    for name, round_count in activities.items():
+        append_record(directory, "runner", Activity(name, round_count))
+    for message in errors:
+        append_record(directory, "runner", Violation("error", message))

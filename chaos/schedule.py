@@ -1,8 +1,11 @@
 """The fault schedule, a pure function of the seed."""
 
 import random
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import cycle
+
+from chaos.profiles import Profile
 
 _NODE_WEIGHTS = {
     "kill": 3,
@@ -16,10 +19,18 @@ _NODE_WEIGHTS = {
     "corrupt": 3,
     "skew_clock": 2,
     "fill_memory": 2,
+    "wipe_two": 3,
+    "flip_bits": 8,
+    "drain": 2,
+    "flap": 1,
+    "crash_loop": 1,
+    "wipe_loop": 1,
 }
 _WEIGHTS_BY_ROLE = {
-    "sender": _NODE_WEIGHTS | {"kill_all": 1, "cut_clusters": 1},
-    "receiver": _NODE_WEIGHTS | {"kill_all": 1},
+    "sender": _NODE_WEIGHTS
+    | {"kill_all": 1, "cut_clusters": 1, "pause_all": 1, "flap_clusters": 4}
+    | {"revoke": 2, "cancel_pin": 3},
+    "receiver": _NODE_WEIGHTS | {"kill_all": 1, "wipe_committed": 8, "revoke_committed": 4},
     "coordinator": _NODE_WEIGHTS,
     "etcd": dict.fromkeys(
         ["kill", "pause", "kill_leader", "pause_leader", "kill_quorum", "pause_quorum"], 1
@@ -27,15 +38,14 @@ _WEIGHTS_BY_ROLE = {
     "client": {"kill": 2, "pause": 2, "corrupt": 1},
 }
 FAULT_KINDS = sorted({kind for weights in _WEIGHTS_BY_ROLE.values() for kind in weights})
-NETWORK_KINDS = ("isolate", "cut", "cut_one_way", "cut_clusters", "reset")
+NETWORK_KINDS = ("isolate", "cut", "cut_one_way", "cut_clusters", "reset", "flap", "flap_clusters")
 
 # Each sequence has one active fault at a time, and all sequences run concurrently.
 # The values are the mean delays between faults, in seconds.
-SEQUENCES = {("sender",): 1.5, ("receiver", "coordinator"): 1.5, ("etcd",): 7.0, ("client",): 4.0}
-_DURATION_RANGE = (0.1, 2.5)
-# Longer than the delays after which repair starts, receivers are replaced and leases expire.
-_LONG_DURATION_RANGE = (11.0, 23.0)
-_LONG_FAULT_PERIOD = 30
+_SEQUENCES = {("sender",): 1.5, ("receiver", "coordinator"): 1.5, ("etcd",): 7.0, ("client",): 4.0}
+_SINGLE_SEQUENCE = ("sender", "receiver", "coordinator")
+# Lets new transfers start between the faults of a sequential profile.
+_SINGLE_SEQUENCE_DELAY_RANGE = (3.0, 6.0)
 
 
 @dataclass(frozen=True)
@@ -48,8 +58,17 @@ class PlannedFault:
     seed: int
 
 
-def generate_faults(
-    seed: int, roles: tuple[str, ...], kinds: Collection[str]
+def generate_sequences(seed: int, profile: Profile) -> list[Iterator[PlannedFault]]:
+    if profile.is_sequential:
+        return [_generate_faults(seed, _SINGLE_SEQUENCE, _SINGLE_SEQUENCE_DELAY_RANGE, profile)]
+    return [
+        _generate_faults(seed, roles, (0, 2 * delay), profile)
+        for roles, delay in _SEQUENCES.items()
+    ]
+
+
+def _generate_faults(
+    seed: int, roles: tuple[str, ...], delay_range: tuple[float, float], profile: Profile
 ) -> Iterator[PlannedFault]:
     """Draw without replacement, so that a run covers every kind as early as possible."""
     generator = random.Random(f"{seed}/{roles}")
@@ -57,13 +76,11 @@ def generate_faults(
         (kind, role)
         for role in roles
         for kind, weight in _WEIGHTS_BY_ROLE[role].items()
-        for _ in range(weight * (kind in kinds))
+        for _ in range(weight * (kind in profile.kinds))
     ]
-    fault_count = 0
+    duration_ranges = cycle(profile.duration_ranges)
     while population:
         for kind, role in generator.sample(population, len(population)):
-            fault_count += 1
-            is_long = fault_count % _LONG_FAULT_PERIOD == 0
-            duration = generator.uniform(*(_LONG_DURATION_RANGE if is_long else _DURATION_RANGE))
-            delay = generator.uniform(0, 2 * SEQUENCES[roles])
+            duration = generator.uniform(*next(duration_ranges))
+            delay = generator.uniform(*delay_range)
             yield PlannedFault(kind, role, delay, duration, generator.getrandbits(32))

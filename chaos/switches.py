@@ -17,6 +17,9 @@ class Switches(ctypes.Structure):
         ("clock_offset", ctypes.c_double),
         ("corrupts_payloads", ctypes.c_bool),
         ("is_memory_full", ctypes.c_bool),
+        ("delays_copies", ctypes.c_bool),
+        # The runner sets it to corrupt stored blocks. The target clears it once none is corrupt.
+        ("has_flipped_bits", ctypes.c_bool),
         # Set by the target when a fault has changed the result of a call.
         ("is_triggered", ctypes.c_bool),
     )

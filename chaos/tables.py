@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from chaos.model import GROUP_COUNT, Batch, Contents, count_rows
+from chaos.subsets import build_key_columns, summarize_key_columns
 
 SCHEMA = pa.schema(
     {
@@ -29,24 +30,24 @@ class ContentMismatchError(Exception):
 
 
 def build_table(contents: Contents) -> pa.Table:
-    return pa.Table.from_batches(map(_build_record_batch, contents), SCHEMA)
+    batches = (_build_record_batch(*build_key_columns(batch)) for batch in contents)
+    return pa.Table.from_batches(batches, SCHEMA)
 
 
-def _build_record_batch(batch: Batch) -> pa.RecordBatch:
-    counters = np.array([-1 if value is None else value for value in batch.counters])
-    indices = np.flatnonzero(np.tile(counters >= 0, batch.rows_per_group))
-    groups = indices % GROUP_COUNT
+def _build_record_batch(
+    batch_ids: np.ndarray, indices: np.ndarray, groups: np.ndarray, counters: np.ndarray
+) -> pa.RecordBatch:
     # Arbitrary bit patterns include NaNs with payloads and subnormal numbers.
-    bits = (indices + batch.id).astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+    bits = (indices + batch_ids).astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
     bits = (bits ^ bits >> 31) * np.uint64(0xBF58476D1CE4E5B9)
     columns = [
-        np.full(len(indices), batch.id),
+        batch_ids,
         indices.astype(np.int32),
         groups.astype(np.int8),
-        counters[groups],
+        counters,
         pa.array(bits.view(np.float64), mask=bits >> 20 & 15 == 0),
         _LABELS.take(bits >> 54),
-        pa.array(indices * 80 + (batch.id >> 12), pa.timestamp("us")),
+        pa.array(indices * 80 + (batch_ids >> 12), pa.timestamp("us")),
         pa.array(bits >> 30 & 1 == 0, mask=bits >> 40 & 7 == 0),
     ]
     return pa.record_batch(columns, schema=SCHEMA)
@@ -54,12 +55,7 @@ def _build_record_batch(batch: Batch) -> pa.RecordBatch:
 
 def summarize_table(table: pa.Table) -> Contents:
     """Return the contents that equal `table` bit for bit, or raise ContentMismatchError."""
-    names = table.schema.names
-    if not set(KEY_COLUMNS) <= set(names) or not set(table.schema) <= set(SCHEMA):
-        raise ContentMismatchError(f"unexpected schema: {table.schema}")
-    if any(table[name].null_count for name in KEY_COLUMNS):
-        raise ContentMismatchError("a key column contains nulls")
-    batch_ids, _, groups, values = (table[name].to_numpy() for name in KEY_COLUMNS)
+    batch_ids, _, groups, values = _extract_key_columns(table)
     starts = np.flatnonzero(np.diff(batch_ids, prepend=-1, append=-1)).tolist()
     batches = []
     for start, stop in pairwise(starts):
@@ -71,11 +67,29 @@ def summarize_table(table: pa.Table) -> Contents:
         raise ContentMismatchError(
             f"expected {count_rows(contents)} rows for {contents[:8]}, got {table.num_rows}"
         )
-    expected = build_table(contents)
-    for name in names:
-        if not _view_bits(table[name]).equals(_view_bits(expected[name])):
-            raise ContentMismatchError(f"column {name!r} differs from {contents[:8]}")
+    _compare_tables(table, build_table(contents), f"{contents[:8]}")
     return contents
+
+
+def summarize_subset(table: pa.Table) -> Contents:
+    """Return a digest of the key columns if they imply all other values."""
+    columns = _extract_key_columns(table)
+    _compare_tables(table, pa.table(_build_record_batch(*columns)), "the values for its keys")
+    return summarize_key_columns(columns)
+
+
+def _extract_key_columns(table: pa.Table) -> list[np.ndarray]:
+    if not set(KEY_COLUMNS) <= set(table.schema.names) or not set(table.schema) <= set(SCHEMA):
+        raise ContentMismatchError(f"unexpected schema: {table.schema}")
+    if any(table[name].null_count for name in KEY_COLUMNS):
+        raise ContentMismatchError("a key column contains nulls")
+    return [np.asarray(table[name].to_numpy(), np.int64) for name in KEY_COLUMNS]
+
+
+def _compare_tables(table: pa.Table, expected: pa.Table, description: str) -> None:
+    for name in table.schema.names:
+        if not _view_bits(table[name]).equals(_view_bits(expected[name])):
+            raise ContentMismatchError(f"column {name!r} differs from {description}")
 
 
 def _view_bits(column: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:

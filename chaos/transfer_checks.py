@@ -3,11 +3,12 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from itertools import groupby
+from itertools import accumulate, groupby
 
 from chaos.history import (
     FINAL_CLIENT,
     FINAL_STATES,
+    REVOCATION_KINDS,
     History,
     Operation,
     Request,
@@ -43,7 +44,7 @@ def group_transfers(history: History) -> list[TransferHistory]:
     transfers = defaultdict(TransferHistory)
     for operation in history.operations:
         if operation.request.kind in _TRANSFER_KINDS:
-            transfer = transfers[operation.request.array]
+            transfer = transfers[operation.request.id]
             transfer.operations.append(operation)
             if operation.request.kind == "pull":
                 transfer.pulls.append(operation)
@@ -59,6 +60,7 @@ def check_transfers(history: History) -> Iterator[Violation]:
             yield from _check_finality(transfer)
             yield from _check_outcome(transfer, history)
             yield from _check_stalls(transfer, history)
+            yield from _check_revocation(transfer, history)
 
 
 def _check_identity(transfer: TransferHistory) -> Iterator[Violation]:
@@ -90,7 +92,10 @@ def _check_finality(transfer: TransferHistory) -> Iterator[Violation]:
         for later in transfer.reports:
             old, new = earlier.response.status, later.response.status
             is_retry = old.state == "failed" and new.attempt > old.attempt
-            if earlier.end < later.start and not is_retry and _get_result(old) != _get_result(new):
+            has_changed = (
+                _get_result(old) != _get_result(new) or old.is_replicated > new.is_replicated
+            )
+            if earlier.end < later.start and not is_retry and has_changed:
                 yield Violation(
                     "P5", f"{earlier.format_summary()} changed to {later.format_summary()}"
                 )
@@ -106,6 +111,8 @@ def _check_outcome(transfer: TransferHistory, history: History) -> Iterator[Viol
     status, summary = last.response.status, last.format_summary()
     if last.client != FINAL_CLIENT or status.state not in FINAL_STATES:
         yield Violation("P4", f"no outcome after the last fault ended: {summary}")
+    elif status.state == "committed" and not status.is_replicated:
+        yield Violation("P4", f"not replicated after the last fault ended: {summary}")
     effective_count = sum(
         pull.is_successful or pull.is_unknown or pull.has_error("TransferFailedError")
         for pull in transfer.pulls
@@ -124,20 +131,32 @@ def _check_outcome(transfer: TransferHistory, history: History) -> Iterator[Viol
 
 def _is_failure_permitted(transfer: TransferHistory, failure: Operation, history: History) -> bool:
     request, status, start = transfer.request, failure.response.status, transfer.pulls[0].start
-    faults = [f for f in history.faults if f.role != "client" and f.overlaps(start, failure.end)]
+    # No attempt starts before the pull call with its number.
+    attempt_start, end = transfer.pulls[: status.attempt][-1].start, failure.end
+    faults = history.list_cluster_faults(attempt_start - _MARGIN_SECONDS, end)
     if not status.error:
         return False
     if status.error_type == "InsufficientMemoryError":
-        return any(f.kind == "fill_memory" and f.side == "destination" for f in faults)
+        # Once the reservation has succeeded, only a fault can take the memory away.
+        statuses = (report.response.status for report in transfer.reports)
+        has_fit = any((s.attempt, s.state) == (status.attempt, "streaming") for s in statuses)
+        may_refuse = not has_fit or any(fault.side == "destination" for fault in faults)
+        return may_refuse and history.lacks_memory(attempt_start, end, "destination")
+    if status.error_type == "PermissionDeniedError":
+        return any(fault.kind in REVOCATION_KINDS for fault in faults)
+    if any(fault.target == request.id for fault in history.list_faults(attempt_start, end)):
+        return True  # The source's administrator released the pin.
     if "deadline=" in status.error:
         return request.deadline is not None and failure.end - start >= request.deadline
     is_late_retry = status.attempt > 1 and "snapshot is gone" in status.error
     if is_late_retry and _may_have_changed(request.source_array, start, failure.end, history):
         return True
-    if status.source_version is None:
-        return True  # The request was never accepted.
-    longest_outage = max((fault.end - fault.start for fault in faults), default=0.0)
-    return min(failure.end - start, longest_outage + _MARGIN_SECONDS) >= request.stall_timeout
+    if status.source_version is None and status.error_type == "ArrayNotFoundError":
+        return True  # The array checks decide whether the source array was absent.
+    if not faults:
+        return False
+    longest_outage = max(fault.outage_seconds for fault in faults)
+    return min(end - attempt_start, longest_outage + _MARGIN_SECONDS) >= request.stall_timeout
 
 
 def _may_have_changed(array: str, start: float, end: float, history: History) -> bool:
@@ -150,14 +169,31 @@ def _may_have_changed(array: str, start: float, end: float, history: History) ->
 
 
 def _check_stalls(transfer: TransferHistory, history: History) -> Iterator[Violation]:
-    """A status is current only while the destination's nodes and catalog are reachable."""
-    for status, group in groupby(transfer.reports, key=lambda report: report.response.status):
-        reports = list(group)
+    """A status is current only while the destination's nodes and catalog are reachable.
+
+    Only a new maximum is progress, so rows that are sent again do not count.
+    """
+    statuses = [report.response.status for report in transfer.reports]
+    positions = (
+        (s.attempt, s.has_outcome, s.state == "committed", s.progress, s.replication_progress)
+        for s in statuses
+    )
+    keys = zip(accumulate(positions, max), (status.state for status in statuses), strict=True)
+    for _, group in groupby(zip(keys, transfer.reports, strict=True), key=lambda item: item[0]):
+        reports = [report for _, report in group if not report.response.status.has_outcome]
+        if not reports:
+            continue
         start, end = reports[0].end, reports[-1].start
         is_overdue = end - start > transfer.request.stall_timeout + _MARGIN_SECONDS
-        if status.state in FINAL_STATES or not is_overdue:
-            continue
-        faults = (fault for fault in history.faults if fault.role != "client")
-        if not any(f.side == "destination" and f.overlaps(start, end) for f in faults):
+        if is_overdue and not history.list_cluster_faults(start, end, "destination"):
             message = f"no progress for {end - start:.1f} s: {reports[-1].format_summary()}"
             yield Violation("P4", message, is_timing=True)
+
+
+def _check_revocation(transfer: TransferHistory, history: History) -> Iterator[Violation]:
+    acceptance = transfer.find_first_report(lambda status: status.source_version is not None)
+    if acceptance is not None and any(
+        fault.kind in REVOCATION_KINDS and fault.covers(transfer.pulls[0].start, acceptance.end)
+        for fault in history.faults
+    ):
+        yield Violation("error", f"accepted without a grant: {acceptance.format_summary()}")

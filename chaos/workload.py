@@ -12,8 +12,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from chaos.history import FINAL_STATES, SIDES, Operation, Request, Side, TransferStatus
-from chaos.model import BATCH_MODULUS, GROUP_COUNT, Selection, generate_batch
+from chaos.model import BATCH_MODULUS, GROUP_COUNT, Contents, Selection, generate_batch
 from chaos.recorder import Recorder
+from chaos.subsets import SUBSET_SUFFIX, Subset
 from chaos.tables import KEY_COLUMNS, PAYLOAD_COLUMNS
 
 # Shorter than most faults, so that transfers fail and are retried.
@@ -30,6 +31,10 @@ _MUTATION_WEIGHTS = {"append": 8, "update": 7, "delete": 3, "replace": 2, "creat
 _BURST_WEIGHTS = {"append": 5, "update": 4, "delete": 1}
 _BURST_SIZE = 4
 _MAX_BURST_DELAY = 1.0
+_REFRESH_COUNT = 4
+# Mostly small appends, so that compaction has work.
+_AGING_WEIGHTS = {"append": 12, "update": 1, "delete": 1}
+_MAX_AGING_CHANGE_COUNT = 12
 
 
 class WorkloadConfig(Struct, frozen=True, kw_only=True):
@@ -43,6 +48,7 @@ class WorkloadConfig(Struct, frozen=True, kw_only=True):
     thread_count: int
     max_row_count: int
     stall_timeout: float
+    replicas: int | None = None
 
     def get_generation(self) -> int:
         return int((time.monotonic() - self.start_time) / _GENERATION_SECONDS)
@@ -52,7 +58,8 @@ class WorkloadConfig(Struct, frozen=True, kw_only=True):
 
     def is_expired(self, name: str) -> bool:
         generation = name.removeprefix(self.prefix).partition("_")[0]
-        return name.startswith(self.prefix) and int(generation) < self.get_generation() - 1
+        has_generation = name.startswith(self.prefix) and generation.isdecimal()
+        return has_generation and int(generation) < self.get_generation() - 1
 
 
 class LatestTransfer(Struct, frozen=True):
@@ -87,6 +94,8 @@ class Workload:
             self._run_transfer: 8,
             self._mutate_source: 10,
             self._observe_source: 5,
+            self._run_subset_transfer: 3,
+            self._read_subset: 1,
             self._observe_other_transfer: 6,
             self._repeat_old_pull: 2,
             self._write_immutable_array: 1,
@@ -103,10 +112,10 @@ class Workload:
                 name = self._config.format_name(f"probe{self._random.randrange(3)}")
                 batch = generate_batch(self._random, _SMALL_ROW_COUNT)
                 side = self._random.choice(SIDES)
-                pool.submit(self._execute, Request(kind, side, name, contents=(batch,)))
+                pool.submit(self._execute, self._build_write(kind, side, name, (batch,)))
 
     def run_small_requests(self) -> None:
-        """Cover group commits and relayed pulls, which requests on large arrays rarely reach."""
+        """Cover group commits and tiny pulls, which requests on large arrays rarely reach."""
         with ThreadPoolExecutor(_BURST_SIZE) as pool:
             while not self._stop.wait(self._random.uniform(0, _MAX_BURST_DELAY)):
                 name = self._generate_name()
@@ -123,11 +132,39 @@ class Workload:
                 shared_name = self._choose_source_array()
                 self._execute(Request("totals", "source", shared_name, self._choose_selection()))
 
+    def run_refreshes(self) -> None:
+        """Pull an array, then alternate between changes on both sides and refreshes."""
+        while not self._stop.wait(self._random.uniform(0, _MAX_BURST_DELAY)):
+            is_subset = self._random.random() < 0.3
+            pull = self._generate_subset_pull() if is_subset else self._generate_pull()
+            pull = replace(pull, replace=False)
+            if self._random.random() < 0.7:
+                pull = replace(pull, source_array=self._generate_name())
+                self._write_array("create", "source", pull.source_array)
+            for index in range(_REFRESH_COUNT):
+                if not self._complete_transfer(pull, drop_probability=0):
+                    break
+                for _ in range(self._random.randrange(_MAX_AGING_CHANGE_COUNT)):
+                    kind = self._choose_weighted(_AGING_WEIGHTS)
+                    mutation = self._generate_small_mutation(kind, pull.source_array)
+                    if not self._execute(mutation).is_successful:
+                        break
+                if self._stop.wait(self._random.uniform(0, 2 * _MAX_BURST_DELAY)):
+                    break
+                changes_filter = self._random.random() < 0.3
+                pull = replace(
+                    pull,
+                    refresh_id=f"{pull.array}_refresh{index}",
+                    replace=True,
+                    changes_filter=changes_filter,
+                    selection=self._choose_selection() if changes_filter else pull.selection,
+                )
+
     def _create_small_array(self, name: str) -> None:
         """Behind a long batch, a short one is a small enough share of its extent for a replay."""
         row_counts = self._choose_weighted({(_SMALL_ROW_COUNT,): 3, (6000, *[GROUP_COUNT] * 2): 2})
         contents = tuple(generate_batch(self._random, row_count) for row_count in row_counts)
-        self._execute(Request("create", "source", name, contents=contents))
+        self._execute(self._build_write("create", "source", name, contents))
 
     def _generate_small_mutation(self, kind: str, name: str) -> Request:
         if kind != "append":
@@ -158,8 +195,17 @@ class Workload:
     def _run_transfer(self) -> None:
         self._complete_transfer(self._generate_pull())
 
-    def _complete_transfer(self, pull: Request) -> None:
-        if pull.replace:
+    def _run_subset_transfer(self) -> None:
+        self._complete_transfer(self._generate_subset_pull())
+
+    def _read_subset(self) -> None:
+        name, selection = self._choose_source_array(), self._choose_selection()
+        self._execute(Request("read", "source", name, selection, subset=self._choose_subset()))
+
+    def _complete_transfer(self, pull: Request, drop_probability: float = 0.5) -> bool:
+        """Return whether it committed, and the history has the array's current contents."""
+        is_observed = False
+        if pull.replace and not pull.refresh_id:
             self._write_array("create", "destination", pull.array)
         self._pulls.append(pull)
         for _ in range(_MAX_PULL_CALL_COUNT):
@@ -172,12 +218,19 @@ class Workload:
                 self._race_with_transfer(pull)
                 state = self._wait_for_transfer(pull)
                 if state == "committed":
-                    self._use_pulled_array(pull)
+                    is_observed = self._use_pulled_array(pull)
+                    if is_observed and self._random.random() < drop_probability:
+                        self._execute(Request("drop", "destination", pull.array))
                 if state != "failed":
                     break
             if self._stop.is_set() or self._random.random() < 0.2:
                 break
         self._execute(Request("describe", "destination", pull.array))
+        return is_observed
+
+    def _generate_subset_pull(self) -> Request:
+        pull, subset = self._generate_pull(), self._choose_subset()
+        return replace(pull, array=pull.array + SUBSET_SUFFIX, subset=subset, replace=False)
 
     def _generate_pull(self) -> Request:
         is_short = self._random.random() < 0.3
@@ -186,6 +239,7 @@ class Workload:
             "destination",
             self._generate_name(),
             self._choose_selection(),
+            replicas=self._config.replicas,
             source_array=self._choose_source_array(),
             columns=self._choose_columns(),
             partition=self._random.choice(["bytes", "rows"]),
@@ -203,24 +257,25 @@ class Workload:
             self._execute(replace(pull, kind=kind))
 
     def _wait_for_transfer(self, pull: Request) -> str | None:
+        awaits_copies = self._random.random() < 0.3
         while not self._stop.is_set():
-            status = self._execute(Request("wait", "destination", pull.array)).response.status
+            status = self._execute(replace(pull, kind="wait")).response.status
             self._save_latest_transfer(pull, status)
-            if status is not None and status.state in FINAL_STATES:
+            if status and (status.has_outcome if awaits_copies else status.state in FINAL_STATES):
                 return status.state
             self._stop.wait(_MAX_REQUEST_DELAY)
         return None
 
-    def _use_pulled_array(self, pull: Request) -> None:
+    def _use_pulled_array(self, pull: Request) -> bool:
         read = Request("read", "destination", pull.array)
         # The checker takes the first read as the contents that the transfer delivered.
         if not self._execute(read).is_successful:
-            return
-        if pull.columns is None and self._random.random() < 0.3:
-            self._mutate_array("destination", pull.array)
-            self._execute(read)
-        if self._random.random() < 0.5:
-            self._execute(Request("drop", "destination", pull.array))
+            return False
+        if pull.columns is None and pull.subset is None and self._random.random() < 0.3:
+            mutation = self._mutate_array("destination", pull.array)
+            is_read = self._execute(read).is_successful
+            return is_read and not mutation.is_unknown and mutation.request.kind in _BURST_WEIGHTS
+        return True
 
     def _observe_other_transfer(self) -> None:
         if transfers := load_latest_transfers(self._directory):
@@ -235,7 +290,9 @@ class Workload:
             self._execute(Request("describe", "destination", pull.array))
 
     def _observe_array(self, side: Side, name: str, selection: Selection) -> None:
-        kind = self._random.choice(["read", "select", "query", "describe"])
+        # The aggregates of a query describe only whole groups.
+        aggregation = "select" if name.endswith(SUBSET_SUFFIX) else "query"
+        kind = self._random.choice(["read", "select", aggregation, "describe"])
         self._execute(Request(kind, side, name, selection))
 
     def _mutate_array(self, side: Side, name: str) -> Operation:
@@ -255,7 +312,11 @@ class Workload:
         scale = self._random.choice([0.001, 0.02, 0.3]) if mode == "append" else 1
         row_count = int(self._config.max_row_count * scale * self._random.uniform(0.1, 1))
         batch = generate_batch(self._random, row_count)
-        return self._execute(Request(mode, side, name, contents=(batch,)))
+        return self._execute(self._build_write(mode, side, name, (batch,)))
+
+    def _build_write(self, mode: str, side: Side, name: str, contents: Contents) -> Request:
+        replicas = None if mode == "append" else self._config.replicas
+        return Request(mode, side, name, contents=contents, replicas=replicas)
 
     def _choose_source_array(self) -> str:
         return self._config.format_name(f"source{self._random.randrange(_SOURCE_ARRAY_COUNT)}")
@@ -265,6 +326,21 @@ class Workload:
         groups = tuple(self._random.sample(range(GROUP_COUNT), group_count))
         residue = self._random.randrange(BATCH_MODULUS) if self._random.random() < 0.2 else None
         return Selection(None if group_count == GROUP_COUNT else groups, residue)
+
+    def _choose_subset(self) -> Subset:
+        def choose_range() -> tuple[int, int, int]:
+            start = self._random.randrange(row_count // 4)
+            return start, start + self._random.randint(1, row_count), self._random.choice([1, 1, 7])
+
+        row_count = self._config.max_row_count
+        fields = {
+            "rows": choose_range(),
+            "keys": choose_range(),
+            "is_sampled": True,
+            "limit": int(row_count ** self._random.random()) - 1,
+        }
+        chosen = self._random.sample(list(fields.items()), self._random.choice([1, 1, 2, 4]))
+        return Subset(**dict(chosen), key_group=self._random.choice([None, 1]))
 
     def _choose_columns(self) -> tuple[str, ...] | None:
         columns = (*self._random.sample(PAYLOAD_COLUMNS, 2), *KEY_COLUMNS)

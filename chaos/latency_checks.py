@@ -1,0 +1,105 @@
+"""P3: small commands and new pulls are answered within 2 s at p99."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from chaos import model
+from chaos.history import FINAL_CLIENT, PROBE_CLIENT, Fault, History, Operation, Violation
+from chaos.transfer_checks import group_transfers
+
+LATENCY_LIMIT = 2.0
+_MAX_SMALL_ROW_COUNT = 500
+_QUORUM_KINDS = ("kill_quorum", "pause_quorum")
+_CLUSTER_OUTAGE_KINDS = (*_QUORUM_KINDS, "kill_leader", "pause_leader", "kill_all", "pause_all")
+_SOURCE_CUT_KINDS = ("cut_clusters", "flap_clusters")
+
+
+def check_latency(history: History) -> Iterator[Violation]:
+    for name, latencies in group_latencies(history).items():
+        if (latency := get_percentile(latencies, 99)) > LATENCY_LIMIT:
+            miss_count = sum(value > LATENCY_LIMIT for value in latencies)
+            message = (
+                f"the p99 latency of {name} is {latency:.2f} s: {miss_count} of "
+                f"{len(latencies)} failed or exceeded {LATENCY_LIMIT} s"
+            )
+            yield Violation("P3", message, is_timing=True)
+    yield from _check_quorum_errors(history)
+
+
+def group_latencies(history: History) -> dict[str, list[float]]:
+    """Return the sorted latencies of each class of commands, with infinity for an error."""
+    latencies = defaultdict(list)
+    for name, operation in list_timed_operations(history):
+        # Other checks decide whether these errors are true.
+        is_answered = operation.is_successful or operation.has_error(
+            "ArrayNotFoundError",
+            "InsufficientMemoryError",
+            "PermissionDeniedError",
+            "TransferFailedError",
+        )
+        latencies[name].append(operation.end - operation.start if is_answered else math.inf)
+    return {name: sorted(latencies[name]) for name in sorted(latencies)}
+
+
+def list_timed_operations(history: History) -> list[tuple[str, Operation]]:
+    pulls = [transfer.pulls[0] for transfer in group_transfers(history)]
+    sent_arrays = {("source", pull.request.source_array) for pull in pulls}
+    operations = [("new pulls", pull) for pull in pulls]
+    for operation in history.operations:
+        request = operation.request
+        if operation.client == PROBE_CLIENT:
+            operations.append((f"commands at the {request.side}", operation))
+        elif (request.side, request.array) in sent_arrays and _is_small(operation):
+            operations.append(("commands on pulled source arrays", operation))
+    return [
+        (name, operation)
+        for name, operation in operations
+        if not any(
+            _prevents_answer(fault, operation, history)
+            for fault in history.list_faults(operation.start, operation.end)
+        )
+    ]
+
+
+def get_percentile(sorted_values: list[float], percent: float) -> float:
+    return sorted_values[math.ceil(len(sorted_values) * percent / 100) - 1]
+
+
+def _is_small(operation: Operation) -> bool:
+    request = operation.request
+    return (
+        operation.client != FINAL_CLIENT
+        and request.kind in ("describe", "totals", "append")
+        and model.count_rows(request.contents) <= _MAX_SMALL_ROW_COUNT
+    )
+
+
+def _prevents_answer(fault: Fault, operation: Operation, history: History) -> bool:
+    """P3 needs a running client, a catalog quorum, a running node and a holder of the rows."""
+    request = operation.request
+    if fault.role == "client":
+        return operation.client.startswith(fault.target)
+    if request.kind == "pull":
+        return fault.kind in _CLUSTER_OUTAGE_KINDS + _SOURCE_CUT_KINDS
+    if fault.side != request.side:
+        return False
+    needs_holder = history.replicas == 1 and request.kind in ("query", "totals", "append")
+    return (
+        fault.kind in _CLUSTER_OUTAGE_KINDS
+        or (fault.kind == "fill_memory" and request.kind in ("replace", "append"))
+        or (needs_holder and fault.role != "etcd" and fault.outage_seconds > 0)
+    )
+
+
+def _check_quorum_errors(history: History) -> Iterator[Violation]:
+    """Without a quorum, and with no other fault in the cluster, the error must not be late."""
+    for operation in history.operations:
+        deadline = operation.start + LATENCY_LIMIT
+        is_listing = operation.client == PROBE_CLIENT and operation.request.kind == "list"
+        if not is_listing or operation.end <= deadline:
+            continue
+        match history.list_cluster_faults(operation.start, deadline, operation.request.side):
+            case [fault] if fault.kind in _QUORUM_KINDS and fault.covers(operation.start, deadline):
+                message = f"no prompt error without a quorum: {operation.format_summary()}"
+                yield Violation("P3", message, is_timing=True)
