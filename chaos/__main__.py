@@ -13,6 +13,7 @@ from pathlib import Path
 
 from chaos.defects import DEFECTS
 from chaos.history import SIDES
+from chaos.main_job import run_main_job
 from chaos.profiles import PROFILES, Profile, WorkloadOptions
 from chaos.report import report_histories
 from chaos.runner import run_local_seed, run_workload
@@ -41,7 +42,9 @@ def parse_arguments() -> argparse.Namespace:
     deployed.add_argument("--seconds", type=float, default=120.0, help="the workload's duration")
     for command in (local, deployed):
         _add_options(command, WorkloadOptions)
-    for command in (local, suite, deployed):
+    main_job = commands.add_parser("main-job", help="lose two nodes in a pull from 64 onto 24")
+    main_job.add_argument("--seed", type=int, default=1)
+    for command in (local, suite, deployed, main_job):
         command.add_argument("--output-directory", type=Path, help="default: a temporary one")
     check = commands.add_parser("check", help="check saved histories")
     check.add_argument("directories", type=Path, nargs="+")
@@ -113,6 +116,10 @@ def main() -> int:
             if os.geteuid() != 0:
                 sys.exit("the suite's network faults require root")
             directories = run_profiles(list(zip(PROFILES, count(arguments.first_seed))), arguments)
+        case "main-job":
+            names = [f"main-job-{arguments.seed}"]
+            run_main_job(arguments.seed, *_create_directories(arguments.output_directory, names))
+            return 0
         case "deployed":
             directories = run_deployed(arguments)
         case _:

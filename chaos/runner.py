@@ -3,7 +3,6 @@
 import os
 import random
 import re
-import shutil
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -38,7 +37,7 @@ from chaos.recorder import Recorder
 from chaos.schedule import NETWORK_KINDS
 from chaos.workload import WorkloadConfig
 
-_ERROR_MARKERS = ("Traceback (most recent call last)", "Fatal Python error")
+ERROR_MARKERS = ("Traceback (most recent call last)", "Fatal Python error")
 _LINK_MBIT = 1000
 # At this rate for each sender, a transfer of a few megabytes lasts long enough to meet a fault.
 _TRANSFER_MBIT = 8
@@ -118,18 +117,26 @@ def run_local_seed(seed: int, directory: Path, profile: Profile) -> None:
             with run_workload(seed, profiles, directory, profile.workload) as clients:
                 Injector(platform, clients, directory).inject_faults(seed, profile)
         finally:
-            _save_node_logs(platform, directory, profile)
+            _check_logs(save_node_logs(platform, directory), directory, profile)
 
 
-def _save_node_logs(platform: shardwire.LocalPlatform, directory: Path, profile: Profile) -> None:
-    markers = _ERROR_MARKERS + (() if "flip_bits" in profile.kinds else (CORRUPTION_MARKER,))
+def save_node_logs(platform: shardwire.LocalPlatform, directory: Path) -> dict[Path, str]:
+    logs = {
+        directory / f"{side}-{node.config.node}.log": node.read_log()
+        for side in SIDES
+        for node in platform.list_nodes(side)
+    }
+    for path, log in logs.items():
+        path.write_text(log)
+    return logs
+
+
+def _check_logs(logs: dict[Path, str], directory: Path, profile: Profile) -> None:
+    markers = ERROR_MARKERS + (() if "flip_bits" in profile.kinds else (CORRUPTION_MARKER,))
     activities, errors = Counter(), []
-    for side in SIDES:
-        for node in platform.list_nodes(side):
-            path = shutil.copy(node.log_path, directory / f"{side}-{node.config.node}.log")
-            log = node.read_log()
-            activities.update(re.findall(rf"{ACTIVITY_MARKER} (\w+)", log))
-            errors += [f"{path} contains {marker!r}" for marker in markers if marker in log]
+    for path, log in logs.items():
+        activities.update(re.findall(rf"{ACTIVITY_MARKER} (\w+)", log))
+        errors += [f"{path} contains {marker!r}" for marker in markers if marker in log]
     errors += [f"{name} never ran" for name in profile.required_activities if not activities[name]]
     for name, round_count in activities.items():
         append_record(directory, "runner", Activity(name, round_count))
