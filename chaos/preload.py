@@ -25,7 +25,7 @@ from shardwire.store.segment import Segment
 
 _POLL_SECONDS = 0.01
 _FLIP_POLL_SECONDS = 0.2
-_FLIP_PROBABILITY = 0.1
+_FLIP_PROBABILITY = 0.3
 
 logger = logging.getLogger(__name__)
 

@@ -99,8 +99,8 @@ PROFILES = {
         workload=replace(_LIGHT, replicas=3, fill_fraction=0.01),
     ),
     "bit_flips": Profile(
-        fault_count=90,
-        kinds=("flip_bits", "reset", "wipe"),
+        fault_count=60,
+        kinds=("flip_bits", "kill", "pause", "reset", "wipe"),
         workload=replace(_LIGHT, fill_fraction=0.005),
     ),
     # No transfer or call may fail here, because these faults cause no outage.

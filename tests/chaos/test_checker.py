@@ -15,17 +15,20 @@ from chaos.history import (
     Operation,
     Request,
     Response,
+    Sample,
     TransferStatus,
     Usage,
     append_record,
     load_history,
 )
 from chaos.model import Selection
+from chaos.subsets import Subset, select_subset
 
 OLD, NEW = ((model.generate_batch(random.Random(seed), 8),) for seed in range(2))
 PULL = Request("pull", "destination", "slice", source_array="events", stall_timeout=10)
 STREAMING = TransferStatus("streaming", source_version="v1", row_count=8)
-COMMITTED = replace(STREAMING, state="committed")
+UNREPLICATED = replace(STREAMING, state="committed")
+COMMITTED = replace(UNREPLICATED, is_replicated=True)
 CANCELLED = replace(STREAMING, state="cancelled")
 FAILED = replace(STREAMING, state="failed", error="no progress")
 
@@ -36,8 +39,8 @@ def build_call(kind, start, end, *, side="source", client="a", written=(), raise
     return Operation(f"{kind}.{start}", client, replace(request, operand=7), start, end, response)
 
 
-def build_report(kind, start, status, client="a"):
-    request = replace(PULL, kind=kind)
+def build_report(kind, start, status, client="a", **fields):
+    request = replace(PULL, kind=kind, **fields)
     return Operation(f"{kind}.{start}", client, request, start, start + 1, Response(status=status))
 
 
@@ -53,6 +56,17 @@ def build_transfer(*, delivered=OLD):
     ]
 
 
+def build_refresh(delivered):
+    fields = {"refresh_id": "refresh", "replace": True}
+    status = replace(COMMITTED, source_version="v2")
+    return [
+        *build_transfer(),
+        build_report("pull", 30, status, **fields),
+        build_call("read", 32, 33, side="destination", contents=delivered),
+        build_report("status", 92, status, "final", **fields),
+    ]
+
+
 def build_failure(status=FAILED, time=20):
     return [
         CREATE,
@@ -62,14 +76,19 @@ def build_failure(status=FAILED, time=20):
 
 
 def list_broken_promises(operations, **records):
+    """`operations` may also contain faults."""
+    records.setdefault("faults", [each for each in operations if isinstance(each, Fault)])
+    operations = [each for each in operations if isinstance(each, Operation)]
     history = History(sorted(operations, key=lambda operation: operation.start), **records)
     return sorted({violation.promise for violation in check_history(history)})
 
 
 CREATE = build_call("create", 0, 1, written=OLD)
+CRASH = Fault("kill", "sender", "source", "0", 1, 2.5)
 UNKNOWN_APPEND = build_call("append", 2, 3, written=NEW, raised="OutcomeUnknownError")
 PERMITTED_HISTORIES = {
     "transfer": build_transfer(),
+    "refresh": build_refresh(NEW),
     "totals": [CREATE, build_call("totals", 2, 3, totals=(8, 28, 0, 0, OLD[0].id, 7))],
     "concurrent read sees the old version": [
         CREATE,
@@ -77,6 +96,7 @@ PERMITTED_HISTORIES = {
         build_call("read", 3, 5, contents=OLD),
     ],
     "unknown write takes effect late": [
+        CRASH,
         CREATE,
         UNKNOWN_APPEND,
         build_call("read", 4, 5, contents=OLD),
@@ -99,12 +119,14 @@ VIOLATING_HISTORIES = {
         build_call("totals", 4, 5, totals=model.compute_totals(OLD)),
     ],
     "P1 unknown write is rolled back": [
+        CRASH,
         CREATE,
         UNKNOWN_APPEND,
         build_call("read", 4, 5, contents=OLD + NEW),
         build_call("read", 6, 7, contents=OLD),
     ],
     "P1 failed write takes effect": [
+        CRASH,
         CREATE,
         build_call("append", 2, 3, written=NEW, raised="DataUnavailableError"),
         build_call("read", 4, 5, contents=OLD + NEW),
@@ -126,10 +148,34 @@ VIOLATING_HISTORIES = {
         build_call("describe", 30, 31, side="destination", row_count=8),
     ],
     "P2 newer rows": build_transfer(delivered=NEW),
+    "P2 refresh keeps old rows": build_refresh(OLD),
+    "P3 slow command on a pulled array": [
+        *build_transfer(),
+        build_call("describe", 6, 9, row_count=8),
+    ],
     "P3 slow command": [build_call("list", 0, 2.1, client="probe", names=frozenset())],
-    "P3 failed command": [build_call("list", 0, 1, client="probe", raised="DataUnavailableError")],
     "P4 failure without an outage": build_failure(),
     "P4 early deadline": build_failure(replace(FAILED, error="deadline=600 s passed")),
+    "P4 failure before acceptance without an outage": [
+        CREATE,
+        replace(
+            build_report("pull", 2, None), response=Response(error_types=("TransferFailedError",))
+        ),
+        build_report("status", 20, replace(FAILED, source_version=None), "final"),
+    ],
+    "P4 never replicated": build_failure(UNREPLICATED),
+    "P4 replication stalls without an error": [
+        *build_transfer()[:3],
+        *(build_report("wait", start, UNREPLICATED) for start in (6, 30)),
+        build_transfer()[-1],
+    ],
+    "P4 rows are sent again and again": [
+        *build_transfer(),
+        *(
+            build_report("wait", start, replace(STREAMING, progress=progress))
+            for start, progress in ((3, 0.5), (10, 0.1), (17, 0.4))
+        ),
+    ],
     "P4 no outcome": build_failure(STREAMING, time=5),
     "P4 late stall timeout": [*build_transfer(), build_report("wait", 16, STREAMING)],
     "P5 different request joins": [
@@ -141,13 +187,14 @@ VIOLATING_HISTORIES = {
         build_report("pull", 6, replace(STREAMING, source_version="v2")),
     ],
     "P5 false failure": [
+        replace(CRASH, end=15),
         *build_transfer(),
-        build_report("status", 6, replace(FAILED, source_version=None)),
+        build_report("status", 16, replace(FAILED, source_version=None)),
     ],
     "P6 lost name": [CREATE, build_call("list", 2, 3, client="final", names=frozenset())],
-    "P6 lost rows": [
-        CREATE,
-        build_call("read", 2, 3, client="final", raised="DataUnavailableError"),
+    "error without a fault": [build_call("read", 2, 3, raised="DataUnavailableError")],
+    "error of memory on empty nodes": [
+        build_call("create", 2, 3, raised="InsufficientMemoryError")
     ],
     "error of an undocumented type": [build_call("read", 2, 3, raised="KeyError")],
 }
@@ -167,6 +214,57 @@ def test_violating_history_names_its_promise(name):
 def test_transfer_may_fail_only_after_an_outage_of_stall_timeout(outage_seconds, expected):
     fault = Fault("cut_clusters", "sender", "source", "0", 3, 3 + outage_seconds)
     assert list_broken_promises(build_failure(), faults=[fault]) == expected
+
+
+@pytest.mark.parametrize(("client", "expected"), [("a", []), ("probe", ["P3"]), ("final", ["P6"])])
+def test_unavailable_rows_during_a_fault(client, expected):
+    read = build_call("read", 2, 3, client=client, raised="DataUnavailableError")
+    assert list_broken_promises([CREATE, CRASH, read]) == expected
+
+
+def test_flapping_link_does_not_permit_a_failure():
+    fault = Fault("flap", "sender", "source", "0", 3, 19, down_seconds=2)
+    assert list_broken_promises(build_failure(), faults=[fault]) == ["P4"]
+
+
+@pytest.mark.parametrize(("kind", "expected"), [("append", []), ("delete", ["error"])])
+def test_full_cluster_may_refuse_an_append_but_not_a_delete(kind, expected):
+    operations = [CREATE, build_call(kind, 2, 3, raised="InsufficientMemoryError")]
+    samples = [Sample("source", 2, max_node_fraction=0.96)]
+    assert list_broken_promises(operations, samples=samples) == expected
+
+
+def test_pull_that_has_its_reservation_must_fit():
+    operations = build_failure(replace(FAILED, error_type="InsufficientMemoryError"))
+    samples = [Sample("destination", 2, max_node_fraction=0.96)]
+    assert list_broken_promises(operations, samples=samples) == ["P4"]
+
+
+def test_pull_must_not_be_accepted_without_a_grant():
+    fault = Fault("revoke", "sender", "source", "0", 1, 5, effective_range=(1.5, 4))
+    assert list_broken_promises(build_transfer(), faults=[fault]) == ["error"]
+
+
+def test_status_with_lost_rows_violates_p6():
+    assert list_broken_promises([], samples=[Sample("source", 0, lost_row_count=1)]) == ["P6"]
+
+
+@pytest.mark.parametrize(
+    ("subset", "expected_indices"),
+    [
+        (Subset(rows=(3, 14, 3)), [3, 9]),
+        (Subset(keys=(0, 6, 1)), [1, 3, 5, 9, 11, 13]),
+        (Subset(keys=(0, 6, 1), key_group=1), [1, 5, 9, 13]),
+        (Subset(is_sampled=True), [1, 3, 15]),
+        (Subset(rows=(4, 99, 1), limit=3), [5, 7, 9]),
+        (Subset(limit=0), []),
+    ],
+)
+def test_subset_applies_together_with_the_filter(subset, expected_indices):
+    contents, sample = OLD + NEW, bytes([0b11110000, 0b00000011])
+    odd_rows = model.select_rows(contents, Selection((1, 3)))
+    table = tables.build_table(contents).take(pa.array(expected_indices, pa.int64()))
+    assert select_subset(contents, odd_rows, subset, sample) == tables.summarize_subset(table)
 
 
 def test_remaining_pin_violates_p4():

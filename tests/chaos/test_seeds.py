@@ -1,5 +1,6 @@
 """Short runs against real processes and etcd. Latency is checked only by the command line."""
 
+from dataclasses import replace
 from itertools import islice
 
 import pytest
@@ -7,8 +8,9 @@ import pytest
 from chaos.checker import check_history
 from chaos.defects import DEFECTS
 from chaos.history import load_history
-from chaos.runner import PlatformOptions, WorkloadOptions, run_local_seed
-from chaos.schedule import FAULT_KINDS, SEQUENCES, generate_faults
+from chaos.profiles import PROFILES, Profile, WorkloadOptions
+from chaos.runner import run_local_seed
+from chaos.schedule import FAULT_KINDS, generate_sequences
 from shardwire.local.etcd import find_etcd
 
 requires_etcd = pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed")
@@ -21,17 +23,22 @@ def list_violations(history):
 
 def test_schedule_depends_only_on_seed_and_covers_every_kind():
     def list_faults(seed):
-        sequences = (generate_faults(seed, roles, FAULT_KINDS) for roles in SEQUENCES)
+        sequences = (s for profile in PROFILES.values() for s in generate_sequences(seed, profile))
         return [fault for sequence in sequences for fault in islice(sequence, 60)]
 
     assert list_faults(1) == list_faults(1) != list_faults(2)
     assert {fault.kind for fault in list_faults(1)} == set(FAULT_KINDS)
 
 
+def test_suite_has_1000_faults():
+    assert sum(profile.fault_count for profile in PROFILES.values()) >= 1000
+
+
 @pytest.mark.exclusive
 @requires_etcd
 def test_seed_has_no_violation(tmp_path):
-    run_local_seed(1, tmp_path, PlatformOptions(fault_count=16), WorkloadOptions(**SMALL_WORKLOAD))
+    workload = WorkloadOptions(**SMALL_WORKLOAD)
+    run_local_seed(1, tmp_path, replace(PROFILES["standard"], fault_count=16, workload=workload))
 
     history = load_history(tmp_path)
     assert list_violations(history) == []
@@ -49,19 +56,19 @@ def test_broken_build_is_detected(tmp_path):
         "ignored_conflict": "a different request was not rejected",
         "single_copy": "unreadable after the last fault",
     }
-    options = PlatformOptions(
+    profile = Profile(
         source_node_count=2,
         destination_node_count=2,
         fault_count=8,
         kinds=("wipe", "skew_clock"),
         defects=tuple(undetected),
+        workload=WorkloadOptions(**SMALL_WORKLOAD, stall_timeout=3, cleanup_timeout=2),
     )
-    workload = WorkloadOptions(**SMALL_WORKLOAD, stall_timeout=3, cleanup_timeout=2)
     # On a slow machine, one seed may complete too few calls to reach every defect.
     for seed in (2, 4, 6):
         directory = tmp_path / str(seed)
         directory.mkdir()
-        run_local_seed(seed, directory, options, workload)
+        run_local_seed(seed, directory, profile)
         violations = list_violations(load_history(directory))
         undetected = {
             name: text
