@@ -94,7 +94,7 @@ def benchmark_table(name: str, arguments: argparse.Namespace, pool: ThreadPoolEx
         }
         for effort in arguments.efforts:
             items = [(chunk, effort) for chunk, _ in chunks]
-            payloads = [(encoding.compress_chunk(*item)[0], item[0]) for item in items]
+            payloads = [(encoding.compress_chunk(*item), item[0]) for item in items]
             cells[f"effort {effort}:"] = (
                 f"{sum(len(payload) for payload, _ in payloads) / selected_count:.1f} B/row "
                 f"{measure_cost(encoding.compress_chunk, items)}"
