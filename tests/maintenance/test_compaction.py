@@ -99,10 +99,14 @@ def test_rewrite_applies_only_to_its_exact_extents():
 def test_compaction_keeps_rows_lineage_version_and_pins(
     mother, lab, array_name, list_row_identities
 ):
-    table = pa.table(generate_events(0, 0, 30_060))
+    table = pa.table(generate_events(0, 0, 31_000))
     lab.write(array_name, table[:30_000])
-    for batch in table[30_000:].to_batches(1):
+    for index, batch in enumerate(table[30_000:].to_batches(1), 30_001):
         lab.write(array_name, batch, mode="append")
+        # A compaction must follow the last append.
+        if index >= 30_060 and count_extents(lab, array_name) >= 2 * policy.MIN_TAIL_EXTENT_COUNT:
+            break
+    table = table[:index]
     identities = list_row_identities(array_name)
 
     with lab.pin_version(array_name) as pinned:
