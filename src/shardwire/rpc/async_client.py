@@ -54,7 +54,13 @@ class AsyncClient:
         content = protocol.encode_http_request(path, protocol.encode_json(request), {})
         try:
             status, body = await self._call_port(
-                address, address.control_port, endpoint.name, content, _read_http_response, timeout
+                address,
+                address.control_port,
+                endpoint.name,
+                content,
+                _read_http_response,
+                timeout,
+                may_resend=not is_mutation,
             )
         except NodeUnreachableError as error:
             is_peer = address.cluster != self._credentials.cluster
