@@ -1,9 +1,10 @@
 """Counts the bytes of chunks that a worker exchanges with each cluster."""
 
-import threading
 from collections import Counter
 
 from msgspec import Struct
+
+from shardwire.locks import create_short_lock
 
 # Stands for all users' reads. No cluster name contains a space.
 CLIENTS_PEER = "client reads"
@@ -18,7 +19,7 @@ class Traffic(Struct, frozen=True):
 
 class TrafficCounter:
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = create_short_lock()
         self._sent_bytes: Counter[str] = Counter()
         self._received_bytes: Counter[str] = Counter()
 

@@ -11,9 +11,11 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
+from shardwire.locks import create_short_lock
 from shardwire.rpc.admission import EXPIRY_INTERVAL, ConnectionTable
 from shardwire.rpc.connection import Connection
 from shardwire.rpc.endpoint import Caller
@@ -59,7 +61,7 @@ class DataListener:
         self._get_context = credentials.get_server_context
         self._table = table
         self._serve_request = serve_request
-        self._lock = threading.Condition(threading.Lock())
+        self._lock = threading.Condition(create_short_lock())
         self._idle: dict[int, tuple[AcceptedConnection, float]] = {}
         self._is_closed = False
         self._selector = select.epoll()
@@ -194,6 +196,8 @@ class DataListener:
                 self._close_connection(connection)
                 return
             self._idle[connection.stream.fileno()] = (connection, time.monotonic())
+        # This releases the GIL, so it is outside the lock. It fails if `close` has run meanwhile.
+        with suppress(ValueError):
             arm(connection.stream.fileno(), events)
 
     def _abort_idle_before(self, cutoff: float) -> None:

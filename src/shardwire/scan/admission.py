@@ -10,6 +10,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 
 from shardwire.errors import OverloadedError
+from shardwire.locks import create_short_lock
 from shardwire.rpc.sockets import has_queued_packets
 
 # A sender is never silent for longer. This is below a receiver's hedging threshold.
@@ -51,7 +52,7 @@ class FairGate:
 
     def __init__(self, core_count: int) -> None:
         self._slot_count = 3 * core_count + 4
-        self._lock = threading.Lock()
+        self._lock = create_short_lock()
         self._waiting: list[Slot] = []
         self._active: set[Slot] = set()
         # Start-time fair queueing: each destination's position, and the highest admitted one.

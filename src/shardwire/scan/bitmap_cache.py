@@ -1,6 +1,5 @@
 """Keeps the bitmaps of a count for the chunks that follow, and for pulls with the same filter."""
 
-import threading
 from collections import deque
 from collections.abc import Hashable, Sequence
 from weakref import WeakKeyDictionary
@@ -10,6 +9,7 @@ import numpy as np
 from shardwire.encoding import Selections
 from shardwire.encoding.jit import Words
 from shardwire.expressions import Filter
+from shardwire.locks import create_short_lock
 
 # An extent's words, or ALL_ROWS or NO_ROWS.
 Bitmap = Words | int
@@ -25,7 +25,7 @@ class BitmapCache:
 
     def __init__(self, node_memory_bytes: int) -> None:
         self._free_bytes = max(_MIN_BUDGET_BYTES, int(node_memory_bytes * _MEMORY_SHARE))
-        self._lock = threading.Lock()
+        self._lock = create_short_lock()
         self._bitmaps = WeakKeyDictionary[Filter, dict[Hashable, Bitmap]]()
         self._batches: deque[tuple[dict[Hashable, Bitmap], Sequence[Hashable], int]] = deque()
 

@@ -6,6 +6,7 @@ from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Callable
 
+from shardwire.locks import create_short_lock
 from shardwire.scan.tuning import LinkTuner, compute_max_streams
 from shardwire.threads import create_bulk_pool
 
@@ -34,7 +35,7 @@ class FetchPool:
     """`lock` guards the pool and the state of its jobs."""
 
     def __init__(self, core_count: int) -> None:
-        self.lock = threading.Lock()
+        self.lock = create_short_lock()
         self._core_count = core_count
         # The second term is for hedged requests, which keep their threads and allocations.
         self._thread_count = compute_max_streams(core_count) + compute_max_streams(core_count, 0)

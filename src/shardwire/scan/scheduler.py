@@ -20,6 +20,7 @@ from weakref import WeakValueDictionary
 from cachetools import LRUCache
 
 from shardwire.errors import OverloadedError, ShardwireError
+from shardwire.locks import create_short_lock
 from shardwire.threads import lower_thread_priority
 
 Result = TypeVar("Result")
@@ -120,7 +121,7 @@ class Scheduler:
         """`memory_bytes` bounds the buffers that requests hold outside the block store."""
         self.thread_count = thread_count
         self.memory = MemoryBudget(memory_bytes)
-        lock = threading.Lock()
+        lock = create_short_lock()
         self._lock, self._spare_wakeup = threading.Condition(lock), threading.Condition(lock)
         self._start_times: dict[_QueuedTask, float] = {}
         self._inline_slots = threading.Semaphore(thread_count)
@@ -259,7 +260,7 @@ class MemoryBudget:
 
     def __init__(self, budget_bytes: int) -> None:
         self.budget_bytes = self._free_bytes = budget_bytes
-        self._lock = threading.Condition(threading.Lock())
+        self._lock = threading.Condition(create_short_lock())
         self._waiters: deque[object] = deque()
 
     @contextmanager

@@ -1,10 +1,10 @@
 """Derives stream count, chunk size, receive window and compression effort. It does no I/O."""
 
 import math
-import threading
 from dataclasses import dataclass
 
 from shardwire.encoding import MAX_EFFORT
+from shardwire.locks import create_short_lock
 
 # Each chunk carries its own dictionaries and entropy tables, so smaller ones compress worse.
 MIN_CHUNK_BYTES = 2 << 20
@@ -73,7 +73,7 @@ class LinkClock:
     """Measures one payload's share of the link time: it runs at 1/n while n payloads arrive."""
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = create_short_lock()
         self._payload_count = 0
         self._seconds = self._update_time = 0.0
 
@@ -113,7 +113,7 @@ class LinkTuner:
         # The sum of the bandwidth caps of the senders in use.
         self.max_bytes_per_second = math.inf
         self._core_count = core_count
-        self._lock = threading.Lock()
+        self._lock = create_short_lock()
         self._effort = MAX_EFFORT
         self._request_count = 0
         self._link_rate = _BASE_LINK_RATE

@@ -1,7 +1,6 @@
 """Token and grant checks in the worker, which has no catalog and asks its control process."""
 
 import math
-import threading
 import time
 from collections.abc import MutableMapping
 from contextlib import suppress
@@ -10,6 +9,7 @@ from cachetools import LRUCache
 
 from shardwire.config import NodeConfig
 from shardwire.errors import DataUnavailableError, PermissionDeniedError
+from shardwire.locks import create_short_lock
 from shardwire.rpc.control_client import ControlClient
 from shardwire.rpc.endpoint import Access, Caller
 from shardwire.rpc.node_credentials import NodeCredentials
@@ -31,7 +31,7 @@ class WorkerAuthorizer:
         self._callers: dict[str, tuple[Caller, float]] = {}
         # The latest record of each user, with the time at which its request started.
         self._users: dict[str, tuple[Principal, float]] = {}
-        self._lock = threading.Lock()
+        self._lock = create_short_lock()
         # By cluster and array. None after a denial.
         self._grant_expiry_times: MutableMapping[tuple[str, str], float | None] = LRUCache(
             _MAX_TRACKED_GRANT_COUNT

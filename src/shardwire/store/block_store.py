@@ -7,7 +7,6 @@ is whatever no record covers, so a crash cannot leak memory.
 
 import itertools
 import math
-import threading
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
@@ -21,6 +20,7 @@ from numpy.typing import ArrayLike, NDArray
 from shardwire.checksum import compute_checksum
 from shardwire.encoding.tables import CHECKSUM, OFFSET, SIZE, BlockTable
 from shardwire.errors import CorruptDataError, DataUnavailableError, StaleEpochError
+from shardwire.locks import create_short_lock
 from shardwire.store.arena import Arena
 from shardwire.store.budget import Budget, Usage
 from shardwire.store.directory_lock import lock_directory
@@ -78,8 +78,8 @@ class BlockStore:
         self.incarnation = self._index.incarnation
 
         # Readers take only `_lock`, so they never wait for the index file.
-        self._index_lock = threading.Lock()
-        self._lock = threading.Lock()
+        self._index_lock = create_short_lock()
+        self._lock = create_short_lock()
         used_bytes = sum(stop - start for start, stop in used_ranges)
         self._budget = Budget(budget_bytes, used_bytes, headroom_bytes)
         self._objects = {record.id: ObjectState(record) for record in records}

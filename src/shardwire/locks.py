@@ -1,0 +1,43 @@
+"""A lock for short critical sections that many busy threads enter."""
+
+import sys
+import threading
+import time
+from typing import cast
+
+_MIN_RETRY_SECONDS = 0.00005
+_MAX_RETRY_SECONDS = 0.002
+
+
+class _PollingLock:
+    """Is acquired only while the GIL is held.
+
+    A waiter for threading.Lock takes it and then waits for the GIL. Meanwhile other threads block
+    on it, so the queue never ends. journal/chunk-path.md has the cost of that convoy.
+    """
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self.release = self._lock.release
+
+    def acquire(self, blocking: bool = True) -> bool:
+        retry_seconds = _MIN_RETRY_SECONDS
+        while not self._lock.acquire(False):
+            if not blocking:
+                return False
+            time.sleep(retry_seconds)
+            retry_seconds = min(2 * retry_seconds, _MAX_RETRY_SECONDS)
+        return True
+
+    __enter__ = acquire
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.release()
+
+
+def create_short_lock() -> threading.Lock:
+    """Return a lock for `with` statements and threading.Condition. It takes no timeout."""
+    # Later versions wake a waiter without handing it the lock.
+    if sys.version_info >= (3, 13):
+        return threading.Lock()
+    return cast(threading.Lock, _PollingLock())
