@@ -12,7 +12,6 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import duckdb
-import psutil
 import pyarrow as pa
 
 import shardwire
@@ -81,7 +80,7 @@ def run_burst(pull_count: int) -> None:
             source.write("events", pa.table(batch), mode="append")
         for client in clients:
             client.write("small", table[:100])
-        processes = psutil.Process().children(recursive=True)
+        pids = [pid for name in clusters for node in platform.list_nodes(name) for pid in node.pids]
 
         def pull_slice(index: int) -> int:
             name, where = f"slice{index}", f"event_id % {pull_count} = {index}"
@@ -95,7 +94,7 @@ def run_burst(pull_count: int) -> None:
                 for client in clients:
                     query = partial(client.query, "SELECT sum(channel) FROM small")
                     latencies.append(measure_call(query)[0])
-                    thread_counts += [process.num_threads() for process in processes]
+                    thread_counts += [len(os.listdir(f"/proc/{pid}/task")) for pid in pids]
                 time.sleep(0.05)
         assert sum(pull.result() for pull in pulls) == table.num_rows
         print(

@@ -15,7 +15,7 @@ from shardwire.expressions.rows import BlockRows, Rows
 from shardwire.query.aggregation import MERGE_FUNCTIONS, StateColumn, prepare_input
 from shardwire.query.batches import RowBatch
 from shardwire.query.block_groups import BlockGroups, can_group_blocks
-from shardwire.query.moments import merge_moments
+from shardwire.query.moments import merge_moments, reduce_moments
 from shardwire.query.partitions import split_partitions
 
 # The input column and Acero function of each output column.
@@ -49,14 +49,19 @@ class Groups:
 
     def _compute_state(self, rows: BlockRows) -> pa.Table:
         rows.load_columns(self._value_indices)
-        inputs = {}
+        inputs, moments, aggregates = {}, {}, dict(self._aggregates)
         for column in self._columns:
-            if column.argument is not None:
+            if column.argument and column.function == "moments" and not self._key_names:
+                moments[column.name] = reduce_moments(column.argument.evaluate(rows))
+                del aggregates[column.name]
+            elif column.argument:
                 inputs[column.name] = prepare_input(column.function, column.argument, rows)
-        table = pa.table(inputs)
+        table = pa.table(inputs or {"rows": pa.nulls(rows.row_count)})
         parts = [self._group_rows(table, [name], {}) for name in self._distinct_names]
-        if self._aggregates or not parts:
-            parts.append(self._group_rows(table, [], self._aggregates))
+        if moments:
+            parts.append(self._build_state(pa.table(moments)))
+        if aggregates or not parts:
+            parts.append(self._group_rows(table, [], aggregates))
         return pa.concat_tables(parts)
 
     def merge_states(self, states: pa.Table) -> pa.Table:

@@ -20,6 +20,19 @@ def build_moments(values: pa.Array) -> pa.Array:
     return _pack_states(states)
 
 
+def reduce_moments(values: pa.Array) -> pa.Array:
+    """Return one state for all float64 values."""
+    numbers = values.drop_null().to_numpy()
+    if not len(numbers):
+        return pa.nulls(1, MOMENTS_TYPE)
+    with np.errstate(all="ignore"):
+        offsets = numbers - numbers[0]
+        offset = offsets.mean()
+        offsets -= offset
+        square = np.square(offsets, out=offsets).sum()
+    return _pack_states(np.array([[len(numbers), numbers[0], offset, square]]))
+
+
 def merge_moments(moments: pa.Array, group_rows: pa.ListArray) -> pa.Array:
     """Return one state for each list of row indices. Only a sole group may be empty."""
     if not len(moments):
