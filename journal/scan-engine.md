@@ -24,7 +24,8 @@ and have not been tuned on separate machines.
 
 A strictly fixed pool fails on one case: a task cannot be smaller than an extent, and 72 `ILIKE`s on
 524,288 rows take seconds. Eight spare threads therefore serve jobs without a running task once no
-task has started for 50 ms. Yielding inside Arrow's kernels is not possible.
+task has started for 50 ms. Yielding inside Arrow's kernels is not possible. These threads keep
+normal priority and also run a local request's first 5 ms, as the connection's thread did in 0.2.0.
 
 Removed, with commit 5163254 as the last release that has them: the idle scheduling class
 (`threads.py`, `management/bulk_priority.py`, `activity_file`) and `replay_mutation`. Both were made
@@ -74,8 +75,9 @@ decoded Arrow arrays. Keys that are expressions now always use Arrow's hash tabl
 | `count(value)` by a string, 1% nulls | | 5.3 | 3.6 |
 | `count`, `sum` and `max` by a string | 6.5 | 7.5 | 6.2 |
 
-The machine's load rose from 10 to 60 across these columns. `stddev` (66 ns a row) and
-`ORDER BY ... LIMIT` (12 ns) still run in Arrow, one extent at a time.
+The machine's load rose from 10 to 60 across these columns. `ORDER BY ... LIMIT` (12 ns a row) and
+`stddev` still run one extent at a time. Without groups, `stddev` fell from 66 to 6 ns a row once it
+built no state for each row.
 
 ## Query memory
 

@@ -64,7 +64,7 @@ def test_short_job_overtakes_long_jobs(paused):
     for index in range(12):
         paused.submit_tasks(f"cluster{index}", f"pull{index}", 50)
     paused.submit_tasks(LOCAL_TENANT, "scan", 50)
-    paused.submit_tasks(LOCAL_TENANT, "short", 8, used_seconds=0)
+    paused.submit_tasks(LOCAL_TENANT, "short", 8, used_seconds=0.005)
 
     # With equal weights, it would end after 8 * 2 * 13 tasks.
     assert Counter(paused.run_tasks()[:36])["short"] == 8
@@ -97,6 +97,7 @@ def test_first_task_of_a_job_does_not_wait_for_the_pool(paused):
     job = paused.scheduler.get_job(LOCAL_TENANT, "query")
 
     assert job.run_task(threading.get_ident) == threading.get_ident()
+    assert job.submit_task(lambda: 7).result(30) == 7
     paused.run_tasks()
 
 

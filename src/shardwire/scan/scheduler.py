@@ -39,6 +39,7 @@ _INLINE_CPU_SECONDS = 0.005
 # One extent under a costly filter can take seconds. After this time, a spare thread takes the place
 # of such a task's thread, for jobs that have no running task.
 _OVERRUN_SECONDS = 0.05
+# Spare threads have normal priority, and also run the first tasks of local requests.
 _SPARE_THREAD_COUNT = 8
 _RETAINED_JOB_COUNT = 4096
 
@@ -88,6 +89,12 @@ class Job:
     def is_busy(self) -> bool:
         return bool(self.tasks or self.running_count)
 
+    @property
+    def is_interactive(self) -> bool:
+        """Return whether the next task is the start of a local request."""
+        is_new = self.cpu_seconds < _INLINE_CPU_SECONDS and not self.running_count
+        return is_new and self.tenant.name == LOCAL_TENANT
+
     def submit_task(
         self, function: Callable[[], Result], is_abandoned: Callable[[], bool] | None = None
     ) -> Future[Result]:
@@ -131,7 +138,7 @@ class Scheduler:
         self._recent_jobs: MutableMapping[str, Job] = LRUCache(_RETAINED_JOB_COUNT)
         self._waiting_tenants: list[_Tenant] = []
         self._virtual_time = 0.0
-        self._started_thread_count = 0
+        self._started_thread_count = self._idle_spare_count = 0
 
     def get_job(self, tenant: str, job_id: str) -> Job:
         """Return the job of a request, such as a ticket's pull. The first call creates it."""
@@ -166,17 +173,20 @@ class Scheduler:
                 job.virtual_time = max(job.virtual_time, tenant.job_virtual_time)
                 tenant.waiting_jobs.append(job)
             job.tasks.append(task)
-            self._lock.notify()
-            if self._start_times and not job.running_count:
+            has_spare_thread = self._idle_spare_count > _SPARE_THREAD_COUNT // 2
+            if not (job.is_interactive and len(job.tasks) == 1 and has_spare_thread):
+                self._lock.notify()
+            if job.is_interactive or (self._start_times and not job.running_count):
                 self._spare_wakeup.notify()
             if (index := self._started_thread_count) == self.thread_count + _SPARE_THREAD_COUNT:
                 return
             self._started_thread_count += 1
-        wait_for_job = self._wait_for_job if index < self.thread_count else self._wait_for_overrun
+        wait_for_job = self._wait_for_job if index < self.thread_count else self._wait_as_spare
         threading.Thread(None, self._run_tasks, "scheduler", [wait_for_job], daemon=True).start()
 
     def _run_tasks(self, wait_for_job: Callable[[], Job]) -> None:
-        lower_thread_priority()
+        if wait_for_job == self._wait_for_job:
+            lower_thread_priority()
         while True:
             self._run_next_task(wait_for_job)
 
@@ -185,16 +195,27 @@ class Scheduler:
         tenant = min(self._waiting_tenants, key=_get_virtual_time)
         return min(tenant.waiting_jobs, key=_get_virtual_time)
 
-    def _wait_for_overrun(self) -> Job:
-        """Return a job that waits although no task has started for _OVERRUN_SECONDS."""
-        while True:
-            self._spare_wakeup.wait_for(lambda: self._waiting_tenants)
-            latest_time = max(self._start_times.values(), default=math.inf)
-            if time.monotonic() - latest_time > _OVERRUN_SECONDS:
-                for tenant in sorted(self._waiting_tenants, key=_get_virtual_time):
-                    if jobs := [job for job in tenant.waiting_jobs if not job.running_count]:
-                        return min(jobs, key=_get_virtual_time)
-            self._spare_wakeup.wait(_OVERRUN_SECONDS)
+    def _wait_as_spare(self) -> Job:
+        self._idle_spare_count += 1
+        while (job := self._find_urgent_job()) is None:
+            if self._waiting_tenants:
+                self._lock.notify()
+            self._spare_wakeup.wait(_OVERRUN_SECONDS if self._waiting_tenants else None)
+        self._idle_spare_count -= 1
+        if len(job.tenant.waiting_jobs) > 1:
+            # Their tasks may have woken no other thread.
+            self._lock.notify()
+        return job
+
+    def _find_urgent_job(self) -> Job | None:
+        """Return an interactive job, or one that waits although no task has started recently."""
+        latest_time = max(self._start_times.values(), default=math.inf)
+        is_overrun = time.monotonic() - latest_time > _OVERRUN_SECONDS
+        for tenant in sorted(self._waiting_tenants, key=_get_virtual_time):
+            idle_jobs = (job for job in tenant.waiting_jobs if not job.running_count)
+            if jobs := [job for job in idle_jobs if is_overrun or job.is_interactive]:
+                return min(jobs, key=_get_virtual_time)
+        return None
 
     def _run_next_task(self, wait_for_job: Callable[[], Job]) -> None:
         with self._lock:
