@@ -62,6 +62,32 @@ Whole-byte widths and a new layout were not built. Unpacking is already limited 
 wider fields would add bytes to verify and to send. Keeping the source's width and base would save
 only the range pass, 3 to 4% of the gather, and the exact statistics need that pass anyway.
 
+## Result
+
+CPU ms per logical GB of the source, as medians of 11 alternating passes in one process. 0.2.0 lists
+the selected rows, gathers and checksums. The new call also sizes the pieces and verifies the source.
+
+| Table, extent size | Read once | 7.5%: 0.2.0 → now | 30%: 0.2.0 → now |
+|---|---|---|---|
+| events, 12 MiB | 9 | 34 → 41 | 83 → 70 |
+| events, 48 MiB | 11 | 37 → 50 | 94 → 95 |
+| wide, 12 MiB | 10 | 77 → 54 | 149 → 95 |
+| wide-2000, 12 MiB | 11 | 417 → 149 | 546 → 239 |
+| metrics, 12 MiB | 12 | 54 → 42 | 121 → 89 |
+| nulls, 12 MiB | 7 | 26 → 52 | 74 → 53 |
+| text, 12 MiB | 33 | 25 → 48 | 78 → 90 |
+| high-entropy, 12 MiB | 35 | 69 → 67 | 121 → 119 |
+| high-entropy, 48 MiB | 28 | 53 → 64 | 96 → 133 |
+| incompressible, 12 MiB | 37 | 57 → 63 | 139 → 115 |
+
+An otherwise idle machine of the same type was slower: 139 to 142 for 30% of 48 MiB extents of
+events in three runs, and 15 to 16 for reading them.
+
+The blocks of a 48 MiB extent exceed the L2 cache, so they are read twice from further away. Reading
+ahead in streams above 512 KiB gained 3 to 14% in three of four such cases, which is little more
+than the noise, and was not kept. Hashing each part of a block as it is gathered would read it once,
+but every loop would then have to be safe on corrupt input. That was not built.
+
 ## Wire effort 1
 
 At 30% of the sensor table, effort 1 saved 3.8 bytes a row for 82 ms per source GB, and effort 2
