@@ -30,7 +30,9 @@ from benchmarks.shardwire_system import (
     wait_until_empty,
 )
 from benchmarks.slices import Interval, Predicate, build_predicate, format_where
+from benchmarks.system import Topology
 from shardwire.arrays.expiry import RETIREMENT_DELAY_SECONDS
+from shardwire.maintenance.compaction.control import AUDIT_INTERVAL_SECONDS
 from shardwire.sample_data import generate_events
 
 ARRAY = "window"
@@ -132,6 +134,11 @@ class Window:
         return sum(counters.sent_bytes for counters in self._network.get_byte_counters())
 
 
+def count_received_bytes(topology: Topology) -> int:
+    counters = topology.network.get_byte_counters()
+    return sum(counters[host.index].received_bytes for host in topology.destinations)
+
+
 def print_result(label: str, result: dict[str, float]) -> None:
     print(label, json.dumps({key: round(value, 3) for key, value in result.items()}), flush=True)
 
@@ -192,12 +199,17 @@ def run_benchmark(stack: ExitStack, arguments: argparse.Namespace) -> list[str]:
     ]
 
     platform.network.set_link_rate(None)
-    shares = []
+    shares, received_bytes = [], count_received_bytes(system.topology)
     for _ in range(arguments.days):
         window.advance_day("new")
         shares.append(window.refresh_rows()["moved_row_count"] / full["moved_row_count"])
+    time.sleep(AUDIT_INTERVAL_SECONDS + RETIREMENT_DELAY_SECONDS)
+    daily_bytes = (count_received_bytes(system.topology) - received_bytes) / arguments.days
     platform.network.set_link_rate(arguments.link_mbit)
-    lines.append(f"{arguments.days} days: each moved at most {max(shares):.2%} of the rows")
+    lines.append(
+        f"{arguments.days} days: each moved at most {max(shares):.2%} of the rows; with compaction "
+        f"the destination received {daily_bytes / full['link_bytes']:.2%} of the bytes a day"
+    )
     return lines + measure_days(window, "afterwards", arguments.runs, full)
 
 

@@ -113,6 +113,14 @@ def test_dry_run_then_pull(run_command, lab, events):
     assert "already committed" in run_command("lab", "cancel", transfer_id, expected_code=1)
 
 
+def test_refresh_applies_a_new_filter(run_command, lab, events):
+    run_command("lab", "pull", "mother", events, "--name", "refreshed", "--where", "event_id < 90")
+    output = run_command("lab", "refresh", "refreshed", "--where", "event_id < 100")
+    assert "100 rows (90 reused)" in output
+    assert lab.read("refreshed").read_all()["event_id"].to_pylist() == list(range(100))
+    lab.drop("refreshed")
+
+
 def test_interrupted_pull_continues_and_can_be_cancelled(run_command, platform, lab, array_name):
     # Other tests pull in the opposite direction, so this limit does not affect them.
     lab.write(array_name, generate_events(0, 0, 1_000_000))

@@ -37,6 +37,7 @@ def receiver(monkeypatch):
         sources=[SourceRange(None, 0, 10, (piece,))],
         addresses=[Mock(node=0)],
         suspects=(),
+        max_chunk_bytes=1 << 20,
     )
     job = part_job.PartJob(Mock(config=Mock(core_count=1)), FetchPool(1), request, None)
     state = SimpleNamespace(job=job, request=requests.get(timeout=60), fail_request=fail_request)

@@ -8,6 +8,7 @@ import pytest
 
 import shardwire
 from shardwire.sample_data import generate_events
+from tests.maintenance.test_compaction import count_extents, load_version
 from tests.polling import wait_until
 from tests.transfer.support import assert_array_equal, build_events
 
@@ -66,7 +67,7 @@ def test_moving_window_moves_only_its_new_rows(clusters, condition):
     assert len(clusters.lab.describe("slice").shards) <= 6
 
 
-def test_updates_and_deletes_move_only_their_extents(clusters):
+def test_updates_and_deletes_move_only_their_spans(clusters):
     pull_events(clusters, where="channel < 500", columns=["value", "event_id", "message"])
     clusters.mother.update("events", {"value": "-1"}, where="event_id BETWEEN 100000 AND 101000")
     clusters.mother.delete("events", where="event_id BETWEEN 400000 AND 401000")
@@ -84,6 +85,25 @@ def test_large_delete_rebalances_the_nodes(clusters):
 
     assert status.reused_row_count > 0.65 * status.row_count
     assert_balanced(clusters.lab)
+
+
+def test_compaction_on_both_sides_keeps_rows_reusable(clusters):
+    mother, lab = clusters.mother, clusters.lab
+    pull_events(clusters, where="channel < 500")
+    mother.delete("events", where="event_id BETWEEN 1000 AND 2000")
+    source_extent_count = count_extents(mother, "events")
+    for step in range(12):
+        append_events(mother, ROW_COUNT + 100 * step, 100)
+        lab.refresh("slice").wait(replicated=True)
+    wait_until(lambda: all(shard.is_clean for shard in load_version(mother, "events").shards))
+    wait_until(lambda: count_extents(mother, "events") < source_extent_count + 12)
+    extent_count = count_extents(lab, "slice")
+    lab.write("slice", build_events(10), mode="append")
+    wait_until(lambda: count_extents(lab, "slice") < extent_count - 8)
+
+    status = refresh_slice(clusters)
+
+    assert status.reused_row_count == status.row_count
 
 
 def test_selections_with_equal_counts_and_ends_are_distinguished(clusters):

@@ -5,6 +5,7 @@ from tests.polling import wait_until
 from tests.transfer.support import (
     assert_array_equal,
     build_events,
+    build_noise,
     throttle_transfers,
     wait_for_progress,
 )
@@ -95,6 +96,32 @@ def test_reused_rows_outlive_a_drop_of_the_array(clusters, events):
 
     assert transfer.wait(replicated=True).reused_row_count > 300_000
     assert_survives_another_loss(clusters, None, events[NEW_ROWS])
+
+
+def test_refresh_reuses_the_copies_that_rebalancing_has_moved():
+    with shardwire.LocalPlatform({"mother": 3, "lab": 3}) as platform:
+        mother, lab, table = (
+            platform.connect("mother"),
+            platform.connect("lab"),
+            build_noise(12_000_000),
+        )
+        mother.write("noise", table)
+        lab.pull("mother", "noise").wait(replicated=True)
+        for client in (mother, lab):
+            platform.add_node(client.cluster)
+        wait_until(
+            lambda: all(
+                40e6 < n.used_bytes < 56e6 for c in (mother, lab) for n in c.get_status().nodes
+            )
+        )
+
+        status = lab.refresh("noise", where="x IS NOT NULL").wait(replicated=True)
+
+        assert status.reused_row_count > 0.9 * status.row_count
+        assert {
+            shard.node for shard in lab.describe("noise").shards if shard.stop > shard.start
+        } == {0, 1, 2, 3}
+        assert_array_equal(lab, "noise", table)
 
 
 def test_refresh_reuses_the_copies_that_repair_has_moved():

@@ -23,6 +23,7 @@ class LocateRequest(Struct, frozen=True):
 class LocateResponse(Struct, frozen=True):
     # Each span's position among the shard's selected rows. Empty until the shard is counted.
     positions: list[int | None]
+    is_progressing: bool = True
 
 
 class DigestRequest(Struct, frozen=True):

@@ -64,7 +64,7 @@ class ScanService:
             response = await counter.poll_count(count)
             if response.is_complete:
                 return LocateResponse(await locate_spans(self._engine, selection, counter, request))
-            return LocateResponse([])
+            return LocateResponse([], response.is_progressing)
 
         return locate_after_count()
 

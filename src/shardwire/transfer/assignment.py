@@ -115,19 +115,31 @@ def divide_part(part: Part, free_bytes: Mapping[int, int], id_prefix: str) -> li
     nodes = sorted(free_bytes, key=free_bytes.__getitem__, reverse=True)[: _get_width(part)]
     row_count = part.stop - part.start
     offsets = compute_partition([row_count], [row_count], [max(free_bytes[n], 1) for n in nodes])
-    parts = []
-    for node, (start, stop) in zip(nodes, pairwise(offsets), strict=True):
-        size = part.stored_bytes * (stop - start) // row_count
-        start, stop, reuse = part.start + start, part.start + stop, part.reuse
-        if reuse is not None:
-            # The linked rows have other holders, but need a new copy.
-            clipped = ((max(first, start), min(last, stop)) for first, last in reuse.ranges)
-            ranges = tuple((first, last) for first, last in clipped if first < last)
-            reuse = replace(
-                reuse, ranges=ranges, row_bytes=min(size, part.row_bytes), copy_bytes=size
-            )
-        parts.append(Part(f"{id_prefix}-{node}", node, start, stop, size, reuse))
-    return [each for each in parts if each.start < each.stop]
+    cuts = [part.start + offset for offset in offsets]
+    for each in part.delegations:
+        cuts = [each.stop if each.start < cut < each.stop else cut for cut in cuts]
+    return [
+        _slice_part(part, f"{id_prefix}-{node}", node, start, stop)
+        for node, (start, stop) in zip(nodes, pairwise(cuts), strict=True)
+        if start < stop
+    ]
+
+
+def _slice_part(part: Part, part_id: str, node: int, start: int, stop: int) -> Part:
+    size, reuse = part.stored_bytes * (stop - start) // (part.stop - part.start), part.reuse
+    if reuse is not None:
+        clipped = ((max(first, start), min(last, stop)) for first, last in reuse.ranges)
+        delegations = tuple(each for each in part.delegations if start <= each.start < stop)
+        # The linked rows have other holders, but need a new copy.
+        copy_bytes = max(0, size - sum(each.stored_bytes for each in delegations))
+        reuse = replace(
+            reuse,
+            ranges=tuple((first, last) for first, last in clipped if first < last),
+            row_bytes=min(copy_bytes, part.row_bytes),
+            copy_bytes=copy_bytes,
+            delegations=delegations,
+        )
+    return Part(part_id, node, start, stop, size, reuse)
 
 
 def _get_width(part: Part) -> int:
@@ -143,6 +155,12 @@ def compute_placement(
     row_bytes, copy_bytes = Counter[int](), Counter[int]()
     for part in sizes:
         row_bytes[part.node] += int(part.row_bytes * _RESERVATION_FACTOR) + _MARGIN_BYTES
+        for delegation in part.delegations:
+            # The owner needs the same memory for its copy, or for the rows if the delegate fails.
+            size = int(delegation.stored_bytes * _RESERVATION_FACTOR) + _MARGIN_BYTES
+            holders = {part.node, delegation.node} if delegation.node in plan.nodes else {part.node}
+            row_bytes.update(dict.fromkeys(holders, size))
+            sizes[part] += size * (len(holders) < replicas)
     if plan.capacities:
         capacities = zip(plan.nodes, plan.capacities, strict=True)
         free_bytes = {node: size - row_bytes[node] for node, size in capacities if node in members}

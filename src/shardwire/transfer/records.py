@@ -122,8 +122,12 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
     def replace_parts(
         self, parts: tuple[Part, ...], published_parts: tuple[Part, ...]
     ) -> "TransferRecord":
-        old_ids = {part.id for part in (*self.parts, *self.published_parts)}
-        dropped_ids = sorted(old_ids - {part.id for part in (*parts, *published_parts)})
+        def list_ids(*owned: Part) -> set[str]:
+            delegated = (each.build_part(self.intent_id) for p in owned for each in p.delegations)
+            return {part.id for part in (*owned, *delegated)}
+
+        old_ids = list_ids(*self.parts, *self.published_parts)
+        dropped_ids = sorted(old_ids - list_ids(*parts, *published_parts))
         return replace(
             self,
             parts=parts,

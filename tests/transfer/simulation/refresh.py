@@ -1,13 +1,14 @@
 """A platform on which the transfer replaces an array that has most of its rows."""
 
 from collections import Counter, defaultdict
+from contextlib import suppress
 from itertools import pairwise
 from typing import NamedTuple
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from shardwire.arrays.placement import is_writable
-from shardwire.errors import DataUnavailableError
+from shardwire.errors import DataUnavailableError, ShardwireError
 from shardwire.transfer.coordinator import events
 from shardwire.transfer.coordinator.attempt import RENEWAL_SECONDS
 from shardwire.transfer.receiver.messages import ReceiveRequest
@@ -32,6 +33,7 @@ class Adoption(NamedTuple):
     # The row count and the holders of each adopted extent.
     extents: list
     holder_incarnations: dict
+    delegations: list
 
     def count_rows(self, min_copy_count=0):
         return sum(count for count, holders in self.extents if len(holders) >= min_copy_count)
@@ -91,7 +93,7 @@ class RefreshPlatform(Platform):
         return Reuse(tuple(Match(tuple(runs[node]), sizes[node]) for node in runs), True)
 
     def _adopt_links(self, part, lost_holders):
-        adoption = Adoption(self.workers[part.node].process, [], {})
+        adoption = Adoption(self.workers[part.node].process, [], {}, [])
         nodes = [n for n in part.reuse.holders if self.is_running(n) and n not in lost_holders]
         incarnations = {node: self.workers[node].incarnation for node in nodes}
         for extent in self.base:
@@ -104,10 +106,24 @@ class RefreshPlatform(Platform):
                 adoption.extents.append((row_count, holders))
                 if part.node not in holders:
                     adoption.holder_incarnations.update({n: str(holders[n]) for n in holders})
+        for delegation in part.delegations:
+            node, start, stop, _ = astuple(delegation)
+            if node not in lost_holders and self._receive_on_delegate(delegation):
+                adoption.extents.append((stop - start, {node: self.workers[node].incarnation}))
+                adoption.holder_incarnations[node] = str(self.workers[node].incarnation)
+                adoption.delegations.append(delegation)
         return adoption
 
+    def _receive_on_delegate(self, delegation):
+        (node, start, stop, _), intent_id = astuple(delegation), self.catalog.record.intent_id
+        worker, key = self.workers[node], (intent_id, delegation.build_part(intent_id).id)
+        if self.is_running(node) and self._can_send() and key not in worker.stored_bytes:
+            with suppress(ShardwireError):
+                worker.allocate_bytes(*key, (stop - start) * ROW_BYTES)
+        return self.is_running(node) and key in worker.stored_bytes
+
     def _get_adoption(self, part_id):
-        return self.adoptions.get(part_id, Adoption(-1, [], {}))
+        return self.adoptions.get(part_id, Adoption(-1, [], {}, []))
 
     def _list_adopted_extents(self, record):
         return [extent for part in record.parts for extent in self._get_adoption(part.id).extents]
@@ -132,7 +148,8 @@ class RefreshPlatform(Platform):
             worker.progress_times.setdefault(part.id, self.now)
         return replace(
             status,
-            reused_row_count=adoption.count_rows(),
+            own_row_count=part.stop - part.start - adoption.count_rows(),
+            delegations=tuple(adoption.delegations),
             holder_incarnations=adoption.holder_incarnations,
         )
 

@@ -22,6 +22,7 @@ from shardwire.transfer.receiver.messages import (
     ReserveRequest,
 )
 from shardwire.transfer.records import Checkpoint, TransferRecord
+from shardwire.transfer.reuse.parts import correct_part
 
 RETRY_SECONDS = 0.1
 # The interval at which the pin, the reservations and the owner's grants are confirmed.
@@ -194,18 +195,31 @@ class Attempt(Struct, kw_only=True):
         report = self.part_reports.get(part.id)
         if report is None:
             return self.published_shards.get(part.id)
-        return None if self.list_lost_holders(report) else report.status.shard
+        return None if self.list_lost_holders(part) else report.status.shard
 
-    def list_lost_holders(self, report: PartReport | None) -> frozenset[int]:
+    def list_lost_holders(self, part: Part) -> frozenset[int]:
         """Return the other nodes on which a part depends for reused extents, and that are lost."""
+        report = self.part_reports.get(part.id)
         if report is None or not report.status.holder_incarnations:
             return frozenset()
         nodes, reports = self.record.list_nodes(), self.node_reports
+        # A restarted receiver may use a delegation again, whose rows the plan has dropped since.
+        dropped = {d.node for d in report.status.delegations or () if d not in part.delegations}
         return frozenset(
             node
             for node, incarnation in report.status.holder_incarnations.items()
             if node not in nodes
+            or node in dropped
             or (node in reports and reports[node].capacity.incarnation != incarnation)
+        )
+
+    def correct_parts(self) -> tuple[Part, ...]:
+        """Return the record's parts, with the memory that lost links and delegates cost."""
+        return tuple(
+            correct_part(part, report.status)
+            if (report := self.part_reports.get(part.id))
+            else part
+            for part in self.record.parts
         )
 
     def list_shards(self) -> tuple[Shard, ...]:

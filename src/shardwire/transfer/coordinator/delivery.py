@@ -100,7 +100,8 @@ def _commit_if_confirmed(attempt: Attempt, snapshot: Snapshot) -> None:
     attempt.has_tried_commit = True
     attempt.finish_phase("commit")
     shards = attempt.list_shards()
-    record = attempt.record.publish_parts(shards).update_status(
+    record = attempt.record.replace_parts(attempt.correct_parts(), ())
+    record = record.publish_parts(shards).update_status(
         state="committed",
         logical_bytes=sum(shard.logical_bytes for shard in shards),
         reused_row_count=sum(r.status.reused_row_count for r in attempt.part_reports.values()),
@@ -135,7 +136,7 @@ def poll_parts(attempt: Attempt, interval_seconds: float) -> None:
             continue
         seconds = attempt.get_poll_seconds()
         request: ReceiveRequest | PollRequest = PollRequest(attempt.record.fence, part.id, seconds)
-        if report is None or report.snapshot is not snapshot or attempt.list_lost_holders(report):
+        if report is None or report.snapshot is not snapshot or attempt.list_lost_holders(part):
             request, seconds = _build_request(attempt, part, snapshot), MIN_POLL_SECONDS
         attempt.issue_command(events.PollPart(key, part, request, snapshot, attempt.now + seconds))
 
@@ -217,8 +218,8 @@ def _build_request(attempt: Attempt, part: Part, snapshot: Snapshot) -> ReceiveR
         ticket=snapshot.ticket,
         sources=sources,
         max_chunk_bytes=_get_max_chunk_bytes(attempt, part),
-        is_sender_bound=largest_share > max_owner_share,
+        is_sender_bound=largest_share > max_owner_share or part.reuse is not None,
         addresses=tuple(address for address in snapshot.addresses if address.node in nodes),
         suspects=tuple(nodes & {*snapshot.suspects, *(count.suspects if count else ())}),
-        lost_holders=attempt.list_lost_holders(attempt.part_reports.get(part.id)) | unplanned_nodes,
+        lost_holders=attempt.list_lost_holders(part) | unplanned_nodes,
     )

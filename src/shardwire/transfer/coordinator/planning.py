@@ -77,8 +77,10 @@ def _propose_plan(attempt: Attempt, count: SliceCount) -> None:
         attempt.finish_phase("count")
     partition, prefix = record.status.request.partition, attempt.generate_part_prefix()
     try:
-        arguments = ([*attempt.members], nodes, partition, record.replicas, prefix)
-        parts, copy_plan = plan_parts(count.shard_runs, count.reuse, *arguments)
+        arguments = (attempt.members, nodes, partition, record.replicas, prefix)
+        parts, copy_plan = plan_parts(
+            count.shard_runs, count.reuse, *arguments, may_delegate=not attempt.refusal_count
+        )
     except DataUnavailableError as error:
         attempt.plan_fault = str(error)
         return
@@ -153,7 +155,8 @@ def revise_plan(attempt: Attempt) -> None:
         or reservations.list_refusing_nodes(attempt)
     )
     returned_parts = _list_returned_parts(attempt) if record.is_replicating else []
-    if not (lost_nodes or lacks_room or returned_parts):
+    is_underestimated = attempt.correct_parts() != record.parts
+    if not (lost_nodes or lacks_room or returned_parts or is_underestimated):
         attempt.plan_fault = None
         return
     if not attempt.can_issue(RECORD_KEY) or not attempt.has_passed(attempt.next_plan_time):
@@ -167,7 +170,7 @@ def revise_plan(attempt: Attempt) -> None:
         if returned_parts
         else _move_lost_parts(attempt, lost_nodes, capacities)
     )
-    is_required = bool(returned_parts or lost_nodes)
+    is_required = bool(returned_parts or lost_nodes or is_underestimated)
     if parts and (copy_plan := _choose_copy_plan(attempt, parts, capacities, is_required)):
         if attempt.has_full_target:
             attempt.next_round_time = attempt.now + RESTART_WAIT_SECONDS
@@ -244,7 +247,7 @@ def _move_lost_parts(
         if attempt.placement.row_bytes[node] or reservations.is_confirmed(attempt, node)
     }
     parts = []
-    for part in attempt.record.parts:
+    for part in attempt.correct_parts():
         if part.node not in lost_nodes or part.start == part.stop:
             parts.append(replace(part, stored_bytes=(attempt.get_shard(part) or part).stored_bytes))
         elif free_bytes and pinning.is_source_usable(attempt):

@@ -34,8 +34,11 @@ def apply_plan(attempt: Attempt) -> None:
     if record.is_replicating and not record.list_superseded_parts() and record.published_parts:
         # The rows' sizes are now exact. Their margin goes to the copies, whose shares are not.
         row_bytes.clear()
-        for part in record.published_parts:
-            row_bytes[part.node] += part.stored_bytes
+        received_parts = [part for part in record.published_parts if not part.reuse]
+        for part in (*received_parts, *(part for part in record.parts if part.reuse)):
+            row_bytes[part.node] += part.row_bytes
+            for delegation in part.delegations:
+                row_bytes[delegation.node] += delegation.stored_bytes
         row_bytes &= placement.row_bytes
     live_nodes = [node for node, member in attempt.members.items() if member.is_alive]
     attempt.reservations = {

@@ -8,15 +8,30 @@ from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.scan.messages import Piece, SignedShard
 
 
+class Delegation(Struct, frozen=True, array_like=True):
+    """Slice rows [start, stop) of a part, which `node` receives instead of the part's owner."""
+
+    node: int
+    start: int
+    stop: int
+    stored_bytes: int
+
+    def build_part(self, intent_id: str) -> "Part":
+        """With this ID, the successors of a lost owner find the delegate's ledger."""
+        part_id = f"{intent_id[:12]}-row-{self.start}"
+        return Part(part_id, self.node, self.start, self.stop, self.stored_bytes)
+
+
 class PartReuse(Struct, frozen=True, array_like=True):
     """The slice rows within which a part adopts links, and the nodes that may have those."""
 
     ranges: tuple[tuple[int, int], ...]
     holders: tuple[int, ...]
     replicas: int
-    # Estimates of what remains to be stored, for the rows and for each further copy.
+    # What remains to be stored, apart from `delegations`: by the owner, and in each copy.
     row_bytes: int
     copy_bytes: int
+    delegations: tuple[Delegation, ...] = ()
 
 
 class Part(Struct, frozen=True, array_like=True):
@@ -28,6 +43,10 @@ class Part(Struct, frozen=True, array_like=True):
     stop: int
     stored_bytes: int
     reuse: PartReuse | None = None
+
+    @property
+    def delegations(self) -> tuple[Delegation, ...]:
+        return self.reuse.delegations if self.reuse else ()
 
     @property
     def row_bytes(self) -> int:
@@ -118,6 +137,9 @@ class PartStatus(Struct, frozen=True, kw_only=True):
     # The streams' time by what limited them: "cap", "queue", "sender_cpu", "link", "receiver_cpu".
     limit_seconds: dict[str, float] = {}
     reused_row_count: int = 0
+    # The rows that the receiver stores itself, and the delegations that it uses, once known.
+    own_row_count: int = 0
+    delegations: tuple[Delegation, ...] | None = None
     # The incarnations of the nodes that hold the extents which the receiver does not.
     holder_incarnations: dict[int, str] = {}
 

@@ -10,8 +10,8 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
-from functools import partial
-from itertools import accumulate
+from functools import partial, reduce
+from itertools import accumulate, pairwise
 
 from msgspec.structs import replace
 
@@ -31,6 +31,7 @@ from shardwire.scan.receiving import Chunk, fetch_chunk
 from shardwire.scan.spans import list_run_starts, resolve_spans
 from shardwire.store.lazy_allocation import LazyAllocation
 from shardwire.store.ranges import RangeSet
+from shardwire.transfer.receiver.delegation import DelegatedPart, add_statuses
 from shardwire.transfer.receiver.hedging import Activity, HedgePolicy
 from shardwire.transfer.receiver.ledger import (
     LedgerEntry,
@@ -39,7 +40,13 @@ from shardwire.transfer.receiver.ledger import (
     list_part_extents,
     load_ledger,
 )
-from shardwire.transfer.receiver.messages import PartReuse, PartStatus, ReceiveRequest, SourceRange
+from shardwire.transfer.receiver.messages import (
+    Delegation,
+    PartReuse,
+    PartStatus,
+    ReceiveRequest,
+    SourceRange,
+)
 from shardwire.transfer.receiver.scheduler import (
     RETRY_SECONDS,
     ChunkScheduler,
@@ -90,12 +97,17 @@ class PartJob(FetchJob):
         self._pieces: dict[int, tuple[Piece, ...]] = {}
         self._streams: dict[Fetch, _Stream] = {}
         self._entries: list[LedgerEntry] = []
-        # The adopted extents by their first slice row.
+        # The adopted and the delegated extents, by their first slice row.
         self._reused: dict[int, Extent] = {}
-        self._reused_row_count = 0
+        self._reused_row_count = self._own_row_count = 0
         self.holder_incarnations: dict[int, str] = {}
+        self._delegated: list[DelegatedPart] = []
+        self._failed_delegates: set[int] = predecessor._failed_delegates if predecessor else set()
+        self._delegations: tuple[Delegation, ...] | None = None
+        self._has_own_rows = False
         # The parts of the request's sources that have missing rows, by their first slice row.
         self._sources: dict[int, SourceRange] = {}
+        self._missing: list[tuple[int, int]] = []
         self._is_stopped = self._has_failed_since_seal = False
         self._shard: Shard | None = None
         self._fault: str | None = None
@@ -126,7 +138,7 @@ class PartJob(FetchJob):
 
     def get_status(self) -> PartStatus:
         with self._pool.lock:
-            return PartStatus(
+            status = PartStatus(
                 incarnation=self._context.store.incarnation,
                 row_count=self._row_count,
                 wire_bytes=self._sealed_wire_bytes + self._resent_bytes,
@@ -138,8 +150,13 @@ class PartJob(FetchJob):
                 fault=self._fault,
                 shard=self._shard,
                 reused_row_count=self._reused_row_count,
-                holder_incarnations=self.holder_incarnations,
+                own_row_count=self._own_row_count,
+                delegations=self._delegations,
+                holder_incarnations=dict(self.holder_incarnations),
             )
+        return reduce(
+            add_statuses, [each.status for each in self._delegated if each.status], status
+        )
 
     def start_step(self, has_free_stream: bool) -> Step | None:
         now, tuner = time.monotonic(), self.tuner
@@ -208,13 +225,17 @@ class PartJob(FetchJob):
             missing.remove(entry.start, entry.stop)
         if part.reuse is not None:
             self._adopt_links(part.reuse, missing)
+            self._delegate_rows(part.reuse, missing)
         with self._pool.lock:
             self._add_entries(entries)
+            self._own_row_count = self._row_count + sum(stop - start for start, stop in missing)
             self._row_count += self._reused_row_count
-            if self._row_count == part.stop - part.start:
-                self._steps.append(self._save_manifest)
+            if not missing:
+                self._has_own_rows = True
+                self._finish_if_complete()
                 return
-            self._sources = _narrow_sources(part.start, request.sources, list(missing))
+            self._missing = list(missing)
+            self._sources = _narrow_sources(part.start, request.sources, self._missing)
             for index, source in self._sources.items():
                 if source.shard_pieces:
                     pieces = select_pieces(source.shard_pieces, source.start, source.stop)
@@ -242,6 +263,44 @@ class PartJob(FetchJob):
                 missing.remove(*rows)
                 self._reused[start] = extent
                 self._reused_row_count += extent.row_count
+
+    def _delegate_rows(self, reuse: PartReuse, missing: RangeSet) -> None:
+        request, delegations = self.request, []
+        self._failed_delegates |= request.lost_holders
+        for each in reuse.delegations:
+            rows = each.start, each.stop
+            if each.node not in self._failed_delegates and missing.intersect(*rows) == [rows]:
+                missing.remove(*rows)
+                part = each.build_part(request.fence.intent_id)
+                sources = _narrow_sources(request.part.start, request.sources, [rows])
+                self._delegated.append(DelegatedPart(part, tuple(sources.values())))
+                delegations.append(each)
+        self._delegations = tuple(delegations)
+        for delegated in self._delegated:
+            delegated.start_polling(
+                self._context,
+                lambda: None if self._is_stopped else self.request,
+                self._record_delegate,
+            )
+
+    def _record_delegate(self, delegated: DelegatedPart) -> None:
+        with self._pool.lock:
+            if self._is_stopped:
+                return
+            if delegated.status and delegated.extents:
+                row_counts = (extent.row_count for extent in delegated.extents)
+                starts = accumulate(row_counts, initial=delegated.part.start)
+                self._reused |= zip(starts, delegated.extents, strict=False)
+                self.holder_incarnations[delegated.part.node] = delegated.status.incarnation
+                return self._finish_if_complete()
+            self._failed_delegates.update(d.part.node for d in self._delegated if not d.extents)
+        # The next poll starts a job that receives those rows itself.
+        self.stop()
+
+    def _finish_if_complete(self) -> None:
+        if self._has_own_rows and all(each.part.start in self._reused for each in self._delegated):
+            self._steps.append(self._save_manifest)
+            self._pool.start_steps()
 
     def _list_source(self, index: int) -> None:
         source = self._sources[index]
@@ -274,9 +333,7 @@ class PartJob(FetchJob):
 
     def _create_scheduler(self) -> None:
         request, now = self.request, time.monotonic()
-        sealed_ranges = [(entry.start, entry.stop) for entry in self._entries]
-        sealed_ranges += [(start, start + e.row_count) for start, e in self._reused.items()]
-        sealed_ranges.sort()
+        sealed_ranges = [(stop, start) for (_, stop), (start, _) in pairwise(self._missing)]
         tasks: list[Task] = []
         for start, pieces in sorted(self._pieces.items()):
             added = build_tasks(start, pieces, sealed_ranges)
@@ -309,7 +366,8 @@ class PartJob(FetchJob):
         with self._pool.lock:
             self._release_stream(self._streams.pop(fetch))
             if not scheduler.remaining_row_count and not self._streams:
-                self._steps.append(self._save_manifest)
+                self._has_own_rows = True
+                self._finish_if_complete()
 
     def _receive_chunk(self, scheduler: ChunkScheduler, fetch: Fetch, stream: _Stream) -> None:
         if fetch.holder not in self._addresses:

@@ -153,9 +153,9 @@ class Receiver:
             if job is not None:
                 job.stop()
             job = PartJob(self._context, self._pool, request, job)
-        elif request.ticket != job.request.ticket:
+        elif (request.ticket, request.fence) != (job.request.ticket, job.request.fence):
             # The ticket carries the source's rate limit. Its ID, and so every tag, is unchanged.
-            job.request = replace(job.request, ticket=request.ticket)
+            job.request = replace(job.request, ticket=request.ticket, fence=request.fence)
         self._assignments[request.part.id] = _Assignment(job, request, time.monotonic())
         if not self._is_expiry_running:
             self._is_expiry_running = True

@@ -2,15 +2,25 @@
 
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from itertools import chain
 from operator import attrgetter
 
+from msgspec.structs import replace
+
 from shardwire.arrays.layout import MAX_EXTENT_BYTES
+from shardwire.cluster.members import Member
 from shardwire.scan.messages import Size
 from shardwire.transfer.assignment import CopyPlan, assign_parts, compute_weights
-from shardwire.transfer.receiver.messages import Part, PartReuse
-from shardwire.transfer.reuse.layout import RowCosts, Segment, balance_segments, merge_segments
+from shardwire.transfer.receiver.messages import Part, PartReuse, PartStatus
+from shardwire.transfer.reuse.delegates import delegate_rows
+from shardwire.transfer.reuse.layout import (
+    TOLERANCE,
+    RowCosts,
+    Segment,
+    balance_segments,
+    merge_segments,
+)
 from shardwire.transfer.reuse.messages import LinkedRun, Match, Reuse
 
 # Below this fraction of reusable rows, a first pull's layout is worth more than the savings.
@@ -20,13 +30,15 @@ _MIN_REUSED_FRACTION = 0.25
 def plan_parts(
     shard_runs: Sequence[Sequence[Size]],
     reuse: Reuse,
-    nodes: Sequence[int],
+    members: Mapping[int, Member],
     usable_nodes: Collection[int],
     partition: str | Sequence[float],
     replicas: int,
     id_prefix: str,
+    may_delegate: bool,
 ) -> tuple[tuple[Part, ...], CopyPlan]:
-    """Return at least one part for each of `nodes`, and the first plan for their copies."""
+    """Return at least one part for each member, and the first plan for their copies."""
+    nodes = list(members)
     parts = assign_parts(shard_runs, nodes, set(usable_nodes), partition, id_prefix)
     row_count = parts[-1].stop
     copy_nodes = tuple(usable_nodes) if replicas > 1 and row_count else ()
@@ -53,10 +65,30 @@ def plan_parts(
     sizes = RowCosts(row_counts, [run.stored_bytes for run in runs])
     builder = _PartBuilder(reuse.matches, set(usable_nodes), segments, sizes, replicas)
     parts = tuple(builder.build_part(f"{id_prefix}-{i}", each) for i, each in enumerate(segments))
-    # Copies go to the nodes that hold least, because rows expire unevenly.
     held_bytes = builder.held_bytes
+    if copy_nodes and may_delegate:
+        domains = {node: members[node].failure_domain for node in copy_nodes}
+        parts = delegate_rows(parts, sizes, domains, held_bytes, replicas)
+    # Copies go to the nodes that hold least, because rows expire unevenly.
     capacities = tuple(max(held_bytes.values()) - held_bytes[node] for node in copy_nodes)
     return parts, CopyPlan(copy_nodes, capacities)
+
+
+def correct_part(part: Part, status: PartStatus) -> Part:
+    """Raise the part's estimates if its receiver must store more rows than were planned."""
+    if (reuse := part.reuse) is None or status.delegations is None:
+        return part
+    if status.delegations == part.delegations and not status.fault:
+        return part
+    kept = tuple(each for each in part.delegations if each in status.delegations)
+    added_bytes = sum(each.stored_bytes for each in part.delegations if each not in kept)
+    own_bytes = part.stored_bytes * status.own_row_count // (part.stop - part.start)
+    if own_bytes > (1 + TOLERANCE) * (reuse.row_bytes + added_bytes):
+        added_bytes = own_bytes - reuse.row_bytes
+    row_bytes = reuse.row_bytes + added_bytes
+    copy_bytes = max(reuse.copy_bytes, min(reuse.copy_bytes + added_bytes, part.stored_bytes))
+    reuse = replace(reuse, row_bytes=row_bytes, copy_bytes=copy_bytes, delegations=kept)
+    return replace(part, reuse=reuse)
 
 
 def _list_kept_segments(
@@ -84,6 +116,7 @@ class _PartBuilder:
         sizes: RowCosts,
         replicas: int,
     ) -> None:
+        self._nodes = nodes
         self._sizes = sizes
         self._replicas = replicas
         self._holders = {run: m.holder_bytes.keys() & nodes for m in matches for run in m.runs}
@@ -91,8 +124,8 @@ class _PartBuilder:
         self.held_bytes = Counter[int]()
         for match in matches:
             self.held_bytes.update(match.holder_bytes)
-        # Repair and rebalancing give a node copies of rows that it does not own. It can take over
-        # that many bytes of other owners without receiving any.
+        # Rebalancing gives a node copies of rows that it does not own. It can take over that many
+        # bytes of other owners without receiving any.
         scale = sum(run.stored_bytes for run in self._runs) / max(1, self.held_bytes.total())
         self._surplus_bytes = {node: size * scale for node, size in self.held_bytes.items()}
         for segment in segments:
@@ -109,7 +142,7 @@ class _PartBuilder:
         for run, start, stop in self._intersect_runs(segment):
             fraction = (stop - start) / (run.stop - run.start)
             size = fraction * run.stored_bytes
-            if run.node != node:
+            if run.node != node and run.node in self._nodes:
                 if self._surplus_bytes.get(node, 0) <= size / 2:
                     self.held_bytes[run.node] -= int(size)
                     continue

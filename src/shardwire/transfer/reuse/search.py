@@ -204,7 +204,8 @@ class ReuseSearch:
                         addresses[node], LOCATE_SPANS, request, timeout=LOCATE_TIMEOUT_SECONDS
                     )
                     positions += response.positions
-                    self._record_progress(0.0)
+                    if response.is_progressing:
+                        self._record_progress(0.0)
         return [index for index, position in enumerate(positions) if position is not None]
 
     async def _match_shard(self, request: MatchRequest) -> Match:
