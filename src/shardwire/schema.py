@@ -6,7 +6,7 @@ from functools import lru_cache
 import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
-from shardwire.limits import MAX_COLUMN_COUNT, MAX_COLUMN_NAME_BYTES
+from shardwire.limits import MAX_COLUMN_COUNT, MAX_COLUMN_NAME_BYTES, MAX_VALUE_BYTES, check_limit
 from shardwire.zstd import compress_frame, decompress_frame
 
 # The compressed schema is part of each version record, which must fit in a catalog transaction.
@@ -33,16 +33,38 @@ def is_string_type(data_type: pa.DataType) -> bool:
     return data_type.id in _STRING_TYPE_IDS
 
 
+def is_vector_type(data_type: pa.DataType) -> bool:
+    return isinstance(data_type, pa.FixedSizeListType) and _is_number_type(data_type.value_type)
+
+
+def _is_number_type(data_type: pa.DataType) -> bool:
+    return bool(pa.types.is_integer(data_type) or pa.types.is_floating(data_type))
+
+
+def get_fixed_size(data_type: pa.DataType) -> int:
+    """Return the bytes of a fixed-size binary, UUID or vector value, and 0 for other types."""
+    if pa.types.is_fixed_size_binary(data_type) or isinstance(data_type, pa.UuidType):
+        return int(data_type.byte_width)
+    if is_vector_type(data_type):
+        return int(data_type.list_size * data_type.value_type.byte_width)
+    return 0
+
+
+def has_string_blocks(data_type: pa.DataType) -> bool:
+    return is_string_type(data_type) or get_fixed_size(data_type) > 0
+
+
 def is_supported_type(data_type: pa.DataType) -> bool:
     return bool(
-        pa.types.is_integer(data_type)
-        or pa.types.is_float32(data_type)
-        or pa.types.is_float64(data_type)
+        _is_number_type(data_type)
         or pa.types.is_boolean(data_type)
         or pa.types.is_timestamp(data_type)
         or pa.types.is_date(data_type)
         or pa.types.is_decimal(data_type)
-        or is_string_type(data_type)
+        or pa.types.is_time(data_type)
+        or pa.types.is_duration(data_type)
+        or pa.types.is_null(data_type)
+        or has_string_blocks(data_type)
     )
 
 
@@ -68,9 +90,13 @@ def validate_schema(schema: pa.Schema) -> None:
     ]
     if unsupported:
         raise InvalidRequestError(
-            f"{'; '.join(unsupported)}. Supported types are integers, float32, float64, boolean, "
-            "string, binary, timestamp, date and decimal"
+            f"{'; '.join(unsupported)}. Supported types are integers, floats, decimal, boolean, "
+            "string, binary, UUID, timestamp, date, time, duration, null, and non-empty "
+            "fixed-size lists of integers or floats, such as the rows of a 2-D NumPy array"
         )
+    for field in schema:
+        size = get_fixed_size(field.type)
+        check_limit(f"byte count of a value of column {field.name!r}", size, MAX_VALUE_BYTES)
     serialize_schema(schema)
 
 

@@ -125,7 +125,7 @@ REQUIRED_SCHEMA = pa.schema([pa.field("id", pa.int64(), nullable=False)])
     ("data", "options", "message"),
     [
         ({"tags": [[1]]}, {}, "'tags' has unsupported type"),
-        ({"matrix": np.eye(2)}, {}, "'matrix'"),
+        ({"cube": np.zeros((2, 2, 2))}, {}, "'cube'"),
         ({"a": [1], "b": [1, 2]}, {}, "length"),
         ({}, {}, "0 columns"),
         (42, {}, "got int"),

@@ -35,6 +35,18 @@ ALL_TYPES = [
     pa.decimal256(76, 5),
     *STRING_TYPES,
 ]
+# These are stored in the blocks of one of the types above.
+MAPPED_TYPES = [
+    pa.float16(),
+    pa.duration("ns"),
+    pa.time32("ms"),
+    pa.null(),
+    pa.uuid(),
+    pa.binary(3),
+    pa.list_(pa.float32(), 11),
+    pa.list_(pa.int8(), 1),
+]
+ENCODED_TYPES = [*ALL_TYPES, *MAPPED_TYPES]
 ROW_COUNTS = [0, 1, 2, 7, 8, 9, 63, 64, 65, 257, 1000, 2047, 2048, 5000]
 
 
@@ -121,7 +133,17 @@ def generate_column(rng, data_type, row_count):
         buffers = pa.array(generate_strings(rng, length), pa.string()).buffers()[1:]
         array = pa.Array.from_buffers(pa.string(), length, [validity, *buffers])
         return array.cast(data_type).slice(offset, row_count)
-    if pa.types.is_boolean(data_type):
+    if pa.types.is_null(data_type):
+        return pa.nulls(row_count)
+    if pa.types.is_fixed_size_list(data_type):
+        elements = generate_column(rng, data_type.value_type, length * data_type.list_size)
+        array = pa.Array.from_buffers(data_type, length, [validity], children=[elements])
+        return array.slice(offset, row_count)
+    if pa.types.is_fixed_size_binary(data_type) or data_type == pa.uuid():
+        values = generate_integers(rng, np.dtype("u1"), length * data_type.byte_width)
+    elif pa.types.is_float16(data_type):
+        values = generate_integers(rng, np.dtype("u2"), length)
+    elif pa.types.is_boolean(data_type):
         values = np.packbits(rng.random(length) < rng.choice([0, 0.03, 0.5, 1]), bitorder="little")
     elif pa.types.is_floating(data_type):
         values = generate_floats(rng, np.dtype(f"f{data_type.byte_width}"), length)
@@ -142,8 +164,11 @@ def list_exact_values(array):
     """Return each row's bytes, or None for a null, so that NaN payloads and -0.0 compare."""
     if pa.types.is_dictionary(array.type):
         return array.dictionary.cast(pa.large_binary()).take(array.indices).to_pylist()
-    if array.type in STRING_TYPES or pa.types.is_boolean(array.type):
+    if array.type in (*STRING_TYPES, pa.bool_(), pa.null(), pa.uuid()):
         return array.to_pylist()
+    if pa.types.is_fixed_size_list(array.type):
+        rows = zip(*[iter(list_exact_values(array.flatten()))] * array.type.list_size, strict=True)
+        return [next(rows) if is_valid else None for is_valid in array.is_valid().to_pylist()]
     return array.view(pa.binary(array.type.byte_width)).to_pylist()
 
 

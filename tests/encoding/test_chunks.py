@@ -13,7 +13,7 @@ from shardwire.encoding import FIXED_BYTES, LOGICAL_BYTES, SELECTED_ROWS, STORED
 from shardwire.errors import InvalidRequestError
 from shardwire.sample_data import generate_events
 from tests.encoding.columns import (
-    ALL_TYPES,
+    ENCODED_TYPES,
     ROW_COUNTS,
     build_selections,
     generate_column,
@@ -47,10 +47,10 @@ def gather_and_validate(table, selections, ranges=None):
     return chunk, encoding.validate_chunk(chunk, row_counts).sum()
 
 
-@pytest.mark.parametrize("data_type", ALL_TYPES, ids=str)
+@pytest.mark.parametrize("data_type", ENCODED_TYPES, ids=str)
 def test_chunk_has_the_selected_rows_and_stays_within_its_bound(data_type):
     for seed in range(20 * len(SEEDS)):
-        rng = np.random.default_rng([seed, ALL_TYPES.index(data_type)])
+        rng = np.random.default_rng([seed, ENCODED_TYPES.index(data_type)])
         row_counts = rng.choice(ROW_COUNTS, rng.integers(1, 6))
         arrays = [generate_column(rng, data_type, count) for count in row_counts]
         masks = [generate_mask(rng, count) for count in row_counts]
@@ -72,10 +72,10 @@ def test_chunk_has_the_selected_rows_and_stays_within_its_bound(data_type):
         assert len(chunk.memory) <= sizes[STORED_BYTES], f"{seed=}"
 
 
-@pytest.mark.parametrize("data_type", ALL_TYPES, ids=str)
+@pytest.mark.parametrize("data_type", ENCODED_TYPES, ids=str)
 def test_each_cut_of_a_selection_adds_at_most_its_fixed_bytes(data_type):
     for seed in range(20 * len(SEEDS)):
-        rng = np.random.default_rng([seed, ALL_TYPES.index(data_type)])
+        rng = np.random.default_rng([seed, ENCODED_TYPES.index(data_type)])
         array = generate_column(rng, data_type, rng.choice(ROW_COUNTS[-5:]))
         # A second, wide column changes which values are worth measuring.
         padding = pa.array(["x"] * len(array) if seed % 2 else [rng.bytes(300) for _ in array])
@@ -182,7 +182,7 @@ def test_range_outside_the_selection_is_refused(events_table, ranks):
 def test_sizing_stays_within_a_corrupt_block(seed):
     rng = np.random.default_rng(seed)
     measured_count = 0
-    for data_type in ALL_TYPES * 3:
+    for data_type in ENCODED_TYPES * 3:
         row_count = rng.choice([40, 300, 5000])
         original = encoding.encode_column(generate_column(rng, data_type, row_count))
         for _ in range(25):
@@ -192,7 +192,7 @@ def test_sizing_stays_within_a_corrupt_block(seed):
                 sizes = encoding.measure_selections(encoding.borrow_table([[block]]), selections)
                 assert (sizes >= 0).all()
                 measured_count += 1
-    assert 0.2 < measured_count / (len(ALL_TYPES) * 3 * 25) < 0.9
+    assert 0.2 < measured_count / (len(ENCODED_TYPES) * 3 * 25) < 0.9
 
 
 @pytest.mark.parametrize("effort", range(1, encoding.MAX_EFFORT + 1))

@@ -15,7 +15,12 @@ from shardwire.encoding import layout, streams
 from shardwire.errors import CorruptDataError, VersionMismatchError
 from shardwire.sample_data import generate_events
 from shardwire.zstd import compress_frame
-from tests.encoding.columns import ALL_TYPES, build_selections, generate_column, generate_indices
+from tests.encoding.columns import (
+    ENCODED_TYPES,
+    build_selections,
+    generate_column,
+    generate_indices,
+)
 
 # Set SHARDWIRE_FUZZ_SEEDS for a longer run.
 SEEDS = range(int(os.environ.get("SHARDWIRE_FUZZ_SEEDS", "2")))
@@ -57,7 +62,7 @@ def compress_and_restore(blocks, effort):
 def test_block_that_passes_validation_is_safe_in_every_kernel(seed):
     rng = np.random.default_rng(seed)
     rejected_count = 0
-    for data_type in ALL_TYPES * 3:
+    for data_type in ENCODED_TYPES * 3:
         row_count = rng.choice([1, 40, 300, 2100])
         original = encoding.encode_column(generate_column(rng, data_type, row_count))
         for _ in range(25):
@@ -84,7 +89,7 @@ def test_block_that_passes_validation_is_safe_in_every_kernel(seed):
             )
             [restored] = compress_and_restore([block], encoding.MAX_EFFORT)
             assert np.array_equal(restored, block)
-    assert 0.2 < rejected_count / (len(ALL_TYPES) * 3 * 25) < 0.9
+    assert 0.2 < rejected_count / (len(ENCODED_TYPES) * 3 * 25) < 0.9
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -93,7 +98,7 @@ def test_mutated_payload_stays_within_its_buffers(seed, effort):
     rng = np.random.default_rng([seed, effort])
     chunks = [encoding.encode_batch(generate_events(seed, 0, 600))] * 10
     chunks += [[encoding.encode_column(generate_sentences(rng, rng.integers(0, 20, 500)))]] * 3
-    chunks += [[encoding.encode_column(generate_column(rng, item, 2100))] for item in ALL_TYPES]
+    chunks += [[encoding.encode_column(generate_column(rng, item, 2100))] for item in ENCODED_TYPES]
     rejected_count = 0
     for blocks in chunks:
         payload = encoding.compress_chunk(encoding.borrow_table([blocks]), effort)

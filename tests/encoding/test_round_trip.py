@@ -6,7 +6,7 @@ import pytest
 
 from shardwire import encoding
 from tests.encoding.columns import (
-    ALL_TYPES,
+    ENCODED_TYPES,
     ROW_COUNTS,
     STRING_TYPES,
     generate_column,
@@ -15,12 +15,12 @@ from tests.encoding.columns import (
     select_values,
 )
 
-pytestmark = pytest.mark.parametrize("data_type", ALL_TYPES, ids=str)
+pytestmark = pytest.mark.parametrize("data_type", ENCODED_TYPES, ids=str)
 
 
 def generate_cases(data_type, case_count):
     for seed in range(case_count):
-        rng = np.random.default_rng([seed, ALL_TYPES.index(data_type)])
+        rng = np.random.default_rng([seed, ENCODED_TYPES.index(data_type)])
         yield seed, rng, generate_column(rng, data_type, rng.choice(ROW_COUNTS))
 
 

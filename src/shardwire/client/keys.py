@@ -104,10 +104,7 @@ def _collect_keys(keys: Any) -> pa.RecordBatch:
     source = convert_data(keys)
     check_limit("key column count", len(source.schema), MAX_KEY_COLUMN_COUNT)
     schema = build_plain_schema(source.schema)
-    # Arrow infers the null type for an empty list.
-    validate_schema(
-        pa.schema(f.with_type(pa.bool_()) if f.type == pa.null() else f for f in schema)
-    )
+    validate_schema(schema)
     batches, row_count, byte_count = [pa.RecordBatch.from_pylist([], schema)], 0, 0
     for batch in source.batches:
         check_key_limits(row_count := row_count + len(batch), byte_count + batch.nbytes)

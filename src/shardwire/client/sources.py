@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from shardwire.arrays.compatibility import check_schemas_match
 from shardwire.client.dictionaries import list_dictionary_indices, record_dictionaries
@@ -76,9 +77,7 @@ def convert_data(data: Any) -> Source:
         elif isinstance(data, pa.RecordBatch):
             data = pa.Table.from_batches([data])
         elif _is_data_frame(data, "pandas"):
-            # An unnamed integer index holds only row numbers, for example after a filter.
-            is_positional = data.index.names == [None] and data.index.dtype.kind in "iu"
-            data = pa.Table.from_pandas(data, preserve_index=not is_positional)
+            data = _convert_pandas_frame(data)
         elif _is_data_frame(data, "polars"):
             data = pa.table(data)
         if isinstance(data, pa.Table):
@@ -97,6 +96,22 @@ def convert_data(data: Any) -> Source:
     return _convert_iterable(data)
 
 
+def _convert_pandas_frame(frame: Any) -> pa.Table:
+    # An unnamed integer index holds only row numbers, for example after a filter.
+    is_positional = frame.index.names == [None] and frame.index.dtype.kind in "iu"
+    table = pa.Table.from_pandas(frame, preserve_index=not is_positional)
+    for index, field in zip(range(frame.shape[1]), table.schema, strict=False):
+        # pandas holds a vector as one NumPy array per row, for which Arrow infers a list.
+        if pa.types.is_list(field.type) and isinstance(
+            next(iter(frame.iloc[:, index].dropna()), None), np.ndarray
+        ):
+            lengths = table[index].combine_chunks().value_lengths().drop_null().unique()
+            if len(lengths) == 1:
+                vector_type = pa.list_(field.type.value_type, lengths[0].as_py())
+                table = table.set_column(index, field.name, table[index].cast(vector_type))
+    return table
+
+
 def _convert_column(name: str, values: Any) -> pa.Array | pa.ChunkedArray:
     if isinstance(values, str | bytes | Mapping):
         # Arrow would make one row of each character, byte or key.
@@ -106,9 +121,18 @@ def _convert_column(name: str, values: Any) -> pa.Array | pa.ChunkedArray:
     if isinstance(values, np.ndarray) and not values.dtype.isnative:
         values = values.astype(values.dtype.newbyteorder("="))
     try:
+        if isinstance(values, np.ndarray) and values.ndim == 2:
+            return _convert_matrix(values)
         return values if isinstance(values, pa.Array | pa.ChunkedArray) else pa.array(values)
     except _CONVERSION_ERRORS as error:
         raise InvalidRequestError(f"column {name!r} has no Arrow type: {error}") from error
+
+
+def _convert_matrix(matrix: NDArray[Any]) -> pa.Array:
+    """Return one vector per row. The masked elements of a masked array are null."""
+    elements = pa.array(np.ravel(matrix))
+    vector_type = pa.list_(elements.type, matrix.shape[1])
+    return pa.Array.from_buffers(vector_type, len(matrix), [None], children=[elements])
 
 
 def _convert_iterable(data: Any) -> Source:

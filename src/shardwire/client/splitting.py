@@ -7,9 +7,8 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from shardwire.schema import is_string_type
-
-_OFFSET_BYTES = 4
+from shardwire.encoding.arrow import get_format
+from shardwire.schema import get_fixed_size, is_string_type
 
 
 class _RowSizes:
@@ -20,10 +19,8 @@ class _RowSizes:
         self._offsets = []
         for column in batch.columns if batch.num_rows else ():
             if is_string_type(column.type):
-                self._fixed_bytes += _OFFSET_BYTES
                 self._offsets.append(_get_offsets(column))
-            else:
-                self._fixed_bytes += column.type.bit_width / 8
+            self._fixed_bytes += get_format(column.type)[1] / 8 + get_fixed_size(column.type)
 
     def measure_rows(self, start: int, stop: int) -> float:
         value_bytes = sum([offsets.item(stop) - offsets.item(start) for offsets in self._offsets])

@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from shardwire.encoding.bits import view_words
 from shardwire.encoding.buffers import BUFFER_COUNT, decode_columns, encode_columns
+from shardwire.encoding.fixed_size import check_text_bytes, pack_fixed_size, unpack_fixed_size
 from shardwire.encoding.jit import BufferList, Bytes, Words, build_buffer_list
 from shardwire.encoding.layout import (
     FLAGS,
@@ -41,13 +42,15 @@ from shardwire.encoding.strings import (
     read_prefixes,
 )
 from shardwire.errors import CorruptDataError, InvalidRequestError
-from shardwire.schema import is_string_type, is_supported_type
+from shardwire.schema import get_fixed_size, has_string_blocks, is_supported_type
 
 _BUFFER_ALIGNMENT = 64
 _BITMAP_OFFSET = 8 * (HEADER_WORDS + STREAM_HEADER_WORDS)
 _EMPTY_BUFFER = np.empty(0, np.uint8)
 _ZERO_OFFSET = np.zeros(8, np.uint8)
 _formats: dict[int, tuple[int, int]] = {}
+# The ID of these types does not tell whether they are supported.
+_CONTAINER_TYPES = (pa.DictionaryType, pa.FixedSizeListType, pa.BaseExtensionType)
 # Array.from_buffers releases the GIL. Threads that call it at once hand the GIL over for each
 # column, which takes longer than waiting for this lock.
 _array_lock = threading.Lock()
@@ -65,7 +68,7 @@ class TypeOverflowError(InvalidRequestError):
 def get_format(data_type: pa.DataType) -> tuple[int, int]:
     """Return the kind and value bits that store data_type."""
     # Hashing a type formats it as text, which is too slow for every column of every chunk.
-    if data_type.id not in _formats or pa.types.is_dictionary(data_type):
+    if data_type.id not in _formats or isinstance(data_type, _CONTAINER_TYPES):
         _formats[data_type.id] = _choose_format(data_type)
     return _formats[data_type.id]
 
@@ -73,8 +76,13 @@ def get_format(data_type: pa.DataType) -> tuple[int, int]:
 def _choose_format(data_type: pa.DataType) -> tuple[int, int]:
     if not is_supported_type(data_type):
         raise InvalidRequestError(f"type {data_type} is not supported")
-    if is_string_type(data_type):
+    if has_string_blocks(data_type):
         return STRING, STRING_VALUE_BITS
+    if pa.types.is_null(data_type):
+        return _choose_format(pa.bool_())
+    if pa.types.is_float16(data_type):
+        # Bit patterns. Their statistics do not bound the values, so no filter may use them.
+        return _choose_format(pa.uint16())
     if pa.types.is_floating(data_type):
         return FLOAT, data_type.bit_width
     is_unsigned = pa.types.is_unsigned_integer(data_type) or pa.types.is_boolean(data_type)
@@ -113,9 +121,12 @@ def flatten_arrays(arrays: Sequence[pa.Array]) -> tuple[BufferList, Words]:
     buffers, formats = [], []
     for array in arrays:
         kind, value_bits = get_format(array.type)
-        plain = array
+        plain = pa.nulls(len(array), pa.bool_()) if isinstance(array, pa.NullArray) else array
         if kind == STRING:
-            plain = array.cast(pa.large_binary()) if _is_view_type(array.type) else array
+            if get_fixed_size(array.type):
+                plain = pack_fixed_size(array)
+            elif _is_view_type(array.type):
+                plain = array.cast(pa.large_binary())
             value_bits = _get_offset_bits(plain.type)
         buffers += _list_buffers(plain, kind, value_bits)
         formats += [kind, value_bits, plain.offset if len(plain) else 0]
@@ -213,6 +224,10 @@ def _count_indices(data_type: pa.DictionaryType) -> int:
 
 def _choose_plain_type(block: Block, data_type: pa.DataType) -> pa.DataType:
     """Return the type that the kernel decodes to: for a dictionary, its indices or values."""
+    if pa.types.is_null(data_type):
+        return pa.bool_()
+    if get_fixed_size(data_type):
+        return pa.large_binary()
     if not isinstance(data_type, pa.DictionaryType):
         return pa.binary() if _is_view_type(data_type) else data_type
     entry_count = int(get_stream(view_words(block), PREFIX_OFFSETS)[COUNT]) - 1
@@ -223,7 +238,13 @@ def _choose_plain_type(block: Block, data_type: pa.DataType) -> pa.DataType:
 def _convert_plain_array(block: Block, plain: pa.Array, data_type: pa.DataType) -> pa.Array:
     if isinstance(data_type, pa.DictionaryType):
         return _build_dictionary(block, plain, data_type)
-    return plain.cast(pa.binary_view()).view(data_type) if _is_view_type(data_type) else plain
+    if plain.type.id == data_type.id:
+        return plain
+    if pa.types.is_null(data_type):
+        return pa.nulls(len(plain))
+    if _is_view_type(data_type):
+        return plain.cast(pa.binary_view()).view(data_type)
+    return unpack_fixed_size(plain, data_type)
 
 
 def _build_dictionary(block: Block, plain: pa.Array, data_type: pa.DataType) -> pa.Array:
@@ -258,6 +279,9 @@ def validate_type(block: Block, data_type: pa.DataType) -> None:
         raise CorruptDataError(
             f"block of kind {kind} with {header[VALUE_BITS]}-bit values cannot hold {data_type}"
         )
+    value_count = header[ROW_COUNT] - header[NULL_COUNT]
+    if kind == STRING and get_fixed_size(data_type):
+        check_text_bytes(data_type, value_count, header[TEXT_BYTES])
 
 
 def decode_blocks(blocks: Sequence[Block], data_types: Sequence[pa.DataType]) -> list[pa.Array]:

@@ -51,8 +51,11 @@ _FLOAT_FUNCTIONS: dict[str, Callable[..., pa.Array]] = {
 
 
 def build_arithmetic(symbol: str, left: Expression, right: Expression) -> Expression:
-    if symbol in ("+", "-") and Kind.TIME in (get_kind(left.type), get_kind(right.type)):
+    kinds = {get_kind(left.type), get_kind(right.type)}
+    if symbol in ("+", "-") and Kind.TIME in kinds:
         return _build_time_arithmetic(symbol, left, right)
+    if symbol in ("+", "-") and kinds == {Kind.INTERVAL}:
+        return _build_inferred_call(_EXACT_FUNCTIONS[symbol], *unify_operands([left, right]))
     left, right = _promote_integer(left, right), _promote_integer(right, left)
     common_type = find_common_type([left.type, right.type])
     if symbol == "//" and not pa.types.is_integer(common_type):

@@ -24,7 +24,19 @@ from shardwire.expressions.expression import (
     build_null,
     require_kind,
 )
-from shardwire.expressions.literals import parse_binary, parse_time
+from shardwire.expressions.literals import parse_binary, parse_time, parse_time_of_day, parse_uuid
+
+_LITERAL_PARSERS = {
+    Kind.TIME: parse_time,
+    Kind.TIME_OF_DAY: parse_time_of_day,
+    Kind.BINARY: parse_binary,
+    Kind.UUID: parse_uuid,
+}
+_CONVERTIBLE_KINDS = [
+    {Kind.BOOLEAN, Kind.NUMBER},
+    *({Kind.STRING, kind} for kind in (Kind.BOOLEAN, Kind.NUMBER, Kind.BINARY, Kind.TIME)),
+    *({kind} for kind in Kind if kind is not Kind.VECTOR),
+]
 
 
 def build_cast(operand: Expression, target: pa.DataType) -> Expression:
@@ -33,9 +45,7 @@ def build_cast(operand: Expression, target: pa.DataType) -> Expression:
     if operand.is_null or operand.type == pa.null():
         return build_null(target)
     operand = interpret_string_literal(operand, get_kind(target))
-    kinds = {get_kind(operand.type), get_kind(target)}
-    is_convertible = Kind.STRING in kinds or kinds == {Kind.BOOLEAN, Kind.NUMBER}
-    if len(kinds) > 1 and (not is_convertible or Kind.INTERVAL in kinds):
+    if {get_kind(operand.type), get_kind(target)} not in _CONVERTIBLE_KINDS:
         raise OperandError(f"type mismatch: cannot convert {operand.type} to {target}")
     return build_call(lambda values: convert_array(values, target), target, operand)
 
@@ -76,14 +86,11 @@ def check_time_zones(operands: Sequence[Expression], zone: str | None = None) ->
 
 
 def interpret_string_literal(operand: Expression, kind: Kind) -> Expression:
-    """Read a string constant as a time or as bytes if the context has that kind."""
+    """Read a string constant as a time, a UUID or bytes if the context has that kind."""
     if operand.constant is None or operand.is_null or not pa.types.is_string(operand.type):
         return operand
-    if kind is Kind.TIME:
-        return build_constant(parse_time(operand.constant.as_py()))
-    if kind is Kind.BINARY:
-        return build_constant(parse_binary(operand.constant.as_py()))
-    return operand
+    parse_literal = _LITERAL_PARSERS.get(kind)
+    return build_constant(parse_literal(operand.constant.as_py())) if parse_literal else operand
 
 
 def unify_operands(operands: Sequence[Expression]) -> list[Expression]:
@@ -131,7 +138,8 @@ def _convert_numbers(values: pa.Array, target: pa.DataType) -> pa.Array:
             # Arrow's direct conversion can be off by one unit in the last place.
             return rounding.parse_numbers(values.cast(pa.string()), target)
         result = values.cast(target, safe=False)
-        if source == pa.float64() and not pc.is_inf(result).equals(pc.is_inf(values)):
+        is_narrowed = pa.types.is_floating(source) and target.bit_width < source.bit_width
+        if is_narrowed and not pc.is_inf(result.cast(source)).equals(pc.is_inf(values)):
             raise pa.ArrowInvalid(f"a value is out of range for {target}")
         return result
     if pa.types.is_floating(source):

@@ -34,6 +34,7 @@ from shardwire.expressions.expression import (
     build_call,
     build_null,
     build_predicate,
+    require_comparable,
     reuse_operand,
 )
 from shardwire.expressions.literals import build_physical_array, get_exact_value, get_physical_value
@@ -60,7 +61,8 @@ _UNSCALED_TYPES = {
     16: pa.decimal128(MAX_DECIMAL128_PRECISION),
     32: pa.decimal256(MAX_DECIMAL_PRECISION),
 }
-_NUMERIC_KINDS = (Kind.NUMBER, Kind.TIME, Kind.INTERVAL)
+_TEMPORAL_KINDS = (Kind.TIME, Kind.TIME_OF_DAY, Kind.INTERVAL)
+_NUMERIC_KINDS = (Kind.NUMBER, *_TEMPORAL_KINDS)
 # Up to this many vectorized comparisons are cheaper than one hash lookup per row.
 _MAX_UNROLLED_LIST_LENGTH = 8
 
@@ -81,7 +83,7 @@ def build_comparison(name: str, left: Expression, right: Expression) -> Expressi
         )
         value = get_physical_value(right.constant)
         return attach_test(result, left, column_tests.build_comparison_test, name, value, left.type)
-    if get_kind(left.type) is Kind.TIME and get_unit(left.type) != get_unit(right.type):
+    if get_kind(left.type) in _TEMPORAL_KINDS and get_unit(left.type) != get_unit(right.type):
         return _compare_time_units(name, left, right)
     if pa.types.is_decimal(left.type) and pa.types.is_decimal(right.type):
         # Arrow compares no negative scales, and dividing both sides alike keeps their order.
@@ -152,6 +154,7 @@ def build_in(operand: Expression, candidates: Sequence[Expression]) -> Expressio
 
 
 def _make_comparable(operand: Expression, other: Expression) -> Expression:
+    require_comparable(operand, other)
     other_kind = get_kind(other.type)
     operand = interpret_string_literal(operand, other_kind)
     if other_kind is not Kind.NULL and get_kind(operand.type) not in (other_kind, Kind.NULL):

@@ -23,6 +23,7 @@ from shardwire.expressions.comparisons import (
 from shardwire.expressions.conditions import And, Or
 from shardwire.expressions.data_types import (
     MAX_DECIMAL_PRECISION,
+    UUID_TYPE,
     Kind,
     OperandError,
     build_decimal_type,
@@ -34,6 +35,8 @@ from shardwire.expressions.expression import (
     Expression,
     build_column,
     build_constant,
+    build_null,
+    require_comparable,
     reuse_operand,
 )
 from shardwire.expressions.literal_lists import build_literal, parse_members, split_literal_list
@@ -83,6 +86,8 @@ _CAST_TYPES = {
     "DOUBLE": pa.float64(),
     "TEXT": pa.string(),
     "VARBINARY": pa.binary(),
+    "UUID": UUID_TYPE,
+    "TIME": pa.time64("us"),
     "DATE": pa.date32(),
     "DATETIME": pa.timestamp("us"),
     "TIMESTAMP": pa.timestamp("us"),
@@ -186,7 +191,8 @@ class Compiler:
         name = ".".join(part.name for part in node.parts)
         index = self._resolver.get_index(name, hint="; a string literal needs single quotes")
         self.column_indices.add(index)
-        return build_column(index, get_compute_type(self.schema.field(index).type))
+        data_type = get_compute_type(self.schema.field(index).type)
+        return build_null(data_type) if data_type == pa.null() else build_column(index, data_type)
 
     def _build_function(self, node: exp.Expr) -> Expression:
         build_function, argument_names = functions.FUNCTIONS[type(node)]
@@ -298,6 +304,8 @@ class Compiler:
     def _build_cast(self, node: exp.Cast) -> Expression:
         check_arguments(node, "this", "to")
         operand, target = self.compile_node(node.this), _parse_type(node.to)
+        if node.this.is_string and pa.types.is_time(target):
+            return interpret_string_literal(operand, Kind.TIME_OF_DAY)
         if operand.constant is None or not pa.types.is_timestamp(target):
             return build_cast(operand, target)
         operand = interpret_string_literal(operand, Kind.TIME)
@@ -309,6 +317,14 @@ class Compiler:
         result = build_cast(operand, target)
         assumes_utc = target.tz and not get_zone(operand.type)
         return replace(result, assumes_utc=True) if assumes_utc else result
+
+
+def check_comparable(expression: Expression, node: exp.Expr) -> None:
+    """Raise InvalidRequestError unless `expression`, compiled from `node`, can be a key."""
+    try:
+        require_comparable(expression)
+    except OperandError as error:
+        raise InvalidRequestError(f"{error}, in {quote_sql(node)}") from None
 
 
 def split_terms(node: exp.Expr, connective: type[exp.Expr]) -> list[exp.Expr]:

@@ -10,12 +10,14 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from shardwire.schema import is_string_type
+from shardwire.schema import is_string_type, is_vector_type
 
 MAX_DECIMAL128_PRECISION = 38
 MAX_DECIMAL_PRECISION = 76
 NANOSECONDS_PER_UNIT = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 NANOSECONDS_PER_DAY = 86_400 * 10**9
+# Arrow computes nothing on its UUID type. Fixed-size binary columns are seen as plain binary.
+UUID_TYPE = pa.binary(16)
 _UTC_NAMES = frozenset({"UTC", "ETC/UTC", "GMT", "ETC/GMT", "Z", "+00:00", "-00:00", "+0000"})
 
 
@@ -24,7 +26,7 @@ class OperandError(Exception):
 
 
 class Kind(Enum):
-    """Values of one kind are comparable with each other."""
+    """Values of one kind are comparable with each other, apart from vectors."""
 
     NULL = "null"
     BOOLEAN = "boolean"
@@ -32,7 +34,10 @@ class Kind(Enum):
     STRING = "string"
     BINARY = "binary"
     TIME = "date or timestamp"
+    TIME_OF_DAY = "time of day"
     INTERVAL = "interval"
+    UUID = "UUID"
+    VECTOR = "vector"
 
 
 def get_kind(data_type: pa.DataType) -> Kind:
@@ -46,6 +51,12 @@ def get_kind(data_type: pa.DataType) -> Kind:
         return Kind.BINARY
     if pa.types.is_duration(data_type):
         return Kind.INTERVAL
+    if pa.types.is_time(data_type):
+        return Kind.TIME_OF_DAY
+    if pa.types.is_fixed_size_binary(data_type):
+        return Kind.UUID
+    if is_vector_type(data_type):
+        return Kind.VECTOR
     return Kind.TIME if pa.types.is_temporal(data_type) else Kind.NUMBER
 
 
@@ -68,7 +79,11 @@ def get_compute_type(stored_type: pa.DataType) -> pa.DataType:
         return pa.string() if is_text else pa.binary()
     if pa.types.is_decimal(stored_type):
         return build_decimal_type(stored_type.precision, stored_type.scale)
-    return stored_type
+    if pa.types.is_fixed_size_binary(stored_type):
+        return pa.binary()
+    if isinstance(stored_type, pa.UuidType):
+        return UUID_TYPE
+    return pa.float32() if pa.types.is_float16(stored_type) else stored_type
 
 
 def build_decimal_type(precision: int, scale: int) -> pa.DataType:
@@ -107,8 +122,8 @@ def find_common_type(data_types: Sequence[pa.DataType]) -> pa.DataType:
     if len(types) <= 1:
         return types[0] if types else pa.null()
     kind = get_kind(types[0])
-    for other in types:
-        if get_kind(other) is not kind:
+    for other in types[1:]:
+        if get_kind(other) is not kind or kind is Kind.VECTOR:
             raise OperandError(f"type mismatch: {types[0]} and {other} are not compatible")
     if kind is Kind.NUMBER:
         return _find_common_number_type(types)

@@ -128,6 +128,11 @@ def require_kind(operand: Expression, kind: Kind) -> None:
         raise OperandError(f"type mismatch: expected a {kind.value}, got {operand.type}")
 
 
+def require_comparable(*operands: Expression) -> None:
+    if any(get_kind(operand.type) is Kind.VECTOR for operand in operands):
+        raise OperandError("vectors cannot be compared, sorted, grouped or aggregated")
+
+
 def check_string_size(row_count: int, *values: pa.Array | pa.Scalar) -> None:
     """Refuse to build a string array from `values` if it would be unreasonably large."""
     byte_count = 0

@@ -12,7 +12,13 @@ from shardwire.expressions.arithmetic import promote_number
 from shardwire.expressions.casts import build_cast, coerce_operand, unify_operands
 from shardwire.expressions.comparisons import build_comparison
 from shardwire.expressions.data_types import OperandError, build_decimal_type, widen_to_decimal
-from shardwire.expressions.expression import Expression, build_call, build_null, reuse_operand
+from shardwire.expressions.expression import (
+    Expression,
+    build_call,
+    build_null,
+    require_comparable,
+    reuse_operand,
+)
 from shardwire.expressions.logic import build_case, build_coalesce
 from shardwire.expressions.rows import Rows
 
@@ -56,6 +62,7 @@ def _build_nullif(operand: Expression, other: Expression) -> Expression:
 
 def _build_extreme(is_better: Callable[..., pa.Array], *operands: Expression) -> Expression:
     """Build greatest or least. Like max and min, they skip NULL and NaN."""
+    require_comparable(*operands)
     values = unify_operands(operands)
 
     def select_values(best: pa.Array, other: pa.Array) -> pa.Array:

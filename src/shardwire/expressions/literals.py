@@ -4,6 +4,7 @@ import re
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from fractions import Fraction
+from uuid import UUID
 
 import pyarrow as pa
 
@@ -11,6 +12,7 @@ from shardwire.encoding import Value
 from shardwire.expressions.data_types import (
     MAX_DECIMAL_PRECISION,
     NANOSECONDS_PER_DAY,
+    UUID_TYPE,
     OperandError,
     build_decimal_type,
     get_unit,
@@ -22,6 +24,7 @@ _TIME_PATTERN = re.compile(
     r"(?:[ T](?P<minute>\d\d:\d\d)(?::(?P<second>\d\d)(?:\.(?P<fraction>\d{1,9}))?)?"
     r" ?(?P<zone>Z|UTC|(?P<offset>[+-]\d\d(?::?\d\d)?))?)?"
 )
+_TIME_OF_DAY_PATTERN = re.compile(r"(\d\d):([0-5]\d)(?::([0-5]\d(?:\.\d{1,9})?))?", re.ASCII)
 _BYTE_ESCAPE_PATTERN = re.compile(rb"\\x([0-9a-fA-F]{2})")
 _MICROSECONDS_PER_UNIT = {
     "microsecond": 1,
@@ -64,6 +67,23 @@ def parse_time(text: str) -> pa.Scalar:
     if nanoseconds % 1000:
         return pa.scalar(nanoseconds, pa.timestamp("ns", zone))
     return pa.scalar(nanoseconds // 1000, pa.timestamp("us", zone))
+
+
+def parse_time_of_day(text: str) -> pa.Scalar:
+    if match := _TIME_OF_DAY_PATTERN.fullmatch(text.strip()):
+        hours, minutes, seconds = map(Fraction, match.groups("0"))
+        nanoseconds = int((3600 * hours + 60 * minutes + seconds) * 10**9)
+        if nanoseconds <= NANOSECONDS_PER_DAY:
+            time = pa.scalar(nanoseconds, pa.time64("ns"))
+            return time if nanoseconds % 1000 else time.cast(pa.time64("us"))
+    raise OperandError(f"invalid time of day {text[:64]!r}: expected HH:MM[:SS[.fraction]]")
+
+
+def parse_uuid(text: str) -> pa.Scalar:
+    try:
+        return pa.scalar(UUID(text).bytes, UUID_TYPE)
+    except ValueError:
+        raise OperandError(f"invalid UUID {text[:64]!r}: expected 32 hexadecimal digits") from None
 
 
 def parse_binary(text: str) -> pa.Scalar:
@@ -112,5 +132,7 @@ def build_single_row(value: Value, data_type: pa.DataType) -> pa.Array:
     if value is None:
         return pa.nulls(1, data_type)
     if isinstance(value, bytes):
-        return pa.array([value], pa.binary()).view(data_type)
+        return pa.array([value], UUID_TYPE if data_type == UUID_TYPE else pa.binary()).view(
+            data_type
+        )
     return build_physical_array([bool(value) if data_type == pa.bool_() else value], data_type)

@@ -30,8 +30,9 @@ from shardwire.expressions.conditions import (
     SortsBefore,
 )
 from shardwire.expressions.data_types import view_physical_values
+from shardwire.expressions.float16 import get_kernel_type
 from shardwire.expressions.simplification import MAX_UNROLLED_KEY_COUNT, Simplifier
-from shardwire.schema import is_string_type
+from shardwire.schema import has_string_blocks
 
 # In the order of their cost per row.
 _TEST_TYPES = (
@@ -75,6 +76,9 @@ class _ProgramBuilder:
         self._schema = schema
         self.instructions: list[Instruction] = []
 
+    def _get_type(self, column: int) -> pa.DataType:
+        return get_kernel_type(self._schema.field(column).type)
+
     def add_test(self, test: Condition) -> None:
         add = self.instructions.append
         match test:
@@ -115,7 +119,7 @@ class _ProgramBuilder:
                 raise TypeError(f"{test} is not a two-valued test")
 
     def add_ranges(self, operation: Operation, test: InRanges) -> None:
-        data_type = self._schema.field(test.column).type
+        data_type = self._get_type(test.column)
         bounds = [bound for pair in test.ranges for bound in pair]
         if pa.types.is_floating(data_type):
             words = np.array(bounds, f"f{data_type.byte_width}").view(f"i{data_type.byte_width}")
@@ -128,7 +132,7 @@ class _ProgramBuilder:
         )
 
     def _add_ordinals(self, operation: Operation, column: int, ranges: Words) -> None:
-        if pa.types.is_floating(self._schema.field(column).type):
+        if pa.types.is_floating(self._get_type(column)):
             # The two zeros are equal, and have the ordinals -1 and 0.
             lows, highs = ranges[::2], ranges[1::2]
             lows[lows == 0], highs[highs == -1] = -1, 0
@@ -149,13 +153,13 @@ class _ProgramBuilder:
             return
         add, lanes = self.instructions.append, []
         for column, keys in zip(test.columns, test.keys, strict=True):
-            data_type = self._schema.field(column).type
+            data_type = self._get_type(column)
             column_lanes = _split_lanes(column, keys, data_type)
-            if len(column_lanes) == 1 and not is_string_type(data_type):
+            if len(column_lanes) == 1 and not has_string_blocks(data_type):
                 clusters = _find_clusters(_convert_words(column_lanes[0].values, data_type))
                 self._add_ordinals(Operation.PRUNE, column, clusters)
             lanes += column_lanes
-        if len(lanes) == 1 and is_string_type(data_type):
+        if len(lanes) == 1 and has_string_blocks(data_type):
             add(Instruction(Operation.STRING_SET, column, lanes[0].strings))
         elif (
             len(lanes) == 1
@@ -185,7 +189,7 @@ def _convert_words(words: Words, data_type: pa.DataType) -> Words:
 
 
 def _split_lanes(column: int, keys: pa.Array, stored_type: pa.DataType) -> list[Lane]:
-    if is_string_type(stored_type):
+    if has_string_blocks(stored_type):
         encoded = keys.cast(pa.large_binary()).dictionary_encode()
         _, offsets, text = encoded.dictionary.buffers()
         bounds = np.frombuffer(offsets, np.int64, len(encoded.dictionary) + 1)

@@ -72,7 +72,7 @@ class BlockRows(Rows):
         def load_column(index: int) -> pa.Array:
             stored_type = schema.field(index).type
             values = decode_column(get_block(index), _get_decoded_type(stored_type), indices)
-            return _widen_decimals(values)
+            return _widen_values(values)
 
         super().__init__(row_count if indices is None else len(indices), load_column)
         self._schema = schema
@@ -91,9 +91,7 @@ class BlockRows(Rows):
                 ("", _get_decoded_type(self._schema.field(index).type)) for index in column_indices
             ]
             batch = decode_batch(self.gather_columns(column_indices), pa.schema(fields))
-            self._arrays.update(
-                zip(column_indices, map(_widen_decimals, batch.columns), strict=True)
-            )
+            self._arrays.update(zip(column_indices, map(_widen_values, batch.columns), strict=True))
 
     def get_dictionary(self, index: int) -> pa.DictionaryArray | None:
         stored_type = self._schema.field(index).type
@@ -108,11 +106,14 @@ class BlockRows(Rows):
         return gather_blocks([(list(map(self._get_block, column_indices)), self._indices)])
 
 
+def _needs_widening(stored_type: pa.DataType) -> bool:
+    """Return whether the type's blocks may not decode directly to its compute type."""
+    return bool(pa.types.is_decimal(stored_type) or pa.types.is_float16(stored_type))
+
+
 def _get_decoded_type(stored_type: pa.DataType) -> pa.DataType:
-    return stored_type if pa.types.is_decimal(stored_type) else get_compute_type(stored_type)
+    return stored_type if _needs_widening(stored_type) else get_compute_type(stored_type)
 
 
-def _widen_decimals(values: pa.Array) -> pa.Array:
-    return (
-        values.cast(get_compute_type(values.type)) if pa.types.is_decimal(values.type) else values
-    )
+def _widen_values(values: pa.Array) -> pa.Array:
+    return values.cast(get_compute_type(values.type)) if _needs_widening(values.type) else values

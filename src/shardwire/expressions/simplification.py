@@ -31,6 +31,7 @@ from shardwire.expressions.conditions import (
     ValueRange,
 )
 from shardwire.expressions.data_types import get_compute_type
+from shardwire.expressions.float16 import get_kernel_type, iterate_bit_ranges
 from shardwire.expressions.literals import build_physical_array
 
 # Up to this many vectorized comparisons are cheaper than one lookup per row.
@@ -58,6 +59,11 @@ class Simplifier:
 
         If `condition` is not exact, the test passes a superset or else a subset of those rows.
         """
+        if isinstance(condition, InRanges) and pa.types.is_float16(
+            self._schema.field(condition.column).type
+        ):
+            bit_ranges = unite_ranges(iterate_bit_ranges(condition.ranges))
+            condition = InRanges(condition.column, bit_ranges)
         match condition:
             case Null():
                 return FALSE
@@ -83,7 +89,7 @@ class Simplifier:
         """`rows` have physical values."""
         keys = []
         for column, values in zip(columns, zip(*rows, strict=True), strict=True):
-            data_type = get_compute_type(self._schema.field(column).type)
+            data_type = get_compute_type(get_kernel_type(self._schema.field(column).type))
             is_boolean = pa.types.is_boolean(data_type)
             keys.append(build_physical_array(list(values), pa.uint8() if is_boolean else data_type))
         return HasKey(tuple(columns), tuple(keys))

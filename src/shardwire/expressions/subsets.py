@@ -16,8 +16,13 @@ from shardwire.expressions.data_types import (
 )
 from shardwire.expressions.expression import report_evaluation_errors
 from shardwire.expressions.filters import Filter, compile_filter
-from shardwire.schema import is_string_type
+from shardwire.expressions.float16 import convert_keys_to_bits
+from shardwire.limits import check_limit
+from shardwire.schema import has_string_blocks
 from shardwire.subset import Subset
+
+# Each one can double the keys, because the two zeros have different bits.
+_MAX_FLOAT16_KEY_COLUMN_COUNT = 2
 
 
 def compile_subset(
@@ -47,6 +52,8 @@ def resolve_key_columns(key_schema: pa.Schema, schema: pa.Schema) -> list[int]:
                 f"the keys of column {field.name!r} have type {field.type}, which cannot be "
                 f"compared exactly with the column's type {column_type}"
             )
+    float16_count = sum(pa.types.is_float16(schema.field(index).type) for index in indices)
+    check_limit("float16 key column count", float16_count, _MAX_FLOAT16_KEY_COLUMN_COUNT)
     return indices
 
 
@@ -56,20 +63,28 @@ def _are_comparable(*data_types: pa.DataType) -> bool:
         return False
     if any(map(get_local_zone, data_types)) and not all(map(get_zone, data_types)):
         return False
-    return len(kinds) == 1 or kinds == {Kind.STRING, Kind.BINARY}
+    if len(kinds) == 1:
+        return Kind.VECTOR not in kinds
+    return kinds in ({Kind.STRING, Kind.BINARY}, {Kind.UUID, Kind.BINARY})
 
 
 def _build_key_test(keys: pa.RecordBatch, schema: pa.Schema) -> HasKey:
     indices = resolve_key_columns(keys.schema, schema)
     types = [schema.field(index).type for index in indices]
     converted = pa.record_batch(list(map(_convert_keys, keys.columns, types)), keys.schema.names)
-    return HasKey(tuple(indices), tuple(converted.drop_null().columns))
+    return HasKey(tuple(indices), tuple(convert_keys_to_bits(converted.drop_null()).columns))
 
 
 def _convert_keys(keys: pa.Array, stored_type: pa.DataType) -> pa.Array:
-    """Return the keys in the column's compute type, with null for those that equal no value."""
-    if is_string_type(stored_type):
-        return keys
+    """Return the keys as values of the column, with null for those that equal no value."""
+    if has_string_blocks(stored_type):
+        return keys.storage if isinstance(keys, pa.ExtensionArray) else keys
+    if pa.types.is_float16(keys.type):
+        keys = keys.cast(pa.float32())
+    if pa.types.is_float16(stored_type):
+        keys = _convert_keys(keys, pa.float32())
+        is_exact = pc.equal(keys.cast(stored_type).cast(keys.type), keys)
+        return pc.if_else(is_exact, keys, None).cast(stored_type)
     if keys.type == pa.null():
         return keys.cast(get_compute_type(stored_type))
     types = (keys.type, stored_type)

@@ -22,6 +22,7 @@ from shardwire.files.csv_chunks import parse_chunks
 from shardwire.files.csv_types import choose_type, normalize_numbers, parse_type
 from shardwire.files.csv_warnings import warn_about_column, warn_about_header
 from shardwire.files.formats import CsvOptions, InferenceError
+from shardwire.files.uuids import parse_uuids
 from shardwire.limits import suggest_name
 
 logger = logging.getLogger(__name__)
@@ -30,6 +31,13 @@ logger = logging.getLogger(__name__)
 BLOCK_BYTES = 4 << 20
 _PREFETCHED_BATCH_COUNT = 8
 _DELIMITER_SAMPLE_ROW_COUNT = 20
+
+
+def _get_parsed_type(data_type: pa.DataType) -> pa.DataType:
+    """Arrow's CSV reader accepts decimals that overflow their type, and has no UUID or float16."""
+    if pa.types.is_decimal(data_type) or isinstance(data_type, pa.UuidType):
+        return pa.string()
+    return pa.float64() if pa.types.is_float16(data_type) else data_type
 
 
 class CsvFile:
@@ -128,8 +136,7 @@ class CsvFile:
     def _convert_batches(
         self, schema: pa.Schema, inferred_names: Collection[str]
     ) -> Iterator[pa.RecordBatch]:
-        # Arrow's CSV reader accepts decimals that overflow their type.
-        types = [pa.string() if pa.types.is_decimal(each) else each for each in schema.types]
+        types = map(_get_parsed_type, schema.types)
         parsed_schema = pa.schema(zip(self._header, types, strict=True))
         checker, empty_row_count = CsvChecker(parsed_schema, inferred_names, self._options), 0
         try:
@@ -154,12 +161,17 @@ class CsvFile:
             logger.warning(message, self._path, empty_row_count)
 
     def _convert_column(self, batch: pa.RecordBatch, index: int, target: pa.DataType) -> pa.Array:
-        if not pa.types.is_decimal(target):
+        if batch[index].type == target:
             return batch[index]
-        # Its package imports the SQL parser, which other loads do not need.
+        # Their package imports the SQL parser, which other loads do not need.
+        from shardwire.expressions.casts import convert_array
         from shardwire.expressions.rounding import parse_numbers
 
         try:
+            if isinstance(target, pa.UuidType):
+                return parse_uuids(batch[index])
+            if pa.types.is_float16(target):
+                return convert_array(batch[index], target)
             return parse_numbers(
                 normalize_numbers(batch[index], self._options.decimal_point), target
             )

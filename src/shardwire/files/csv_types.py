@@ -24,11 +24,11 @@ def parse_type(text: str) -> pa.DataType:
     if match := re.fullmatch(r"timestamp\[(\w+), ?tz=(.+)\]", text):
         return pa.timestamp(match[1], match[2])
     try:
-        return pa.type_for_alias(text)
+        return pa.uuid() if text == "uuid" else pa.type_for_alias(text)
     except ValueError:
         raise InvalidRequestError(
             f"unknown type {text!r}: expected a name such as int32, float64, bool, string, "
-            "date32, timestamp[us] or decimal(12,2)"
+            "uuid, date32, timestamp[us] or decimal(12,2)"
         ) from None
 
 
@@ -41,8 +41,9 @@ def choose_type(inferred_type: pa.DataType, texts: pa.Array) -> pa.DataType:
         for candidate in (pa.timestamp("us"), pa.timestamp("us", "UTC")):
             if _can_convert(texts.view(pa.string()), candidate):
                 return candidate
-    is_unsupported = pa.types.is_null(inferred_type) or pa.types.is_time(inferred_type)
-    return pa.string() if is_unsupported else inferred_type
+    # Text such as 12:30 can also be minutes and seconds, or a ratio.
+    is_ambiguous = pa.types.is_null(inferred_type) or pa.types.is_time(inferred_type)
+    return pa.string() if is_ambiguous else inferred_type
 
 
 def find_identifier(texts: pa.Array, data_type: pa.DataType) -> str | None:

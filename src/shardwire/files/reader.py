@@ -191,6 +191,8 @@ def _is_widened_type(actual: pa.DataType, expected: pa.DataType) -> bool:
             and actual.unit == "ms"
             and bool(actual.tz) == bool(expected.tz)
         )
+    if expected == pa.time32("s"):
+        return bool(actual == pa.time32("ms"))
     if pa.types.is_decimal(actual) and pa.types.is_decimal(expected):
         return bool(actual.scale == max(expected.scale, 0))
     return bool(pa.types.is_date(actual) and pa.types.is_date(expected))

@@ -27,6 +27,7 @@ _MAX_DECIMAL128_PRECISION = 38
 _MAX_DECIMAL256_PRECISION = 76
 # From 0000-01-01 to 9999-12-31, in Unix time.
 _ISO_8601_SECONDS = range(-62_167_219_200, 253_402_300_800)
+_SECONDS_PER_DAY = 86_400
 _VIEW_REPLACEMENTS = {pa.string_view(): pa.string(), pa.binary_view(): pa.binary()}
 
 
@@ -74,8 +75,10 @@ def _get_output_type(field: pa.Field, file_format: FileFormat) -> pa.DataType:
     # The Arrow file format cannot hold a different dictionary for each batch.
     if pa.types.is_dictionary(data_type):
         data_type = data_type.value_type
+    if file_format in DELIMITERS and pa.types.is_nested(data_type):
+        raise _build_csv_error(field, f"the type {data_type}")
     if file_format in DELIMITERS and data_type in _VIEW_REPLACEMENTS:
-        return pa.large_string()
+        return pa.large_string() if data_type == pa.string_view() else pa.large_binary()
     return data_type
 
 
@@ -115,36 +118,53 @@ def _serialize_csv(
         options = csv.WriteOptions(include_header=include_header, delimiter=DELIMITERS[file_format])
         output = pa.BufferOutputStream()
         with pa.output_stream(output, codec) as stream:
-            csv.write_csv(_format_times(table), stream, options)
+            columns = list(map(_format_column, table.schema, table.columns))
+            csv.write_csv(pa.table(columns, table.schema.names), stream, options)
         return output.getvalue()
 
     yield serialize_table(pa.Table.from_batches([], schema), include_header=True)
     yield from _map_tables(serialize_table, tables)
 
 
-def _format_times(table: pa.Table) -> pa.Table:
-    """Refuse times without a four-digit year, and format those that Arrow's writer gets wrong."""
-    # It takes 60 ms to import, and the other formats do not need it.
+def _build_csv_error(field: pa.Field, content: str) -> InvalidRequestError:
+    return InvalidRequestError(
+        f"column {field.name!r} has {content}, which a CSV file cannot hold: export it to an "
+        "Arrow file"
+    )
+
+
+def _format_column(field: pa.Field, values: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
+    """Refuse values that would not load again, and format those that Arrow's writer gets wrong."""
+    # These take 60 ms to import, and the other formats do not need them.
     import pyarrow.compute as pc
 
-    for index, field in enumerate(table.schema):
-        if not pa.types.is_timestamp(field.type) and not pa.types.is_date(field.type):
-            continue
-        values = table[index].combine_chunks()
-        seconds = values.cast(pa.timestamp("s"), safe=False).view(pa.int64())
-        if any(
-            (bound or 0) not in _ISO_8601_SECONDS for bound in pc.min_max(seconds).as_py().values()
-        ):
-            raise InvalidRequestError(
-                f"column {field.name!r} has a year outside 0 to 9999, which a CSV file cannot "
-                "hold: export it to an Arrow file"
-            )
-        if pa.types.is_timestamp(field.type) and field.type.tz not in (None, "UTC"):
-            # Its package imports the SQL parser, which other exports do not need.
-            from shardwire.expressions.calendar import format_times
+    from shardwire.files.uuids import format_uuids
 
-            table = table.set_column(index, field.name, format_times(values))
-    return table
+    def check_range(integers: pa.ChunkedArray, valid: range, content: str) -> None:
+        if any((bound or 0) not in valid for bound in pc.min_max(integers).as_py().values()):
+            raise _build_csv_error(field, content)
+
+    data_type = field.type
+    if isinstance(data_type, pa.UuidType):
+        return pa.chunked_array(map(format_uuids, values.chunks), pa.string())
+    if data_type in (pa.binary(), pa.large_binary()) or pa.types.is_fixed_size_binary(data_type):
+        try:
+            return values.cast(pa.large_string())
+        except pa.ArrowInvalid:
+            raise _build_csv_error(field, "bytes that are not valid UTF-8") from None
+    if pa.types.is_time(data_type):
+        day = pa.scalar(_SECONDS_PER_DAY, pa.duration("s")).cast(pa.duration(data_type.unit))
+        integers = values.cast(f"int{data_type.bit_width}")
+        check_range(integers, range(day.value), "a time outside 00:00 to 23:59")
+    if pa.types.is_timestamp(data_type) or pa.types.is_date(data_type):
+        seconds = values.cast(pa.timestamp("s"), safe=False).cast(pa.int64())
+        check_range(seconds, _ISO_8601_SECONDS, "a year outside 0 to 9999")
+    if pa.types.is_timestamp(data_type) and data_type.tz not in (None, "UTC"):
+        # Its package imports the SQL parser, which other exports do not need.
+        from shardwire.expressions.calendar import format_times
+
+        return format_times(values.combine_chunks())
+    return values
 
 
 def _write_arrow(

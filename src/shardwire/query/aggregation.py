@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 from sqlglot import exp
 
 from shardwire.expressions.casts import build_cast, coerce_operand, convert_array
-from shardwire.expressions.compiler import AGGREGATES, Compiler
+from shardwire.expressions.compiler import AGGREGATES, Compiler, check_comparable
 from shardwire.expressions.data_types import (
     MAX_DECIMAL128_PRECISION,
     MAX_DECIMAL_PRECISION,
@@ -102,6 +102,10 @@ class Aggregation(Compiler):
         if index == len(self._columns):
             argument = None if node is None else self._row_compiler.compile_node(node)
             column_index = None if argument is None else argument.column_index
+            if column_index is not None and self.schema.field(column_index).type == pa.float16():
+                column_index = None
+            if node is not None and argument is not None and function != "count":
+                check_comparable(argument, node)
             if argument is None or function == "count":
                 state_type = pa.int64()
             elif function == "sum":

@@ -10,7 +10,7 @@ from shardwire.encoding.grouping import HIGH_SUM, MAX, MIN, NULLS, SUM, KeyDomai
 from shardwire.encoding.jit import Words
 from shardwire.query.aggregation import StateColumn
 from shardwire.query.batches import RowBatch
-from shardwire.schema import is_string_type
+from shardwire.schema import has_string_blocks
 
 _ACCUMULATORS: dict[str | None, int] = {"sum": SUM, "min": MIN, "max": MAX}
 
@@ -20,7 +20,7 @@ def can_group_blocks(column: StateColumn) -> bool:
         return column.function == "count_all"
     if column.function is None:
         return not pa.types.is_floating(column.type)
-    is_number = not is_string_type(column.type)
+    is_number = not has_string_blocks(column.type)
     return column.function == "count" or (column.function in _ACCUMULATORS and is_number)
 
 
@@ -68,7 +68,7 @@ class BlockGroups:
 
 
 def _build_keys(data_type: pa.DataType, domain: KeyDomain, digits: Words) -> pa.Array:
-    if not is_string_type(data_type):
+    if not has_string_blocks(data_type):
         return _build_numbers(data_type, digits - 1 + domain.minimum, digits > 0)
     buffers = [None, pa.py_buffer(domain.offsets), pa.py_buffer(domain.text)]
     strings = pa.Array.from_buffers(pa.large_binary(), domain.digit_count - 1, buffers)

@@ -15,8 +15,8 @@ from shardwire.encoding.tables import count_selected_rows
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions import Filter
 from shardwire.expressions.caching import cache_compilation
-from shardwire.expressions.compiler import Compiler
-from shardwire.expressions.data_types import view_physical_values
+from shardwire.expressions.compiler import Compiler, check_comparable
+from shardwire.expressions.data_types import UUID_TYPE, view_physical_values
 from shardwire.expressions.masks import find_true_rows, pack_mask
 from shardwire.expressions.parsing import quote_sql
 from shardwire.expressions.rows import Rows
@@ -72,6 +72,8 @@ class QueryPlan(ABC):
         nodes = dict.fromkeys([*statement.outputs, *(key.node for key in statement.sort_keys)])
         names = {node: f"c{index}" for index, node in enumerate(nodes)}
         self._expressions = {name: compiler.compile_node(node) for node, name in names.items()}
+        for key in statement.sort_keys:
+            check_comparable(self._expressions[names[key.node]], key.node)
         self._output_names = [names[node] for node in statement.outputs]
         self._sort_keys = [
             (
@@ -132,7 +134,9 @@ class QueryPlan(ABC):
         columns = []
         for node, name in zip(self._statement.outputs, self._output_names, strict=True):
             column = table[name]
-            if isinstance(node, exp.Column):
+            if column.type == UUID_TYPE:
+                column = column.cast(pa.uuid())
+            elif isinstance(node, exp.Column):
                 stored_type = self.schema.field(node.name).type
                 if stored_type != column.type and not pa.types.is_dictionary(stored_type):
                     column = column.cast(stored_type)

@@ -15,6 +15,7 @@ from cachetools import LRUCache, cached
 from shardwire.encoding import Block, Indices, encode_column
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions import compile_filter, resolve_columns
+from shardwire.expressions.casts import convert_array
 from shardwire.expressions.compiler import Compiler
 from shardwire.expressions.data_types import get_compute_type
 from shardwire.expressions.expression import Expression, report_evaluation_errors
@@ -29,7 +30,7 @@ from shardwire.manifest.deletions import (
 from shardwire.manifest.lineage import mark_changed_rows, select_lineage
 from shardwire.model import Extent, Lineage
 from shardwire.query.messages import Mutation
-from shardwire.schema import deserialize_schema
+from shardwire.schema import deserialize_schema, is_string_type
 
 
 class RewrittenBlocks(NamedTuple):
@@ -96,11 +97,12 @@ class MutationPlan:
                     raise InvalidRequestError(f"cannot assign NULL to non-nullable {field.name!r}")
                 if indices is not None:
                     values = _replace_rows(all_rows.get_column(index), indices, values)
-                # All forms of a string type have the same blocks, unlike the widths of a decimal.
-                is_decimal = pa.types.is_decimal(field.type)
-                replacements[index] = encode_column(
-                    values.cast(field.type) if is_decimal else values
-                )
+                if pa.types.is_float16(field.type):
+                    values = convert_array(values, field.type)
+                elif not is_string_type(field.type):
+                    # All forms of a string type have the same blocks.
+                    values = values.cast(field.type)
+                replacements[index] = encode_column(values)
         return replacements
 
 

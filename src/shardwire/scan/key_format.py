@@ -16,7 +16,7 @@ from shardwire.encoding.jit import Bytes
 from shardwire.errors import CorruptDataError
 from shardwire.expressions.data_types import get_compute_type
 from shardwire.limits import MAX_KEY_BYTES, MAX_KEY_COUNT, check_limit
-from shardwire.schema import deserialize_schema, serialize_schema, validate_schema
+from shardwire.schema import deserialize_schema, is_string_type, serialize_schema, validate_schema
 from shardwire.subset import KeySet
 
 
@@ -30,7 +30,7 @@ def build_plain_schema(schema: pa.Schema) -> pa.Schema:
     return pa.schema(
         (
             field.name,
-            get_compute_type(field.type) if not pa.types.is_decimal(field.type) else field.type,
+            get_compute_type(field.type) if is_string_type(field.type) else field.type,
         )
         for field in schema
     )
