@@ -3,6 +3,8 @@
 import math
 import time
 from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -161,23 +163,28 @@ class TransferCommands:
         )
 
     def _start_pull(self, request: messages.PullRequest, stage_keys: StageKeys) -> Transfer:
-        spec = request.spec
-        with stage_keys(
-            is_joining=spec.subset.keys is not None and not self._may_start_attempt(request),
+        spec, earlier = request.spec, None
+        if spec.subset.keys is not None:
+            with suppress(errors.InvalidRequestError):
+                earlier = self.get_transfer(request.transfer_id).last_status
+        stage = partial(
+            stage_keys,
             retains_keys=True,
             source_cluster=spec.source_cluster,
             array=spec.source_array,
             name=spec.name,
-        ):
+        )
+        if earlier is None or (earlier.request == spec and earlier.state == "failed"):
+            try:
+                with stage():
+                    return self._submit_pull(request)
+            except errors.ArrayNotFoundError:
+                # A retry needs only its snapshot, and a pin that retains that has the keys.
+                if earlier is None:
+                    raise
+        # Joining a transfer needs no upload of its keys, and so works without the source.
+        with stage(is_joining=True):
             return self._submit_pull(request)
-
-    def _may_start_attempt(self, request: messages.PullRequest) -> bool:
-        """Joining a transfer needs no upload of its keys, and so works without the source."""
-        try:
-            status = self.get_transfer(request.transfer_id).last_status
-        except errors.InvalidRequestError:
-            return True
-        return status.request == request.spec and status.state == "failed"
 
     def _submit_pull(self, request: messages.PullRequest) -> Transfer:
         timeout = self._session.timeout
