@@ -161,12 +161,22 @@ def test_unreadable_manifest_protects_every_object_that_it_could_list(harness):
     assert harness.store.list_object_ids() == {"listed", "restored"}
 
 
-def test_manifest_replaced_by_repair_lives_as_long_as_its_replacement(harness):
+def test_manifest_replaced_by_repair_stays_readable(harness):
     harness.put_objects("manifest", "manifest+first")
     harness.collect_garbage(harness.build_reference("manifest+second", []))
     assert harness.store.list_object_ids() == {"manifest", "manifest+first"}
     harness.collect_garbage()
     assert harness.store.list_object_ids() == set()
+
+
+def test_replaced_manifest_is_freed_once_no_scan_can_use_it(harness, monkeypatch):
+    monkeypatch.setattr("shardwire.maintenance.collector._REPLACED_MANIFEST_SECONDS", 0)
+    harness.put_objects("manifest", "manifest+first")
+    reference = harness.build_reference("manifest+first", [])
+    harness.collect_garbage(Reference(reference.shards, is_pinned=True))
+    assert harness.store.list_object_ids() == {"manifest", "manifest+first"}
+    harness.collect_garbage(reference)
+    assert harness.store.list_object_ids() == {"manifest+first"}
 
 
 def test_missing_copies_are_reported_with_their_sources(harness):

@@ -162,7 +162,7 @@ class CollectionLoop:
             state=state,
             open_intents=snapshot.open_intents,
             references=tuple(
-                Reference(self._local_shards[record], selections.get(key))
+                Reference(self._local_shards[record], selections.get(key), key in snapshot.pins)
                 for key, record in sorted(snapshot.records.items())
                 if self._local_shards[record]
             ),

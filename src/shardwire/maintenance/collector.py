@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from shardwire.arrays.records import RETIREMENT_GRACE_SECONDS
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.messages import RESTORE_INTENT, CollectRequest, Copy, StoreState
 from shardwire.maintenance.pruning import prune_extent
@@ -17,6 +18,8 @@ from shardwire.store import BlockStore, ObjectInfo
 
 # Pruning evaluates filters, so it is spread over passes and cannot delay freeing for long.
 _MAX_PRUNING_SECONDS = 0.25
+# A scan that lasts this long has taken a pin.
+_REPLACED_MANIFEST_SECONDS = 5 * RETIREMENT_GRACE_SECONDS
 
 
 @dataclass(frozen=True)
@@ -37,6 +40,7 @@ class Collector:
         # For each unreferenced object, the expiring versions that might still refer to it.
         self._blocking_versions: dict[ObjectInfo, frozenset[str]] = {}
         self._pruned_selections: dict[str, Selections] = {}
+        self._replacement_times: dict[str, float] = {}
 
     def get_state(self) -> StoreState:
         corrupt_count = len(self._store.list_corrupt_ids())
@@ -75,13 +79,11 @@ class Collector:
         object_ids = self._references.candidate_ids.difference(
             self._pruned_selections, map(get_key_object_id, request.key_digests)
         )
-        # Running scans may still use a manifest that repair has replaced.
-        manifest_ids = set(map(get_original_id, self._references.list_manifest_ids()))
+        object_ids -= self._list_readable_manifests(object_ids, request)
         candidates = [
             info
             for info in self._store.describe_objects(object_ids, request.open_intents)
             if info.tagged_sequence <= request.state.sequence
-            and get_original_id(info.id) not in manifest_ids
         ]
         unreadable_sequence = self._references.get_unreadable_sequence()
         if unreadable_sequence is None:
@@ -92,6 +94,32 @@ class Collector:
             for info in candidates
             if info.created_sequence > unreadable_sequence and info.intent_id != RESTORE_INTENT
         ]
+
+    def _list_readable_manifests(self, object_ids: set[str], request: CollectRequest) -> set[str]:
+        """Return the manifests that repair has replaced, but that running scans may still use."""
+        current_ids = set(map(get_original_id, self._references.list_manifest_ids()))
+        pinned_ids = {
+            get_original_id(shard.manifest_id or "")
+            for reference in request.references
+            if reference.is_pinned
+            for shard in reference.shards
+        }
+        now = time.monotonic()
+        self._replacement_times = {
+            object_id: self._replacement_times.get(object_id, now)
+            for object_id in object_ids
+            if get_original_id(object_id) in current_ids
+        }
+        readable_ids = {
+            object_id
+            for object_id, start_time in self._replacement_times.items()
+            if now < start_time + _REPLACED_MANIFEST_SECONDS
+            or get_original_id(object_id) in pinned_ids
+        }
+        # Nothing restores a corrupt copy of a replaced manifest.
+        return (readable_ids - self._store.list_corrupt_ids()).union(
+            self._references.list_manifest_ids()
+        )
 
     def _exclude_blocked(
         self, candidates: list[ObjectInfo], expiring_versions: frozenset[str]

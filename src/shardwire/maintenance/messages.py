@@ -49,6 +49,7 @@ class Reference(Struct, frozen=True):
     shards: tuple[Shard, ...]
     # If set, the version needs only the blocks that these selections read.
     selections: frozenset[PinnedSelection] | None = None
+    is_pinned: bool = False
 
 
 class CollectRequest(Struct, frozen=True, kw_only=True):
