@@ -196,17 +196,14 @@ async def _merge_shards(
     for timeout in _MERGE_TIMEOUTS:
         live_nodes = [node for node in nodes if membership.is_alive(node)] or nodes
         for node in sorted(live_nodes, key=lambda n: not membership.is_responsive(n, suspects)):
-            silent_nodes = [
-                n for n in nodes if n != node and not membership.is_responsive(n, suspects)
-            ]
             request = messages.MergeShardsRequest(
                 context.signer.sign(ticket),
                 owner,
                 shards,
                 rows,
-                silent_nodes,
                 appended_run,
                 moves_rows,
+                suspects=suspects.list_keys(),
             )
             try:
                 address = membership.get_address(node)

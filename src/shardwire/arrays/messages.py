@@ -47,7 +47,13 @@ class DescribedVersion(Version, frozen=True, kw_only=True):
     unavailable_ranges: list[RowRange]
 
 
-class MutationRequest(Struct, frozen=True):
+class WriteStep(Struct, frozen=True, kw_only=True):
+    """Carries the caller's suspects, so that a silent node costs a write only one timeout."""
+
+    suspects: frozenset[tuple[str, int]] = frozenset()
+
+
+class MutationRequest(WriteStep, frozen=True):
     """An open intent. At most one request commits under it, however often it is sent."""
 
     array: str
@@ -147,7 +153,7 @@ class DiscardExtentRequest(Struct, frozen=True):
     extent_id: str
 
 
-class SaveShardRequest(Struct, frozen=True):
+class SaveShardRequest(WriteStep, frozen=True):
     """The payload is a MessagePack list with the proofs of each extent, in row order."""
 
     ticket: bytes
@@ -190,14 +196,12 @@ class CheckStoreRequest(Struct, frozen=True):
     manifest_ids: list[str]
 
 
-class MergeShardsRequest(Struct, frozen=True):
+class MergeShardsRequest(WriteStep, frozen=True):
     ticket: bytes
     owner: int
     shards: list[Shard]
     # These rows follow the shards' rows, as one new extent.
     rows: list[InlineRows]
-    # Nodes that did not answer an earlier attempt.
-    silent_nodes: list[int]
     # The lineage run of the last rows, which are being appended.
     appended_run: tuple[str, int, int] | None = None
     # Whether compaction is to give `owner` a copy of every row.

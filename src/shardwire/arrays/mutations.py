@@ -56,9 +56,11 @@ def register_mutation(
 
     async def handle_mutation(request: Mutation, caller: Caller) -> Receipt:
         validate_name("array", request.array)
+        if caller.kind is not Access.NODE:
+            await context.authorizer.require(caller, "write", request.array)
+        context.rpc.suspects.add_reported(request.suspects, context.membership.iterate_addresses())
         if caller.kind is Access.NODE:
             return await _run_mutation(context, request, handler)
-        await context.authorizer.require(caller, "write", request.array)
         try:
             receipt = await _route_mutation(context, endpoint, request, handler)
         except InsufficientMemoryError as error:
@@ -110,7 +112,8 @@ async def _route_mutation(
 ) -> Receipt:
     commit_node = choose_commit_node(context, request.array)
     may_have_executed = False
-    if commit_node.node != context.config.node:
+    is_reported = (commit_node.host, commit_node.control_port) in request.suspects
+    if commit_node.node != context.config.node and not is_reported:
         try:
             return await _forward_mutation(context, commit_node, endpoint, request)
         except (NodeUnreachableError, CatalogUnavailableError) as error:

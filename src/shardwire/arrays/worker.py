@@ -73,6 +73,7 @@ class ExtentWriter:
     def save_shard(self, request: messages.SaveShardRequest, call: DataCall) -> StagedShard:
         context = self._context
         ticket = self._verify_ticket(request.ticket, call.caller)
+        context.rpc.suspects.add_reported(request.suspects, context.directory.iterate_addresses())
         if compute_checksum(call.payload) != request.checksum:
             raise CorruptDataError("the list of extent proofs failed its checksum in transit")
         try:
@@ -103,9 +104,7 @@ class ExtentWriter:
     def merge_shards(self, request: messages.MergeShardsRequest, call: DataCall) -> Shard:
         context = self._context
         ticket = self._verify_ticket(request.ticket, call.caller)
-        for node in request.silent_nodes:
-            if member := context.directory.get_member(node):
-                context.rpc.suspects.add(member.address)
+        context.rpc.suspects.add_reported(request.suspects, context.directory.iterate_addresses())
         parts: list[Sequence[Extent]] = [load_manifest(context, shard) for shard in request.shards]
         for index, shard in enumerate(request.shards):
             if request.moves_rows and shard.node != request.owner:

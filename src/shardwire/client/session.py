@@ -5,6 +5,8 @@ import time
 from collections.abc import Sequence
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from shardwire.arrays import messages
 from shardwire.arrays.messages import ArrayRequest, MutationRequest, Receipt
 from shardwire.errors import DataUnavailableError, OutcomeUnknownError, ShardwireError
@@ -66,6 +68,7 @@ class Session:
     def commit_intent(self, endpoint: Endpoint[Mutation, Receipt], request: Mutation) -> Receipt:
         """Send a mutation. Any error but OutcomeUnknownError means that it never takes effect."""
         start_time = time.monotonic()
+        request = replace(request, suspects=self.data.suspects.list_keys())
         try:
             return self._resolve_mutation(endpoint, request)
         except ShardwireError as error:

@@ -61,9 +61,7 @@ class Stager:
             session.data, plan.members, plan.ticket, plan.replicas, session.timeout
         )
         self._is_append = plan.mode == "append"
-        self._first_extent_index = (
-            get_scatter_offset(plan.intent.intent_id) if self._is_append else 0
-        )
+        self._first_extent_index = get_scatter_offset(plan.intent.intent_id)
 
     def renew_intent(self) -> None:
         response = self._session.control.call(messages.RENEW_INTENT, self._plan.intent)
@@ -112,7 +110,7 @@ class Stager:
             (staged, messages.MoveExtentRequest(self._plan.ticket, staged.extent.id, owner, i, n))
             for owner, part in zip(owners, parts, strict=True)
             if (n := part.stop - part.start)
-            for i, staged in enumerate(temporary[part])
+            for i, staged in enumerate(temporary[part], self._first_extent_index)
         ]
         moves.sort(key=lambda move: move[1].extent_index)
         moved = dict(map_parallel(lambda move: self._move_extent(*move), moves, _THREAD_COUNT))
@@ -199,7 +197,12 @@ class Stager:
             return StagedShard(owner)
         nodes = list(dict.fromkeys(node for staged in extents for node in staged.extent.holders))
         proofs = msgpack.encode([staged.proofs for staged in extents])
-        request = messages.SaveShardRequest(self._plan.ticket, owner, compute_checksum(proofs))
+        request = messages.SaveShardRequest(
+            self._plan.ticket,
+            owner,
+            compute_checksum(proofs),
+            suspects=self._session.data.suspects.list_keys(),
+        )
         return self._wait_for_memory(
             lambda: self._uploader.call_any_node(
                 nodes, messages.SAVE_SHARD, request, len(proofs), [proofs]

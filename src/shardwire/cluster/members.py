@@ -1,7 +1,7 @@
 """Member records, and the lookups that a node's control and worker processes share."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from msgspec import Struct
@@ -59,6 +59,9 @@ class MemberView(ABC):
         """A failure of this process's own calls is known before the membership shows it."""
         member = self.get_member(node)
         return member is not None and member.is_alive and member.address not in suspects
+
+    def iterate_addresses(self) -> Iterator[NodeAddress]:
+        return (member.address for member in self._get_members().values())
 
     def list_unresponsive_nodes(self, suspects: Suspects) -> set[int]:
         members = self._get_members().items()

@@ -1,6 +1,7 @@
 """Remembers the nodes that recently failed a call, so that later calls try others first."""
 
 import time
+from collections.abc import Collection, Iterable
 
 from shardwire.model import NodeAddress
 
@@ -18,6 +19,18 @@ class Suspects:
 
     def discard(self, address: NodeAddress) -> None:
         self._deadlines.pop((address.host, address.control_port), None)
+
+    def list_keys(self) -> frozenset[tuple[str, int]]:
+        now = time.monotonic()
+        return frozenset(key for key, deadline in self._deadlines.copy().items() if now < deadline)
+
+    def add_reported(
+        self, keys: Collection[tuple[str, int]], addresses: Iterable[NodeAddress]
+    ) -> None:
+        """Suspect those of `addresses` that are among a caller's `list_keys`."""
+        for address in addresses if keys else ():
+            if (address.host, address.control_port) in keys:
+                self.add(address)
 
     def __contains__(self, address: NodeAddress) -> bool:
         return time.monotonic() < self._deadlines.get((address.host, address.control_port), 0)
