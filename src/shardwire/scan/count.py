@@ -66,12 +66,11 @@ class ShardCounter:
                 self._pause_timer.cancel()
             self._pause_timer = task.get_loop().call_later(_ABANDONMENT_SECONDS, self._pause_count)
             await asyncio.wait([task], timeout=messages.COUNT_POLL_SECONDS)
-        scanned_count = int(np.count_nonzero(self._is_counted))
         if not task.done() or task.cancelled():
-            return CountResponse(False, scanned_count, is_progressing=self._is_progressing())
+            return CountResponse(False, is_progressing=self._is_progressing())
         if task.exception() and self._task is task:
             self._task = None
-        return CountResponse(True, scanned_count, task.result(), self._list_pieces(request))
+        return CountResponse(True, task.result(), self._list_pieces(request))
 
     def get_result(self) -> tuple[Manifest, int, Indices]:
         """Return the manifest, its first row in the version, and each extent's selected rows."""

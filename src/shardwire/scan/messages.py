@@ -79,12 +79,9 @@ class CountResponse(Struct, frozen=True):
     """An incomplete response reports progress, and the caller repeats the request."""
 
     is_complete: bool
-    scanned_extent_count: int
     # A bounded number of consecutive runs that sum to the shard's selection.
     runs: tuple[Size, ...] = ()
     pieces: tuple[Piece, ...] = ()
-    # The time since scanned_extent_count last rose.
-    idle_seconds: float = 0.0
     # False if an incomplete count waits only for nodes that do not answer.
     is_progressing: bool = True
 

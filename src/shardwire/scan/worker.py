@@ -82,7 +82,7 @@ class ScanService:
         self, selection: Selection, request: messages.CountRequest
     ) -> messages.CountResponse:
         counter = self._get_counter(selection, request.shard)
-        return await counter.poll_count(request) if counter else messages.CountResponse(True, 0)
+        return await counter.poll_count(request) if counter else messages.CountResponse(True)
 
     def _verify_shard(self, selection: Selection, signed: messages.SignedShard) -> None:
         if (manifest_id := signed.shard.manifest_id) is not None:

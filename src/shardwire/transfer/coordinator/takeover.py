@@ -11,13 +11,14 @@ from shardwire.catalog import Entry
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, StaleEpochError
 from shardwire.rpc.endpoint import Empty
+from shardwire.scan.failover import run_all
 from shardwire.transfer import records
 from shardwire.transfer.coordinator.driver import Coordinator
 from shardwire.transfer.coordinator.state import TRANSIENT_ERRORS, continue_checkpoint
 from shardwire.transfer.messages import LIST_COORDINATED
 from shardwire.transfer.records import Checkpoint, TransferRecord, decode_active_record
 from shardwire.transfer.source_client import SourceClient
-from shardwire.transfer.tasks import gather_results, run_until_first
+from shardwire.transfer.tasks import run_until_first
 
 logger = logging.getLogger(__name__)
 
@@ -71,7 +72,7 @@ class Supervisor:
         """
         catalog = self._context.catalog
         local = {key: value.record for key, value in self.coordinators.items()}
-        checks = await gather_results(records.is_record_current(catalog, r) for r in local.values())
+        checks = await run_all(records.is_record_current(catalog, r) for r in local.values())
         current = set(compress(local, checks))
         # The coordinator itself may have written the others since.
         stored = await records.load_records(catalog, list(local.keys() - current))
@@ -80,7 +81,7 @@ class Supervisor:
     async def resume_own_transfers(self) -> None:
         """Take back the transfers of this node's previous process, without waiting for watchers."""
         with suppress(*TRANSIENT_ERRORS):
-            await gather_results(
+            await run_all(
                 self._take_over(entry)
                 for entry in await self._context.catalog.list_prefix(records.ACTIVE_PREFIX)
                 if decode_active_record(entry).coordinator == self._context.config.node
@@ -110,7 +111,7 @@ class Supervisor:
             if seen_time < now
         }
         probed_nodes = list(set(nodes.values()))
-        listings = await gather_results(map(self._list_coordinated, probed_nodes))
+        listings = await run_all(map(self._list_coordinated, probed_nodes))
         coordinated = dict(zip(probed_nodes, listings, strict=True))
         unclaimed = {e for e, node in nodes.items() if _get_transfer_id(e) not in coordinated[node]}
         confirmed, self._suspected = (
@@ -118,7 +119,7 @@ class Supervisor:
             unclaimed | (set(entries) - nodes.keys()),
         )
         if self._round_count > _NEW_WATCHER_ROUND_COUNT:
-            await gather_results(map(self._take_over, confirmed))
+            await run_all(map(self._take_over, confirmed))
 
     async def _list_coordinated(self, node: int) -> set[str]:
         context, transfer_ids = self._context, set[str]()

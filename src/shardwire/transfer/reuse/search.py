@@ -18,6 +18,7 @@ from shardwire.maintenance.jobs import run_job
 from shardwire.manifest.provenance import Span
 from shardwire.model import Shard, Version, get_original_id
 from shardwire.planning import compute_overlaps
+from shardwire.scan.failover import run_all
 from shardwire.scan.locating_messages import (
     LOCATE_SPANS,
     LOCATE_TIMEOUT_SECONDS,
@@ -32,7 +33,6 @@ from shardwire.transfer.records import TransferRecord
 from shardwire.transfer.reuse import messages
 from shardwire.transfer.reuse.messages import Match, MatchRequest, PullRecord, Reuse, Route
 from shardwire.transfer.slice_counter import SliceCounter
-from shardwire.transfer.tasks import gather_results
 
 _MIN_PROBE_COUNT = 4
 
@@ -112,7 +112,7 @@ class ReuseSearch:
         else:
             runs = await self._counter.count_shards(snapshot)
             requests = await self._route_shards(base, count_shard_rows(runs))
-        matches = await gather_results(map(self._match_shard, requests))
+        matches = await run_all(map(self._match_shard, requests))
         return runs, Reuse(tuple(matches), spec.partition == pull.spec.partition, nodes)
 
     def _is_unchanged(self, base: Version, pull: PullRecord) -> bool:
@@ -154,13 +154,13 @@ class ReuseSearch:
         if not sources or not shards:
             return []
         scale = 2 * len(sources) / sum(shard.row_count for shard in shards)
-        listings = await gather_results(
+        listings = await run_all(
             self._list_probes(shard, _MIN_PROBE_COUNT + int(scale * shard.row_count))
             for shard in shards
         )
         probes = [(shard, index) for shard, listing in enumerate(listings) for index in listing]
         spans = [span for listing in listings for span in listing.values()]
-        found = await gather_results(self._locate_probes(index, spans) for index in sources)
+        found = await run_all(self._locate_probes(index, spans) for index in sources)
         locations = {probe: source for source, each in enumerate(found) for probe in each}
         routed = route_spans(probes, list(map(locations.get, range(len(probes)))), len(sources))
         requests = []
