@@ -351,3 +351,13 @@ def test_preallocation_keeps_contents_and_retains_the_budget_until_close(
         assert store.get_usage() == Usage(0, 0, budget_bytes)
         assert budget_bytes <= get_resident_bytes(store_directory) < budget_bytes + MIB
     assert get_resident_bytes(store_directory) < MIB
+
+
+def test_verified_block_is_unaffected_by_later_corruption(store_directory):
+    [expected] = generate_blocks(0, [MIB])
+    with open_store(store_directory) as store:
+        store.put("intent", "object", [expected])
+        with store.open("object") as stored:
+            block = stored.get_block(0)
+            invert_byte(store_directory / "segment", 100)
+            assert np.array_equal(block, expected)

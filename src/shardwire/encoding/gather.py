@@ -316,7 +316,7 @@ def _gather_group(
     selections: Selections,
     first_extent: int,
     ranges: Words2D,
-    is_verified: bool,
+    verification_count: int,
     buffer: Words,
     output: Words,
     size: int,
@@ -359,7 +359,7 @@ def _gather_group(
     )
 
     text = allocate_words(max_size - size if max_size < INT64_MAX else 0)
-    verified_count = 0 if is_verified else len(entries)
+    verified_count = 0 if verification_count else len(entries)
     for index in range(len(entries)):
         if index == verified_count:
             verified_count, corrupt_index = _verify_small_blocks(table, group, index)
@@ -403,8 +403,13 @@ def _gather_group(
             )
         if size > max_size:
             break
+        for extent in range(first_extent, first_extent + piece_count * (verification_count > 1)):
+            if not is_intact(table, extent, index):
+                return output, size, extent * len(entries) + index
         entries[index, OFFSET], entries[index, SIZE] = 8 * start, 8 * (size - start)
-        entries[index, CHECKSUM] = hash_bytes(view_bytes(output[start:size])) if is_verified else 0
+        entries[index, CHECKSUM] = (
+            hash_bytes(view_bytes(output[start:size])) if verification_count else 0
+        )
     return output, size, -1
 
 
@@ -452,7 +457,7 @@ def _gather_pieces(
     selections: Selections,
     ranges: Words2D,
     sizes: Words2D,
-    is_verified: bool,
+    verification_count: int,
     target: BlockTable,
     row_counts: Words,
 ) -> tuple[Bytes, int, int]:
@@ -477,7 +482,7 @@ def _gather_pieces(
         is_single, entries = stop == first + 1, target.entries[extent_count]
         if is_single or len(sizes) == 0:
             max_size = INT64_MAX
-        if is_single and is_verified and row_count == selections.row_counts[first]:
+        if is_single and verification_count and row_count == selections.row_counts[first]:
             output, end, corrupt_index = _copy_extent(table, first, output, size, entries)
         else:
             fixed_words = SCRATCH_WORDS + HEADER_WORDS + 2 * (stop - first + bitmap_words)
@@ -487,7 +492,7 @@ def _gather_pieces(
                 selections,
                 first,
                 ranges[first:stop],
-                is_verified,
+                verification_count,
                 buffer,
                 output,
                 size,
@@ -511,7 +516,7 @@ def _run_gather(
     selections: Selections,
     ranges: Words2D,
     sizes: Words2D,
-    is_verified: bool,
+    verification_count: int,
     buffer: Bytes,
 ) -> tuple[BlockTable, Words]:
     extents = np.flatnonzero(ranges[:, 0] < ranges[:, 1])
@@ -526,7 +531,7 @@ def _run_gather(
     row_counts = np.empty(max(len(sizes), 1), np.int64)
     target = BlockTable(buffer, np.empty((len(row_counts), column_count, ENTRY_WORDS), np.int64))
     memory, count, index = _gather_pieces(
-        source, selections, ranges, sizes, is_verified, target, row_counts
+        source, selections, ranges, sizes, verification_count, target, row_counts
     )
     if index >= 0:
         piece, column = divmod(index, column_count)
@@ -555,18 +560,19 @@ def gather_chunk(
     max_bytes = sizes[:, STORED_BYTES].sum()
     if buffer is None or len(buffer) < max_bytes:
         buffer = np.empty(max_bytes, np.uint8)
-    return _run_gather(table, selections, ranges, sizes, True, buffer)
+    return _run_gather(table, selections, ranges, sizes, 1, buffer)
 
 
 def gather_extent(
     table: BlockTable,
     selections: Selections,
     ranges: Words2D | None = None,
-    is_verified: bool = True,
+    verification_count: int = 2,
 ) -> BlockTable:
     """Like gather_chunk, but return one extent whatever its size.
 
-    Unless is_verified, checksums are neither read nor written.
+    The result may replace its source, so each block is verified both before and after it is read.
+    With a verification_count of 0, checksums are neither read nor written.
     """
     ranges = resolve_ranges(table, selections, ranges)
     counts = ranges[:, 1] - ranges[:, 0]
@@ -575,4 +581,4 @@ def gather_extent(
     source_bytes = table.entries[..., SIZE].sum(axis=1)
     estimate = source_bytes @ (counts / np.maximum(selections.row_counts, 1))
     buffer = np.empty(int(1.5 * estimate), np.uint8)
-    return _run_gather(table, selections, ranges, ranges[:0], is_verified, buffer)[0]
+    return _run_gather(table, selections, ranges, ranges[:0], verification_count, buffer)[0]

@@ -179,13 +179,16 @@ class StoredObject:
         return bool(exclusions) and hash_filter(where) in exclusions
 
     def get_block(self, index: int) -> Block:
-        """Verify and return a block. A corrupt one marks the object for repair."""
+        """Return a verified copy of a block, which later corruption of the store cannot reach.
+
+        A corrupt block marks the object for repair.
+        """
         offset, size, checksum = self._get_entry(index)
         if offset < 0:
             raise DataUnavailableError(
                 f"block {index} of object {self.record.id} was freed because no pin needs it"
             )
-        block = self._memory[offset : offset + size]
+        block = self._memory[offset : offset + size].copy()
         if compute_checksum(block) != checksum:
             raise self._mark_corrupt(index)
         return block
