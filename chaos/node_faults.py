@@ -162,7 +162,8 @@ class NodeFaults:
 
     def _flip_bits(self, node: LocalNode, undo: ExitStack) -> None:
         switches = get_switches(node)
-        switches.is_triggered, switches.has_flipped_bits = False, True
+        switches.is_triggered = False
+        set_switch(switches, "has_flipped_bits", undo)
         cause = f"{node} did not replace its corrupt copies"
         undo.callback(self._wait_for_recovery, lambda: not switches.has_flipped_bits, "P6", cause)
 

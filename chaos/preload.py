@@ -59,11 +59,18 @@ def _install_bit_flips(switches: Switches) -> None:
             time.sleep(_FLIP_POLL_SECONDS)
             if not switches.has_flipped_bits:
                 continue
-            for block, _ in _iterate_blocks(store):
+            for _, block, _ in _iterate_blocks(store):
                 if random.random() < _FLIP_PROBABILITY:
                     block[random.randrange(len(block))] ^= 1 << random.randrange(8)
                     switches.is_triggered = True
-            while any(compute_checksum(block) != value for block, value in _iterate_blocks(store)):
+            while corrupt_ids := {
+                object_id
+                for object_id, block, checksum in _iterate_blocks(store)
+                if compute_checksum(block) != checksum
+            }:
+                if not switches.has_flipped_bits:
+                    logger.error("still corrupt: %s", store.describe_objects(corrupt_ids))
+                    break
                 time.sleep(_FLIP_POLL_SECONDS)
             switches.has_flipped_bits = False
 
@@ -73,13 +80,13 @@ def _install_bit_flips(switches: Switches) -> None:
         threading.Thread(target=flip_on_request, args=(store,), daemon=True).start()
 
 
-def _iterate_blocks(store: BlockStore) -> Iterator[tuple[np.ndarray, int]]:
-    """Yield each writable block and its recorded checksum. The store verifies nothing."""
+def _iterate_blocks(store: BlockStore) -> Iterator[tuple[str, np.ndarray, int]]:
+    """Yield each object ID, writable block and recorded checksum. The store verifies nothing."""
     for object_id in store.list_object_ids():
         with suppress(DataUnavailableError), store.open(object_id) as stored:
             for offset, size, checksum in unpack_blocks(stored.record):
                 if size:
-                    yield store._segment.memory[offset : offset + size], checksum
+                    yield object_id, store._segment.memory[offset : offset + size], checksum
 
 
 def _log_activities() -> None:
