@@ -18,6 +18,8 @@ from chaos.runner import ERROR_MARKERS, save_node_logs
 _NODE_COUNTS = {"source": 64, "destination": 24}
 _NODE_MEMORY_BYTES = 32 << 20
 _FILL_FRACTION = 0.9
+_FILL_MARGIN = 0.002
+_TRIAL_SHARD_ROW_COUNT = 400_000
 _LOSS_PROGRESS = 0.9
 # The pull then streams for about 10 s, so that its last tenth can meet a fault.
 _SENDER_MBIT = 4
@@ -57,7 +59,7 @@ class _MainJob:
         self._platform = platform
         self._random = random.Random(seed)
         self._source, self._destination = map(platform.connect, _NODE_COUNTS)
-        self._contents = self._write_source()
+        self._contents = self._write_source(self._measure_shard_row_count())
         self._source.limit_destination("destination", node_mbit=_SENDER_MBIT)
         self._start_time = time.monotonic()
         self._transfer = self._destination.pull("source", _ARRAY)
@@ -96,17 +98,23 @@ class _MainJob:
             f"{other.config.node} too; the live nodes were {fraction:.1%} full"
         )
 
-    def _write_source(self) -> model.Contents:
-        """Write twice. The first write measures the stored size of a row."""
-        stored_bytes = _FILL_FRACTION * _NODE_COUNTS["destination"] * _NODE_MEMORY_BYTES / 2
-        row_count = 100_000
-        for _ in range(2):
-            contents = tuple(
-                model.generate_batch(self._random, row_count) for _ in range(_NODE_COUNTS["source"])
-            )
-            shards = [tables.build_table((batch,)) for batch in contents]
-            self._source.write_shards(_ARRAY, shards, mode="replace")
-            row_count = int(row_count * stored_bytes / self._source.describe(_ARRAY).stored_bytes)
+    def _measure_shard_row_count(self) -> int:
+        """Pull a smaller array, and scale its size by the memory that it takes."""
+        self._write_source(_TRIAL_SHARD_ROW_COUNT)
+        self._destination.pull("source", _ARRAY).wait(_STEP_TIMEOUT, replicated=True)
+        fraction = take_sample(self._destination, "destination").used_fraction
+        for side, client in zip(_NODE_COUNTS, (self._source, self._destination), strict=True):
+            client.drop(_ARRAY)
+            deadline = time.monotonic() + _STEP_TIMEOUT
+            while take_sample(client, side).used_fraction:
+                _require(time.monotonic() < deadline, f"the {side} keeps a dropped array")
+                time.sleep(_POLL_SECONDS)
+        return int(_TRIAL_SHARD_ROW_COUNT * (_FILL_FRACTION + _FILL_MARGIN) / fraction)
+
+    def _write_source(self, shard_row_count: int) -> model.Contents:
+        nodes = range(_NODE_COUNTS["source"])
+        contents = tuple(model.generate_batch(self._random, shard_row_count) for _ in nodes)
+        self._source.write_shards(_ARRAY, [tables.build_table((batch,)) for batch in contents])
         return contents
 
     def _wipe_sender(self) -> None:
@@ -154,7 +162,9 @@ class _MainJob:
         }
         for name, is_true in conditions.items():
             if not is_true:
-                raise ViolationError(f"wrong {name}: {status}, {cluster}")
+                raise ViolationError(
+                    f"wrong {name}: {status}, {was_pinned=}, {cluster.under_replicated_bytes=}"
+                )
 
     def _verify_array(self) -> bool:
         """Return False if some rows are unavailable."""
