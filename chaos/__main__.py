@@ -44,6 +44,7 @@ def parse_arguments() -> argparse.Namespace:
         _add_options(command, WorkloadOptions)
     main_job = commands.add_parser("main-job", help="lose two nodes in a pull from 64 onto 24")
     main_job.add_argument("--seed", type=int, default=1)
+    main_job.add_argument("--resident-share", type=float, default=0.0, help="of older data")
     for command in (local, suite, deployed, main_job):
         command.add_argument("--output-directory", type=Path, help="default: a temporary one")
     check = commands.add_parser("check", help="check saved histories")
@@ -118,7 +119,8 @@ def main() -> int:
             directories = run_profiles(list(zip(PROFILES, count(arguments.first_seed))), arguments)
         case "main-job":
             names = [f"main-job-{arguments.seed}"]
-            run_main_job(arguments.seed, *_create_directories(arguments.output_directory, names))
+            [directory] = _create_directories(arguments.output_directory, names)
+            run_main_job(arguments.seed, arguments.resident_share, directory)
             return 0
         case "deployed":
             directories = run_deployed(arguments)

@@ -43,7 +43,7 @@ class Injector:
         """Return once at least `profile.fault_count` faults were triggered and all have ended."""
         sequences = generate_sequences(seed, profile)
         with ThreadPoolExecutor(len(sequences)) as pool:
-            futures = [pool.submit(self._run_sequence, s, profile.fault_count) for s in sequences]
+            futures = [pool.submit(self._run_sequence, s, profile) for s in sequences]
             try:
                 for future in futures:
                     future.result()
@@ -52,12 +52,14 @@ class Injector:
         for side in SIDES:
             self._node_faults.restart_crashed_nodes(side)
 
-    def _run_sequence(self, plans: Iterator[PlannedFault], fault_count: int) -> None:
+    def _run_sequence(self, plans: Iterator[PlannedFault], profile: Profile) -> None:
         try:
             for plan in plans:
                 if self._stop.wait(plan.delay):
                     return
                 try:
+                    if profile.is_sequential:
+                        self._node_faults.wait_for_stream(profile.workload.stall_timeout)
                     self._inject_fault(plan)
                     self._skipped.clear()
                 except PreconditionError:
@@ -66,7 +68,7 @@ class Injector:
                     message = f"{len(self._skipped)} consecutive faults had no permitted target"
                     append_record(self._directory, "runner", Violation("error", message))
                     self._stop.set()
-                if len(self._triggered) >= fault_count:
+                if len(self._triggered) >= profile.fault_count:
                     self._stop.set()
         except BaseException:
             self._stop.set()

@@ -34,7 +34,8 @@ class ViolationError(Exception):
     """A result or a status contradicts a promise."""
 
 
-def run_main_job(seed: int, directory: Path) -> None:
+def run_main_job(seed: int, resident_share: float, directory: Path) -> None:
+    """An earlier array takes `resident_share` of the memory that the destination finally uses."""
     with shardwire.LocalPlatform(
         _NODE_COUNTS,
         catalog="etcd",
@@ -42,7 +43,7 @@ def run_main_job(seed: int, directory: Path) -> None:
         preload=["chaos.preload"],
     ) as platform:
         try:
-            _MainJob(platform, seed).run_steps()
+            _MainJob(platform, seed, resident_share).run_steps()
         finally:
             logs = save_node_logs(platform, directory)
     for path, log in logs.items():
@@ -55,11 +56,16 @@ def _require(condition: bool, message: str) -> None:
 
 
 class _MainJob:
-    def __init__(self, platform: shardwire.LocalPlatform, seed: int) -> None:
+    def __init__(self, platform: shardwire.LocalPlatform, seed: int, resident_share: float) -> None:
         self._platform = platform
         self._random = random.Random(seed)
         self._source, self._destination = map(platform.connect, _NODE_COUNTS)
-        self._contents = self._write_source(self._measure_shard_row_count())
+        row_count = self._measure_shard_row_count()
+        if resident_share:
+            self._write_source(int(resident_share * row_count))
+            self._destination.pull("source", _ARRAY, name="resident").wait(replicated=True)
+            self._source.drop(_ARRAY)
+        self._contents = self._write_source(int((1 - resident_share) * row_count))
         self._source.limit_destination("destination", node_mbit=_SENDER_MBIT)
         self._start_time = time.monotonic()
         self._transfer = self._destination.pull("source", _ARRAY)

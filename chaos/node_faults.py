@@ -22,6 +22,7 @@ _CLOCK_OFFSETS = (-7 * 86400, -7200, -90, 90, 7200, 7 * 86400)
 _PRECONDITION_TIMEOUT = 2.0
 _RECOVERY_TIMEOUT = 90.0
 _POLL_SECONDS = 0.05
+_MIN_REMAINING_ROW_COUNT = 100_000
 # The fault that each periodic kind repeats, and the seconds with and without it.
 PERIODIC_KINDS = {
     "flap": ("isolate", 2.0, 1.0),
@@ -104,6 +105,21 @@ class NodeFaults:
             case _ if kind in PERIODIC_KINDS:
                 self._repeat_fault(kind, node, generator, undo)
         return str(node.config.node)
+
+    def wait_for_stream(self, stall_timeout: float) -> None:
+        """Return once a transfer with this timeout has most of its rows left to receive."""
+
+        def is_streaming() -> bool:
+            requests = (transfer.request for transfer in self._list_running())
+            for request in (each for each in requests if each.stall_timeout == stall_timeout):
+                with suppress(shardwire.DataUnavailableError):
+                    status = self._clients["destination"].get_transfer(request.id).last_status
+                    remaining_count = (1 - status.progress) * status.row_count
+                    if status.state == "streaming" and remaining_count > _MIN_REMAINING_ROW_COUNT:
+                        return True
+            return False
+
+        _wait_for_result(is_streaming, _RECOVERY_TIMEOUT)
 
     def restart_crashed_nodes(self, side: Side) -> None:
         for node in self._platform.list_nodes(side):

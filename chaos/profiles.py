@@ -24,6 +24,8 @@ class WorkloadOptions:
     cleanup_timeout: float = 90.0
     # The share of each cluster's memory that unchanging arrays take before the workload starts.
     fill_fraction: float = 0.0
+    # Their sizes vary by this share. With equal sizes, any bias in placement accumulates.
+    fill_jitter: float = 0.0
 
 
 _LIGHT = WorkloadOptions(client_count=2, thread_count=2, max_row_count=60_000)
@@ -34,7 +36,9 @@ class Profile:
     source_node_count: int = 5
     destination_node_count: int = 4
     node_memory_bytes: int = 1 << 30
-    fault_count: int = 110
+    # At this rate for each sender, a transfer of a few megabytes lasts long enough to meet a fault.
+    sender_mbit: float = 8.0
+    fault_count: int = 120
     kinds: tuple[str, ...]
     # Successive faults of a sequence take their durations from these ranges in turn.
     duration_ranges: tuple[DurationRange, ...] = (*[_SHORT] * 29, _LONG)
@@ -66,6 +70,7 @@ PROFILES = {
         workload=WorkloadOptions(),
     ),
     "stalls": Profile(
+        sender_mbit=2.0,
         fault_count=4,
         kinds=("cut_clusters", "pause_all"),
         duration_ranges=((66.0, 70.0), (50.0, 54.0)),
@@ -73,6 +78,7 @@ PROFILES = {
         workload=replace(_LIGHT, thread_count=3, max_row_count=400_000),
     ),
     "flapping": Profile(
+        sender_mbit=2.0,
         fault_count=14,
         kinds=("flap", "flap_clusters", "crash_loop", "wipe_loop"),
         duration_ranges=((13.0, 18.0),),

@@ -39,8 +39,6 @@ from chaos.workload import WorkloadConfig
 
 ERROR_MARKERS = ("Traceback (most recent call last)", "Fatal Python error")
 _LINK_MBIT = 1000
-# At this rate for each sender, a transfer of a few megabytes lasts long enough to meet a fault.
-_TRANSFER_MBIT = 8
 _STATIC_ROW_COUNT = 400_000
 # No array grows beyond this multiple of max_row_count.
 _MAX_GROWTH_FACTOR = 16
@@ -68,7 +66,7 @@ def run_workload(
         name, row_count = f"{config.prefix}positions", _MAX_GROWTH_FACTOR * options.max_row_count
         recorder.execute(Request("find_sample", "source", name, operand=row_count))
         for side in SIDES:
-            _fill_cluster(recorder, config, side, options.fill_fraction)
+            _fill_cluster(recorder, config, side, options)
         with ExitStack() as resources:
             resources.enter_context(record_samples(profiles, directory))
             clients = []
@@ -86,10 +84,13 @@ def run_workload(
         final_phase.record_final_usage(recorder, baselines, options.cleanup_timeout)
 
 
-def _fill_cluster(recorder: Recorder, config: WorkloadConfig, side: Side, fraction: float) -> None:
+def _fill_cluster(
+    recorder: Recorder, config: WorkloadConfig, side: Side, options: WorkloadOptions
+) -> None:
     generator = random.Random(f"{config.seed}/{side}")
-    while take_sample(recorder.clients[side], side).used_fraction < fraction:
-        batch = generate_batch(generator, _STATIC_ROW_COUNT)
+    while take_sample(recorder.clients[side], side).used_fraction < options.fill_fraction:
+        scale = 1 + options.fill_jitter * generator.uniform(-1, 1)
+        batch = generate_batch(generator, int(scale * _STATIC_ROW_COUNT))
         name = f"{config.prefix}static_{batch.id}"
         request = Request("create", side, name, contents=(batch,), replicas=config.replicas)
         if not (operation := recorder.execute(request)).is_successful:
@@ -111,7 +112,7 @@ def run_local_seed(seed: int, directory: Path, profile: Profile) -> None:
             preload=["chaos.preload"],
         )
     with platform:
-        platform.connect("source").limit_destination("destination", node_mbit=_TRANSFER_MBIT)
+        platform.connect("source").limit_destination("destination", node_mbit=profile.sender_mbit)
         profiles = {side: str(platform.get_profile_path(side)) for side in SIDES}
         try:
             with run_workload(seed, profiles, directory, profile.workload) as clients:
