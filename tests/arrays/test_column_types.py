@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from shardwire import CorruptDataError, InvalidRequestError
+from shardwire import CorruptDataError, InvalidRequestError, encoding
 from shardwire.cli.main import main
 from shardwire.encoding import decode_column, encode_column
 from shardwire.maintenance.compaction.policy import MIN_TAIL_EXTENT_COUNT
@@ -103,6 +103,24 @@ def test_block_has_no_bytes_per_row_beyond_the_values(data_type):
     if count > length:
         array = pa.FixedSizeListArray.from_arrays(array, type=data_type)
     assert len(encode_column(array)) < data.size + length // 8
+
+
+@pytest.mark.parametrize("effort", range(1, encoding.MAX_EFFORT + 1))
+@pytest.mark.parametrize("length", [3, 767])
+def test_vectors_compress_like_their_elements(effort, length):
+    elements = pa.array(np.random.default_rng(0).standard_normal(767 * 303, np.float32))
+    block = encode_column(pa.FixedSizeListArray.from_arrays(elements, length))
+    payload, element_payload = (
+        encoding.compress_chunk(encoding.borrow_table([[each]]), effort)
+        for each in (block, encode_column(elements))
+    )
+    assert len(payload) < 1.02 * len(element_payload)
+    restored = np.zeros_like(block)
+    encoding.decompress_chunk(payload, encoding.borrow_table([[restored]]))
+    assert np.array_equal(restored, block)
+    for size in range(0, len(payload), len(payload) // 20):
+        with pytest.raises(CorruptDataError):
+            encoding.decompress_chunk(payload[:size], encoding.borrow_table([[restored]]))
 
 
 @pytest.mark.parametrize("lengths", [(12, 11), (14, 13), (11, 14)])

@@ -99,6 +99,8 @@ def test_mutated_payload_stays_within_its_buffers(seed, effort):
     chunks = [encoding.encode_batch(generate_events(seed, 0, 600))] * 10
     chunks += [[encoding.encode_column(generate_sentences(rng, rng.integers(0, 20, 500)))]] * 3
     chunks += [[encoding.encode_column(generate_column(rng, item, 2100))] for item in ENCODED_TYPES]
+    vectors = pa.FixedSizeListArray.from_arrays(rng.standard_normal(9900, np.float32), 33)
+    chunks += [[encoding.encode_column(vectors)]] * 3
     rejected_count = 0
     for blocks in chunks:
         payload = encoding.compress_chunk(encoding.borrow_table([blocks]), effort)

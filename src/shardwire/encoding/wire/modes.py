@@ -19,6 +19,10 @@ BINNED = 5
 REPEATS = 6
 # The index of a key column, the first value of each of its groups, then the residuals.
 KEYED = 7
+# A RAW or BYTES record for each position modulo STRIDE_BYTES, which separates the bytes of the
+# elements of vectors. There is no factor or remainder.
+STRIDED = 8
+STRIDE_BYTES = 8
 
 # Longer text is RAW or a FRAME, which bounds the coders' temporary memory.
 MAX_CODED_TEXT_BYTES = 32 << 20

@@ -7,6 +7,7 @@ from shardwire.encoding.bits import (
     copy_elements,
     copy_padded,
     signed,
+    unsigned,
 )
 from shardwire.encoding.jit import (
     Bytes,
@@ -57,6 +58,8 @@ from shardwire.encoding.wire.modes import (
     RAW,
     REPEATS,
     SEGMENT_BYTES,
+    STRIDE_BYTES,
+    STRIDED,
     TOKENS,
     get_frame_width,
 )
@@ -93,6 +96,25 @@ def _read_bytes(payload: Bytes, position: int, data: Bytes) -> int:
         segment = symbols[: len(data) - start]
         position = read_symbols(payload, position, segment, 256)
         copy_elements(segment, data[start:])
+    return position
+
+
+@expanded_subroutine
+def _read_strided(payload: Bytes, start: int, data: Bytes) -> int:
+    buffer, position = allocate_padded(SEGMENT_BYTES), start
+    for offset in range(0, len(data), STRIDE_BYTES * SEGMENT_BYTES):
+        segment = data[offset : offset + STRIDE_BYTES * SEGMENT_BYTES]
+        for first in range(STRIDE_BYTES):
+            plane = buffer[: (len(segment) - first + STRIDE_BYTES - 1) // STRIDE_BYTES]
+            if position >= len(payload):
+                return FAILED
+            if payload[position] == RAW:
+                copy_elements(payload[position + 1 : position + 1 + len(plane)], plane)
+                position += 1 + len(plane)
+            else:
+                position = _read_bytes(payload, position + 1, plane)
+            for index in range(len(plane)):
+                segment[unsigned(first + STRIDE_BYTES * index)] = plane[index]
     return position
 
 
@@ -186,7 +208,7 @@ def _read_extent(
             stream, mode = get_stream(block, stream_index), signed(payload[position])
             position += 1
             # This keeps the work proportional to the size of the blocks.
-            if mode > KEYED or (mode != RAW and stream[WIDTH] == 0):
+            if mode > STRIDED or (mode != RAW and stream[WIDTH] == 0):
                 return FAILED, column
             groups = key_groups
             if mode == KEYED:
@@ -210,6 +232,10 @@ def _read_extent(
                     return FAILED, column
             elif mode == BYTES:
                 position = _read_bytes(
+                    payload, position, get_data(stream)[: count_data_bytes(stream)]
+                )
+            elif mode == STRIDED:
+                position = _read_strided(
                     payload, position, get_data(stream)[: count_data_bytes(stream)]
                 )
             elif mode <= TOKENS:

@@ -22,7 +22,7 @@ from shardwire.encoding.bits import (
 )
 from shardwire.encoding.jit import Bytes, Words, subroutine
 
-_MAX_PLANE_COUNT = 64
+MAX_PLANE_COUNT = 64
 _TRANSPOSE_BATCH_SIZE = 512
 # A repeated window must hold this much information before a back-reference to it pays off.
 _MATCH_BITS = 30
@@ -148,7 +148,7 @@ def decode_by_key(parts: Words, head_count: int, groups: Words, group_count: int
 def measure_planes(offsets: Words) -> Words:
     """Return the bounds of planes: plane p has byte p of each string, and the last the rest."""
     string_count = len(offsets) - 1
-    last = min(offsets[-1] // max(string_count, 1), _MAX_PLANE_COUNT)
+    last = min(offsets[-1] // max(string_count, 1), MAX_PLANE_COUNT)
     length_counts, bounds = allocate_words(last + 1), allocate_words(last + 2)
     fill_elements(length_counts, 0)
     for index in range(string_count):

@@ -12,6 +12,7 @@ from shardwire.encoding.bits import (
     get_bit_length,
     reserve_words,
     take_sample,
+    unsigned,
     view_bytes,
 )
 from shardwire.encoding.jit import (
@@ -58,12 +59,15 @@ from shardwire.encoding.wire.modes import (
     RAW,
     REPEATS,
     SEGMENT_BYTES,
+    STRIDE_BYTES,
+    STRIDED,
     TOKENS,
     get_frame_width,
 )
 from shardwire.encoding.wire.symbols import allocate_symbols
 from shardwire.encoding.wire.tokens import encode_tokens
 from shardwire.encoding.wire.transforms import (
+    MAX_PLANE_COUNT,
     assign_groups,
     encode_by_key,
     encode_repeats,
@@ -82,6 +86,8 @@ _KEY_COUNT = 4
 # Unless tokens save this share of the size of single bytes, the text is not natural language.
 _MIN_TOKEN_GAIN = 0.1
 _MIN_SEQUENCE_REPETITION = 0.1
+# A smaller estimated gain per byte can be sampling noise.
+_MIN_STRIDED_GAIN_BITS = 0.25
 
 
 class Settings(NamedTuple):
@@ -126,6 +132,42 @@ def _write_bytes(output: Bytes, position: int, data: Bytes, settings: Settings) 
     return position
 
 
+@subroutine
+def _take_strided(data: Bytes, first: int, buffer: Bytes) -> Bytes:
+    """Return as much of data[first::STRIDE_BYTES] as fits in buffer."""
+    plane = buffer[: (len(data) - first + STRIDE_BYTES - 1) // STRIDE_BYTES]
+    for index in range(len(plane)):
+        plane[index] = data[unsigned(first + STRIDE_BYTES * index)]
+    return plane
+
+
+@expanded_subroutine
+def _write_strided_record(
+    output: Bytes, start: int, data: Bytes, sample_count: int, max_bits: float, settings: Settings
+) -> int:
+    """Returns the end, or FAILED unless a byte is expected to take less than max_bits."""
+    buffer = allocate_padded(len(data) // STRIDE_BYTES)
+    coded_mask, total_bits = 0, 0.0
+    for first in range(STRIDE_BYTES):
+        sample = take_sample(_take_strided(data, first, buffer[:sample_count]), sample_count)
+        bits = estimate_bits(sample, len(buffer), 0, 0, 256) / len(buffer)
+        is_coded = 8 - bits >= max(settings.min_gain_bits, _MIN_STRIDED_GAIN_BITS)
+        coded_mask |= is_coded << first
+        total_bits += bits if is_coded else 8
+    if total_bits >= STRIDE_BYTES * max_bits:
+        return FAILED
+    output[start], position = STRIDED, start + 1
+    for offset in range(0, len(data), STRIDE_BYTES * SEGMENT_BYTES):
+        for first in range(STRIDE_BYTES):
+            plane = _take_strided(data[offset:], first, buffer[:SEGMENT_BYTES])
+            if coded_mask >> first & 1:
+                output[position] = BYTES
+                position = _write_bytes(output, position + 1, plane, settings)
+            else:
+                position = _write_raw(output, position, plane)
+    return position
+
+
 @expanded_subroutine
 def _write_token_record(
     output: Bytes, start: int, text: Bytes, offsets: Words, settings: Settings
@@ -156,9 +198,8 @@ def _write_byte_record(
     data = get_data(stream)[: count_data_bytes(stream)]
     if len(data) > MAX_CODED_TEXT_BYTES:
         return FAILED, True
-    bits_per_byte = estimate_bits(
-        take_sample(data, 2048 if settings.match_window else 256), len(data), 0, 0, 256
-    ) / len(data)
+    sample_count = 2048 if settings.match_window else 256
+    bits_per_byte = estimate_bits(take_sample(data, sample_count), len(data), 0, 0, 256) / len(data)
     repetition = measure_repetition(data, bits_per_byte, 4 * settings.match_window)
     is_repetitive = repetition > settings.min_repetition
     is_text = is_text_stream(block, stream_index)
@@ -168,6 +209,18 @@ def _write_byte_record(
         end, repeats_phrases = _write_token_record(output, start, data, offsets, settings)
         if end - start < (1 - _MIN_TOKEN_GAIN) * bits_per_byte * len(data) / 8:
             return end, repeats_phrases
+    if is_text and not is_repetitive:
+        # Vectors have one even length. PLANES separates the bytes of short ones at least as well.
+        offset_stream = get_stream(block, stream_index - 1)
+        min_length = MAX_PLANE_COUNT if settings.uses_planes else 0
+        if (
+            offset_stream[WIDTH] == offset_stream[STEP] & 1 == 0
+            and offset_stream[STEP] > min_length
+        ):
+            max_bits = min(bits_per_byte, 8.0) - _MIN_STRIDED_GAIN_BITS
+            end = _write_strided_record(output, start, data, sample_count, max_bits, settings)
+            if end != FAILED:
+                return end, False
     # zstd has its own entropy stage, which makes this one redundant on clearly repetitive data.
     if 8 - bits_per_byte < settings.min_gain_bits or (
         is_repetitive and repetition > 0.25 and bits_per_byte > 2
