@@ -38,10 +38,21 @@ The machine was shared and loaded. The gather includes verification of the sourc
 | int16 | 1.0013 | 2.76 | 3.42 | 0.07 | 0.53 | 1.12 | 1.28 |
 | float16 | 1.0013 | 3.17 | 3.72 | 0.06 | 0.52 | 1.26 | 1.42 |
 
+## Wire compression
+
+The wire codecs saw a vector as text, in which the exponent bytes are mixed with random ones. The
+strided mode codes each byte position modulo 8 separately. Share of the size for normally
+distributed float32 values, and GB per CPU second of one run:
+
+| Values | Effort 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| As a column | 0.831, 1.46 | 0.831, 1.12 | 0.831, 1.13 | 0.830, 0.91 |
+| Vectors of 768, as text | 1.000 | 1.000 | 0.928 | 0.925 |
+| Vectors of 768, strided | 0.834, 1.95 | 0.834, 2.00 | 0.834, 1.83 | 0.832, 1.19 |
+
+A block with a null element has unequal lengths, and is still coded as text.
+
 ## What the mapping costs
 
 - Short values encode at the speed of strings: a UUID 4.4 times slower than a decimal128.
-- The wire codecs see a vector as text. Normal float32 values compress to 0.83 of their size as a
-  column, but as vectors to 1.00 at efforts 1 and 2, and to 0.93 at efforts 3 and 4. Byte planes of
-  the text were not tried.
 - Chunks are cut by logical bytes, which count 4 for a null vector, while Arrow gives it its full size.

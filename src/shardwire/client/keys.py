@@ -107,7 +107,9 @@ def _collect_keys(keys: Any) -> pa.RecordBatch:
     validate_schema(schema)
     batches, row_count, byte_count = [pa.RecordBatch.from_pylist([], schema)], 0, 0
     for batch in source.batches:
-        check_key_limits(row_count := row_count + len(batch), byte_count + batch.nbytes)
+        check_key_limits(
+            row_count := row_count + len(batch), len(schema), byte_count + batch.nbytes
+        )
         batches.append(pa.record_batch(list(map(_cast_keys, batch.columns, schema.types)), schema))
-        check_key_limits(row_count, byte_count := byte_count + batches[-1].nbytes)
+        check_key_limits(row_count, len(schema), byte_count := byte_count + batches[-1].nbytes)
     return batches[0] if pa.null() in schema.types else pa.concat_batches(batches)

@@ -58,12 +58,14 @@ class Filter:
         self._assemble(Simplifier(schema).select_outcome(conjunction, True, is_superset=True))
 
     def restrict_rows(self, tests: Sequence[HasKey | InRows | InSample]) -> "Filter":
-        """Return a filter for the rows that also pass `tests`."""
+        """Return a filter for the rows that also pass `tests`. It cannot be restricted again."""
         restricted = copy(self)
         key_columns = [test.columns for test in tests if isinstance(test, HasKey)]
         restricted.column_indices = sorted(set(self.column_indices).union(*key_columns))
         restricted.uses_row_index |= len(key_columns) < len(tests)
         restricted._assemble(intersect_tests([self.test, *tests]))
+        # The program has its own copy of the keys.
+        restricted.test = self.test
         return restricted
 
     def _assemble(self, test: Condition) -> None:
@@ -73,6 +75,7 @@ class Filter:
         if self.uses_arrow:
             instructions += [Instruction(Operation.VERIFY, each) for each in self.column_indices]
         self._program = assemble_program(instructions, self.column_indices)
+        self.byte_count = sum(words.nbytes for words in self._program)
 
     def select_batch(
         self,

@@ -188,13 +188,22 @@ def _convert_words(words: Words, data_type: pa.DataType) -> Words:
     return cast(Words, convert_ordinal(cast(int, words), kind, data_type.bit_width))
 
 
+def _index_strings(keys: pa.LargeBinaryArray) -> tuple[Words, Words]:
+    """Return each key's index in a string set, and that set."""
+    _, offsets, text = keys.buffers()
+    bounds = np.frombuffer(offsets, np.int64, len(keys) + 1, 8 * keys.offset)
+    strings, indices = build_string_set(bounds, memoryview(text or b""))
+    is_first = indices == np.arange(len(keys))
+    if 2 * np.count_nonzero(is_first) > len(keys):
+        return indices, strings
+    # A set without the repeated keys is more likely to stay in the cache.
+    del strings
+    return (is_first.cumsum() - 1)[indices], _index_strings(keys.filter(is_first))[1]
+
+
 def _split_lanes(column: int, keys: pa.Array, stored_type: pa.DataType) -> list[Lane]:
     if has_string_blocks(stored_type):
-        encoded = keys.cast(pa.large_binary()).dictionary_encode()
-        _, offsets, text = encoded.dictionary.buffers()
-        bounds = np.frombuffer(offsets, np.int64, len(encoded.dictionary) + 1)
-        strings = build_string_set(bounds, memoryview(text or b""))
-        return [Lane(column, 0, encoded.indices.to_numpy().astype(np.int64), strings)]
+        return [Lane(column, 0, *_index_strings(keys.cast(pa.large_binary())))]
     if pa.types.is_decimal(stored_type):
         width = keys.type.byte_width
         words = np.frombuffer(

@@ -1,6 +1,7 @@
 """The bytes of a key set: int64 block sizes, one block per column if it has rows, the schema."""
 
 import hashlib
+from collections.abc import Callable
 
 import numpy as np
 import pyarrow as pa
@@ -19,9 +20,15 @@ from shardwire.limits import MAX_KEY_BYTES, MAX_KEY_COUNT, check_limit
 from shardwire.schema import deserialize_schema, is_string_type, serialize_schema, validate_schema
 from shardwire.subset import KeySet
 
+# A compiled filter has a word for each value, and about one more for each key.
+_WORD_BYTES = 8
+# The decoded keys, their words, a hash table and the program exist at once.
+_COMPILATION_COPY_COUNT = 4
 
-def check_key_limits(row_count: int, byte_count: int) -> None:
+
+def check_key_limits(row_count: int, column_count: int, byte_count: int) -> None:
     check_limit("key count", row_count, MAX_KEY_COUNT)
+    byte_count = max(byte_count, _WORD_BYTES * row_count * column_count)
     check_limit("byte count of the keys", byte_count, MAX_KEY_BYTES)
 
 
@@ -49,8 +56,13 @@ def verify_keys(digest: str, content: Bytes) -> None:
         raise CorruptDataError(f"the keys do not have the digest {digest}")
 
 
-def decode_keys(key_set: KeySet, content: Bytes) -> pa.RecordBatch:
-    """Invert encode_keys. A client chose the content, so nothing in it is trusted."""
+def decode_keys(
+    key_set: KeySet, content: Bytes, reserve_bytes: Callable[[int], None] = lambda _: None
+) -> pa.RecordBatch:
+    """Invert encode_keys. A client chose the content, so nothing in it is trusted.
+
+    Before decoding, this calls `reserve_bytes` with the memory that compiling the keys takes.
+    """
     header_bytes = 8 * len(key_set.columns)
     if len(content) < header_bytes:
         raise CorruptDataError(f"the keys have {len(content)} bytes, expected over {header_bytes}")
@@ -62,7 +74,9 @@ def decode_keys(key_set: KeySet, content: Bytes) -> pa.RecordBatch:
     if not len(blocks[0]):
         return pa.record_batch([pa.nulls(0)] * len(schema), schema.names)
     validate_schema(schema)
-    row_count = get_row_count(blocks[0])
-    check_key_limits(row_count, sum(map(get_logical_bytes, blocks)))
+    row_count, byte_count = get_row_count(blocks[0]), sum(map(get_logical_bytes, blocks))
+    check_key_limits(row_count, len(blocks), byte_count)
+    word_bytes = _WORD_BYTES * row_count * (len(blocks) + 1)
+    reserve_bytes(_COMPILATION_COPY_COUNT * max(byte_count + word_bytes, 0))
     validate_blocks(blocks, row_count, schema)
     return decode_batch(blocks, build_plain_schema(schema))

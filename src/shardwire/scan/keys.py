@@ -8,11 +8,10 @@ import hashlib
 import threading
 from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 
 import numpy as np
-from cachetools import cached
 from msgspec.structs import replace
 
 from shardwire.cluster.members import Member, MemberView
@@ -24,6 +23,7 @@ from shardwire.expressions.subsets import compile_subset
 from shardwire.limits import MAX_KEY_BYTES, check_limit
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Empty
+from shardwire.scan.key_filters import KeyFilterCache, ReserveBytes
 from shardwire.scan.key_format import decode_keys, verify_keys
 from shardwire.scan.key_messages import (
     GET_KEYS,
@@ -36,42 +36,34 @@ from shardwire.scan.key_messages import (
 from shardwire.scan.key_upload import KEY_TIMEOUT_SECONDS, send_keys
 from shardwire.scan.messages import ScanTicket
 from shardwire.schema import deserialize_schema
-from shardwire.subset import KeySet, Subset
 
 # It is never opened, because pins protect the objects.
 _KEYS_INTENT = "keys"
 
 MIN_KEY_COPY_COUNT = 2
 
-_filters: dict[tuple[str, bytes, str | None, Subset], Filter | None] = {}
-_filter_condition = threading.Condition()
+_filters = KeyFilterCache()
+retain_key_filters = _filters.retain_filters
 
 
 def load_filter(context: WorkerContext, ticket: ScanTicket) -> Filter | None:
     """Return the ticket's filter. This may wait for another node.
 
-    A filter with keys is large, so callers must not keep it.
+    A filter with keys is large, so callers must not keep it. They retry after SenderBusyError.
     """
-    if ticket.subset.keys is None:
-        return compile_subset(ticket.where, ticket.subset, None, deserialize_schema(ticket.schema))
-    return _load_key_filter(context, ticket, ticket.subset.keys)
+    keys, schema = ticket.subset.keys, deserialize_schema(ticket.schema)
+    if keys is None:
+        return compile_subset(ticket.where, ticket.subset, None, schema)
 
+    def compile_keys(reserve_bytes: ReserveBytes) -> Filter:
+        with ExitStack() as resources:
+            batch = decode_keys(keys, _open_keys(context, keys.digest, resources), reserve_bytes)
+        row_filter = compile_subset(ticket.where, ticket.subset, batch, schema)
+        assert row_filter is not None
+        return row_filter
 
-@cached(
-    _filters,
-    key=lambda _, ticket, keys: (keys.digest, ticket.schema, ticket.where, ticket.subset),
-    condition=_filter_condition,
-)
-def _load_key_filter(context: WorkerContext, ticket: ScanTicket, keys: KeySet) -> Filter | None:
-    batch = decode_keys(keys, _fetch_keys(context, keys.digest))
-    return compile_subset(ticket.where, ticket.subset, batch, deserialize_schema(ticket.schema))
-
-
-def retain_key_filters(digests: Collection[str]) -> None:
-    """Free the filters of all other key sets."""
-    with _filter_condition:
-        for key in [key for key in _filters if key[0] not in digests]:
-            del _filters[key]
+    cache_key = keys.digest, (ticket.schema, ticket.where, ticket.subset)
+    return _filters.load_filter(cache_key, context.config.memory_bytes, compile_keys)
 
 
 def restore_key_sets(context: WorkerContext, digests: Collection[str]) -> None:
@@ -79,8 +71,8 @@ def restore_key_sets(context: WorkerContext, digests: Collection[str]) -> None:
 
     def fetch_missing_keys() -> None:
         for digest in missing:
-            with suppress(DataUnavailableError):
-                _fetch_keys(context, digest)
+            with suppress(DataUnavailableError), ExitStack() as resources:
+                _open_keys(context, digest, resources)
 
     if missing := [each for each in digests if not context.store.contains(get_key_object_id(each))]:
         threading.Thread(target=fetch_missing_keys, name="restore-keys", daemon=True).start()
@@ -97,9 +89,10 @@ def rank_key_holders(view: MemberView, digest: str) -> list[Member]:
     return sorted(members, key=lambda member: (not member.is_alive, member.is_draining))
 
 
-def _fetch_keys(context: WorkerContext, digest: str) -> Bytes:
-    with suppress(DataUnavailableError), context.store.open(get_key_object_id(digest)) as stored:
-        return stored.get_block(0).copy()
+def _open_keys(context: WorkerContext, digest: str, resources: ExitStack) -> Bytes:
+    """Return the keys from the store or another node. They are valid until `resources` closes."""
+    with suppress(DataUnavailableError):
+        return resources.enter_context(context.store.open(get_key_object_id(digest))).get_block(0)
     for member in rank_key_holders(context.directory, digest):
         with suppress(DataUnavailableError):
             _, payload = context.rpc.call(
@@ -144,7 +137,7 @@ def _put_keys(context: WorkerContext, request: PutKeysRequest, call: DataCall) -
     # Blocks can be slightly larger than their values.
     check_limit("byte count of the encoded keys", len(content), 2 * MAX_KEY_BYTES)
     if not len(content):
-        content = _fetch_keys(context, ticket.digest)
+        content = _open_keys(context, ticket.digest, call.resources)
     if ticket.next_route is not None:
         _forward_keys(context, call, ticket.next_route, content, node_count=1)
         return Empty()

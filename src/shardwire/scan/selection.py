@@ -25,6 +25,7 @@ from shardwire.encoding.tables import count_selected_rows
 from shardwire.errors import DataUnavailableError, InvalidRequestError
 from shardwire.expressions import Filter
 from shardwire.manifest.deletions import load_live_rows
+from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.bitmap_cache import BitmapCache, join_bitmaps
 from shardwire.scan.keys import load_filter
 from shardwire.scan.messages import ExtentBatch, RowRange, ScanTicket
@@ -75,10 +76,13 @@ class Selection:
         return self._filter
 
     async def wait_for_filter(self) -> Filter | None:
-        """Like load_filter. All waiters together occupy one thread."""
+        """Like load_filter, but waits for memory. All waiters together occupy one thread."""
         async with self._filter_wait_lock:
-            if not self._has_filter_loaded:
-                return await asyncio.to_thread(self.load_filter)
+            while not self._has_filter_loaded:
+                try:
+                    return await asyncio.to_thread(self.load_filter)
+                except SenderBusyError as error:
+                    await asyncio.sleep(error.retry_seconds)
         return self._filter
 
     def measure_extents(self, extents: ExtentBatch) -> Words2D:

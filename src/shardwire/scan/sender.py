@@ -62,7 +62,10 @@ class Sender:
 
     def send_rows(self, selection: Selection, request: ChunkRequest, call: DataCall) -> ChunkHeader:
         """The caller has checked that the selection's ticket covers the ranges."""
-        selection.load_filter()
+        try:
+            selection.load_filter()
+        except SenderBusyError as error:
+            return self._build_deferral(error)
         load_blocks = partial(_load_rows, selection, request)
         send_blocks = partial(self._send_blocks, selection.job, request, load_blocks, call)
         destination, rate = selection.ticket.holder, selection.ticket.bytes_per_second

@@ -16,12 +16,16 @@ from shardwire.encoding.jit import Bytes, Words, inline_subroutine, kernel, subr
 _SEED, _SLOTS, _OFFSETS, _TEXT = range(4)
 
 
-def build_string_set(offsets: Words, text: bytes | memoryview) -> Words:
-    """Return the set of the distinct strings that offsets delimit in text."""
+def build_string_set(offsets: Words, text: bytes | memoryview) -> tuple[Words, Words]:
+    """Return the set of the strings that offsets delimit in text, and each one's member index.
+
+    That is the index of the string's first occurrence.
+    """
     slots = allocate_slots(len(offsets) - 1).view(np.int64)
     members = pack_sections([[generate_seed()], slots, offsets, pack_text(text)])
-    _insert_strings(members)
-    return members
+    indices = np.empty(len(offsets) - 1, np.int64)
+    _insert_strings(members, indices)
+    return members, indices
 
 
 @inline_subroutine
@@ -32,15 +36,33 @@ def _hash_string(source: Words, start: int, stop: int, seed: int) -> int:
     return mix_word(digest)
 
 
+@inline_subroutine
+def _is_member(
+    member_text: Words, bounds: Words, member: int, source: Words, start: int, length: int
+) -> bool:
+    position = bounds[unsigned(member)]
+    return bool(
+        bounds[unsigned(member + 1)] - position == length
+        and measure_common_prefix(source, start, member_text, position, length) == length
+    )
+
+
 @kernel
-def _insert_strings(members: Words) -> None:
+def _insert_strings(members: Words, indices: Words) -> None:
     slots, offsets = get_section(members, _SLOTS).view(np.int32), get_section(members, _OFFSETS)
     source, seed = view_unaligned(view_bytes(get_section(members, _TEXT))), members[members[_SEED]]
     for index in range(len(offsets) - 1):
-        slot = _hash_string(source, offsets[index], offsets[index + 1], seed) & (len(slots) - 1)
-        while slots[slot] >= 0:
+        indices[index] = _hash_string(source, offsets[index], offsets[index + 1], seed)
+    for index in range(len(offsets) - 1):
+        start, length = offsets[index], offsets[index + 1] - offsets[index]
+        slot = indices[index] & (len(slots) - 1)
+        while slots[slot] >= 0 and not _is_member(
+            source, offsets, slots[slot], source, start, length
+        ):
             slot = (slot + 1) & (len(slots) - 1)
-        slots[slot] = index
+        if slots[slot] < 0:
+            slots[slot] = index
+        indices[index] = slots[slot]
 
 
 @subroutine
@@ -55,13 +77,7 @@ def find_strings(members: Words, text: Bytes, offsets: Words, indices: Words) ->
     for index in range(len(offsets) - 1):
         slot, start, length = indices[index], offsets[index], offsets[index + 1] - offsets[index]
         member = slots[unsigned(slot)]
-        while member >= 0:
-            position = bounds[unsigned(member)]
-            if (
-                bounds[unsigned(member + 1)] - position == length
-                and measure_common_prefix(source, start, member_text, position, length) == length
-            ):
-                break
+        while member >= 0 and not _is_member(member_text, bounds, member, source, start, length):
             slot = (slot + 1) & slot_mask
             member = slots[unsigned(slot)]
         indices[index] = member

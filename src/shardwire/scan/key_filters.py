@@ -1,0 +1,95 @@
+"""Bounds the memory of the filters that are compiled from key sets."""
+
+import threading
+import time
+from collections.abc import Callable, Collection, Hashable
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+
+import pyarrow as pa
+
+from shardwire.expressions import Filter
+from shardwire.scan.admission import SenderBusyError
+
+MIN_LIMIT_BYTES = 512 << 20
+# A filter in use is never evicted, because each chunk would then compile it again.
+MIN_IDLE_SECONDS = 5.0
+_MEMORY_SHARE = 1 / 64
+_RETRY_SECONDS = 0.25
+
+ReserveBytes = Callable[[int], None]
+
+
+@dataclass(eq=False)
+class _Entry:
+    result: Future[Filter] = field(default_factory=Future)
+    # The estimated peak until the filter is compiled.
+    byte_count: int = 0
+    last_use_time: float = 0.0
+
+
+class KeyFilterCache:
+    """Thread-safe. The largest filter is outside the limit, so that any valid key set can run."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._entries: dict[tuple[str, Hashable], _Entry] = {}
+
+    def load_filter(
+        self,
+        key: tuple[str, Hashable],
+        node_memory_bytes: int,
+        compile_filter: Callable[[ReserveBytes], Filter],
+    ) -> Filter:
+        """`key` starts with the keys' digest. `compile_filter` first reserves its peak memory.
+
+        Raises:
+            SenderBusyError: Filters that are in use fill the limit.
+        """
+        with self._lock:
+            is_cached = key in self._entries
+            entry = self._entries[key] = self._entries.get(key) or _Entry()
+            entry.last_use_time = time.monotonic()
+        if is_cached:
+            return entry.result.result()
+        limit_bytes = max(MIN_LIMIT_BYTES, int(node_memory_bytes * _MEMORY_SHARE))
+        try:
+            row_filter = compile_filter(lambda size: self._reserve_bytes(entry, size, limit_bytes))
+        except BaseException as error:
+            with self._lock:
+                del self._entries[key]
+            entry.result.set_exception(error)
+            raise
+        # Arrow's allocator would keep the decoded keys.
+        pa.default_memory_pool().release_unused()
+        entry.byte_count, entry.last_use_time = row_filter.byte_count, time.monotonic()
+        entry.result.set_result(row_filter)
+        return row_filter
+
+    def retain_filters(self, digests: Collection[str]) -> None:
+        """Free the filters of all other key sets."""
+        with self._lock:
+            for key, entry in list(self._entries.items()):
+                if key[0] not in digests and entry.result.done():
+                    del self._entries[key]
+
+    def _reserve_bytes(self, entry: _Entry, byte_count: int, limit_bytes: int) -> None:
+        with self._lock:
+            max_idle_time = time.monotonic() - MIN_IDLE_SECONDS
+            idle_keys = [
+                key
+                for key, other in self._entries.items()
+                if other.result.done() and other.last_use_time <= max_idle_time
+            ]
+            idle_keys.sort(key=lambda key: -self._entries[key].last_use_time)
+            while True:
+                sizes = [byte_count, *(other.byte_count for other in self._entries.values())]
+                if sum(sizes) - max(sizes) <= limit_bytes:
+                    break
+                if not idle_keys:
+                    raise SenderBusyError(
+                        f"the keys of other reads and pulls fill the node's {limit_bytes=:,}",
+                        _RETRY_SECONDS,
+                    )
+                del self._entries[idle_keys.pop()]
+            entry.byte_count = byte_count
