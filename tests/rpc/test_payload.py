@@ -6,7 +6,7 @@ from itertools import pairwise
 
 import pytest
 
-from shardwire.rpc.payload import SEGMENT_BYTES, PayloadReader, send_payload
+from shardwire.rpc.payload import LARGE_SEGMENT_BYTES, SEGMENT_BYTES, PayloadReader, send_payload
 
 KEY = os.urandom(32)
 SEALED_BYTES = SEGMENT_BYTES + 16
@@ -46,7 +46,9 @@ def decode_payload(wire_bytes, outputs, key):
 
 
 @pytest.mark.parametrize("key", [KEY, b""], ids=["encrypted", "plaintext"])
-@pytest.mark.parametrize("size", [0, 1, SEGMENT_BYTES, SEGMENT_BYTES + 1, 4 * SEGMENT_BYTES - 1])
+@pytest.mark.parametrize(
+    "size", [0, 1, SEGMENT_BYTES, SEGMENT_BYTES + 1, 4 * SEGMENT_BYTES - 1, LARGE_SEGMENT_BYTES + 1]
+)
 def test_sender_and_receiver_may_split_a_payload_differently(key, size):
     generator = random.Random(size)
     for _ in range(10):

@@ -26,22 +26,30 @@ from shardwire.rpc.buffers import (
 
 # Smaller segments need more system calls, and larger ones leave the cache before they are sent.
 SEGMENT_BYTES = 2_000_000
+# A payload of this size is meant to save releases of the GIL, so it has large segments.
+LARGE_PAYLOAD_BYTES = 9_000_000
+LARGE_SEGMENT_BYTES = 16_000_000
 _TAG_BYTES = 16
 _NONCE_BYTES = 12
+
+
+def _get_segment_bytes(payload_size: int) -> int:
+    return SEGMENT_BYTES if payload_size < LARGE_PAYLOAD_BYTES else LARGE_SEGMENT_BYTES
 
 
 def send_payload(
     stream: socket.socket, views: Sequence[memoryview], key: bytes, timeout: float = math.inf
 ) -> None:
     """Send the concatenation of `views`, unencrypted if `key` is empty."""
-    send = partial(socket.socket.send, stream)
+    send, size = partial(socket.socket.send, stream), sum(map(len, views))
+    segment_bytes = _get_segment_bytes(size)
     if not key:
-        for segment in split_segments(views, SEGMENT_BYTES):
+        for segment in split_segments(views, segment_bytes):
             transfer_all(send, segment, timeout)
         return
     cipher = AESGCM(key)
-    with borrow_buffer(min(sum(map(len, views)), SEGMENT_BYTES) + _TAG_BYTES) as scratch:
-        for index, segment in enumerate(split_segments(views, SEGMENT_BYTES)):
+    with borrow_buffer(min(size, segment_bytes) + _TAG_BYTES) as scratch:
+        for index, segment in enumerate(split_segments(views, segment_bytes)):
             ciphertext = scratch[: len(segment) + _TAG_BYTES]
             cipher.encrypt_into(index.to_bytes(_NONCE_BYTES), segment, None, ciphertext)
             transfer_all(send, ciphertext, timeout)
@@ -63,6 +71,7 @@ class PayloadReader:
         self._on_progress = on_progress
         self._cipher = AESGCM(key) if key else None
         self._segment_index = 0
+        self._segment_bytes = _get_segment_bytes(size)
         self._timeout = timeout
         self._plaintext = self._unread = EMPTY_VIEW
 
@@ -86,18 +95,18 @@ class PayloadReader:
             output = output[count:]
 
     def discard(self) -> None:
-        scratch = _allocate_scratch(self.remaining_bytes)
+        scratch = allocate_view(min(self.remaining_bytes, SEGMENT_BYTES))
         while self.remaining_bytes:
             self.read_into(scratch[: min(self.remaining_bytes, SEGMENT_BYTES)])
 
     def _decrypt_next(self, cipher: AESGCM, output: memoryview) -> int:
         """Write at most one segment to `output` and return the byte count."""
         if not self._unread:
-            size = min(self.remaining_bytes, SEGMENT_BYTES)
+            size = min(self.remaining_bytes, self._segment_bytes)
             if size <= len(output):
                 self._receive_segment(cipher, output[:size])
                 return size
-            self._plaintext = self._plaintext or _allocate_scratch(size)
+            self._plaintext = self._plaintext or allocate_view(size)
             self._receive_segment(cipher, self._plaintext[:size])
             self._unread = self._plaintext[:size]
         count = min(len(output), len(self._unread))
@@ -126,7 +135,3 @@ class PayloadReader:
             raise ConnectionResetError("connection closed inside a payload")
         self._on_progress(count)
         return count
-
-
-def _allocate_scratch(payload_size: int) -> memoryview:
-    return allocate_view(min(payload_size, SEGMENT_BYTES) + _TAG_BYTES)

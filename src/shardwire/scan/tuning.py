@@ -1,6 +1,7 @@
 """Derives stream count, chunk size, receive window and compression effort. It does no I/O."""
 
 import math
+import sys
 from dataclasses import dataclass
 
 from shardwire.encoding import MAX_EFFORT
@@ -8,6 +9,10 @@ from shardwire.locks import create_short_lock
 
 # Each chunk carries its own dictionaries and entropy tables, so smaller ones compress worse.
 MIN_CHUNK_BYTES = 2 << 20
+# Larger chunks leave the cache, and gain only if many cores wait for the GIL.
+COALESCED_BYTES = 8 << 20
+_COALESCED_BYTES_PER_CORE = 2 << 20
+_MAX_COALESCED_BYTES = 32_000_000
 _TARGET_CHUNK_SECONDS = 0.05
 # A restart loses the unsealed chunks, so this bound takes precedence on a very slow link.
 _MAX_CHUNK_SECONDS = 1.0
@@ -43,6 +48,13 @@ def compute_max_streams(core_count: int, round_trip_seconds: float = math.inf) -
     """Return the requests that keep both ends' cores, the link and the path busy."""
     path_count = min(round_trip_seconds / _ROUND_TRIP_SECONDS_PER_STREAM, _MAX_PATH_STREAM_COUNT)
     return 2 * core_count + 4 + int(path_count)
+
+
+def compute_coalesced_bytes(core_count: int) -> int:
+    """Return the size up to which small pieces are requested together."""
+    if not getattr(sys, "_is_gil_enabled", lambda: True)():
+        return COALESCED_BYTES
+    return min(max(core_count * _COALESCED_BYTES_PER_CORE, COALESCED_BYTES), _MAX_COALESCED_BYTES)
 
 
 @dataclass(slots=True, kw_only=True)

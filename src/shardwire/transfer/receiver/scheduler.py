@@ -14,7 +14,7 @@ from operator import itemgetter
 from shardwire.scan.chunks import MAX_CHUNK_LOGICAL_BYTES, MAX_CHUNK_RANGE_COUNT
 from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count, slice_piece
-from shardwire.scan.tuning import MIN_CHUNK_BYTES
+from shardwire.scan.tuning import COALESCED_BYTES
 
 RETRY_SECONDS = 0.2
 _SUSPICION_SECONDS = 10.0
@@ -23,12 +23,11 @@ _LOAD_HALF_LIFE_SECONDS = 0.5
 _SLOW_HOLDER_LOAD = 32
 # A request waits at a holder unless that costs this many times as much as the next best one.
 _LOAD_TOLERANCE = 2
-# Larger chunks amortize nothing more, and their buffers leave the cache.
-_MAX_COALESCED_BYTES = 8 << 20
+# Of this many requests, one is in a kernel.
 _STREAMS_PER_CORE = 3
 # A run of second copies needs a request and often a handshake of its own, and cuts the owner's
 # chunks. That costs as much as sending this many bytes, or fewer if the owners are the bottleneck.
-_RUN_COST_BYTES = _MAX_COALESCED_BYTES
+_RUN_COST_BYTES = COALESCED_BYTES
 _SENDER_BOUND_RUN_COST_BYTES = 128 << 10
 # In that case, several receivers share each owner.
 _SENDER_BOUND_OWNER_COST = 4.0
@@ -147,10 +146,12 @@ class ChunkScheduler:
         suspects: Collection[int],
         now: float,
         is_sender_bound: bool = True,
+        coalesced_bytes: int = COALESCED_BYTES,
     ) -> None:
         """is_sender_bound says that the owners' links alone cannot fill the receivers' links."""
         self.remaining_row_count = sum(task.stop - task.start for task in tasks)
         self._pending_bytes = 0
+        self._coalesced_bytes = coalesced_bytes
         placements = dict.fromkeys(task.piece.holders for task in tasks)
         self._holders = {node: _Holder(node) for nodes in placements for node in nodes}
         # Keyed by the node, and whether it owns the tasks.
@@ -186,8 +187,9 @@ class ChunkScheduler:
         if not first.fetches:
             self._split_task(first, chunk_bytes)
         # The last chunks shrink, so that all streams finish together.
-        share_bytes = max(_STREAMS_PER_CORE * self._pending_bytes // stream_count, MIN_CHUNK_BYTES)
-        max_bytes = min(chunk_bytes, share_bytes, _MAX_COALESCED_BYTES)
+        share_bytes = _STREAMS_PER_CORE * self._pending_bytes // stream_count
+        share_bytes = max(share_bytes, self._coalesced_bytes // 3)
+        max_bytes = min(chunk_bytes, share_bytes, self._coalesced_bytes)
         node = queue.holder.node
         fetch = Fetch(node, _coalesce_tasks(first, node, max_bytes), max_load)
         queue.holder.fetch_count += 1
@@ -318,7 +320,7 @@ def _coalesce_tasks(first: Task, node: int, chunk_bytes: int) -> list[Task]:
         stored_bytes += task.piece.stored_bytes
         logical_bytes += task.piece.logical_bytes
         # The margin below the sender's limit covers the error of the estimates.
-        is_full = stored_bytes > chunk_bytes or logical_bytes > MAX_CHUNK_LOGICAL_BYTES // 6
+        is_full = stored_bytes > chunk_bytes or logical_bytes > MAX_CHUNK_LOGICAL_BYTES // 2
         if is_full or not _can_take(task, node) or (task.fetches and not first.fetches):
             break
         tasks.append(task)
