@@ -11,7 +11,7 @@ from shardwire.locks import create_short_lock
 MIN_CHUNK_BYTES = 2 << 20
 # Larger chunks leave the cache, and gain only if many cores wait for the GIL.
 COALESCED_BYTES = 8 << 20
-_COALESCED_BYTES_PER_CORE = 2 << 20
+_COALESCED_BYTES_PER_STREAM = 750_000
 _MAX_COALESCED_BYTES = 32_000_000
 _TARGET_CHUNK_SECONDS = 0.05
 # A restart loses the unsealed chunks, so this bound takes precedence on a very slow link.
@@ -50,11 +50,12 @@ def compute_max_streams(core_count: int, round_trip_seconds: float = math.inf) -
     return 2 * core_count + 4 + int(path_count)
 
 
-def compute_coalesced_bytes(core_count: int) -> int:
+def compute_coalesced_bytes(stream_count: int) -> int:
     """Return the size up to which small pieces are requested together."""
     if not getattr(sys, "_is_gil_enabled", lambda: True)():
         return COALESCED_BYTES
-    return min(max(core_count * _COALESCED_BYTES_PER_CORE, COALESCED_BYTES), _MAX_COALESCED_BYTES)
+    byte_count = stream_count * _COALESCED_BYTES_PER_STREAM
+    return min(max(byte_count, COALESCED_BYTES), _MAX_COALESCED_BYTES)
 
 
 @dataclass(slots=True, kw_only=True)

@@ -14,7 +14,7 @@ from operator import itemgetter
 from shardwire.scan.chunks import MAX_CHUNK_LOGICAL_BYTES, MAX_CHUNK_RANGE_COUNT
 from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count, slice_piece
-from shardwire.scan.tuning import COALESCED_BYTES
+from shardwire.scan.tuning import COALESCED_BYTES, compute_coalesced_bytes
 
 RETRY_SECONDS = 0.2
 _SUSPICION_SECONDS = 10.0
@@ -146,12 +146,10 @@ class ChunkScheduler:
         suspects: Collection[int],
         now: float,
         is_sender_bound: bool = True,
-        coalesced_bytes: int = COALESCED_BYTES,
     ) -> None:
         """is_sender_bound says that the owners' links alone cannot fill the receivers' links."""
         self.remaining_row_count = sum(task.stop - task.start for task in tasks)
         self._pending_bytes = 0
-        self._coalesced_bytes = coalesced_bytes
         placements = dict.fromkeys(task.piece.holders for task in tasks)
         self._holders = {node: _Holder(node) for nodes in placements for node in nodes}
         # Keyed by the node, and whether it owns the tasks.
@@ -188,8 +186,8 @@ class ChunkScheduler:
             self._split_task(first, chunk_bytes)
         # The last chunks shrink, so that all streams finish together.
         share_bytes = _STREAMS_PER_CORE * self._pending_bytes // stream_count
-        share_bytes = max(share_bytes, self._coalesced_bytes // 3)
-        max_bytes = min(chunk_bytes, share_bytes, self._coalesced_bytes)
+        full_bytes = compute_coalesced_bytes(stream_count)
+        max_bytes = min(chunk_bytes, max(share_bytes, full_bytes // 3), full_bytes)
         node = queue.holder.node
         fetch = Fetch(node, _coalesce_tasks(first, node, max_bytes), max_load)
         queue.holder.fetch_count += 1
