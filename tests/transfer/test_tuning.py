@@ -2,8 +2,8 @@ import pytest
 
 from shardwire.scan.tuning import ChunkSample, LinkClock, LinkTuner
 
-SECONDS_PER_BYTE = (0.2e-9, 3e-9, 5e-9, 8e-9, 10e-9)
-WIRE_SHARES = (1, 0.73, 0.7, 0.65, 0.6)
+SECONDS_PER_BYTE = (0.2e-9, 3e-9, 3.5e-9, 6e-9, 7e-9)
+WIRE_SHARES = (1, 0.7, 0.65, 0.6, 0.55)
 
 
 def receive_chunk(tuner, link_rate, *, slowdown=1, round_trip=0.0001, shares=WIRE_SHARES):
@@ -31,7 +31,7 @@ def create_tuner(link_rate, core_count=2, **conditions):
 
 @pytest.mark.parametrize(
     ("link_rate", "core_count", "slowdown", "expected_effort"),
-    [(6e6, 2, 1, 4), (25e6, 2, 6, 3), (4e8, 2, 1, 1), (1.25e9, 64, 1, 4), (12e9, 16, 1, 0)],
+    [(6e6, 2, 1, 4), (25e6, 2, 12, 2), (5e8, 2, 1, 1), (1.25e9, 64, 1, 4), (12e9, 16, 1, 0)],
 )
 def test_effort_follows_the_bottleneck(link_rate, core_count, slowdown, expected_effort):
     assert create_tuner(link_rate, core_count, slowdown=slowdown).start_request() == expected_effort

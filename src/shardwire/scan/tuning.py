@@ -37,8 +37,8 @@ _MAX_PATH_STREAM_COUNT = 24
 _TRANSPORT_CPU_FACTOR = 2
 # By effort, for typical columns: both sides' kernel time per stored byte, and the share of the
 # stored bytes that is sent. Measurements scale both.
-_SECONDS_PER_BYTE = (1.5e-9, 3.3e-9, 4.4e-9, 7.5e-9, 9.0e-9)
-_WIRE_SHARES = (1.0, 0.73, 0.69, 0.63, 0.58)
+_SECONDS_PER_BYTE = (1.3e-9, 2.8e-9, 3.3e-9, 5.5e-9, 6.3e-9)
+_WIRE_SHARES = (1.0, 0.68, 0.64, 0.59, 0.54)
 # After a chunk with a larger share, only one request in this many is compressed.
 _INCOMPRESSIBLE_WIRE_SHARE = 0.99
 _COMPRESSION_RETRY_INTERVAL = 16
@@ -209,7 +209,7 @@ class LinkTuner:
         self._regular_chunk_bytes = self.chunk_bytes
 
     def _adjust_effort(self, sample: ChunkSample) -> None:
-        """Choose the highest effort at which one request per core in kernels fills the link."""
+        """Choose the effort that moves the most rows with one request per core in kernels."""
         nominal_seconds = sample.stored_bytes * _SECONDS_PER_BYTE[sample.effort]
         nominal_bytes = sample.stored_bytes * _WIRE_SHARES[sample.effort]
         # Stored blocks cost nothing to prepare, which says nothing about the codecs' speed.
@@ -217,12 +217,12 @@ class LinkTuner:
         compute_seconds = max(sample.sender_seconds + sample.receiver_seconds, min_seconds)
         slowdown = self._slowdown.add_sample(compute_seconds, nominal_seconds)
         inflation = self._inflation.add_sample(sample.wire_bytes, nominal_bytes)
-        rate = min(self._link_rate, self.max_bytes_per_second)
-        max_cost = self._core_count * inflation / (rate * slowdown)
-        effort = MAX_EFFORT
-        while effort and _SECONDS_PER_BYTE[effort] / _WIRE_SHARES[effort] > max_cost:
-            effort -= 1
-        self._effort = effort
+        link_rate = min(self._link_rate, self.max_bytes_per_second) / inflation
+        stored_rates = [
+            min(link_rate / wire_share, self._core_count / (slowdown * seconds_per_byte))
+            for wire_share, seconds_per_byte in zip(_WIRE_SHARES, _SECONDS_PER_BYTE, strict=True)
+        ]
+        self._effort = stored_rates.index(max(stored_rates))
         if sample.wire_bytes > _INCOMPRESSIBLE_WIRE_SHARE * sample.stored_bytes:
             self._ineffective_effort = max(self._ineffective_effort, sample.effort)
         else:
