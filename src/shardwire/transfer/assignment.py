@@ -156,14 +156,19 @@ def compute_placement(
     for part in sizes:
         row_bytes[part.node] += int(part.row_bytes * _RESERVATION_FACTOR) + _MARGIN_BYTES
         for delegation in part.delegations:
-            # The owner needs the same memory for its copy, or for the rows if the delegate fails.
             size = int(delegation.stored_bytes * _RESERVATION_FACTOR) + _MARGIN_BYTES
-            holders = {part.node, delegation.node} if delegation.node in plan.nodes else {part.node}
-            row_bytes.update(dict.fromkeys(holders, size))
-            sizes[part] += size * (len(holders) < replicas)
+            receiver = delegation.node if delegation.node in plan.nodes else part.node
+            row_bytes[receiver] += size
+            # The owner takes a copy, except in the plans for nearly full nodes.
+            is_copied_to_owner = receiver != part.node and plan.is_scattered
+            if is_copied_to_owner:
+                copy_bytes[part.node] += size
+            sizes[part] += size * (1 + is_copied_to_owner < replicas)
     if plan.capacities:
         capacities = zip(plan.nodes, plan.capacities, strict=True)
-        free_bytes = {node: size - row_bytes[node] for node, size in capacities if node in members}
+        free_bytes = {
+            n: size - row_bytes[n] - copy_bytes[n] for n, size in capacities if n in members
+        }
         width = SCATTER_WIDTH if plan.is_scattered else 1
         groups = _pack_groups(sizes, free_bytes, members, width, replicas - 1)
     else:

@@ -144,6 +144,8 @@ class RefreshPlatform(Platform):
         if status.shard:
             received_bytes = worker.stored_bytes[request.fence.intent_id, part.id]
             self._received_bytes.setdefault((part.id, worker.incarnation), received_bytes)
+            manifest_id = f"{status.shard.manifest_id}{sorted(adoption.holder_incarnations)}"
+            status = replace(status, shard=replace(status.shard, manifest_id=manifest_id))
         if part.reuse:
             worker.progress_times.setdefault(part.id, self.now)
         return replace(
