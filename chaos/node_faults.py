@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 
 import shardwire
-from chaos.history import FINAL_STATES, SIDES, Side, Violation, append_record
+from chaos.history import FINAL_STATES, SIDES, Request, Side, Violation, append_record
 from chaos.switches import Switches, map_switches
 from chaos.workload import LatestTransfer, load_latest_transfers
 from shardwire.local.node import LocalNode
@@ -30,8 +30,9 @@ PERIODIC_KINDS = {
     "crash_loop": ("kill", 0.0, 2.0),
     "wipe_loop": ("wipe", 0.0, 2.0),
 }
+_COMMIT_KINDS = ("wipe_committed", "lose_committed", "revoke_committed")
 # P6 covers the loss of one copy, so these wait until the previous loss has been repaired.
-_LOSS_KINDS = ("wipe", "wipe_two", "wipe_loop", "wipe_committed", "revoke_committed", "flip_bits")
+_LOSS_KINDS = ("wipe", "wipe_two", "wipe_loop", "flip_bits", *_COMMIT_KINDS)
 
 
 class PreconditionError(Exception):
@@ -80,8 +81,8 @@ class NodeFaults:
             case "wipe_two":
                 _wipe_node(node, undo)
                 _wipe_node(generator.choice([n for n in nodes if n is not node]), undo)
-            case "wipe_committed" | "revoke_committed":
-                node = self._wipe_committed_receiver(kind == "revoke_committed", generator, undo)
+            case _ if kind in _COMMIT_KINDS:
+                node = self._wipe_committed_receiver(kind, generator, undo)
             case "kill_worker":
                 os.kill(_wait_for_result(lambda: node.pids[1:])[0], signal.SIGKILL)
                 undo.callback(self._wait_for_worker, node)
@@ -144,7 +145,7 @@ class NodeFaults:
         undo.callback(stop.set)
 
     def _wipe_committed_receiver(
-        self, revokes: bool, generator: random.Random, undo: ExitStack
+        self, kind: str, generator: random.Random, undo: ExitStack
     ) -> LocalNode:
         """Delay the destination's copies until a pull has committed and lost a receiver."""
         nodes = self._platform.list_nodes("destination")
@@ -152,19 +153,33 @@ class NodeFaults:
             for node in nodes:
                 set_switch(get_switches(node), "delays_copies", delay)
             transfers = _wait_for_result(self._list_running)
-            transfer_id, receivers = _wait_for_result(partial(self._find_unreplicated, transfers))
-            if revokes:
+            request, receivers = _wait_for_result(partial(self._find_unreplicated, transfers))
+            if kind == "revoke_committed":
                 self._revoke_grant(undo)
-                self._cancel_pins(transfer_id)
+                self._cancel_pins(request.id)
             elif generator.random() < 0.5:
                 # Some of the copies then exist.
                 delay.close()
                 time.sleep(generator.uniform(0, 0.02))
             node = nodes[generator.choice(receivers)]
             _wipe_node(node, undo)
+        if kind == "lose_committed":
+            cause = f"array {request.array!r} was not readable without {node}"
+            is_readable = partial(self._is_readable, request.array)
+            undo.callback(self._wait_for_recovery, is_readable, "P6", cause)
         return node
 
-    def _find_unreplicated(self, transfers: list[LatestTransfer]) -> tuple[str, list[int]] | None:
+    def _is_readable(self, name: str) -> bool:
+        try:
+            with suppress(shardwire.ArrayNotFoundError):
+                self._clients["destination"].read(name).read_all()
+        except shardwire.DataUnavailableError:
+            return False
+        return True
+
+    def _find_unreplicated(
+        self, transfers: list[LatestTransfer]
+    ) -> tuple[Request, list[int]] | None:
         client = self._clients["destination"]
         transfers += self._list_running()
         for request in {transfer.request for transfer in transfers}:
@@ -173,7 +188,7 @@ class NodeFaults:
                 if status.state == "committed" and status.row_count and not status.is_replicated:
                     shards = client.describe(request.array).shards
                     if receivers := [shard.node for shard in shards if shard.start < shard.stop]:
-                        return request.id, receivers
+                        return request, receivers
         return None
 
     def _flip_bits(self, node: LocalNode, undo: ExitStack) -> None:

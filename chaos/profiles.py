@@ -53,7 +53,7 @@ class Profile:
 def _build_full_profile(fill_fraction: float) -> Profile:
     return Profile(
         node_memory_bytes=64 << 20,
-        kinds=(*_PROCESS_KINDS, *_LOSS_KINDS, "isolate", "reset"),
+        kinds=(*_PROCESS_KINDS, *_LOSS_KINDS, "lose_committed", "isolate", "reset"),
         workload=replace(_LIGHT, max_row_count=20_000, fill_fraction=fill_fraction),
     )
 

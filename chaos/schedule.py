@@ -30,7 +30,8 @@ _WEIGHTS_BY_ROLE = {
     "sender": _NODE_WEIGHTS
     | {"kill_all": 1, "cut_clusters": 1, "pause_all": 1, "flap_clusters": 4}
     | {"revoke": 2, "cancel_pin": 3},
-    "receiver": _NODE_WEIGHTS | {"kill_all": 1, "wipe_committed": 8, "revoke_committed": 4},
+    "receiver": _NODE_WEIGHTS
+    | {"kill_all": 1, "wipe_committed": 8, "lose_committed": 3, "revoke_committed": 4},
     "coordinator": _NODE_WEIGHTS,
     "etcd": dict.fromkeys(
         ["kill", "pause", "kill_leader", "pause_leader", "kill_quorum", "pause_quorum"], 1
