@@ -34,7 +34,7 @@ from shardwire.scan.holders import try_holders
 from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count
 from shardwire.scan.receiving import fetch_chunk
-from shardwire.schema import deserialize_schema
+from shardwire.schema import deserialize_schema, get_fixed_size
 from shardwire.subset import Subset
 
 _FETCH_THREAD_COUNT = 12
@@ -256,7 +256,14 @@ class _Scan:
                 raise CorruptDataError(f"its manifest lists {row_count} rows")
         except DataUnavailableError as error:
             raise self._build_shard_error(shard_index, error) from error
-        return pieces
+        # A null vector has its full size in Arrow, although it has almost no logical bytes.
+        row_bytes = sum(map(get_fixed_size, self.schema.types))
+        return [
+            replace(
+                each, logical_bytes=max(each.logical_bytes, row_bytes * get_piece_row_count(each))
+            )
+            for each in pieces
+        ]
 
     def _fetch_chunk(self, chunk: tuple[int, list[Piece]]) -> tuple[int, list[pa.RecordBatch]]:
         shard_index, pieces = chunk
