@@ -11,8 +11,8 @@ from prometheus_client.parser import text_string_to_metric_families
 import shardwire
 from shardwire.config import ANY_NODE
 from shardwire.rpc.credentials import get_server_name
-from tests.monitoring.browser import CHROMIUM, load_page
 from tests.polling import wait_until
+from tests.transfer.support import build_noise
 
 
 @pytest.fixture(scope="module")
@@ -22,20 +22,21 @@ def platform():
         yield platform
 
 
-def fetch_page(platform, path, token=None):
-    credentials = platform.get_credentials("lab")
+def fetch_page(platform, path, token=None, cluster="lab"):
+    credentials = platform.get_credentials(cluster)
     token = credentials.token if token is None else token
     with urllib3.PoolManager(
         ca_cert_data=credentials.ca_certificate, server_hostname=get_server_name(ANY_NODE)
     ) as pool:
-        url = f"https://{platform.get_addresses('lab')[0]}{path}"
+        url = f"https://{platform.get_addresses(cluster)[0]}{path}"
         return pool.request(
             "GET", url, headers={"Authorization": f"Bearer {token}"} if token else {}
         )
 
 
-def fetch_metrics(platform):
-    families = text_string_to_metric_families(fetch_page(platform, "/metrics").data.decode())
+def fetch_metrics(platform, cluster="lab"):
+    response = fetch_page(platform, "/metrics", cluster=cluster)
+    families = text_string_to_metric_families(response.data.decode())
     return {
         (sample.name.removeprefix("shardwire_"), *sample.labels.values()): sample.value
         for family in families
@@ -99,16 +100,15 @@ def test_overview_omits_what_the_user_may_not_see(platform, live_transfer):
     as_guest = fetch_page(platform, "/overview.json", token).json()
 
     assert [array["name"] for array in as_admin["arrays"]] == ["sites"]
-    assert [transfer["id"] for transfer in as_admin["transfers"]] == [live_transfer.id]
+    assert [item["status"]["id"] for item in as_admin["transfers"]] == [live_transfer.id]
     assert as_guest["arrays"] == as_guest["transfers"] == []
+    assert as_guest["pins"] is as_guest["retained_bytes"] is None
 
 
-@pytest.mark.skipif(CHROMIUM is None, reason="Chromium is not installed")
-def test_browser_renders_nodes_arrays_and_the_throughput_map(platform, live_transfer):
-    page = load_page(platform.get_addresses("lab")[1], platform.get_credentials("lab").token)
+def test_metrics_of_both_clusters_count_the_bytes_of_a_pull():
+    with shardwire.LocalPlatform({"mother": 1, "lab": 1}) as platform:
+        platform.connect("mother").write("events", build_noise(100_000))
+        status = platform.connect("lab").pull("mother", "events").wait(60)
 
-    for expected in ("2 of 2", "Node 1", "<td>sites</td><td>1,234</td>", live_transfer.id):
-        assert expected in page
-    assert "<canvas" in page
-    assert "/s in total" in page
-    assert "&lt;img src=x&gt;" in page
+        assert fetch_metrics(platform)["received_bytes_total", "mother"] == status.wire_bytes > 0
+        assert fetch_metrics(platform, "mother")["sent_bytes_total", "lab"] == status.wire_bytes

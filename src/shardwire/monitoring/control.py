@@ -6,7 +6,7 @@ from importlib.resources import files
 from shardwire.context import ControlContext
 from shardwire.monitoring.health import render_health
 from shardwire.monitoring.metrics import NodeMetrics
-from shardwire.monitoring.overview import render_overview
+from shardwire.monitoring.overview import OverviewPage
 from shardwire.rpc.endpoint import Caller
 
 _STATIC_FILES = (
@@ -22,7 +22,9 @@ def register_control(context: ControlContext) -> None:
     server.observers.append(metrics.observe_request)
     server.register_page("/metrics", "text/plain; version=0.0.4", metrics.render_metrics)
     server.register_page("/health", "application/json", partial(render_health, context))
-    server.register_page("/overview.json", "application/json", partial(render_overview, context))
+    server.register_page(
+        "/overview.json", "application/json", OverviewPage(context).render_overview
+    )
     for path, name, content_type in _STATIC_FILES:
         content = (files("shardwire.monitoring") / "static" / name).read_bytes()
         server.register_page(path, f"{content_type}; charset=utf-8", partial(_render_file, content))

@@ -1,23 +1,34 @@
-"""The data of the status page, limited to the arrays and transfers that the caller may see."""
+"""The data of the status page, limited to the arrays, transfers and pins the caller may see."""
 
 import asyncio
-from collections.abc import Mapping
+import time
+from collections.abc import Iterable, Mapping
 
 import msgspec
+from cachetools import LRUCache
 from msgspec import Struct
 
-from shardwire.arrays.records import list_current_versions
 from shardwire.cluster.messages import ClusterStatus
 from shardwire.context import ControlContext
-from shardwire.errors import DataUnavailableError
+from shardwire.errors import CatalogUnavailableError
 from shardwire.maintenance.losses.messages import Losses, count_rows
+from shardwire.maintenance.snapshot import CatalogSnapshot, get_snapshot_reader
 from shardwire.management.status import collect_status_and_losses
 from shardwire.rpc.endpoint import Caller
-from shardwire.transfer.messages import GET_TRANSFER, StatusRequest, TransferStatus
-from shardwire.transfer.records import ACTIVE_PREFIX, load_last_status, load_record
-from shardwire.transfer.service import may_access_transfer
+from shardwire.transfer.messages import (
+    MIN_STALL_SECONDS,
+    OutboundPin,
+    StatusRequest,
+    TransferStatus,
+)
+from shardwire.transfer.records import ACTIVE_PREFIX, list_transfer_ids, load_records
+from shardwire.transfer.service import fetch_live_status, may_access_transfer
+from shardwire.transfer.source import describe_pin
 
-_COORDINATOR_TIMEOUT_SECONDS = 1.0
+# Longer than an etcd election, and shorter than the page's wait before it blames this node.
+_CATALOG_TIMEOUT_SECONDS = 2.0
+_MAX_CANDIDATE_COUNT = 100
+_MAX_FINISHED_COUNT = 20
 
 
 class ArraySummary(Struct, frozen=True, kw_only=True):
@@ -31,64 +42,135 @@ class ArraySummary(Struct, frozen=True, kw_only=True):
     unavailable_row_count: int
 
 
+class TransferSummary(Struct, frozen=True):
+    status: TransferStatus
+    is_running: bool
+    activity: str
+
+
+class PinSummary(Struct, frozen=True):
+    pin: OutboundPin
+    snapshot_bytes: int
+    retained_bytes: int
+
+
 class Overview(Struct, frozen=True):
     status: ClusterStatus
     arrays: list[ArraySummary]
-    transfers: list[TransferStatus]
+    transfers: list[TransferSummary]
+    # Both are None unless the caller administers the cluster.
+    pins: list[PinSummary] | None
+    retained_bytes: int | None
 
 
-async def render_overview(context: ControlContext, caller: Caller) -> bytes:
-    status, losses = await collect_status_and_losses(context)
-    arrays = await _list_arrays(context, caller, losses)
-    # Read last, because the page computes rates from the arrival time of the byte counters.
-    transfers = await _list_live_transfers(context, caller)
-    return msgspec.json.encode(Overview(status, arrays, transfers))
+class OverviewPage:
+    def __init__(self, context: ControlContext) -> None:
+        self._context = context
+        # The catalog's log is ordered by creation, so a long transfer may end far down in it.
+        self._recently_active_ids = LRUCache[str, None](_MAX_CANDIDATE_COUNT)
+
+    async def render_overview(self, caller: Caller) -> bytes:
+        context = self._context
+        await _require_catalog(context)
+        (status, losses), transfers = await asyncio.gather(
+            collect_status_and_losses(context), self._list_transfers(caller)
+        )
+        snapshot = await get_snapshot_reader(context.catalog).read_snapshot()
+        arrays = await _list_arrays(context, caller, snapshot, losses)
+        pins = retained_bytes = None
+        if await context.authorizer.is_allowed(caller, "admin", "*"):
+            pins, retained_bytes = _summarize_pins(snapshot)
+        return msgspec.json.encode(Overview(status, arrays, transfers, pins, retained_bytes))
+
+    async def _list_transfers(self, caller: Caller) -> list[TransferSummary]:
+        """Return the running transfers, oldest first, then the finished ones, latest first."""
+        context, catalog = self._context, self._context.catalog
+        entries, newest_ids = await asyncio.gather(
+            catalog.list_prefix(ACTIVE_PREFIX, keys_only=True),
+            list_transfer_ids(catalog, _MAX_CANDIDATE_COUNT),
+        )
+        active_ids = [entry.key.removeprefix(ACTIVE_PREFIX) for entry in entries]
+        transfer_ids = sorted({*active_ids, *newest_ids, *self._recently_active_ids})
+        self._recently_active_ids.update(dict.fromkeys(active_ids))
+        records = [
+            record
+            for record in await load_records(catalog, transfer_ids)
+            if not _awaits_validation(record.status)
+            and await may_access_transfer(context, record, caller)
+        ]
+        statuses = await asyncio.gather(
+            *(fetch_live_status(context, r, StatusRequest(r.status.id)) for r in records)
+        )
+        running = [status for status in statuses if not status.has_reached("replicated")]
+        finished = [status for status in statuses if status.has_reached("replicated")]
+        running.sort(key=lambda status: status.start_time)
+        finished.sort(key=lambda status: status.start_time + status.elapsed_seconds, reverse=True)
+        return [
+            *(TransferSummary(status, True, status.describe_activity()) for status in running),
+            *(TransferSummary(status, False, "") for status in finished[:_MAX_FINISHED_COUNT]),
+        ]
+
+
+def _awaits_validation(status: TransferStatus) -> bool:
+    """A pull that the source rejects has a record for a moment, and must not be listed."""
+    return status.state == "accepting" and abs(time.time() - status.start_time) < MIN_STALL_SECONDS
+
+
+async def _require_catalog(context: ControlContext) -> None:
+    try:
+        await asyncio.wait_for(context.catalog.get_revision(), _CATALOG_TIMEOUT_SECONDS)
+    except (TimeoutError, CatalogUnavailableError) as error:
+        detail = str(error) or f"no answer within {_CATALOG_TIMEOUT_SECONDS:.0f} s"
+        raise CatalogUnavailableError(
+            f"node {context.config.node} cannot read the catalog; check etcd and its quorum. "
+            f"Cause: {detail}"
+        ) from None
 
 
 async def _list_arrays(
-    context: ControlContext, caller: Caller, losses: Mapping[str, Losses]
+    context: ControlContext, caller: Caller, snapshot: CatalogSnapshot, losses: Mapping[str, Losses]
 ) -> list[ArraySummary]:
+    versions = [
+        r.version for key, r in snapshot.records.items() if key not in snapshot.retired_keys
+    ]
     return [
         ArraySummary(
             name=version.array,
             row_count=sum(shard.row_count for shard in version.shards),
             logical_bytes=sum(shard.logical_bytes for shard in version.shards),
             stored_bytes=sum(shard.stored_bytes for shard in version.shards),
-            shard_count=len(version.shards),
+            shard_count=len(version.list_published_shards()),
             replicas=version.replicas,
             lost_row_count=count_rows(losses.get(version.array, Losses()).lost_ranges),
             unavailable_row_count=count_rows(
                 losses.get(version.array, Losses()).unavailable_ranges
             ),
         )
-        for version in await list_current_versions(context.catalog)
+        for version in sorted(versions, key=lambda version: version.array)
         if await context.authorizer.is_allowed(caller, "read", version.array)
     ]
 
 
-async def _list_live_transfers(context: ControlContext, caller: Caller) -> list[TransferStatus]:
-    entries = await context.catalog.list_prefix(ACTIVE_PREFIX, keys_only=True)
-    statuses = await asyncio.gather(
-        *(_fetch_status(context, caller, item.key.removeprefix(ACTIVE_PREFIX)) for item in entries)
-    )
-    return [status for status in statuses if status is not None]
+def _summarize_pins(snapshot: CatalogSnapshot) -> tuple[list[PinSummary], int]:
+    """Return the pins, and an upper bound on the bytes that releasing all of them would free.
 
+    It is a bound because different shards can share extents, and nodes prune unselected blocks.
+    """
 
-async def _fetch_status(
-    context: ControlContext, caller: Caller, transfer_id: str
-) -> TransferStatus | None:
-    record = await load_record(context.catalog, transfer_id)
-    if record is None:
-        return None
-    status = record.status
-    if not await may_access_transfer(context, record, caller):
-        return None
-    try:
-        return await context.rpc.call_control(
-            context.membership.get_address(status.coordinator),
-            GET_TRANSFER,
-            StatusRequest(transfer_id),
-            timeout=_COORDINATOR_TIMEOUT_SECONDS,
-        )
-    except DataUnavailableError:
-        return await load_last_status(context.catalog, record)
+    def get_shard_bytes(version_keys: Iterable[str]) -> dict[str | None, int]:
+        return {
+            shard.manifest_id: shard.stored_bytes * record.version.replicas
+            for record in filter(None, map(snapshot.records.get, version_keys))
+            for shard in record.version.shards
+        }
+
+    def sum_retained_bytes(shard_bytes: dict[str | None, int]) -> int:
+        return sum(size for key, size in shard_bytes.items() if key not in current_shards)
+
+    current_shards = get_shard_bytes(snapshot.records.keys() - snapshot.retired_keys)
+    summaries = []
+    for version_key, pins in snapshot.pins.items():
+        shard_bytes = get_shard_bytes([version_key])
+        sizes = sum(shard_bytes.values()), sum_retained_bytes(shard_bytes)
+        summaries += [PinSummary(describe_pin(pin), *sizes) for pin in pins]
+    return summaries, sum_retained_bytes(get_shard_bytes(snapshot.pins))

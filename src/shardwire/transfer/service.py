@@ -128,7 +128,7 @@ class TransferService:
         if coordinator is not None and coordinator.record.revision == record.revision:
             return coordinator.get_status()
         if caller.kind is Access.USER and record.is_active and coordinator is None:
-            return await self._ask_coordinator(record, request)
+            return await fetch_live_status(self._context, record, request)
         return await load_last_status(self._context.catalog, record)
 
     async def list_transfers(self, request: Empty, caller: Caller) -> messages.TransferList:
@@ -141,7 +141,10 @@ class TransferService:
             if await may_access_transfer(self._context, record, caller)
         ]
         statuses = await asyncio.gather(
-            *(self._ask_coordinator(r, messages.StatusRequest(r.status.id)) for r in records)
+            *(
+                fetch_live_status(self._context, r, messages.StatusRequest(r.status.id))
+                for r in records
+            )
         )
         return messages.TransferList(tuple(sorted(statuses, key=lambda status: status.start_time)))
 
@@ -259,29 +262,6 @@ class TransferService:
             raise coordinator.rejection
         return coordinator.get_status()
 
-    async def _ask_coordinator(
-        self, record: TransferRecord, request: messages.StatusRequest
-    ) -> TransferStatus:
-        """Return the live status, or the last known one if the coordinator does not answer."""
-        context, node = self._context, record.status.coordinator
-        if not (record.is_running or request.wait_seconds):
-            return record.status
-        status = None
-        # A pull that the source rejects meanwhile no longer exists on its coordinator.
-        with suppress(DataUnavailableError, InvalidRequestError):
-            if context.membership.is_alive(node):
-                status = await context.rpc.call_control(
-                    context.membership.get_address(node),
-                    messages.GET_TRANSFER,
-                    request,
-                    timeout=min(request.wait_seconds, _MAX_WAIT_SECONDS) + _FORWARD_SECONDS,
-                )
-        status = status or await load_last_status(context.catalog, record)
-        if request.wait_seconds and not status.has_reached(request.milestone):
-            # Without a coordinator the reply is immediate, and the client would spin.
-            await asyncio.sleep(_POLL_SECONDS / 5)
-        return status
-
     async def _require_record(self, transfer_id: str, caller: Caller) -> TransferRecord:
         validate_name("transfer", transfer_id)
         record = await load_record(self._context.catalog, transfer_id)
@@ -296,6 +276,30 @@ class TransferService:
                 f"user {caller.name!r} is neither the owner of transfer {record.status.id!r} "
                 "nor an admin"
             )
+
+
+async def fetch_live_status(
+    context: ControlContext, record: TransferRecord, request: messages.StatusRequest
+) -> TransferStatus:
+    """Return the live status, or the last known one if the coordinator does not answer."""
+    node = record.status.coordinator
+    if not (record.is_running or request.wait_seconds):
+        return record.status
+    status = None
+    # A pull that the source rejects meanwhile no longer exists on its coordinator.
+    with suppress(DataUnavailableError, InvalidRequestError):
+        if context.membership.is_alive(node):
+            status = await context.rpc.call_control(
+                context.membership.get_address(node),
+                messages.GET_TRANSFER,
+                request,
+                timeout=min(request.wait_seconds, _MAX_WAIT_SECONDS) + _FORWARD_SECONDS,
+            )
+    status = status or await load_last_status(context.catalog, record)
+    if request.wait_seconds and not status.has_reached(request.milestone):
+        # Without a coordinator the reply is immediate, and the client would spin.
+        await asyncio.sleep(_POLL_SECONDS / 5)
+    return status
 
 
 async def may_access_transfer(

@@ -89,6 +89,21 @@ def _build_pin(request: PinRequest, caller: Caller) -> Pin:
     )
 
 
+def describe_pin(pin: Pin) -> messages.OutboundPin:
+    return messages.OutboundPin(
+        pin_id=pin.id,
+        holder=pin.holder,
+        array=pin.array,
+        version=pin.version_id,
+        transfer_id=pin.transfer_id,
+        is_expiring=pin.ttl is not None and not pin.is_second_copy,
+        phase=pin.phase if pin.transfer_id else None,
+        user=pin.user if pin.transfer_id else pin.holder,
+        wire_bytes=pin.wire_bytes,
+        bytes_per_second=pin.bytes_per_second,
+    )
+
+
 class SourceService:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
@@ -152,23 +167,8 @@ class SourceService:
 
     async def list_outbound(self, request: Empty, caller: Caller) -> messages.OutboundList:
         await self._context.authorizer.require(caller, "admin", "*")
-        return messages.OutboundList(
-            tuple(
-                messages.OutboundPin(
-                    pin_id=pin.id,
-                    holder=pin.holder,
-                    array=pin.array,
-                    version=pin.version_id,
-                    transfer_id=pin.transfer_id,
-                    is_expiring=pin.ttl is not None and not pin.is_second_copy,
-                    phase=pin.phase if pin.transfer_id else None,
-                    user=pin.user if pin.transfer_id else pin.holder,
-                    wire_bytes=pin.wire_bytes,
-                    bytes_per_second=pin.bytes_per_second,
-                )
-                for pin in await list_pins(self._context.catalog)
-            )
-        )
+        pins = await list_pins(self._context.catalog)
+        return messages.OutboundList(tuple(map(describe_pin, pins)))
 
     async def cancel_outbound(self, request: messages.PinReference, caller: Caller) -> Empty:
         context = self._context
