@@ -1,10 +1,12 @@
 """What users and the source's operator see of a running pull."""
 
+import re
+
 import pytest
 
 import shardwire
 from tests.polling import wait_until
-from tests.transfer.support import build_events, throttle_transfers, wait_for_progress
+from tests.transfer.support import build_events, build_noise, throttle_transfers, wait_for_progress
 
 
 @pytest.fixture
@@ -67,6 +69,25 @@ def test_status_keeps_the_last_progress_of_a_silent_coordinator(clusters, transf
     assert all(status.progress >= seen.progress for status in statuses)
     assert all(status.wire_bytes >= seen.wire_bytes for status in statuses)
     assert all(status.is_stale for status in statuses[:-1])
+
+
+@pytest.mark.requires_root
+@pytest.mark.parametrize(
+    ("host_indices", "expected"),
+    [
+        ([0, 1, 2, 3], r"(queue for )?link"),
+        ([4, 5], r"link"),
+        ([1], r"(queue for )?link \(source node 1 is slow.*"),
+        ([5], r"link \(.*destination node 1 .*"),
+    ],
+)
+def test_status_names_a_shaped_link_and_a_slow_node(host_indices, expected):
+    with shardwire.LocalPlatform({"mother": 4, "lab": 2}, link_mbit=200, core_count=1) as platform:
+        platform.connect("mother").write_shards("noise", [build_noise(2_000_000)] * 4, replicas=1)
+        platform.network.set_link_rate(8, hosts=host_indices)
+        transfer = platform.connect("lab").pull("mother", "noise")
+        wait_until(lambda: transfer.get_status().elapsed_seconds > 3)
+        wait_until(lambda: re.fullmatch(expected, transfer.get_status().bottleneck or ""), 20)
 
 
 def test_incompatible_data_protocol_raises_version_mismatch(clusters):

@@ -94,8 +94,8 @@ class Attempt(Struct, kw_only=True):
     loss_counts: Mapping[int, int]
     incarnations: Mapping[int, str]
     lost_wire_bytes: int = 0
-    # The times and wire_bytes of the latest checkpoints.
-    rate_samples: tuple[tuple[float, int], ...] = ()
+    # part_reports at the latest checkpoints, oldest first.
+    rate_samples: tuple[Mapping[str, PartReport], ...] = ()
 
     snapshot: Snapshot | None = None
     pin_time: float = -math.inf

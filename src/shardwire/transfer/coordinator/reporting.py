@@ -14,6 +14,7 @@ from shardwire.transfer.coordinator.attempt import (
     RENEWAL_SECONDS,
     Attempt,
 )
+from shardwire.transfer.coordinator.bottleneck import find_bottleneck
 from shardwire.transfer.coordinator.events import (
     CHECKPOINT_KEY,
     COUNT_KEY,
@@ -22,9 +23,10 @@ from shardwire.transfer.coordinator.events import (
     RECORD_KEY,
 )
 from shardwire.transfer.messages import MIN_STALL_SECONDS, Flow, TransferStatistics, TransferStatus
+from shardwire.transfer.receiver.messages import MAX_POLL_SECONDS
 from shardwire.transfer.records import Checkpoint, TransferRecord
 
-_RATE_SAMPLE_COUNT = 4
+_RATE_SAMPLE_COUNT = 6
 _MAX_CAUSE_COUNT = 3
 
 
@@ -51,7 +53,6 @@ def get_statistics(attempt: Attempt) -> TransferStatistics:
     wire_bytes = attempt.lost_wire_bytes + sum([report.wire_bytes for report in reports])
     resent_bytes = attempt.lost_wire_bytes + sum([report.resent_bytes for report in reports])
     wire_bytes = max(known.wire_bytes, wire_bytes)
-    sample_time, sample_bytes = next(iter(attempt.rate_samples), (attempt.now, 0))
     idle_seconds = max(0.0, attempt.now - attempt.progress_time)
     row_count = sum(_get_row_counts(attempt).values())
     return TransferStatistics(
@@ -60,15 +61,31 @@ def get_statistics(attempt: Attempt) -> TransferStatistics:
         wire_bytes=wire_bytes,
         resent_bytes=max(known.resent_bytes, resent_bytes),
         peak_stream_count=max(known.peak_stream_count, sum([r.peak_stream_count for r in reports])),
-        bytes_per_second=max(0, wire_bytes - sample_bytes) / (attempt.now - sample_time)
-        if attempt.now > sample_time
-        else 0.0,
+        bytes_per_second=_compute_rate(attempt, wire_bytes),
         elapsed_seconds=attempt.now - attempt.start_time,
         idle_seconds=idle_seconds,
         stall_cause=get_stall_cause(attempt) if idle_seconds >= MIN_STALL_SECONDS else None,
-        bottleneck=_find_bottleneck(attempt),
+        bottleneck=find_bottleneck(attempt),
         queue_position=attempt.queue_position,
     )
+
+
+def _compute_rate(attempt: Attempt, wire_bytes: int) -> float:
+    """Sum each part's rate between its own reports, so that a late report causes no spike."""
+    if attempt.record.is_replicating and not attempt.record.list_superseded_parts():
+        return 0.0
+    inherited, phase_seconds = attempt.inherited.statistics, attempt.now - attempt.phase_start_time
+    is_starting = phase_seconds < _RATE_SAMPLE_COUNT * MIN_STALL_SECONDS
+    if is_starting and not inherited and not attempt.record.is_replicating:
+        return wire_bytes / max(phase_seconds, MAX_POLL_SECONDS)
+    rates = []
+    for part_id, last in attempt.part_reports.items():
+        first = next((each[part_id] for each in attempt.rate_samples if part_id in each), last)
+        # The rate of a silent receiver decays.
+        seconds = max(last.time, attempt.now - MAX_POLL_SECONDS) - first.time
+        if seconds >= MAX_POLL_SECONDS:
+            rates.append(max(0, last.status.wire_bytes - first.status.wire_bytes) / seconds)
+    return inherited.bytes_per_second if inherited and not rates else sum(rates, 0.0)
 
 
 def _get_row_counts(attempt: Attempt) -> dict[str, int]:
@@ -87,22 +104,6 @@ def _get_replication_progress(attempt: Attempt) -> float:
     return min(1.0, reservations.count_copied_bytes(attempt) / copy_bytes) if copy_bytes else 0.0
 
 
-def _find_bottleneck(attempt: Attempt) -> str | None:
-    if attempt.queue_position:
-        return "max_transfers"
-    parts = [part for part in attempt.parts if not attempt.get_shard(part)]
-    seconds: dict[str, float] = {}
-    for part in parts:
-        if report := attempt.part_reports.get(part.id):
-            for cause, value in report.status.limit_seconds.items():
-                seconds[cause] = seconds.get(cause, 0.0) + value
-    if not any(seconds.values()):
-        return None
-    cause, nodes = max(seconds, key=seconds.__getitem__), {part.node for part in parts}
-    is_straggler = len(nodes) == 1 < len(attempt.placement.row_bytes)
-    return f"{cause} (only destination node {parts[0].node} remains)" if is_straggler else cause
-
-
 def get_stall_cause(attempt: Attempt) -> str | None:
     cause = "; ".join(list(dict.fromkeys(_list_faults(attempt)))[:_MAX_CAUSE_COUNT])
     inherited = None if attempt.has_progressed else attempt.inherited.statistics
@@ -116,7 +117,8 @@ def _list_faults(attempt: Attempt) -> Iterator[str]:
         yield reservations.describe_refusal(attempt, node)
     if attempt.record.is_replicating and not attempt.placement.is_complete:
         yield f"replicas={attempt.record.replicas} needs more reachable failure domains"
-    prefixes = {PIN_KEY: "the source did not pin the snapshot: ", COUNT_KEY: "", RECORD_KEY: ""}
+    pin_action = "renew the pin" if attempt.snapshot else "pin the snapshot"
+    prefixes = {PIN_KEY: f"the source did not {pin_action}: ", COUNT_KEY: "", RECORD_KEY: ""}
     for node in sorted(attempt.record.list_nodes()):
         prefixes["reserve", node] = f"destination node {node} is unreachable: "
     prefixes |= {("copy", part.id): "" for part in attempt.parts} | {OWNER_KEY: ""}
@@ -145,9 +147,8 @@ def describe_stall(attempt: Attempt, activity: str) -> str:
 def _build_checkpoint(attempt: Attempt) -> Checkpoint:
     statistics = get_statistics(attempt)
     attempt.checkpoint_time = attempt.now
-    # The time before streaming does not lower the rate.
-    samples = attempt.rate_samples[1 - _RATE_SAMPLE_COUNT :] if attempt.record.parts else ()
-    attempt.rate_samples = (*samples, (attempt.now, statistics.wire_bytes))
+    samples = attempt.rate_samples[1 - _RATE_SAMPLE_COUNT :]
+    attempt.rate_samples = (*samples, dict(attempt.part_reports))
     idle_seconds = statistics.idle_seconds
     return Checkpoint(
         statistics.elapsed_seconds,

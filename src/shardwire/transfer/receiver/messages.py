@@ -134,8 +134,9 @@ class PartStatus(Struct, frozen=True, kw_only=True):
     fault: str | None
     # Set once the sealed extents tile the part.
     shard: Shard | None
-    # The streams' time by what limited them: "cap", "queue", "sender_cpu", "link", "receiver_cpu".
+    # The streams' recent time by its limit: "cap", "queue", "sender_cpu", "link", "receiver_cpu".
     limit_seconds: dict[str, float] = {}
+    slow_sender: int | None = None
     reused_row_count: int = 0
     # The rows that the receiver stores itself, and the delegations that it uses, once known.
     own_row_count: int = 0

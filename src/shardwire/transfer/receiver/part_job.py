@@ -6,7 +6,7 @@ import logging
 import math
 import threading
 import time
-from collections import Counter, defaultdict, deque
+from collections import Counter, deque
 from collections.abc import Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
@@ -54,6 +54,7 @@ from shardwire.transfer.receiver.scheduler import (
     Task,
     build_tasks,
 )
+from shardwire.transfer.receiver.stream_times import StreamTimes
 from shardwire.transfer.reuse.links import get_linker
 from shardwire.transfer.reuse.messages import AdoptRequest
 
@@ -116,7 +117,7 @@ class PartJob(FetchJob):
         self._peak_unsealed_bytes = 0
         self._resent_bytes: int = predecessor._resent_bytes if predecessor else 0
         self._sender_bytes: Counter[int] = Counter()
-        self._limit_seconds: defaultdict[str, float] = defaultdict(float)
+        self._times = StreamTimes(time.monotonic())
         pool.add_job(self)
 
     def stop(self) -> None:
@@ -146,7 +147,8 @@ class PartJob(FetchJob):
                 peak_stream_count=self._peak_stream_count,
                 sender_bytes=dict(self._sender_bytes),
                 idle_seconds=self._progress_time and time.monotonic() - self._progress_time,
-                limit_seconds=dict(self._limit_seconds),
+                limit_seconds=dict(self._times.limit_seconds),
+                slow_sender=self._times.find_slow_sender(),
                 fault=self._fault,
                 shard=self._shard,
                 reused_row_count=self._reused_row_count,
@@ -365,6 +367,8 @@ class PartJob(FetchJob):
                     self._record_failed_fetch(fetch, stream, error)
         with self._pool.lock:
             self._release_stream(self._streams.pop(fetch))
+            byte_count, start_time = stream.handle.received_bytes, stream.activity.start_time
+            self._times.record_request(fetch.holder, byte_count, start_time, time.monotonic())
             if not scheduler.remaining_row_count and not self._streams:
                 self._has_own_rows = True
                 self._finish_if_complete()
@@ -411,7 +415,7 @@ class PartJob(FetchJob):
             scheduler.record_load(fetch, header.load, now)
             if header.retry_seconds is not None:
                 seconds = now - stream.activity.start_time + header.retry_seconds
-                self._limit_seconds["cap" if header.is_throttled else "queue"] += seconds
+                self._times.limit_seconds["cap" if header.is_throttled else "queue"] += seconds
                 self._record_wait(now)
 
     def _record_wait(self, now: float) -> None:
@@ -430,7 +434,7 @@ class PartJob(FetchJob):
             self._sealed_wire_bytes += entry.wire_bytes
 
     def _record_chunk(self, chunk: Chunk, fetch: Fetch, stream: _Stream) -> None:
-        sample, seconds, now = chunk.sample, self._limit_seconds, time.monotonic()
+        sample, seconds, now = chunk.sample, self._times.limit_seconds, time.monotonic()
         self._has_failed_since_seal, self._progress_time = False, now
         self._peak_unsealed_bytes = 0
         self._sender_bytes[fetch.holder] += sample.wire_bytes
