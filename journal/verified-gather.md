@@ -88,6 +88,13 @@ ahead in streams above 512 KiB gained 3 to 14% in three of four such cases, whic
 than the noise, and was not kept. Hashing each part of a block as it is gathered would read it once,
 but every loop would then have to be safe on corrupt input. That was not built.
 
+## Corruption between verification and use
+
+A chaos run flipped a bit after a batch was verified, and the decoder crashed. Rewrites and a filter's
+Arrow terms now read verified private copies, and `gather_extent` verifies each block again after
+reading it. `gather_chunk` verifies only before: a second pass at 60 GB/s is calculated to add 6% to
+30% of the sensor table. Its window is the time that one column takes, or 512 KiB of small blocks.
+
 ## Wire effort 1
 
 At 30% of the sensor table, effort 1 saved 3.8 bytes a row for 82 ms per source GB, and effort 2

@@ -10,16 +10,17 @@ from sqlglot import exp
 from shardwire.encoding import (
     ALL_ROWS,
     NO_ROWS,
+    Block,
     BlockTable,
+    CorruptBlockError,
     Indices,
     Selections,
+    gather_extent,
     list_blocks,
     list_set_bits,
 )
 from shardwire.encoding.bitmaps import build_bitmap, count_bitmap_words
 from shardwire.encoding.filtering.program import (
-    Instruction,
-    Operation,
     assemble_program,
     run_program,
 )
@@ -72,8 +73,6 @@ class Filter:
         # Two-valued, and true on at least the matching rows.
         self.test = test
         instructions = lower_test(self.test, self._schema)
-        if self.uses_arrow:
-            instructions += [Instruction(Operation.VERIFY, each) for each in self.column_indices]
         self._program = assemble_program(instructions, self.column_indices)
         self.byte_count = sum(words.nbytes for words in self._program)
 
@@ -112,23 +111,37 @@ class Filter:
         """Narrow `candidates` and update `counts`. A term decodes only the rows that are left."""
         bitmaps, offsets, size = [np.empty(0, np.int64)], candidates.offsets.copy(), 0
         for extent in np.flatnonzero(counts).tolist():
-            blocks, row_count = list_blocks(table, extent), int(candidates.row_counts[extent])
+            blocks = _copy_candidates(table, candidates, extent)
             get_block = dict(zip(self.column_indices, blocks, strict=True)).__getitem__
-            indices = list_selected_rows(candidates, extent)
+            indices: Indices | None = None
             for term in self._arrow_terms:
-                rows = BlockRows(self._schema, get_block, row_count, indices)
+                rows = BlockRows(self._schema, get_block, int(counts[extent]), indices)
                 matches = find_true_rows(term.evaluate(rows))
                 if len(matches) < rows.row_count:
                     indices = matches if indices is None else indices[matches]
                 if not len(matches):
                     break
+            if (candidate_rows := list_selected_rows(candidates, extent)) is not None:
+                indices = candidate_rows if indices is None else candidate_rows[indices]
             if indices is None:
                 continue
             counts[extent], offsets[extent] = len(indices), size if len(indices) else NO_ROWS
             if len(indices):
-                bitmaps.append(build_bitmap(indices, row_count))
+                bitmaps.append(build_bitmap(indices, int(candidates.row_counts[extent])))
                 size += len(bitmaps[-1])
         return Selections(np.concatenate(bitmaps), offsets, candidates.row_counts)
+
+
+def _copy_candidates(table: BlockTable, candidates: Selections, extent: int) -> list[Block]:
+    """Return a verified copy of the rows, which later corruption of the store cannot reach."""
+    one = slice(extent, extent + 1)
+    selections = Selections(candidates.words, candidates.offsets[one], candidates.row_counts[one])
+    try:
+        rows = gather_extent(BlockTable(table.memory, table.entries[one]), selections)
+    except CorruptBlockError as error:
+        error.extent_index = extent
+        raise
+    return list_blocks(rows, 0)
 
 
 def list_selected_rows(selections: Selections, extent: int) -> Indices | None:

@@ -233,7 +233,7 @@ def _split_payload(manifest_id: str, expected: BlockList, payload: memoryview) -
 
 def _read_local(context: WorkerContext, manifest_id: str, indices: list[int]) -> _Blocks:
     with context.store.open(manifest_id) as stored:
-        return {i: stored.get_block(i).copy() for i in indices if 0 <= i < stored.block_count}
+        return {i: stored.get_block(i) for i in indices if 0 <= i < stored.block_count}
 
 
 def _read_remote(

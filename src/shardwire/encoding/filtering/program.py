@@ -54,8 +54,6 @@ class Operation(IntEnum):
     SAMPLE = auto()
     # The operand is from `build_key_set`. NOT_NULL for each of its columns must come first.
     KEY_SET = auto()
-    # Only verifies the block, for a caller that will decode the candidates.
-    VERIFY = auto()
     NOT_NULL = auto()
     # The operand is ranges of ordinals. PRUNE compares them only with the block's bounds.
     PRUNE = auto()
@@ -207,7 +205,7 @@ def _run_program(
                 is_verified[column] = True
                 if is_excluded:
                     fill_elements(rows, 0)
-                elif operation != Operation.VERIFY:
+                else:
                     _test_column(operation, operand, block, rows, tile)
         counts[extent] = count = count_bitmap_bits(words[size : size + word_count])
         offsets[extent] = NO_ROWS if count == 0 else ALL_ROWS if count == row_count else size
