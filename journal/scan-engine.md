@@ -92,3 +92,29 @@ Growth of the largest process for `count(DISTINCT)` over 240 MB, with 10 cores a
 | That, with `release_unused` after each addition to a large state (chosen) | 385 |
 
 The query is now refused at that limit.
+
+## Benchmark
+
+`python -m benchmarks.queries` at 2b0be71, on an idle AMD EPYC virtual machine: 68 million rows
+(6 GB), one node with 4 cores, through a client. Each range covers the medians of three runs.
+
+| Query | Shardwire, ms | DuckDB in the client's process, ms |
+|---|---|---|
+| Count, one comparison | 30 to 33 | 22 to 25 |
+| Count, two comparisons | 50 to 55 | 42 to 51 |
+| Count, `IN` of three | 36 to 38 | 76 to 84 |
+| Count, sum and max of 30% | 81 to 93 | 53 to 60 |
+| The same of all rows, by a string | 164 to 175 | 513 to 538 |
+| The same after a float filter, by a boolean | 60 to 71 | 68 to 77 |
+| Mean by 100,000 integers | 605 to 747 | 261 to 415 |
+| `count(DISTINCT)` of those | 866 to 934 | 194 to 239 |
+| `stddev` | 194 to 233 | 163 to 169 |
+| `ORDER BY ... LIMIT 20` | 323 to 344 | 7 to 8 |
+
+With `--pulls 200` (3 to 2 nodes, 2 cores each), one run replicated all pulls in 24 s with at most 154
+threads, and the slowest 100-row query took 4.9 s; the target is 2 s. All three runs were stopped at
+a 30 s limit on the command, two before they had a result.
+
+Since that commit, aggregates run on a private copy that is verified after copying, because a chaos
+run flipped a bit between verification and use. On the shared machine, that added 0.1 to 1.3 ns a
+row to most `GROUP BY`s, which is near the noise there.

@@ -13,6 +13,7 @@ from shardwire.encoding import ALL_ROWS, build_table, encode_batch, encode_colum
 from shardwire.encoding.bitmaps import build_bitmap
 from shardwire.errors import CorruptDataError
 from shardwire.expressions.literals import build_physical_array
+from shardwire.query import batches as query_batches
 from shardwire.query import partitions
 from shardwire.query.groups import Groups
 from shardwire.query.plan import compile_query
@@ -182,6 +183,25 @@ def test_extreme_string_is_found_among_prefixes_that_extend_each_other():
         actual = run_plan("SELECT min(x), max(x) FROM t", [batch], [None])
 
         assert actual == [(min(values), max(values))], f"{seed=}"
+
+
+@pytest.mark.parametrize(
+    "clauses", ["sum(x) FROM t", "sum(x + y) FROM t", "sum(x) FROM t GROUP BY y"]
+)
+def test_corruption_after_verification_does_not_reach_the_result(clauses, monkeypatch):
+    values = np.random.default_rng(0).integers(2**32, size=5000)
+    batch = pa.record_batch({"x": values, "y": values * 0})
+    plan = compile_query(f"SELECT {clauses}", serialize_schema(batch.schema))
+    table, verify_blocks = build_table([encode_batch(batch)]), query_batches.verify_blocks
+
+    def verify_then_corrupt(verified_table):
+        verify_blocks(verified_table)
+        table.memory[1000] ^= 1
+
+    monkeypatch.setattr(query_batches, "verify_blocks", verify_then_corrupt)
+    states = pa.concat_tables(plan.compute_states(table, select_all_rows([5000]), [0]))
+
+    assert plan.compute_result(states)[0].to_pylist() == [values.sum()]
 
 
 def test_block_of_another_type_is_not_reduced():

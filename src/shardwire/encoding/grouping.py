@@ -54,7 +54,6 @@ from shardwire.encoding.tables import (
     count_selected_rows,
     get_bitmap,
     get_block,
-    verify_blocks,
 )
 
 # The accumulators of a column. An integer sum is (HIGH_SUM << 32) + SUM.
@@ -396,12 +395,11 @@ def _find_domain(table: BlockTable, column: int, max_count: int) -> KeyDomain | 
 def aggregate_groups(
     table: BlockTable, selections: Selections, functions: Sequence[int], is_float: Sequence[bool]
 ) -> GroupTotals | None:
-    """Verify the blocks and aggregate the selected rows. None means that Arrow must do it.
+    """Aggregate the selected rows of verified blocks. None means that Arrow must do it.
 
     `table` has the keys, then the value columns. For each of those, `functions` has a bit for each
     of SUM, MIN and MAX that is required. Extremes skip NaN.
     """
-    verify_blocks(table)
     max_slot_count = min(
         max(int(count_selected_rows(selections).sum()), _MIN_SLOT_LIMIT),
         _MAX_ACCUMULATOR_WORDS // (_ACCUMULATOR_COUNT * len(functions) + 1),

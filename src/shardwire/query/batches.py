@@ -8,8 +8,19 @@ import pyarrow as pa
 from numpy.typing import ArrayLike
 
 from shardwire.encoding import BlockTable, Selections, list_blocks, verify_blocks
+from shardwire.encoding.tables import CHECKSUM, SIZE, build_entries
 from shardwire.expressions.filters import list_selected_rows
 from shardwire.expressions.rows import BlockRows
+
+
+def copy_verified_blocks(table: BlockTable) -> BlockTable:
+    """Return a private copy, which a later change to the store's memory cannot affect."""
+    blocks = [block for extent in range(len(table.entries)) for block in list_blocks(table, extent)]
+    entries = build_entries(table.entries[..., SIZE])
+    entries[..., CHECKSUM] = table.entries[..., CHECKSUM]
+    copy = BlockTable(np.concatenate([np.empty(0, np.uint8), *blocks]), entries)
+    verify_blocks(copy)
+    return copy
 
 
 @dataclass(frozen=True)
@@ -37,9 +48,9 @@ class RowBatch:
 
     def iterate_rows(self) -> Iterator[tuple[int, int, BlockRows]]:
         """Verify all blocks. Then yield an extent's position, a rank in its selection and rows."""
-        verify_blocks(self.table)
+        table = copy_verified_blocks(self.table)
         for position, row_count in enumerate(self.selections.row_counts.tolist()):
-            blocks = dict(zip(self.column_indices, list_blocks(self.table, position), strict=True))
+            blocks = dict(zip(self.column_indices, list_blocks(table, position), strict=True))
             indices = list_selected_rows(self.selections, position)
             rows = BlockRows(self.schema, blocks.__getitem__, row_count, indices)
             if rows.row_count <= self.max_row_count:

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from shardwire.encoding.grouping import HIGH_SUM, MAX, MIN, NULLS, SUM, KeyDomain, aggregate_groups
 from shardwire.encoding.jit import Words
 from shardwire.query.aggregation import StateColumn
-from shardwire.query.batches import RowBatch
+from shardwire.query.batches import RowBatch, copy_verified_blocks
 from shardwire.schema import has_string_blocks
 
 _ACCUMULATORS: dict[str | None, int] = {"sum": SUM, "min": MIN, "max": MAX}
@@ -47,7 +47,7 @@ class BlockGroups:
 
     def compute_state(self, batch: RowBatch) -> pa.Table | None:
         """Return None if the values of this batch do not suit the kernel."""
-        table = batch.take_columns(self._column_indices)
+        table = copy_verified_blocks(batch.take_columns(self._column_indices))
         groups = aggregate_groups(table, batch.selections, self._functions, self._is_float)
         if groups is None:
             return None

@@ -18,13 +18,12 @@ from shardwire.encoding import (
     Value,
     gather_chunk,
     list_blocks,
-    verify_blocks,
 )
 from shardwire.encoding.tables import count_selected_rows
 from shardwire.expressions.literals import build_single_row, get_physical_value
 from shardwire.expressions.rows import BlockRows, Rows
 from shardwire.query.aggregation import StateColumn, prepare_input
-from shardwire.query.batches import RowBatch
+from shardwire.query.batches import RowBatch, copy_verified_blocks
 
 
 class Totals:
@@ -73,7 +72,7 @@ class Totals:
         column_indices = self._reducer.column_indices
         table = batch.take_columns(column_indices)
         if batch.selections.offsets[0] == ALL_ROWS:
-            verify_blocks(table)
+            table = copy_verified_blocks(table)
             row_counts = batch.selections.row_counts
         else:
             table, row_counts = gather_chunk(table, batch.selections)
