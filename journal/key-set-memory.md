@@ -30,3 +30,8 @@ to over 5 GB. The limit now counts at least 8 bytes a value.
 
 The largest filter is outside the limit, so no valid key set is refused, and a huge one does not
 block small ones. Waiting is not first come, first served.
+
+With four concurrent pulls of 10 million strings each, the first version still reached 5.5 GB. Each
+refused retry copied the stored keys, and its traceback kept the copy in a reference cycle. Retries
+now use the remembered size. The worker peaks at 2.7 GB, of which 0.7 GB is the stored keys, and
+its heap returns to 0.3 GB.

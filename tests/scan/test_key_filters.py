@@ -1,5 +1,6 @@
 """The memory limit of compiled key sets."""
 
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -47,6 +48,20 @@ def test_only_idle_or_released_filters_make_room(monkeypatch):
     monkeypatch.setattr(key_filters, "MIN_IDLE_SECONDS", 0)
     load_filter(cache, "third", byte_count)
     assert load_filter(cache, "second", byte_count) is not second
+
+
+def test_refused_keys_are_read_once_and_freed():
+    def compile_filter(reserve_bytes):
+        content = np.zeros(1)
+        references.append(weakref.ref(content))
+        reserve_bytes(2 * MIN_LIMIT_BYTES)
+
+    cache, references = KeyFilterCache(), []
+    load_filter(cache, "first", 2 * MIN_LIMIT_BYTES)
+    for _ in range(3):
+        with pytest.raises(SenderBusyError):
+            cache.load_filter(("second", None), 0, compile_filter)
+    assert [reference() is None for reference in references] == [True]
 
 
 def test_filter_does_not_keep_the_decoded_keys():

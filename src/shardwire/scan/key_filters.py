@@ -2,6 +2,7 @@
 
 import threading
 import time
+import traceback
 from collections.abc import Callable, Collection, Hashable
 from concurrent.futures import Future
 from dataclasses import dataclass, field
@@ -34,6 +35,8 @@ class KeyFilterCache:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._entries: dict[tuple[str, Hashable], _Entry] = {}
+        # By digest, so that a retry that does not fit is refused without reading the keys.
+        self._peak_bytes: dict[str, int] = {}
 
     def load_filter(
         self,
@@ -53,9 +56,19 @@ class KeyFilterCache:
         if is_cached:
             return entry.result.result()
         limit_bytes = max(MIN_LIMIT_BYTES, int(node_memory_bytes * _MEMORY_SHARE))
+
+        def reserve_bytes(byte_count: int) -> None:
+            with self._lock:
+                self._peak_bytes[key[0]] = byte_count
+                self._reserve_bytes(entry, byte_count, limit_bytes)
+
         try:
-            row_filter = compile_filter(lambda size: self._reserve_bytes(entry, size, limit_bytes))
+            if peak_bytes := self._peak_bytes.get(key[0]):
+                reserve_bytes(peak_bytes)
+            row_filter = compile_filter(reserve_bytes)
         except BaseException as error:
+            # The future puts the traceback, whose frames hold the keys, in a reference cycle.
+            traceback.clear_frames(error.__traceback__)
             with self._lock:
                 del self._entries[key]
             entry.result.set_exception(error)
@@ -69,27 +82,30 @@ class KeyFilterCache:
     def retain_filters(self, digests: Collection[str]) -> None:
         """Free the filters of all other key sets."""
         with self._lock:
+            for digest in self._peak_bytes.keys() - digests:
+                del self._peak_bytes[digest]
             for key, entry in list(self._entries.items()):
                 if key[0] not in digests and entry.result.done():
                     del self._entries[key]
 
     def _reserve_bytes(self, entry: _Entry, byte_count: int, limit_bytes: int) -> None:
-        with self._lock:
-            max_idle_time = time.monotonic() - MIN_IDLE_SECONDS
-            idle_keys = [
-                key
-                for key, other in self._entries.items()
-                if other.result.done() and other.last_use_time <= max_idle_time
-            ]
-            idle_keys.sort(key=lambda key: -self._entries[key].last_use_time)
-            while True:
-                sizes = [byte_count, *(other.byte_count for other in self._entries.values())]
-                if sum(sizes) - max(sizes) <= limit_bytes:
-                    break
-                if not idle_keys:
-                    raise SenderBusyError(
-                        f"the keys of other reads and pulls fill the node's {limit_bytes=:,}",
-                        _RETRY_SECONDS,
-                    )
-                del self._entries[idle_keys.pop()]
-            entry.byte_count = byte_count
+        """The caller holds the lock."""
+        entry.byte_count = 0
+        max_idle_time = time.monotonic() - MIN_IDLE_SECONDS
+        idle_keys = [
+            key
+            for key, other in self._entries.items()
+            if other.result.done() and other.last_use_time <= max_idle_time
+        ]
+        idle_keys.sort(key=lambda key: -self._entries[key].last_use_time)
+        while True:
+            sizes = [byte_count, *(other.byte_count for other in self._entries.values())]
+            if sum(sizes) - max(sizes) <= limit_bytes:
+                break
+            if not idle_keys:
+                raise SenderBusyError(
+                    f"the keys of other reads and pulls fill the node's {limit_bytes=:,}",
+                    _RETRY_SECONDS,
+                )
+            del self._entries[idle_keys.pop()]
+        entry.byte_count = byte_count
