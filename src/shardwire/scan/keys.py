@@ -8,7 +8,7 @@ import hashlib
 import threading
 from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -56,8 +56,7 @@ def load_filter(context: WorkerContext, ticket: ScanTicket) -> Filter | None:
         return compile_subset(ticket.where, ticket.subset, None, schema)
 
     def compile_keys(reserve_bytes: ReserveBytes) -> Filter:
-        with ExitStack() as resources:
-            batch = decode_keys(keys, _open_keys(context, keys.digest, resources), reserve_bytes)
+        batch = decode_keys(keys, _fetch_keys(context, keys.digest), reserve_bytes)
         row_filter = compile_subset(ticket.where, ticket.subset, batch, schema)
         assert row_filter is not None
         return row_filter
@@ -71,8 +70,8 @@ def restore_key_sets(context: WorkerContext, digests: Collection[str]) -> None:
 
     def fetch_missing_keys() -> None:
         for digest in missing:
-            with suppress(DataUnavailableError), ExitStack() as resources:
-                _open_keys(context, digest, resources)
+            with suppress(DataUnavailableError):
+                _fetch_keys(context, digest)
 
     if missing := [each for each in digests if not context.store.contains(get_key_object_id(each))]:
         threading.Thread(target=fetch_missing_keys, name="restore-keys", daemon=True).start()
@@ -89,10 +88,9 @@ def rank_key_holders(view: MemberView, digest: str) -> list[Member]:
     return sorted(members, key=lambda member: (not member.is_alive, member.is_draining))
 
 
-def _open_keys(context: WorkerContext, digest: str, resources: ExitStack) -> Bytes:
-    """Return the keys from the store or another node. They are valid until `resources` closes."""
-    with suppress(DataUnavailableError):
-        return resources.enter_context(context.store.open(get_key_object_id(digest))).get_block(0)
+def _fetch_keys(context: WorkerContext, digest: str) -> Bytes:
+    with suppress(DataUnavailableError), context.store.open(get_key_object_id(digest)) as stored:
+        return stored.get_block(0)
     for member in rank_key_holders(context.directory, digest):
         with suppress(DataUnavailableError):
             _, payload = context.rpc.call(
@@ -137,7 +135,7 @@ def _put_keys(context: WorkerContext, request: PutKeysRequest, call: DataCall) -
     # Blocks can be slightly larger than their values.
     check_limit("byte count of the encoded keys", len(content), 2 * MAX_KEY_BYTES)
     if not len(content):
-        content = _open_keys(context, ticket.digest, call.resources)
+        content = _fetch_keys(context, ticket.digest)
     if ticket.next_route is not None:
         _forward_keys(context, call, ticket.next_route, content, node_count=1)
         return Empty()
