@@ -55,4 +55,6 @@ A block with a null element has unequal lengths, and is still coded as text.
 ## What the mapping costs
 
 - Short values encode at the speed of strings: a UUID 4.4 times slower than a decimal128.
-- Chunks are cut by logical bytes, which count 4 for a null vector, while Arrow gives it its full size.
+- A null vector has 4 logical bytes, but its full size in Arrow. Streaming a million 768-float
+  vectors, 99% null, raised a client's peak memory from 1.5 to 3.4 GB. Readers now size their
+  prefetch by the full size, and the same read stays below the earlier peak.
