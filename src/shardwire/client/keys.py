@@ -1,5 +1,6 @@
 """Encodes the `keys` argument and uploads it to the nodes that hold the array."""
 
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext, suppress
@@ -72,14 +73,21 @@ class KeyUpload:
         request = StageKeysRequest(
             upload_id=generate_id(), keys=self.key_set, schema=self._schema, **fields
         )
+
+        def release_keys() -> None:
+            with suppress(ShardwireError):
+                control.call(RELEASE_KEYS, request, timeout=RELEASE_TIMEOUT_SECONDS)
+
         renewal = start_renewal(partial(control.call, STAGE_KEYS, request))
         try:
             self._upload_keys(STAGE_KEYS, request)
             yield
         finally:
             renewal.set()
-            with suppress(ShardwireError):
-                control.call(RELEASE_KEYS, request, timeout=RELEASE_TIMEOUT_SECONDS)
+            # A silent node must not delay the caller, so the release may finish after the call.
+            release = threading.Thread(target=release_keys, name="shardwire-release")
+            release.start()
+            release.join(_RETRY_SECONDS)
 
     def _upload_keys(self, endpoint: Endpoint[Request, KeyRoute], request: Request) -> None:
         end_time = time.monotonic() + self._session.timeout

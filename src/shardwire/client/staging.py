@@ -38,6 +38,7 @@ _MAX_PENDING_SHARD_BYTES = 256 << 20
 _MIN_STREAM_EXTENT_BYTES = 128 << 10
 # Long enough for the memory of an array that was just dropped or replaced to be freed.
 _MEMORY_WAIT_SECONDS = 5.0
+# A small write must be answered promptly, so it polls only once.
 _MEMORY_POLL_SECONDS = 0.5
 
 
@@ -60,6 +61,7 @@ class Stager:
         self._uploader = Uploader(
             session.data, plan.members, plan.ticket, plan.replicas, session.timeout
         )
+        self._is_small = True
         self._is_append = plan.mode == "append"
         self._first_extent_index = get_scatter_offset(plan.intent.intent_id)
 
@@ -148,6 +150,8 @@ class Stager:
 
     def _upload_extent(self, task: _ExtentTask, is_temporary: bool = False) -> StagedExtent:
         blocks = self._encode_rows(task.batches)
+        if sum(map(len, blocks)) > messages.MAX_INLINE_BYTES:
+            self._is_small = False
         return self._wait_for_memory(
             lambda: self._uploader.upload_extent(
                 blocks,
@@ -210,7 +214,8 @@ class Stager:
         )
 
     def _wait_for_memory(self, operation: Callable[[], Result]) -> Result:
-        deadline = time.monotonic() + min(_MEMORY_WAIT_SECONDS, self._session.timeout)
+        wait_seconds = _MEMORY_POLL_SECONDS if self._is_small else _MEMORY_WAIT_SECONDS
+        deadline = time.monotonic() + min(wait_seconds, self._session.timeout)
         while True:
             try:
                 return operation()
