@@ -22,8 +22,7 @@ from shardwire.scan.pieces import merge_runs, select_pieces
 from shardwire.scan.selection import SIZE_FIELD_COUNT, Selection
 from shardwire.scan.tickets import compute_object_tag
 
-_MAX_RUN_COUNT = 64
-_MAX_SPLIT_EXTENT_COUNT = 8
+_RUNS_PER_SPLIT_EXTENT = 8
 # A count pauses if nobody has polled it for this long.
 _ABANDONMENT_SECONDS = 5 * messages.COUNT_POLL_SECONDS
 
@@ -109,7 +108,7 @@ class ShardCounter:
             partial(self._count_batch, request.ticket),
             request.suspects,
         ).run(selection.ticket.array)
-        return merge_runs(await self._list_runs(scan), _MAX_RUN_COUNT)
+        return merge_runs(await self._list_runs(scan, request.max_run_count), request.max_run_count)
 
     async def _count_batch(
         self, ticket: bytes, node: int, batch: ExtentBatch, indices: Indices
@@ -130,9 +129,9 @@ class ShardCounter:
 
         return BatchResult(response.report, accept_sizes)
 
-    async def _list_runs(self, scan: Scan) -> Words2D:
+    async def _list_runs(self, scan: Scan, max_run_count: int) -> Words2D:
         indices = np.flatnonzero(self._sizes[:, SELECTED_ROWS])
-        if not 0 < len(indices) <= _MAX_SPLIT_EXTENT_COUNT:
+        if not 0 < len(indices) <= max_run_count // _RUNS_PER_SPLIT_EXTENT:
             return self._sizes[indices]
         # With few extents, skew inside one of them would unbalance the receivers.
         batch = build_batch(self._manifest, indices, self._start_row)

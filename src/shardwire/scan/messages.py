@@ -1,12 +1,15 @@
 """Data-port messages that count and fetch the selected rows of one version."""
 
 from collections.abc import Sequence
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from shardwire.model import Lineage, Shard
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.subset import Subset
+
+MIN_RUN_COUNT, MAX_RUN_COUNT = 64, 4096
 
 
 class ScanTicket(Struct, frozen=True, kw_only=True):
@@ -73,6 +76,8 @@ class CountRequest(Struct, frozen=True):
     suspects: tuple[int, ...] = ()
     # A shard with more selected extents than this lists no pieces.
     max_piece_count: int | None = None
+    # The resolution of CountResponse.runs. The request that starts the count decides.
+    max_run_count: Annotated[int, Meta(ge=1, le=MAX_RUN_COUNT)] = MIN_RUN_COUNT
 
 
 class CountResponse(Struct, frozen=True):

@@ -21,7 +21,7 @@ from shardwire.transfer.receiver.messages import Part
 
 # The count bounds each run's size. The factor covers skew inside the runs at a part's ends, and
 # the headers, page rounding and manifest entries of the extents that the receiver cuts.
-_RESERVATION_FACTOR = 1.05
+_RESERVATION_FACTOR = 1.035
 # Covers the page rounding of a manifest, or of the short extents at the end of a source shard.
 _MARGIN_BYTES = 4 * PAGE_BYTES
 

@@ -14,6 +14,8 @@ from shardwire.errors import (
 from shardwire.scan.fetch import get_count_timeout
 from shardwire.scan.messages import (
     COUNT_SHARD,
+    MAX_RUN_COUNT,
+    MIN_RUN_COUNT,
     CountRequest,
     CountResponse,
     Piece,
@@ -27,6 +29,8 @@ from shardwire.transfer.messages import (
 
 # Passing a few pieces through the coordinator saves each receiver of a small pull a call.
 _MAX_INLINE_PIECE_COUNT = 32
+# A part's size is interpolated within its first and last run, so these must be small shares of it.
+_RUNS_PER_PART = 128
 
 
 class SliceCounter:
@@ -70,7 +74,14 @@ class SliceCounter:
     async def _count_shard(self, snapshot: Snapshot, index: int) -> tuple[Size, ...]:
         shard = snapshot.shards[index]
         if shard.shard.row_count and shard not in self._runs:
-            request = CountRequest(snapshot.ticket, shard, max_piece_count=_MAX_INLINE_PIECE_COUNT)
+            cut_count = len(self._context.membership.list_members()) - 1
+            run_count = _RUNS_PER_PART * cut_count // len(snapshot.shards)
+            request = CountRequest(
+                snapshot.ticket,
+                shard,
+                max_piece_count=_MAX_INLINE_PIECE_COUNT,
+                max_run_count=min(max(run_count, MIN_RUN_COUNT), MAX_RUN_COUNT),
+            )
             response = await self._request_count(snapshot, index, request)
             self._runs[shard], self.pieces[shard] = response.runs, response.pieces
         return self._runs.get(shard, ())
