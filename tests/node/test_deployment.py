@@ -9,6 +9,7 @@ import pyarrow as pa
 import shardwire
 from shardwire.config import load_config
 from shardwire.local.etcd import find_etcd
+from tests.polling import wait_until
 
 TABLE = pa.table({"value": range(10)})
 
@@ -48,8 +49,13 @@ def test_operator_deploys_two_clusters(run_command, start_process, hosts, tmp_pa
     run_command("ls -p alice.toml", expected_code=5)
     principals = run_command("user list -p lab/admin.toml")
     assert [item["name"] for item in principals] == ["mother", "admin", "alice"]
-    events = run_command("audit --name lab -p mother/admin.toml")["events"]
-    assert [event["action"] for event in events] == ["denied", "send"]
+
+    def list_actions():
+        events = run_command("audit --name lab -p mother/admin.toml")["events"]
+        return [event["action"] for event in events]
+
+    wait_until(lambda: len(list_actions()) > 2)
+    assert list_actions() == ["denied", "send", "finish_send"]
     for node in nodes:
         node.terminate()
         assert node.wait(60) == 0

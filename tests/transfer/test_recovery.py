@@ -146,7 +146,9 @@ def test_receiver_that_keeps_restarting_empty_is_replaced(clusters):
         transfer = clusters.lab.pull("mother", "noise", replicas=1)
         wait_for_progress(transfer, 0.01)
         receiver = clusters.platform.get_node("lab", (transfer.last_status.coordinator + 1) % 4)
-        for _ in range(3):
+        end_time = time.monotonic() + 60
+        while transfer.get_status().state == "streaming":
+            assert time.monotonic() < end_time
             receiver.kill(wipe=True)
             receiver.start()
             time.sleep(1)
