@@ -1,5 +1,6 @@
 """Runs a node's chunk requests on a bounded number of threads, however many jobs it has."""
 
+import random
 import threading
 import time
 from abc import ABC, abstractmethod
@@ -11,6 +12,8 @@ from shardwire.scan.tuning import LinkTuner, compute_max_streams
 from shardwire.threads import create_bulk_pool
 
 _TICK_SECONDS = 0.05
+_UNSCALED_JOB_COUNT = 3
+_MAX_DELAY_SECONDS = 3.0
 
 Step = Callable[[], None]
 
@@ -49,6 +52,11 @@ class FetchPool:
 
     def get_tuner(self, cluster: str) -> LinkTuner:
         return self._tuners.setdefault(cluster, LinkTuner(self._core_count))
+
+    def scale_delay(self, seconds: float) -> float:
+        """Lengthen a job's delay at random, so that many deferred jobs do not flood a sender."""
+        max_seconds = min(seconds * len(self._jobs) / _UNSCALED_JOB_COUNT, _MAX_DELAY_SECONDS)
+        return max(seconds, random.uniform(0, max_seconds))
 
     def add_job(self, job: FetchJob) -> None:
         with self.lock:

@@ -360,7 +360,8 @@ class PartJob(FetchJob):
                 if self._is_stopped or fetch.is_obsolete:
                     scheduler.discard_fetch(fetch)
                 elif isinstance(error, SenderBusyError):
-                    scheduler.defer_fetch(fetch, time.monotonic() + error.retry_seconds)
+                    delay_seconds = self._pool.scale_delay(error.retry_seconds)
+                    scheduler.defer_fetch(fetch, time.monotonic() + delay_seconds)
                     self._fault = self._fault or f"{_describe_fetch(fetch)}: {error}"
                 else:
                     scheduler.fail_fetch(fetch, time.monotonic())
