@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
 from shardwire.errors import DataUnavailableError, OverloadedError
+from shardwire.futures import ignore_exception
 
 Result = TypeVar("Result")
 
@@ -13,9 +14,9 @@ POLL_SECONDS = 0.025
 
 
 def discard_task(task: asyncio.Future[Any]) -> None:
-    """Cancel `task`, or retrieve its exception so that asyncio does not log it."""
-    if not task.cancel() and not task.cancelled():
-        task.exception()
+    """Cancel `task`, and retrieve any exception so that asyncio does not log it."""
+    task.cancel()
+    ignore_exception(task)
 
 
 async def run_all(awaitables: Iterable[Awaitable[Result]]) -> list[Result]:
