@@ -34,7 +34,7 @@ _OPTIONS = {
     "pre-vote": "true",
     **{name: str(value) for name, value in ETCD_SPACE_OPTIONS.items()},
     "logger": "zap",
-    "log-level": "warn",
+    "log-level": "error",
 }
 
 

@@ -245,6 +245,9 @@ def _write_etcd_files(
         "initial-cluster": ",".join(f"etcd-{i}={url}" for i, url in enumerate(peer_urls)),
         "initial-cluster-token": layout.cluster,
         "enable-grpc-gateway": True,
+        # etcd 3.4 logs a warning for each request through the gateway.
+        "logger": "zap",
+        "log-level": "error",
         **ETCD_SPACE_OPTIONS,
         # An election then normally ends within one catalog request's timeout.
         "heartbeat-interval": 50,
