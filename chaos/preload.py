@@ -21,7 +21,7 @@ from shardwire.management import rebalancing
 from shardwire.node import main
 from shardwire.store import BlockStore
 from shardwire.store.objects import unpack_blocks
-from shardwire.store.segment import Segment
+from shardwire.store.segment import MappedSegment
 
 _POLL_SECONDS = 0.01
 _FLIP_POLL_SECONDS = 0.2
@@ -39,8 +39,8 @@ def _install_full_memory(switches: Switches) -> None:
             return 0
         return original(*arguments)
 
-    wrap_attribute(Segment, "commit_pages")(fail_if_full)
-    wrap_attribute(Segment, "get_available_bytes")(fail_if_full)
+    wrap_attribute(MappedSegment, "commit_pages")(fail_if_full)
+    wrap_attribute(MappedSegment, "get_available_bytes")(fail_if_full)
 
 
 def _install_copy_delay(switches: Switches) -> None:

@@ -136,7 +136,7 @@ async def test_tombstone_is_kept_for_at_least_its_ttl(catalog, expiry):
 
 async def test_retired_version_survives_the_grace_period_only(catalog, expiry):
     await publish_version(catalog, "v2")
-    assert await records.list_current_versions(catalog) == [build_version("v2")]
+    assert await records.list_versions(catalog, includes_retired=False) == [build_version("v2")]
 
     await expiry.advance_time(records.RETIREMENT_GRACE_SECONDS / 2)
     assert await has_version(catalog, "v1")

@@ -7,7 +7,7 @@ import pytest
 from shardwire.catalog import Entry
 from shardwire.catalog.backend import ReadResult
 from shardwire.catalog.checkpoint import (
-    Checkpoint,
+    CatalogCheckpoint,
     load_checkpoint,
     load_coverage,
     publish_checkpoint,
@@ -139,7 +139,7 @@ async def test_crash_while_logging_an_outcome_leaves_the_key_uncertain(catalog):
 
 
 def test_replay_does_not_restore_a_key_deleted_before_the_checkpoint():
-    checkpoint = Checkpoint(5, (Entry("kept", b"newer", 7),))
+    checkpoint = CatalogCheckpoint(5, (Entry("kept", b"newer", 7),))
     proposals = [Proposal("a", 1, {"dropped": b""}, [], 2), Proposal("b", 5, {"kept": b""}, [], 6)]
 
     assert replay_proposals(checkpoint, proposals).values == {"kept": b"newer"}

@@ -4,7 +4,7 @@ import pytest
 
 from shardwire.arrays.records import ArrayPointer
 from shardwire.catalog import encode_record
-from shardwire.catalog.checkpoint import Checkpoint
+from shardwire.catalog.checkpoint import CatalogCheckpoint
 from shardwire.catalog.commit_log import Proposal
 from shardwire.catalog.restore import Replay, replay_proposals
 from shardwire.management.recovery import reconcile_arrays
@@ -55,6 +55,6 @@ def test_unknown_outcome_counts_only_if_it_can_change_the_current_version(unknow
         Proposal("last", 1, build_publication("v3"), [], revision=5),
     ]
 
-    _, report = reconcile_arrays(replay_proposals(Checkpoint(), [*commits, unknown]), [])
+    _, report = reconcile_arrays(replay_proposals(CatalogCheckpoint(), [*commits, unknown]), [])
 
     assert report.unverified_arrays == expected_names

@@ -17,7 +17,7 @@ from shardwire.arrays.layout import MAX_EXTENT_BYTES, MAX_EXTENT_ROWS
 from shardwire.arrays.messages import DESCRIBE_ARRAY, ArrayRequest
 from shardwire.encoding import encode_column
 from shardwire.maintenance.compaction import policy
-from shardwire.maintenance.compaction.messages import Rewrite
+from shardwire.maintenance.compaction.messages import RewrittenRun
 from shardwire.manifest.bounds import measure_block_bounds
 from shardwire.manifest.lineage import get_lineage
 from shardwire.manifest.storage import read_manifest
@@ -91,8 +91,11 @@ def test_rewrite_applies_only_to_its_exact_extents():
     indexed = replace(first, bounds=BOUNDS)
 
     for ids in (["a", "c"], ["c", "d"], ["d", "a"]):
-        assert policy.apply_rewrites(manifest, [Rewrite(ids, merged)]) is manifest
-    rewrites = [Rewrite(["a"], replace(indexed, holders=(9,))), Rewrite(["b", "c"], merged)]
+        assert policy.apply_rewrites(manifest, [RewrittenRun(ids, merged)]) is manifest
+    rewrites = [
+        RewrittenRun(["a"], replace(indexed, holders=(9,))),
+        RewrittenRun(["b", "c"], merged),
+    ]
     assert list(policy.apply_rewrites(manifest, rewrites)) == [indexed, merged]
 
 

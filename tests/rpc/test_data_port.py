@@ -126,7 +126,7 @@ def test_threads_of_a_burst_exit_once_idle(servers, data_client, monkeypatch):
         barrier.wait(TIMEOUT)
         return request
 
-    monkeypatch.setattr(data_listener, "_THREAD_IDLE_TIMEOUT", 0.01)
+    monkeypatch.setattr(data_listener, "_THREAD_IDLE_TIMEOUT_SECONDS", 0.01)
     barrier, earlier_threads = threading.Barrier(12), list_threads()
     servers.data.register(CUSTOM, wait_for_all_calls)
     call_server = partial(data_client.call, servers.address, CUSTOM, timeout=TIMEOUT)

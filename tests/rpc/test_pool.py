@@ -10,16 +10,16 @@ def test_most_recent_connections_outlast_the_surplus():
     idle = IdleConnections(closed.append)
     for connection in range(4):
         idle.add("address", connection, now=0)
-    idle.close_expired(now=pool_module.SURPLUS_IDLE_TIMEOUT)
+    idle.close_expired(now=pool_module.SURPLUS_IDLE_TIMEOUT_SECONDS)
     assert closed == [0, 1]
     assert idle.pop("address") == 3
-    idle.close_expired(now=pool_module.RETAINED_IDLE_TIMEOUT)
+    idle.close_expired(now=pool_module.RETAINED_IDLE_TIMEOUT_SECONDS)
     assert closed == [0, 1, 2]
 
 
 def test_pool_expires_connections_in_the_background(monkeypatch):
-    monkeypatch.setattr(pool_module, "RETAINED_IDLE_TIMEOUT", 0.05)
-    monkeypatch.setattr(pool_module, "EXPIRY_INTERVAL", 0.01)
+    monkeypatch.setattr(pool_module, "RETAINED_IDLE_TIMEOUT_SECONDS", 0.05)
+    monkeypatch.setattr(pool_module, "EXPIRY_INTERVAL_SECONDS", 0.01)
     closed = []
     pool = ConnectionPool(closed.append)
     pool.release("address", "connection")

@@ -58,7 +58,7 @@ def invert_byte(path, offset):
 
 @pytest.fixture
 def store(store_directory, monkeypatch):
-    monkeypatch.setattr(arena, "TRIM_INTERVAL", 0.01)
+    monkeypatch.setattr(arena, "TRIM_INTERVAL_SECONDS", 0.01)
     with open_store(store_directory) as store:
         yield store
 
@@ -86,7 +86,7 @@ def test_files_are_private_and_an_empty_store_is_small(store, store_directory):
 
 
 def test_second_store_cannot_attach(store, store_directory, monkeypatch):
-    monkeypatch.setattr(directory_lock, "LOCK_TIMEOUT", 0)
+    monkeypatch.setattr(directory_lock, "LOCK_TIMEOUT_SECONDS", 0)
     with pytest.raises(DataUnavailableError, match="in use by another process"):
         BlockStore(store_directory, BUDGET_BYTES)
 
@@ -336,7 +336,7 @@ def test_full_tmpfs_raises_an_error_and_still_allows_freeing(small_tmpfs):
 def test_preallocation_keeps_contents_and_retains_the_budget_until_close(
     store_directory, monkeypatch
 ):
-    monkeypatch.setattr(arena, "TRIM_INTERVAL", 0.01)
+    monkeypatch.setattr(arena, "TRIM_INTERVAL_SECONDS", 0.01)
     budget_bytes, blocks = 64 * MIB, generate_blocks(0, [3 * MIB, 100])
     with closing(BlockStore(store_directory, budget_bytes)) as store:
         store.put("intent", "old", blocks)
@@ -347,7 +347,7 @@ def test_preallocation_keeps_contents_and_retains_the_budget_until_close(
         for object_id in ("old", "new"):
             assert_object_equals(store, object_id, blocks)
         store.free(["old", "new"], "intent")
-        time.sleep(10 * arena.TRIM_INTERVAL)
+        time.sleep(10 * arena.TRIM_INTERVAL_SECONDS)
         assert store.get_usage() == Usage(0, 0, budget_bytes)
         assert budget_bytes <= get_resident_bytes(store_directory) < budget_bytes + MIB
     assert get_resident_bytes(store_directory) < MIB

@@ -157,10 +157,6 @@ async def list_versions(catalog: Catalog, includes_retired: bool = True) -> list
             return list(filter(None, versions))
 
 
-async def list_current_versions(catalog: Catalog) -> list[Version]:
-    return await list_versions(catalog, includes_retired=False)
-
-
 def build_publish(state: ArrayState, version: Version) -> Transaction:
     """Make `version` current and retire its predecessor, if the array still has `state`."""
     version_key = get_version_key(version.array, version.id)

@@ -62,7 +62,7 @@ class _Creation:
         nodes = frozenset(await run_on_nodes(context, messages.BEGIN_BACKUP, begin))
 
         async def save_shard(shard: Shard) -> None:
-            job = messages.SaveShardRequest(array, backup_id, shard, nodes, self._request.verify)
+            job = messages.ShardBackupRequest(array, backup_id, shard, nodes, self._request.verify)
             try:
                 byte_count = await run_job(
                     context, shard.manifest_holders, messages.SAVE_SHARD, job

@@ -90,7 +90,7 @@ class WriteRecordRequest(BackupRequest, frozen=True):
     record: BackupRecord
 
 
-class SaveShardRequest(BackupRequest, frozen=True):
+class ShardBackupRequest(BackupRequest, frozen=True):
     shard: Shard
     # The nodes on which the backup has begun.
     nodes: frozenset[int]
@@ -160,7 +160,7 @@ LIST_DIRECTORY = Endpoint(
     "backups.list_directory", DirectoryRequest, JobResponse[list[DirectoryEntry]], Access.NODE
 )
 BEGIN_BACKUP = Endpoint("backups.begin", BackupRequest, _Done, Access.NODE)
-SAVE_SHARD = Endpoint("backups.save_shard", SaveShardRequest, JobResponse[int], Access.NODE)
+SAVE_SHARD = Endpoint("backups.save_shard", ShardBackupRequest, JobResponse[int], Access.NODE)
 SAVE_OBJECTS = Endpoint("backups.save_objects", SaveObjectsRequest, _Objects, Access.NODE)
 WRITE_RECORD = Endpoint("backups.write_record", WriteRecordRequest, _Done, Access.NODE)
 READ_RECORD = Endpoint("backups.read_record", BackupRequest, JobResponse[BackupRecord], Access.NODE)

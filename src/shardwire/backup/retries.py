@@ -12,7 +12,7 @@ from shardwire.errors import (
     OutcomeUnknownError,
     OverloadedError,
 )
-from shardwire.maintenance.messages import JOB_POLL_SECONDS, JOB_POLL_TIMEOUT
+from shardwire.maintenance.messages import JOB_POLL_SECONDS, JOB_POLL_TIMEOUT_SECONDS
 
 Result = TypeVar("Result")
 
@@ -32,7 +32,7 @@ async def retry_step(step: Callable[[], Awaitable[Result]], timeout_seconds: flo
             return await step()
         except _TRANSIENT_ERRORS as error:
             # The rest of a long attempt was progress, which the next attempt reuses.
-            timeout_seconds -= min(time.monotonic() - start_time, 2 * JOB_POLL_TIMEOUT)
+            timeout_seconds -= min(time.monotonic() - start_time, 2 * JOB_POLL_TIMEOUT_SECONDS)
             if timeout_seconds <= 0:
                 raise DataUnavailableError(str(error)) from None
         await asyncio.sleep(JOB_POLL_SECONDS)

@@ -13,7 +13,7 @@ from shardwire.arrays.messages import LEASE_TTL_SECONDS, ShardProof, StagedShard
 from shardwire.arrays.placement import SCATTER_WIDTH, choose_holders, is_writable
 from shardwire.arrays.received_blocks import split_payload, verify_checksums
 from shardwire.backup import messages
-from shardwire.backup.messages import LoadShardRequest, ObjectResults, SaveShardRequest
+from shardwire.backup.messages import LoadShardRequest, ObjectResults, ShardBackupRequest
 from shardwire.context import WorkerContext
 from shardwire.errors import (
     CorruptDataError,
@@ -110,7 +110,7 @@ def _combine_errors(
     return OverloadedError(f"{subject}: no node is available")
 
 
-def save_shard(context: WorkerContext, request: SaveShardRequest, lease: Lease) -> int:
+def save_shard(context: WorkerContext, request: ShardBackupRequest, lease: Lease) -> int:
     """Give every reachable holder's directory the shard's files. Return the bytes written."""
     shard = request.shard
     try:

@@ -13,7 +13,7 @@ from shardwire.catalog.state_files import load_state_file, save_state_file
 _PUBLICATION_KEY = INTERNAL_PREFIX + "checkpoint"
 
 
-class Checkpoint(Struct, frozen=True):
+class CatalogCheckpoint(Struct, frozen=True):
     """Reflects every transaction up to `revision`, and possibly parts of later ones."""
 
     revision: int = 0
@@ -28,14 +28,14 @@ async def save_checkpoint(catalog: Catalog) -> int:
         async for entry in catalog.scan_prefix("")
         if not entry.key.startswith(INTERNAL_PREFIX)
     ]
-    checkpoint = Checkpoint(revision, tuple(entries))
+    checkpoint = CatalogCheckpoint(revision, tuple(entries))
     await asyncio.to_thread(save_state_file, _get_checkpoint_path(catalog), checkpoint)
     return revision
 
 
-async def load_checkpoint(catalog: Catalog) -> Checkpoint:
+async def load_checkpoint(catalog: Catalog) -> CatalogCheckpoint:
     path = _get_checkpoint_path(catalog)
-    return await asyncio.to_thread(load_state_file, path, Checkpoint) or Checkpoint()
+    return await asyncio.to_thread(load_state_file, path, CatalogCheckpoint) or CatalogCheckpoint()
 
 
 async def publish_checkpoint(catalog: Catalog, revision: int) -> None:

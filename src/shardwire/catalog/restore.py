@@ -14,7 +14,7 @@ from shardwire.catalog.backend import (
     scan_entries,
 )
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES
-from shardwire.catalog.checkpoint import Checkpoint
+from shardwire.catalog.checkpoint import CatalogCheckpoint
 from shardwire.catalog.commit_log import Proposal
 from shardwire.catalog.identity import IDENTITY_KEY, Identity, build_install_identity
 from shardwire.catalog.serialization import decode_record
@@ -28,7 +28,7 @@ class Replay(Struct, frozen=True):
     uncertain_keys: set[str]
 
 
-def replay_proposals(checkpoint: Checkpoint, proposals: Sequence[Proposal]) -> Replay:
+def replay_proposals(checkpoint: CatalogCheckpoint, proposals: Sequence[Proposal]) -> Replay:
     """Apply the commits after `checkpoint`. The write with the highest revision wins each key."""
     values: dict[str, bytes | None] = {entry.key: entry.value for entry in checkpoint.entries}
     revisions = {entry.key: entry.revision for entry in checkpoint.entries}

@@ -36,7 +36,7 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     unavailable_row_count: int = 0
 
 
-class ProbeRequest(Struct, frozen=True):
+class NodeProbeRequest(Struct, frozen=True):
     address: NodeAddress
 
 
@@ -99,7 +99,7 @@ DRAIN_NODE = Endpoint("cluster.drain_node", DrainRequest, DrainProgress, Access.
 REMOVE_NODE = Endpoint("cluster.remove_node", NodeRequest, Empty, Access.USER)
 
 PING = Endpoint("cluster.ping", Empty, Empty, Access.NODE)
-PROBE_NODE = Endpoint("cluster.probe_node", ProbeRequest, Empty, Access.NODE)
+PROBE_NODE = Endpoint("cluster.probe_node", NodeProbeRequest, Empty, Access.NODE)
 COLLECT_USAGE = Endpoint("cluster.collect_usage", UsageRequest, UsageReport, Access.NODE)
 GET_WORKER_USAGE = Endpoint("cluster.get_worker_usage", Empty, WorkerReport, Access.NODE)
 REFRESH_NODE = Endpoint("cluster.refresh_node", RefreshRequest, Empty, Access.NODE)

@@ -38,12 +38,12 @@ from shardwire.scan.keys import MIN_KEY_COPY_COUNT, rank_key_holders
 logger = logging.getLogger(__name__)
 
 # Lets an idle node reuse the revision that its membership poll returned.
-MAX_REVISION_AGE = 1.2
+MAX_REVISION_AGE_SECONDS = 1.2
 _INTERVAL_SECONDS = 1.0
 _MIN_INTERVAL_SECONDS = 0.1
 _MAX_INTERVAL_SECONDS = 10.0
-_WORKER_TIMEOUT = 120.0
-_PASS_TIMEOUT = 0.5
+_WORKER_TIMEOUT_SECONDS = 120.0
+_PASS_TIMEOUT_SECONDS = 0.5
 
 
 class CollectionLoop:
@@ -81,7 +81,7 @@ class CollectionLoop:
         rpc, address = self._context.rpc, self._context.config.address
         while True:
             seconds = _MAX_INTERVAL_SECONDS * self._interval_scale * random.uniform(0.5, 1.0)
-            request, timeout = StoreWaitRequest(seconds), seconds + _WORKER_TIMEOUT
+            request, timeout = StoreWaitRequest(seconds), seconds + _WORKER_TIMEOUT_SECONDS
             try:
                 await rpc.call_data(address, WAIT_FOR_STORE, request, timeout=timeout)
             except ShardwireError:
@@ -96,7 +96,7 @@ class CollectionLoop:
 
     async def get_missing_bytes(self) -> int | None:
         with suppress(TimeoutError):
-            async with asyncio.timeout(_PASS_TIMEOUT):
+            async with asyncio.timeout(_PASS_TIMEOUT_SECONDS):
                 await self._pass_completed.wait()
         return self._missing_bytes
 
@@ -131,9 +131,15 @@ class CollectionLoop:
         catalog, rpc = self._context.catalog, self._context.rpc
         address = self._context.config.address
         completed = self._completed_request
-        state = await rpc.call_data(address, GET_STORE_STATE, Empty(), timeout=_WORKER_TIMEOUT)
+        state = await rpc.call_data(
+            address, GET_STORE_STATE, Empty(), timeout=_WORKER_TIMEOUT_SECONDS
+        )
         if completed and state == completed.state and not self._awaits_pruning:
-            max_age = 0 if completed.expiring_versions else MAX_REVISION_AGE * self._interval_scale
+            max_age = (
+                0
+                if completed.expiring_versions
+                else MAX_REVISION_AGE_SECONDS * self._interval_scale
+            )
             if await catalog.get_revision(max_age) <= self._completed_revision:
                 return
         snapshot = await get_snapshot_reader(catalog).read_snapshot()
@@ -143,7 +149,9 @@ class CollectionLoop:
         self._inherited_intents &= snapshot.open_intents
         request = self._build_request(state, snapshot)
         if request != completed:
-            response = await rpc.call_data(address, COLLECT, request, timeout=_WORKER_TIMEOUT)
+            response = await rpc.call_data(
+                address, COLLECT, request, timeout=_WORKER_TIMEOUT_SECONDS
+            )
             self._completed_request = request if response.is_complete else None
             self._missing_bytes = response.missing_bytes
             self._pass_completed.set()

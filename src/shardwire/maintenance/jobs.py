@@ -8,7 +8,7 @@ from typing import Generic, TypeVar
 
 from shardwire.context import ControlContext, WorkerContext
 from shardwire.errors import NodeUnreachableError, OverloadedError
-from shardwire.maintenance.messages import JOB_POLL_SECONDS, JOB_POLL_TIMEOUT, JobResponse
+from shardwire.maintenance.messages import JOB_POLL_SECONDS, JOB_POLL_TIMEOUT_SECONDS, JobResponse
 from shardwire.rpc.endpoint import Endpoint
 from shardwire.threads import create_bulk_pool
 
@@ -91,7 +91,7 @@ def run_nested_job(
     while True:
         lease.require_valid()
         address = context.directory.get_address(node)
-        response, _ = context.rpc.call(address, endpoint, request, timeout=JOB_POLL_TIMEOUT)
+        response, _ = context.rpc.call(address, endpoint, request, timeout=JOB_POLL_TIMEOUT_SECONDS)
         if response.result is not None:
             return response.result
 
@@ -108,7 +108,10 @@ async def run_job(
         try:
             while True:
                 response = await context.rpc.call_data(
-                    membership.get_address(node), endpoint, request, timeout=JOB_POLL_TIMEOUT
+                    membership.get_address(node),
+                    endpoint,
+                    request,
+                    timeout=JOB_POLL_TIMEOUT_SECONDS,
                 )
                 if response.result is not None:
                     return response.result

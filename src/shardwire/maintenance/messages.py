@@ -9,7 +9,7 @@ from shardwire.rpc.endpoint import Access, Empty, Endpoint
 
 # A job's endpoint answers within the poll interval, so a longer silence indicates a fault.
 JOB_POLL_SECONDS = 0.5
-JOB_POLL_TIMEOUT = 3.0
+JOB_POLL_TIMEOUT_SECONDS = 3.0
 OBJECTS_PER_JOB = 256
 
 # Tags restored copies. It is never opened, because a version already refers to them.

@@ -20,7 +20,7 @@ from shardwire.catalog import Catalog, Transaction
 from shardwire.catalog.backend import ABSENT
 from shardwire.context import ControlContext
 from shardwire.errors import OverloadedError, ShardwireError
-from shardwire.maintenance.collection import MAX_REVISION_AGE
+from shardwire.maintenance.collection import MAX_REVISION_AGE_SECONDS
 from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority, get_copy_intent_id
 from shardwire.maintenance.repair import relocate_shards
 from shardwire.maintenance.snapshot import CatalogSnapshot, VersionRecord, get_snapshot_reader
@@ -67,7 +67,7 @@ class RepairLoop:
         ):
             return
         self._audit_time = time.monotonic() + _AUDIT_INTERVAL_SECONDS
-        max_age = MAX_REVISION_AGE * self._context.config.poll_interval_scale
+        max_age = MAX_REVISION_AGE_SECONDS * self._context.config.poll_interval_scale
         revision = await self._context.catalog.get_revision(max_age=max_age)
         if self._healthy_state == (revision, usable_nodes):
             return

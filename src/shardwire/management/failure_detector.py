@@ -12,7 +12,7 @@ from collections.abc import Sequence
 
 from shardwire.catalog.adaptive_timeout import AdaptiveTimeout
 from shardwire.cluster.members import Member
-from shardwire.cluster.messages import PING, PROBE_NODE, ProbeRequest
+from shardwire.cluster.messages import PING, PROBE_NODE, NodeProbeRequest
 from shardwire.context import ControlContext
 from shardwire.errors import NodeUnreachableError, OverloadedError
 from shardwire.model import NodeAddress
@@ -119,7 +119,10 @@ class FailureDetector:
                 await self.ping_node(address)
             else:
                 await self._context.rpc.call_control(
-                    witness.address, PROBE_NODE, ProbeRequest(address), timeout=_MAX_TIMEOUT_SECONDS
+                    witness.address,
+                    PROBE_NODE,
+                    NodeProbeRequest(address),
+                    timeout=_MAX_TIMEOUT_SECONDS,
                 )
         except (NodeUnreachableError, OverloadedError) as error:
             return isinstance(error, OverloadedError)

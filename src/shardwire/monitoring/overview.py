@@ -48,7 +48,7 @@ class TransferSummary(Struct, frozen=True):
     activity: str
 
 
-class PinSummary(Struct, frozen=True):
+class PinUsage(Struct, frozen=True):
     pin: OutboundPin
     snapshot_bytes: int
     retained_bytes: int
@@ -59,7 +59,7 @@ class Overview(Struct, frozen=True):
     arrays: list[ArraySummary]
     transfers: list[TransferSummary]
     # Both are None unless the caller administers the cluster.
-    pins: list[PinSummary] | None
+    pins: list[PinUsage] | None
     retained_bytes: int | None
 
 
@@ -151,7 +151,7 @@ async def _list_arrays(
     ]
 
 
-def _summarize_pins(snapshot: CatalogSnapshot) -> tuple[list[PinSummary], int]:
+def _summarize_pins(snapshot: CatalogSnapshot) -> tuple[list[PinUsage], int]:
     """Return the pins, and an upper bound on the bytes that releasing all of them would free.
 
     It is a bound because different shards can share extents, and nodes prune unselected blocks.
@@ -172,5 +172,5 @@ def _summarize_pins(snapshot: CatalogSnapshot) -> tuple[list[PinSummary], int]:
     for version_key, pins in snapshot.pins.items():
         shard_bytes = get_shard_bytes([version_key])
         sizes = sum(shard_bytes.values()), sum_retained_bytes(shard_bytes)
-        summaries += [PinSummary(describe_pin(pin), *sizes) for pin in pins]
+        summaries += [PinUsage(describe_pin(pin), *sizes) for pin in pins]
     return summaries, sum_retained_bytes(get_shard_bytes(snapshot.pins))

@@ -17,7 +17,7 @@ from shardwire.rpc.protocol import ErrorMessage, decode_json
 
 logger = logging.getLogger(__name__)
 
-_RESTART_RETRY_DELAY = 1.0
+_RESTART_RETRY_DELAY_SECONDS = 1.0
 _MAX_LINE_BYTES = 1 << 16
 
 
@@ -60,7 +60,7 @@ class WorkerSupervisor:
                 logger.info("the worker has restarted")
             except (ShardwireError, OSError) as error:
                 logger.error("the worker failed to start: %s", error)
-                await asyncio.sleep(_RESTART_RETRY_DELAY)
+                await asyncio.sleep(_RESTART_RETRY_DELAY_SECONDS)
 
     async def update_config(self, config: NodeConfig) -> None:
         """Make the worker, and any replacement, load the credentials that `config` names."""

@@ -7,7 +7,7 @@ from shardwire.errors import CorruptDataError
 from shardwire.query.messages import FETCH_RESULT, FetchResultRequest, ResultReference
 from shardwire.rpc.data_client import DataClient
 
-_INACTIVITY_TIMEOUT = 5.0
+_INACTIVITY_TIMEOUT_SECONDS = 5.0
 _READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
 
 
@@ -15,7 +15,9 @@ def fetch_table(client: DataClient, reference: ResultReference) -> pa.Table:
     data: bytes | memoryview = reference.data
     if reference.holder is not None:
         request = FetchResultRequest(reference.result_id)
-        _, data = client.call(reference.holder, FETCH_RESULT, request, timeout=_INACTIVITY_TIMEOUT)
+        _, data = client.call(
+            reference.holder, FETCH_RESULT, request, timeout=_INACTIVITY_TIMEOUT_SECONDS
+        )
         if compute_checksum(data) != reference.checksum:
             raise CorruptDataError(
                 f"a query result from node {reference.holder.node} failed its checksum in transit"

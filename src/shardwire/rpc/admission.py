@@ -11,7 +11,7 @@ from shardwire.rpc.protocol import describe_caller
 from shardwire.rpc.sockets import abort_socket
 
 AUTHENTICATION_TIMEOUT = 15.0
-EXPIRY_INTERVAL = 2.0
+ACCEPT_RETRY_SECONDS = 0.05
 
 
 class ConnectionTable:

@@ -10,7 +10,7 @@ from shardwire.rpc import frames
 from shardwire.rpc.blocking import enable_blocking_calls, transfer_all
 from shardwire.rpc.buffers import EMPTY_VIEW, Buffer, merge_buffers
 from shardwire.rpc.payload import PayloadReader, send_payload
-from shardwire.rpc.protocol import SERVER_INACTIVITY_TIMEOUT
+from shardwire.rpc.protocol import SERVER_INACTIVITY_TIMEOUT_SECONDS
 from shardwire.rpc.sockets import (
     abort_socket,
     clear_receive_window,
@@ -31,7 +31,7 @@ class Connection:
     def __init__(self, stream: ssl.SSLSocket, *, tls: bool) -> None:
         self.stream = stream
         # The limit on inactivity, in seconds.
-        self.timeout = SERVER_INACTIVITY_TIMEOUT
+        self.timeout = SERVER_INACTIVITY_TIMEOUT_SECONDS
         self._accepts_plaintext = not tls
         self._sends_plaintext = self._has_received_payload = False
         self._window_bytes: int | None = None

@@ -29,15 +29,15 @@ from shardwire.rpc.pool import ConnectionPool
 from shardwire.rpc.suspects import Suspects
 
 # Four heartbeat intervals. It grows after each timeout, so an overloaded cluster still answers.
-_INITIAL_INACTIVITY_TIMEOUT = 1.0
+_INITIAL_INACTIVITY_TIMEOUT_SECONDS = 1.0
 _INACTIVITY_TIMEOUT_FACTOR = 1.5
-_INITIAL_RETRY_DELAY = 0.01
-_MAX_RETRY_DELAY = 0.5
+_INITIAL_RETRY_DELAY_SECONDS = 0.01
+_MAX_RETRY_DELAY_SECONDS = 0.5
 # One node may be partitioned from the catalog. If this many are, the catalog has no quorum.
 _MAX_CATALOG_FAILURES = 3
-_DISCOVERY_INTERVAL = 30.0
-_DISCOVERY_RETRY_DELAY = 1.0
-_DISCOVERY_TIMEOUT = 0.5
+_DISCOVERY_INTERVAL_SECONDS = 30.0
+_DISCOVERY_RETRY_DELAY_SECONDS = 1.0
+_DISCOVERY_TIMEOUT_SECONDS = 0.5
 
 _RETRYABLE_ERRORS = (
     NodeUnreachableError,
@@ -116,7 +116,9 @@ class ControlClient:
         body = protocol.encode_json(request)
         check_limit("request size in bytes", len(body), MAX_REQUEST_BYTES)
         deadline = time.monotonic() + (self._timeout if timeout is None else timeout)
-        call = _Call(endpoint.name, body, deadline, _INITIAL_INACTIVITY_TIMEOUT, is_mutation)
+        call = _Call(
+            endpoint.name, body, deadline, _INITIAL_INACTIVITY_TIMEOUT_SECONDS, is_mutation
+        )
         try:
             content = self._retry_call(call)
         except (DataUnavailableError, PermissionDeniedError) as error:
@@ -132,20 +134,22 @@ class ControlClient:
     def _discover_members(self) -> None:
         """Make one short attempt on the node that has just answered."""
         endpoint, now = protocol.LIST_ADDRESSES, time.monotonic()
-        self._discovery_time = now + _DISCOVERY_RETRY_DELAY
+        self._discovery_time = now + _DISCOVERY_RETRY_DELAY_SECONDS
         body = protocol.encode_json(Empty())
-        call = _Call(endpoint.name, body, now + _DISCOVERY_TIMEOUT, _DISCOVERY_TIMEOUT)
+        call = _Call(
+            endpoint.name, body, now + _DISCOVERY_TIMEOUT_SECONDS, _DISCOVERY_TIMEOUT_SECONDS
+        )
         with suppress(ShardwireError):
             content = self._attempt_call(self._address, call)
             members = protocol.decode_json(content, endpoint.response_type).addresses
             unique = {(item.host, item.control_port): item for item in (*members, *self._seeds)}
             self._addresses = tuple(unique.values())
-            self._discovery_time = now + _DISCOVERY_INTERVAL
+            self._discovery_time = now + _DISCOVERY_INTERVAL_SECONDS
 
     def _retry_call(self, call: _Call) -> bytes:
         failed: set[NodeAddress] = set()
         untrusted: set[NodeAddress] = set()
-        retry_delay = _INITIAL_RETRY_DELAY
+        retry_delay = _INITIAL_RETRY_DELAY_SECONDS
         while True:
             address = self._address
             try:
@@ -159,7 +163,7 @@ class ControlClient:
                 if failed.issuperset(self._addresses) or isinstance(error, OverloadedError):
                     failed = {address}
                     time.sleep(max(0, min(retry_delay, call.deadline - time.monotonic())))
-                    retry_delay = min(2 * retry_delay, _MAX_RETRY_DELAY)
+                    retry_delay = min(2 * retry_delay, _MAX_RETRY_DELAY_SECONDS)
                 self._fail_over(failed)
                 call.catalog_failure_count += isinstance(error, CatalogUnavailableError)
                 # After an ambiguous attempt, use the whole timeout to learn the outcome.

@@ -9,7 +9,8 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
-from shardwire.rpc.admission import EXPIRY_INTERVAL, ConnectionTable
+from shardwire.rpc.admission import ACCEPT_RETRY_SECONDS, ConnectionTable
+from shardwire.rpc.pool import EXPIRY_INTERVAL_SECONDS
 from shardwire.rpc.protocol import SERVER_IDLE_TIMEOUT
 
 logger = logging.getLogger(__name__)
@@ -18,7 +19,6 @@ logger = logging.getLogger(__name__)
 _http_logger = logging.getLogger(f"{__name__}.http")
 _http_logger.disabled = True
 
-_ACCEPT_RETRY_DELAY = 0.05
 
 HttpHandler = Callable[[web.BaseRequest, socket.socket], Awaitable[web.StreamResponse]]
 
@@ -65,7 +65,7 @@ class ControlListener:
                         stream, _ = await loop.sock_accept(self._listener)
                     except OSError as error:
                         logger.warning("cannot accept a control connection: %s", error)
-                        await asyncio.sleep(_ACCEPT_RETRY_DELAY)
+                        await asyncio.sleep(ACCEPT_RETRY_SECONDS)
                         continue
                     self._table.add(stream, time.monotonic())
                     tasks.create_task(self._start_tls(stream))
@@ -92,5 +92,5 @@ class ControlListener:
 
     async def _expire_connections(self) -> None:
         while True:
-            await asyncio.sleep(EXPIRY_INTERVAL)
+            await asyncio.sleep(EXPIRY_INTERVAL_SECONDS)
             self._table.expire_unauthenticated(time.monotonic())

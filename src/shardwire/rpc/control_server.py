@@ -47,7 +47,7 @@ class Prediction(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Route:
+class HttpRoute:
     name: str
     method: str
     access: Access
@@ -67,7 +67,7 @@ class ControlServer:
     ) -> None:
         # Called after each request with the endpoint name, the seconds and the error's name.
         self.observers: list[Callable[[str, float, str | None], None]] = []
-        self.routes: dict[str, Route] = {}
+        self.routes: dict[str, HttpRoute] = {}
         self._credentials = credentials
         self._authenticate_token = authenticate_token
         self._check_catalog = check_catalog
@@ -96,7 +96,7 @@ class ControlServer:
             request = protocol.decode_json(body, endpoint.request_type)
             return msgspec.json.encode(await handler(request, caller))
 
-        route = Route(
+        route = HttpRoute(
             endpoint.name,
             "POST",
             endpoint.access,
@@ -111,7 +111,7 @@ class ControlServer:
         self, path: str, content_type: str, render: Callable[[Caller], Awaitable[bytes]]
     ) -> None:
         """Serve GET `path` to users, also while the catalog is unavailable."""
-        route = Route(
+        route = HttpRoute(
             path, "GET", Access.USER, False, content_type, lambda _, caller: render(caller)
         )
         self._add_route(path, route)
@@ -125,7 +125,7 @@ class ControlServer:
             self._handle_request,
         )
 
-    def _add_route(self, path: str, route: Route) -> None:
+    def _add_route(self, path: str, route: HttpRoute) -> None:
         if path in self.routes:
             raise ValueError(f"control path {path!r} is already registered")
         self.routes[path] = route
@@ -147,7 +147,7 @@ class ControlServer:
         return response
 
     async def _route_request(
-        self, request: web.BaseRequest, stream: socket.socket, route: Route | None
+        self, request: web.BaseRequest, stream: socket.socket, route: HttpRoute | None
     ) -> web.Response:
         if issuer := request.headers.get(protocol.ISSUER_HEADER):
             return web.Response(status=200 if self._credentials.trusts_issuer(issuer) else 403)
@@ -169,14 +169,16 @@ class ControlServer:
                 speculation.cancel()
         return web.Response(body=result, headers={"Content-Type": route.content_type})
 
-    def _predict_request(self, request: web.BaseRequest, route: Route | None) -> Prediction | None:
+    def _predict_request(
+        self, request: web.BaseRequest, route: HttpRoute | None
+    ) -> Prediction | None:
         if route and route.may_speculate and request.content.is_eof() and request.content_length:
             return self._predict_caller(_get_token(request))
         return None
 
     async def _admit_request(
-        self, request: web.BaseRequest, stream: socket.socket, route: Route | None
-    ) -> tuple[Route, Caller]:
+        self, request: web.BaseRequest, stream: socket.socket, route: HttpRoute | None
+    ) -> tuple[HttpRoute, Caller]:
         caller = await self._authenticate(request, route is None or route.needs_catalog)
         self._table.assign_caller(stream, caller)
         if caller.kind is Access.USER:
@@ -235,7 +237,7 @@ async def _read_body(request: web.BaseRequest) -> bytes:
     if request.content.is_eof() and not request.content.exception():
         return request.content.read_nowait()
     try:
-        async with asyncio.timeout(protocol.SERVER_INACTIVITY_TIMEOUT):
+        async with asyncio.timeout(protocol.SERVER_INACTIVITY_TIMEOUT_SECONDS):
             return await request.content.readexactly(size)
     except (OSError, EOFError, web.RequestPayloadError):
         raise OverloadedError(f"the request body of {size} bytes did not arrive") from None
@@ -254,9 +256,9 @@ def _send_heartbeats(request: web.BaseRequest) -> Iterator[None]:
         nonlocal timer
         if request.transport is not None and not request.transport.is_closing():
             request.transport.write(protocol.HEARTBEAT_RESPONSE)
-            timer = loop.call_later(protocol.HEARTBEAT_INTERVAL, send_heartbeat)
+            timer = loop.call_later(protocol.HEARTBEAT_INTERVAL_SECONDS, send_heartbeat)
 
-    timer = loop.call_later(protocol.HEARTBEAT_INTERVAL, send_heartbeat)
+    timer = loop.call_later(protocol.HEARTBEAT_INTERVAL_SECONDS, send_heartbeat)
     try:
         yield
     finally:

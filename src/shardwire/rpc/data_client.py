@@ -22,7 +22,7 @@ from shardwire.rpc.protocol import AUTHENTICATE, TokenMessage, build_unreachable
 from shardwire.rpc.sockets import abort_socket, create_socket, get_round_trip_seconds
 from shardwire.rpc.suspects import Suspects
 
-_MIN_TIMEOUT = 0.001
+_MIN_TIMEOUT_SECONDS = 0.001
 
 
 class CallHandle:
@@ -167,7 +167,7 @@ class DataClient:
         while True:
             connection = pooled or self._create_connection(address, handle)
             try:
-                connection.timeout = max(timeout, _MIN_TIMEOUT)
+                connection.timeout = max(timeout, _MIN_TIMEOUT_SECONDS)
                 handle._attach(connection.stream)
                 if pooled is None:
                     self._connect(connection, address)

@@ -16,24 +16,24 @@ from functools import partial
 from typing import Any
 
 from shardwire.locks import create_short_lock
-from shardwire.rpc.admission import EXPIRY_INTERVAL, ConnectionTable
+from shardwire.rpc.admission import ACCEPT_RETRY_SECONDS, ConnectionTable
 from shardwire.rpc.connection import Connection
 from shardwire.rpc.endpoint import Caller
 from shardwire.rpc.node_credentials import NodeCredentials
+from shardwire.rpc.pool import EXPIRY_INTERVAL_SECONDS
 from shardwire.rpc.protocol import SERVER_IDLE_TIMEOUT
 from shardwire.rpc.sockets import abort_socket
 
 logger = logging.getLogger(__name__)
 
 # A thread exits after this time without a request, unless it is one of the last few.
-_THREAD_IDLE_TIMEOUT = 30.0
+_THREAD_IDLE_TIMEOUT_SECONDS = 30.0
 _MIN_IDLE_THREAD_COUNT = 3
 # Past the thread limit, the last idle thread is replaced only if no request ends within this time.
 # A hard limit could deadlock nodes whose handlers call each other.
 _STALL_SECONDS = 0.02
 _ONE_READ = select.EPOLLIN | select.EPOLLONESHOT
 _ONE_WRITE = select.EPOLLOUT | select.EPOLLONESHOT
-_ACCEPT_RETRY_DELAY = 0.05
 
 
 class AcceptedConnection(Connection):
@@ -91,12 +91,12 @@ class DataListener:
         poller.register(self._listener, select.POLLIN)
         next_expiry = 0.0
         while not self._is_closed:
-            if poller.poll(1000 * EXPIRY_INTERVAL) and not self._is_closed:
+            if poller.poll(1000 * EXPIRY_INTERVAL_SECONDS) and not self._is_closed:
                 self._accept_connection()
             if (now := time.monotonic()) >= next_expiry:
                 self._table.expire_unauthenticated(now)
                 self._abort_idle_before(now - SERVER_IDLE_TIMEOUT)
-                next_expiry = now + EXPIRY_INTERVAL
+                next_expiry = now + EXPIRY_INTERVAL_SECONDS
 
     def _accept_connection(self) -> None:
         try:
@@ -105,7 +105,7 @@ class DataListener:
             return
         except OSError as error:
             logger.warning("cannot accept a data connection: %s", error)
-            time.sleep(_ACCEPT_RETRY_DELAY)
+            time.sleep(ACCEPT_RETRY_SECONDS)
             return
         try:
             stream = self._get_context().wrap_socket(
@@ -144,7 +144,7 @@ class DataListener:
                 self._idle_thread_count += 1
                 self._busy_threads.discard(threading.get_ident())
                 self._lock.notify_all()
-            events = self._selector.poll(_THREAD_IDLE_TIMEOUT, maxevents=1)
+            events = self._selector.poll(_THREAD_IDLE_TIMEOUT_SECONDS, maxevents=1)
             with self._lock:
                 other_count = self._idle_thread_count = self._idle_thread_count - 1
                 if self._is_closed or (not events and other_count >= _MIN_IDLE_THREAD_COUNT):

@@ -18,9 +18,9 @@ from shardwire.locks import create_short_lock
 Pooled = TypeVar("Pooled")
 
 RETAINED_CONNECTION_COUNT = 2
-RETAINED_IDLE_TIMEOUT = 60.0
-SURPLUS_IDLE_TIMEOUT = 15.0
-EXPIRY_INTERVAL = 2.0
+RETAINED_IDLE_TIMEOUT_SECONDS = 60.0
+SURPLUS_IDLE_TIMEOUT_SECONDS = 15.0
+EXPIRY_INTERVAL_SECONDS = 2.0
 
 
 class IdleConnections(Generic[Pooled]):
@@ -57,7 +57,7 @@ class IdleConnections(Generic[Pooled]):
 
 def _get_idle_timeout(connection_count: int) -> float:
     is_surplus = connection_count > RETAINED_CONNECTION_COUNT
-    return SURPLUS_IDLE_TIMEOUT if is_surplus else RETAINED_IDLE_TIMEOUT
+    return SURPLUS_IDLE_TIMEOUT_SECONDS if is_surplus else RETAINED_IDLE_TIMEOUT_SECONDS
 
 
 class ConnectionPool(Generic[Pooled]):
@@ -111,5 +111,9 @@ class ConnectionPool(Generic[Pooled]):
 
 
 def _run_expiry(reference: weakref.WeakMethod[Callable[[], bool]], closed: threading.Event) -> None:
-    while not closed.wait(EXPIRY_INTERVAL) and (close_expired := reference()) and close_expired():
+    while (
+        not closed.wait(EXPIRY_INTERVAL_SECONDS)
+        and (close_expired := reference())
+        and close_expired()
+    ):
         del close_expired

@@ -19,7 +19,7 @@ from shardwire.errors import (
 )
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
-from shardwire.rpc.pool import RETAINED_IDLE_TIMEOUT
+from shardwire.rpc.pool import RETAINED_IDLE_TIMEOUT_SECONDS
 
 logger = logging.getLogger(__name__)
 
@@ -31,7 +31,7 @@ PROTOCOL_VERSION = 1
 # runs, which distinguishes a slow request from a paused or partitioned node.
 HEARTBEAT_HEADER = "Shardwire-Heartbeat"
 HEARTBEAT_RESPONSE = b"HTTP/1.1 102 Processing\r\n\r\n"
-HEARTBEAT_INTERVAL = 0.25
+HEARTBEAT_INTERVAL_SECONDS = 0.25
 # Sent after another node has reported the catalog as unavailable. A node whose own catalog
 # requests are overdue then confirms that at once, so the client waits for only one timeout.
 CATALOG_FAILURE_HEADER = "Shardwire-Catalog-Failure"
@@ -39,9 +39,9 @@ CATALOG_FAILURE_HEADER = "Shardwire-Catalog-Failure"
 ISSUER_HEADER = "Shardwire-Issuer"
 
 # Clients close idle connections first, so a request rarely races with the server's close.
-SERVER_IDLE_TIMEOUT = RETAINED_IDLE_TIMEOUT + 30
+SERVER_IDLE_TIMEOUT = RETAINED_IDLE_TIMEOUT_SECONDS + 30
 # Applies while a server receives a request or sends a response.
-SERVER_INACTIVITY_TIMEOUT = 20.0
+SERVER_INACTIVITY_TIMEOUT_SECONDS = 20.0
 
 _MAX_ERROR_LENGTH = 8192
 _ERROR_TYPES = {

@@ -12,15 +12,15 @@ from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
 from shardwire.futures import await_shielded
-from shardwire.rpc.pool import EXPIRY_INTERVAL, IdleConnections
+from shardwire.rpc.pool import EXPIRY_INTERVAL_SECONDS, IdleConnections
 
 Target = TypeVar("Target", bound=Hashable)
 Reply = TypeVar("Reply")
 
 # A new attempt replaces one that TCP's backoff would delay after a partition heals.
-_CONNECT_TIMEOUT = 4.0
+_CONNECT_TIMEOUT_SECONDS = 4.0
 # How long a connection waits for the reply to a cancelled call, in order to be reused.
-_DRAIN_TIMEOUT = 4.0
+_DRAIN_TIMEOUT_SECONDS = 4.0
 
 
 @dataclass(eq=False)
@@ -83,7 +83,7 @@ class StreamPool(Generic[Target]):
             try:
                 return await await_shielded(exchange)
             except asyncio.CancelledError:
-                asyncio.get_running_loop().call_later(_DRAIN_TIMEOUT, exchange.cancel)
+                asyncio.get_running_loop().call_later(_DRAIN_TIMEOUT_SECONDS, exchange.cancel)
                 raise
             except (OSError, EOFError):
                 # The node may have restarted since the stream was last used.
@@ -109,7 +109,7 @@ class StreamPool(Generic[Target]):
         try:
             while waiters := self._list_waiters(target):
                 try:
-                    async with asyncio.timeout(_CONNECT_TIMEOUT):
+                    async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
                         self._release_stream(target, await self._open_stream(target))
                 except TimeoutError:
                     continue
@@ -147,7 +147,7 @@ class StreamPool(Generic[Target]):
     def _schedule_expiry(self) -> None:
         if self._idle and self._expiry_timer is None:
             loop = asyncio.get_running_loop()
-            self._expiry_timer = loop.call_later(EXPIRY_INTERVAL, self._close_expired)
+            self._expiry_timer = loop.call_later(EXPIRY_INTERVAL_SECONDS, self._close_expired)
 
     def _close_expired(self) -> None:
         self._expiry_timer = None

@@ -41,7 +41,7 @@ _SECONDS_PER_BYTE = (1.3e-9, 2.8e-9, 3.3e-9, 5.5e-9, 6.3e-9)
 _WIRE_SHARES = (1.0, 0.68, 0.64, 0.59, 0.54)
 # After a chunk with a larger share, only one request in this many is compressed.
 _INCOMPRESSIBLE_WIRE_SHARE = 0.99
-_COMPRESSION_RETRY_INTERVAL = 16
+_REQUESTS_PER_COMPRESSION_RETRY = 16
 
 
 def compute_max_streams(core_count: int, round_trip_seconds: float = math.inf) -> int:
@@ -154,7 +154,7 @@ class LinkTuner:
             self.chunk_bytes = self._regular_chunk_bytes
             self._request_count += 1
             is_ineffective = self._effort <= self._ineffective_effort
-            is_skipped = is_ineffective and self._request_count % _COMPRESSION_RETRY_INTERVAL
+            is_skipped = is_ineffective and self._request_count % _REQUESTS_PER_COMPRESSION_RETRY
             return 0 if is_skipped else self._effort
 
     def record_interruption(self) -> None:

@@ -16,7 +16,7 @@ from shardwire.security.messages import AuditEvent, AuditReport, AuditRequest
 from shardwire.security.principals import ALL_ARRAYS, Grant, Principal, build_denial
 from shardwire.security.tokens import get_token_id
 
-_AUDIT_READ_TIMEOUT = 10.0
+_AUDIT_READ_TIMEOUT_SECONDS = 10.0
 _AUDIT_READ_CONCURRENCY = 32
 _POLL_RETRY_SECONDS = 1.0
 
@@ -145,7 +145,10 @@ async def read_audit_log(
         try:
             async with semaphore:
                 report = await context.rpc.call_control(
-                    address, messages.READ_NODE_AUDIT_LOG, request, timeout=_AUDIT_READ_TIMEOUT
+                    address,
+                    messages.READ_NODE_AUDIT_LOG,
+                    request,
+                    timeout=_AUDIT_READ_TIMEOUT_SECONDS,
                 )
         except DataUnavailableError:
             unreachable_nodes.append(address.node)

@@ -6,11 +6,11 @@ from collections.abc import Iterable
 
 from shardwire.errors import InsufficientMemoryError
 from shardwire.store.ranges import Range, RangeSet, align_range, round_up
-from shardwire.store.segment import HUGE_PAGE_BYTES, Segment
+from shardwire.store.segment import HUGE_PAGE_BYTES, MappedSegment
 from shardwire.threads import lower_thread_priority
 
 # A freed range stays resident, for reuse, for one to two intervals.
-TRIM_INTERVAL = 15.0
+TRIM_INTERVAL_SECONDS = 15.0
 # Smaller allocations use small pages, so a node with little data stays small.
 _MIN_HUGE_ALLOCATION_BYTES = 256 << 10
 # These bound how long releasing pages holds the lock.
@@ -22,7 +22,9 @@ _PREALLOCATION_STEP_BYTES = 16 << 20
 class Arena:
     """A thread-safe best-fit allocator that prefers ranges which are still resident."""
 
-    def __init__(self, segment: Segment, used_ranges: Iterable[Range], retained_bytes: int) -> None:
+    def __init__(
+        self, segment: MappedSegment, used_ranges: Iterable[Range], retained_bytes: int
+    ) -> None:
         """`used_ranges` are sorted and disjoint.
 
         The first `retained_bytes` are committed in the background and stay resident while free.
@@ -131,7 +133,7 @@ class Arena:
         idle_ranges = self._resident.intersect(self._retained_bytes, self._segment.capacity)
         if idle_ranges or self._inherited:
             self._expiring = RangeSet(idle_ranges)
-            self._trim_timer = threading.Timer(TRIM_INTERVAL, self._run_trim)
+            self._trim_timer = threading.Timer(TRIM_INTERVAL_SECONDS, self._run_trim)
             self._trim_timer.name = "store-trim"
             self._trim_timer.daemon = True
             self._trim_timer.start()

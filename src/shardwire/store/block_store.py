@@ -43,7 +43,7 @@ from shardwire.store.objects import (
     unpack_blocks,
 )
 from shardwire.store.ranges import Range, align_range, merge_ranges, round_up
-from shardwire.store.segment import PAGE_BYTES, Segment
+from shardwire.store.segment import PAGE_BYTES, MappedSegment
 from shardwire.store.sharing import SharingGroups
 
 # Address space is free, and this much of it makes fragmentation harmless.
@@ -66,7 +66,7 @@ class BlockStore:
         capacity = min(_ADDRESS_SPACE_FACTOR * budget_bytes + (1 << 30), _MAX_ADDRESS_SPACE_BYTES)
         with ExitStack() as resources:
             resources.enter_context(lock_directory(directory))
-            self._segment = Segment(directory / "segment", capacity)
+            self._segment = MappedSegment(directory / "segment", capacity)
             resources.callback(self._segment.close)
             self._index = Index(directory / "index")
             resources.callback(self._index.close)

@@ -9,14 +9,14 @@ from pathlib import Path
 
 from shardwire.errors import DataUnavailableError
 
-LOCK_TIMEOUT = 10.0
+LOCK_TIMEOUT_SECONDS = 10.0
 
 
 @contextmanager
 def lock_directory(directory: Path) -> Iterator[None]:
     """Exclude other processes. A killed predecessor holds the lock until it has exited."""
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    deadline = time.monotonic() + LOCK_TIMEOUT
+    deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
     try:
         while True:
             try:

@@ -35,7 +35,7 @@ def open_private_file(path: Path) -> int:
     return os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
 
 
-class Segment:
+class MappedSegment:
     """Maps `capacity` bytes of address space. Only committed ranges may be accessed."""
 
     def __init__(self, path: Path, capacity: int) -> None:

@@ -25,7 +25,7 @@ from shardwire.transfer.receiver.messages import Fence, Part
 RECORD_PREFIX = "transfers/"
 ACTIVE_PREFIX = "active-transfers/"
 LOG_PREFIX = "transfer-log/"
-_MAX_TIME = 10**12 - 1
+_MAX_UNIX_SECONDS = 10**12 - 1
 # Collection frees the copies of older rounds.
 _MAX_LISTED_ROUND_COUNT = 8
 
@@ -211,7 +211,7 @@ def build_change_intents(previous: TransferRecord | None, record: TransferRecord
 
 
 def get_log_key(creation_time: int, transfer_id: str) -> str:
-    return f"{LOG_PREFIX}{_MAX_TIME - creation_time:012d}/{transfer_id}"
+    return f"{LOG_PREFIX}{_MAX_UNIX_SECONDS - creation_time:012d}/{transfer_id}"
 
 
 def decode_entry(entry: Entry) -> TransferRecord:
@@ -254,7 +254,7 @@ async def is_record_current(catalog: Catalog, record: TransferRecord) -> bool:
 
 
 async def list_transfer_ids(
-    catalog: Catalog, limit: int, latest_time: int = _MAX_TIME
+    catalog: Catalog, limit: int, latest_time: int = _MAX_UNIX_SECONDS
 ) -> list[str]:
     """Return the IDs that were created up to latest_time, newest first."""
     keys = KeyRange(get_log_key(latest_time, ""), get_prefix_stop(LOG_PREFIX), True, limit=limit)

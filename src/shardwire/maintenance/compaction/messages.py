@@ -18,7 +18,7 @@ class PlanRequest(Struct, frozen=True):
     is_growing: bool
 
 
-class Plan(Struct, frozen=True):
+class CompactionPlan(Struct, frozen=True):
     runs: list[Run]
 
 
@@ -27,13 +27,13 @@ class RewriteRequest(Struct, frozen=True):
     runs: tuple[Run, ...]
 
 
-class Rewrite(Struct, frozen=True):
+class RewrittenRun(Struct, frozen=True):
     replaced_ids: list[str]
     extent: Extent
 
 
 class RewriteResult(Struct):
-    rewrites: list[Rewrite] = []
+    rewrites: list[RewrittenRun] = []
     # The (node, store incarnation) pairs in which the new extents were sealed.
     incarnations: set[tuple[int, str]] = set()
     lacks_memory: bool = False
@@ -44,10 +44,10 @@ class ReplaceRequest(Struct, frozen=True):
     shard: Shard
     replicas: int
     # Those whose extents are no longer in the shard are ignored.
-    rewrites: list[Rewrite]
+    rewrites: list[RewrittenRun]
 
 
-PLAN_RUNS = Endpoint("compaction.plan_runs", PlanRequest, Plan, Access.NODE)
+PLAN_RUNS = Endpoint("compaction.plan_runs", PlanRequest, CompactionPlan, Access.NODE)
 REWRITE_RUNS = Endpoint(
     "compaction.rewrite_runs", RewriteRequest, JobResponse[RewriteResult], Access.NODE
 )

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from shardwire.arrays import layout
 from shardwire.arrays.layout import MAX_EXTENT_BYTES, MAX_EXTENT_ROWS
-from shardwire.maintenance.compaction.messages import Rewrite
+from shardwire.maintenance.compaction.messages import RewrittenRun
 from shardwire.manifest.table import Manifest
 from shardwire.model import Extent, Shard, Version
 from shardwire.schema import deserialize_schema
@@ -95,7 +95,7 @@ def choose_node(owner: int, run: Sequence[Extent]) -> int:
     return sizes.most_common(1)[0][0]
 
 
-def apply_rewrites(manifest: Manifest, rewrites: Sequence[Rewrite]) -> Manifest:
+def apply_rewrites(manifest: Manifest, rewrites: Sequence[RewrittenRun]) -> Manifest:
     """Return `manifest` itself if writers have changed the extents of every rewrite."""
     ids = manifest.ids.tolist()
     indices = dict(zip(ids, range(len(ids)), strict=True))

@@ -23,8 +23,8 @@ from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, ShardwireError
 from shardwire.maintenance import jobs
 from shardwire.maintenance.compaction import messages, policy
-from shardwire.maintenance.compaction.messages import Rewrite, RewriteRequest, Run
-from shardwire.maintenance.messages import JOB_POLL_TIMEOUT
+from shardwire.maintenance.compaction.messages import RewriteRequest, RewrittenRun, Run
+from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
 from shardwire.model import Shard, Version
 from shardwire.rpc.endpoint import Endpoint, Request, Response
 
@@ -37,7 +37,7 @@ async def call_manifest_holder(
     shard: Shard,
     endpoint: Endpoint[Request, Response],
     request: Request,
-    timeout_seconds: float = JOB_POLL_TIMEOUT,
+    timeout_seconds: float = JOB_POLL_TIMEOUT_SECONDS,
 ) -> Response | None:
     """Make one attempt, and return None if it fails."""
     for node in _list_responsive(context, shard.manifest_holders)[:1]:
@@ -59,7 +59,7 @@ class CompactionRound:
         self._version = version
         self._runs = runs
         # By the ID of the first extent that each replaces.
-        self.rewrites: dict[str, Rewrite] = {}
+        self.rewrites: dict[str, RewrittenRun] = {}
         self.lacks_memory = False
 
     async def compact_runs(self, uses_headroom: bool, is_sequential: bool) -> None:
@@ -105,13 +105,13 @@ class CompactionRound:
         context = self._context
         result = await jobs.run_job(context, [node], messages.REWRITE_RUNS, request)
         proof = ShardProof(request.ticket.intent_id, Shard(node), sorted(result.incarnations))
-        failed_nodes = await find_failed_holders(context, [proof], JOB_POLL_TIMEOUT)
+        failed_nodes = await find_failed_holders(context, [proof], JOB_POLL_TIMEOUT_SECONDS)
         self.lacks_memory |= result.lacks_memory
         for rewrite in result.rewrites:
             if failed_nodes.isdisjoint(rewrite.extent.holders):
                 self.rewrites[rewrite.replaced_ids[0]] = rewrite
 
-    def list_rewrites(self, shard: Shard) -> list[Rewrite]:
+    def list_rewrites(self, shard: Shard) -> list[RewrittenRun]:
         first_ids = (run[0].id for run in self._runs.get(shard, ()))
         return [self.rewrites[key] for key in first_ids if key in self.rewrites]
 

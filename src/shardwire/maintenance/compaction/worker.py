@@ -26,9 +26,14 @@ from shardwire.encoding import (
 )
 from shardwire.errors import CorruptDataError, DataUnavailableError, InsufficientMemoryError
 from shardwire.maintenance.compaction import messages, policy
-from shardwire.maintenance.compaction.messages import Rewrite, RewriteRequest, RewriteResult, Run
+from shardwire.maintenance.compaction.messages import (
+    RewriteRequest,
+    RewriteResult,
+    RewrittenRun,
+    Run,
+)
 from shardwire.maintenance.jobs import Lease, register_job
-from shardwire.maintenance.messages import JOB_POLL_TIMEOUT
+from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
 from shardwire.manifest.bounds import measure_block_bounds
 from shardwire.manifest.deletions import decode_deletion_vector, list_live_rows
 from shardwire.manifest.lineage import concatenate_lineages
@@ -53,11 +58,13 @@ def register_compaction(context: WorkerContext) -> None:
     def rewrite_runs(request: RewriteRequest, lease: Lease) -> RewriteResult:
         return _Rewriter(context, request).rewrite_runs(lease)
 
-    def plan_runs(request: messages.PlanRequest, call: DataCall) -> messages.Plan:
+    def plan_runs(request: messages.PlanRequest, call: DataCall) -> messages.CompactionPlan:
         manifest = load_manifest(context, request.shard)
         ranges = policy.plan_runs(manifest, request.target_bytes, request.is_growing)
         runs = (manifest[each.start : each.stop] for each in ranges)
-        return messages.Plan([tuple(replace(extent, bounds=b"") for extent in run) for run in runs])
+        return messages.CompactionPlan(
+            [tuple(replace(extent, bounds=b"") for extent in run) for run in runs]
+        )
 
     def replace_runs(request: messages.ReplaceRequest, call: DataCall) -> Shard:
         shard, manifest = request.shard, load_manifest(context, request.shard)
@@ -76,7 +83,7 @@ class _Rewriter:
         self._runs = request.runs
         self._types = deserialize_schema(request.ticket.schema).types
         self._job = context.scheduler.get_job(COMPACTION_TENANT, "compaction")
-        self._uploader = create_uploader(context, request.ticket, 3 * JOB_POLL_TIMEOUT)
+        self._uploader = create_uploader(context, request.ticket, 3 * JOB_POLL_TIMEOUT_SECONDS)
         self._result = RewriteResult()
 
     def rewrite_runs(self, lease: Lease) -> RewriteResult:
@@ -84,7 +91,9 @@ class _Rewriter:
         for run in self._runs:
             lease.require_valid()
             try:
-                result.rewrites.append(Rewrite([each.id for each in run], self._rewrite_run(run)))
+                result.rewrites.append(
+                    RewrittenRun([each.id for each in run], self._rewrite_run(run))
+                )
             except InsufficientMemoryError:
                 result.lacks_memory = True
             except DataUnavailableError as error:

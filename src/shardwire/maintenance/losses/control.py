@@ -24,7 +24,7 @@ from shardwire.maintenance.collection import get_missing_bytes
 from shardwire.maintenance.jobs import map_concurrently, run_job
 from shardwire.maintenance.losses import messages
 from shardwire.maintenance.losses.messages import DeleteLostRequest, Losses, StoreHints, count_rows
-from shardwire.maintenance.messages import JOB_POLL_TIMEOUT
+from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
 from shardwire.maintenance.repair import MAX_CONCURRENT_SHARDS
 from shardwire.maintenance.snapshot import CatalogSnapshot
 from shardwire.model import Shard, Version
@@ -134,7 +134,7 @@ async def _check_shard(context: ControlContext, hints: StoreHints, shard: Shard)
         try:
             address = context.membership.get_address(node)
             absent = await context.rpc.call_data(
-                address, messages.LIST_ABSENT, query, timeout=JOB_POLL_TIMEOUT
+                address, messages.LIST_ABSENT, query, timeout=JOB_POLL_TIMEOUT_SECONDS
             )
             if not absent.ids:
                 request = messages.CheckShardRequest(shard, hints)

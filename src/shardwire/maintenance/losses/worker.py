@@ -13,7 +13,7 @@ from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.jobs import Lease, register_job
 from shardwire.maintenance.losses import messages
 from shardwire.maintenance.losses.messages import CheckShardRequest, Losses, ObjectIds
-from shardwire.maintenance.messages import JOB_POLL_TIMEOUT
+from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
 from shardwire.manifest.pages import NO_HOLDER
 from shardwire.manifest.storage import load_manifest, save_manifest
 from shardwire.manifest.table import Manifest
@@ -44,7 +44,7 @@ def _check_shard(context: WorkerContext, request: CheckShardRequest, lease: Leas
         try:
             address = context.directory.get_address(node)
             reply, _ = context.rpc.call(
-                address, messages.LIST_ABSENT, query, timeout=JOB_POLL_TIMEOUT
+                address, messages.LIST_ABSENT, query, timeout=JOB_POLL_TIMEOUT_SECONDS
             )
         except DataUnavailableError:
             return

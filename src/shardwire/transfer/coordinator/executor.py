@@ -15,7 +15,7 @@ from shardwire.arrays.records import (
 from shardwire.catalog import Transaction
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayExistsError, StaleEpochError
-from shardwire.maintenance.messages import JOB_POLL_TIMEOUT, RELOCATE_SHARD
+from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS, RELOCATE_SHARD
 from shardwire.model import Version
 from shardwire.rpc.endpoint import Endpoint, Request, Response
 from shardwire.security.principals import Permission
@@ -82,7 +82,7 @@ class Executor:
             case events.ReserveMemory(_, node, reservation):
                 return await call_worker(context, node, messages.RESERVE, reservation)
             case events.CopyShard(_, part, relocation):
-                arguments = (RELOCATE_SHARD, relocation, JOB_POLL_TIMEOUT)
+                arguments = (RELOCATE_SHARD, relocation, JOB_POLL_TIMEOUT_SECONDS)
                 return (await call_worker(context, part.node, *arguments)).result
             case events.PinSnapshot():
                 return await self._source.pin_snapshot(command.request)

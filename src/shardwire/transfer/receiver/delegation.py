@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from shardwire.context import WorkerContext
 from shardwire.errors import ShardwireError
-from shardwire.maintenance.messages import JOB_POLL_TIMEOUT
+from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
 from shardwire.manifest.storage import read_manifest
 from shardwire.model import Extent
 from shardwire.transfer.receiver.messages import (
@@ -56,13 +56,15 @@ class DelegatedPart:
         address, start_time = context.directory.get_address(self.part.node), time.monotonic()
         while request := get_request():
             request = replace(request, part=self.part, sources=self._sources, is_sender_bound=True)
-            status, _ = context.rpc.call(address, RECEIVE_PART, request, timeout=JOB_POLL_TIMEOUT)
+            status, _ = context.rpc.call(
+                address, RECEIVE_PART, request, timeout=JOB_POLL_TIMEOUT_SECONDS
+            )
             self.status = status
             if status.shard is not None:
                 self.extents = list(read_manifest(context, status.shard))
                 return
             idle_seconds = status.idle_seconds or time.monotonic() - start_time
-            if status.fault and idle_seconds > JOB_POLL_TIMEOUT:
+            if status.fault and idle_seconds > JOB_POLL_TIMEOUT_SECONDS:
                 return
 
 

@@ -30,7 +30,7 @@ from shardwire.transfer.reuse.matching import register_reuse
 # A restart discards the chunks in flight, so only a job that is idle this long gets new holders.
 _IDLE_SECONDS = 1.0
 # Longer than a takeover. The ledger outlives the job, so a later coordinator still resumes.
-_ORPHAN_SECONDS = 15.0
+_MAX_POLL_GAP_SECONDS = 15.0
 
 
 class _Assignment(NamedTuple):
@@ -166,7 +166,9 @@ class Receiver:
         while True:
             time.sleep(1)
             with self._lock:
-                self._remove_jobs(lambda item: time.monotonic() - item.poll_time > _ORPHAN_SECONDS)
+                self._remove_jobs(
+                    lambda item: time.monotonic() - item.poll_time > _MAX_POLL_GAP_SECONDS
+                )
                 if not self._assignments:
                     self._is_expiry_running = False
                     return

@@ -24,7 +24,7 @@ from shardwire.arrays.placement import SCATTER_WIDTH, is_writable
 from shardwire.context import WorkerContext
 from shardwire.encoding import gather_blocks, get_logical_bytes
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, NodeUnreachableError
-from shardwire.maintenance.messages import JOB_POLL_TIMEOUT
+from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
 from shardwire.manifest.bounds import measure_block_bounds
 from shardwire.manifest.lineage import get_lineage, select_lineage
 from shardwire.manifest.provenance import encode_provenance, list_spans, slice_spans
@@ -182,7 +182,7 @@ class Linker:
         if not context.directory.is_alive(node):
             raise NodeUnreachableError(f"node {node} is down")
         address = context.directory.get_address(node)
-        return context.rpc.call(address, endpoint, request, timeout=JOB_POLL_TIMEOUT)[0]
+        return context.rpc.call(address, endpoint, request, timeout=JOB_POLL_TIMEOUT_SECONDS)[0]
 
     def _intersect_ranges(self, request: AdoptRequest) -> Iterator[_LinkedRange]:
         linked = self._load_ranges(request.link_intent_id)
