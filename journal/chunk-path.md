@@ -56,6 +56,29 @@ per GB with 0.25 MB segments, 0.37/0.40 with 0.5 MB, 0.51/0.36 with 1 MB, 0.40/0
 0.53/0.43 with 4 MB. Encrypting in place would save a buffer, but `cryptography` refuses overlapping
 buffers. Several data processes for each node were not built.
 
+With all the kept changes, alternating the interpreters; three platforms each:
+
+| Case | Python | First pull, s | Second pull, s | Wire, MB |
+|---|---|---|---|---|
+| 16 cores | 3.14t | 1.16, 0.56, 0.70 | 0.42, 0.36, 0.42 | 891 |
+| 16 cores | 3.11 | 0.78, 1.07, 0.93 | 0.55, 0.59, 0.55 | 891 |
+| 2 cores | 3.14t | 1.41, 1.42, 1.81 | 1.35, 1.52, 1.62 | 891 |
+| 2 cores | 3.11 | 1.36, 1.71, 1.80 | 1.20, 1.58, 1.74 | 891 |
+| 16 cores, 10 Gbit/s | 3.14t | | 0.76, 0.68, 0.69 | 683–717 |
+| 16 cores, 10 Gbit/s | 3.11 | | 0.96, 1.03, 1.02 | 870–883 |
+
+At 10 Gbit/s the tuner compressed too few chunks, because waits for a core or the GIL look like
+kernel time. It then permitted one request per core in kernels. With two, which is kept, 3.11 took
+1.07, 0.93 and 0.89 s and sent 690 to 777 MB; unshaped it took 0.60, 0.47 and 0.53 s. The gain in
+time is within the noise. Using the sender's CPU time instead of its wall time is the next step.
+
+## Reading a local shard
+
+`journal/experiments/local_read.py` reads 1 GB in four columns from a node with 16 cores, on 3.11.
+Copying the arrays takes 0.14 to 0.17 s. Reading them as NumPy batches takes 0.23 to 0.33 s, and as
+whole arrays 0.37 to 0.54 s, because Arrow copies the batches once more. Both use six to eight times
+the copy's CPU time.
+
 ## Rooflines
 
 CPU seconds for that pull, from single-core measurements:
@@ -102,6 +125,18 @@ chunk size. Only the first case was tested on a link.
 16 → 6 at 50 Mbit/s, 71 MB on the wire, one run each on a shared machine: the result was replicated
 after about 2.27 times the visible time. Assigning a small shard's largest extents first gives each
 target the same mix of sizes: 4.26 s against 2.01 s, or 2.12 times.
+
+`benchmarks.transfer --preset range link-bound`, 64 → 24 and checked, on an overloaded machine:
+
+| Slice | Visible, s | Replicated, s |
+|---|---|---|
+| Range | 0.77, 0.65, 0.65 | 1.56, 1.34, 1.33 |
+| Scattered 30% | 2.08, 2.07, 2.22 | 4.54, 4.70, 5.14 |
+
+## Many capped pulls
+
+With 100 pulls at a cap, each part retried every 0.1 s. A one-core receiver then had 87 threads, 42
+of them serving requests. Spreading the retries over up to 3 s left 28.
 
 ## Faults
 

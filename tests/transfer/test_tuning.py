@@ -31,7 +31,7 @@ def create_tuner(link_rate, core_count=2, **conditions):
 
 @pytest.mark.parametrize(
     ("link_rate", "core_count", "slowdown", "expected_effort"),
-    [(6e6, 2, 1, 4), (25e6, 2, 12, 2), (5e8, 2, 1, 1), (1.25e9, 64, 1, 4), (12e9, 16, 1, 0)],
+    [(6e6, 2, 1, 4), (25e6, 2, 24, 2), (1e9, 2, 1, 1), (1.25e9, 64, 1, 4), (12e9, 16, 1, 0)],
 )
 def test_effort_follows_the_bottleneck(link_rate, core_count, slowdown, expected_effort):
     assert create_tuner(link_rate, core_count, slowdown=slowdown).start_request() == expected_effort

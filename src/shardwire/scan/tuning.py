@@ -30,6 +30,8 @@ _MAX_WINDOWED_LINK_RATE = 30e6
 _TARGET_QUEUE_SECONDS = 0.012
 _WINDOW_ROUND_TRIP_COUNT = 4
 _MIN_WINDOW_BYTES = 16 << 10
+# The requests that may be in the kernels of either end, or wait for a core.
+_REQUESTS_PER_CORE = 2
 # A stream moves one socket buffer in each round trip, so a long path needs more streams.
 _ROUND_TRIP_SECONDS_PER_STREAM = 0.00025
 _MAX_PATH_STREAM_COUNT = 24
@@ -47,7 +49,7 @@ _REQUESTS_PER_COMPRESSION_RETRY = 16
 def compute_max_streams(core_count: int, round_trip_seconds: float = math.inf) -> int:
     """Return the requests that keep both ends' cores, the link and the path busy."""
     path_count = min(round_trip_seconds / _ROUND_TRIP_SECONDS_PER_STREAM, _MAX_PATH_STREAM_COUNT)
-    return 2 * core_count + 4 + int(path_count)
+    return _REQUESTS_PER_CORE * core_count + 4 + int(path_count)
 
 
 def compute_coalesced_bytes(stream_count: int) -> int:
@@ -209,7 +211,7 @@ class LinkTuner:
         self._regular_chunk_bytes = self.chunk_bytes
 
     def _adjust_effort(self, sample: ChunkSample) -> None:
-        """Choose the effort that moves the most rows with one request per core in kernels."""
+        """Choose the effort that moves the most rows, given the link and the cores."""
         nominal_seconds = sample.stored_bytes * _SECONDS_PER_BYTE[sample.effort]
         nominal_bytes = sample.stored_bytes * _WIRE_SHARES[sample.effort]
         # Stored blocks cost nothing to prepare, which says nothing about the codecs' speed.
@@ -218,8 +220,9 @@ class LinkTuner:
         slowdown = self._slowdown.add_sample(compute_seconds, nominal_seconds)
         inflation = self._inflation.add_sample(sample.wire_bytes, nominal_bytes)
         link_rate = min(self._link_rate, self.max_bytes_per_second) / inflation
+        request_count = _REQUESTS_PER_CORE * self._core_count
         stored_rates = [
-            min(link_rate / wire_share, self._core_count / (slowdown * seconds_per_byte))
+            min(link_rate / wire_share, request_count / (slowdown * seconds_per_byte))
             for wire_share, seconds_per_byte in zip(_WIRE_SHARES, _SECONDS_PER_BYTE, strict=True)
         ]
         self._effort = stored_rates.index(max(stored_rates))
