@@ -2,13 +2,14 @@
 
 import asyncio
 from dataclasses import replace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from shardwire.catalog import Entry, etcd_gateway
 from shardwire.catalog.adaptive_timeout import AdaptiveTimeout
 from shardwire.catalog.backend import ReadResult
-from shardwire.catalog.etcd_client import EtcdClient
+from shardwire.catalog.etcd_client import EtcdClient, EtcdRequest
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
 
 pytestmark = pytest.mark.parametrize("harness", ["etcd"], indirect=True)
@@ -64,6 +65,16 @@ async def test_permission_denied_is_final_and_has_no_effect(catalog, monkeypatch
     with pytest.raises(CatalogUnavailableError, match="permission denied"):
         await catalog.transact({}, {"key": b""})
     assert len(requests) == 1
+
+
+async def test_overdue_catalog_names_the_latest_failure(harness):
+    gateway = AsyncMock(**{"post.side_effect": etcd_gateway.RejectedError("the gateway is off")})
+    client = EtcdClient(["member"], gateway)
+    with pytest.raises(CatalogUnavailableError):
+        await client.send(EtcdRequest(b"", asyncio.get_running_loop().time() + 60))
+    client._silence_start_time -= 60
+    with pytest.raises(CatalogUnavailableError, match=r"has succeeded.*the gateway is off"):
+        client.check_responsive()
 
 
 async def test_commit_with_a_lost_response_applies_once(harness, catalog, monkeypatch):

@@ -57,6 +57,7 @@ class EtcdClient:
         self._silence_start_time: float | None = None
         # Whether the members have reported an outage since the latest response.
         self._has_outage = False
+        self._latest_failure = _NO_RESPONSE
         self._gateway = gateway
 
     def check_responsive(self) -> None:
@@ -67,7 +68,7 @@ class EtcdClient:
         if seconds > _OVERDUE_HEDGE_FACTOR * delay:
             raise CatalogUnavailableError(
                 f"the etcd catalog is unavailable: no request to {self._endpoints} "
-                f"has succeeded for {seconds:.1f} s"
+                f"has succeeded for {seconds:.1f} s ({self._latest_failure})"
             )
 
     async def send(self, request: EtcdRequest) -> bytes:
@@ -134,9 +135,10 @@ class EtcdClient:
             request.unresolved_count -= isinstance(error, NotAppliedError)
             if isinstance(error, RejectedError | NoSpaceError):
                 request.final_error = error
-            failures[endpoint] = str(error)
+            failures[endpoint] = self._latest_failure = str(error)
             return None
         self._silence_start_time, self._has_outage = None, False
+        self._latest_failure = _NO_RESPONSE
         self._hedge_delay.record_latency(time.monotonic() - start_time)
         return response
 
