@@ -8,7 +8,7 @@ import pytest
 
 from shardwire import limits
 from shardwire.errors import InvalidRequestError, OverloadedError, VersionMismatchError
-from shardwire.rpc.admission import AUTHENTICATION_TIMEOUT, ConnectionTable, RateLimiter
+from shardwire.rpc.admission import AUTHENTICATION_TIMEOUT_SECONDS, ConnectionTable, RateLimiter
 from shardwire.rpc.connection import Connection
 from shardwire.rpc.control_connection import ControlConnection
 from shardwire.rpc.data_client import DataClient
@@ -49,9 +49,9 @@ def test_unauthenticated_connection_expires():
     table, (stream, remote) = ConnectionTable(), socket.socketpair()
     with stream, remote:
         table.add(stream, now=0)
-        table.expire_unauthenticated(now=AUTHENTICATION_TIMEOUT - 1)
+        table.expire_unauthenticated(now=AUTHENTICATION_TIMEOUT_SECONDS - 1)
         stream.sendall(b"x")
-        table.expire_unauthenticated(now=AUTHENTICATION_TIMEOUT + 1)
+        table.expire_unauthenticated(now=AUTHENTICATION_TIMEOUT_SECONDS + 1)
         assert [remote.recv(1), remote.recv(1)] == [b"x", b""]
 
 
@@ -115,11 +115,11 @@ def test_frame_is_refused_by_its_prefix(
 def test_control_request_is_refused_by_its_declared_size(servers):
     address, size = servers.address, limits.MAX_REQUEST_BYTES + 1
     with open_tls_socket(address, address.control_port, servers.credentials) as stream:
-        stream.sendall(b"POST /v1/echo HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n" % size)
+        stream.sendall(b"POST /v2/echo HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n" % size)
         assert stream.recv(4096).startswith(b"HTTP/1.1 400")
 
 
 def test_control_version_mismatch_names_both_versions(servers, close_after_test):
     connection = close_after_test(ControlConnection(servers.address, servers.credentials, TIMEOUT))
-    _, body = connection.post("/v2/echo", b"{}", {}, lambda: TIMEOUT)
-    assert b"received protocol version 2, but only 1 is supported" in body
+    _, body = connection.post("/v1/echo", b"{}", {}, lambda: TIMEOUT)
+    assert b"received protocol version 1, but only 2 is supported" in body

@@ -10,7 +10,7 @@ from shardwire.rpc.endpoint import Access, Caller
 from shardwire.rpc.protocol import describe_caller
 from shardwire.rpc.sockets import abort_socket
 
-AUTHENTICATION_TIMEOUT = 15.0
+AUTHENTICATION_TIMEOUT_SECONDS = 15.0
 ACCEPT_RETRY_SECONDS = 0.05
 
 
@@ -54,7 +54,7 @@ class ConnectionTable:
                 self._counts[caller] -= 1
 
     def expire_unauthenticated(self, now: float) -> None:
-        cutoff = now - AUTHENTICATION_TIMEOUT
+        cutoff = now - AUTHENTICATION_TIMEOUT_SECONDS
         with self._lock:
             while next(iter(self._accept_times.values()), now) < cutoff:
                 self._abort_oldest()

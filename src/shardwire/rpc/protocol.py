@@ -25,7 +25,8 @@ logger = logging.getLogger(__name__)
 
 Message = TypeVar("Message")
 
-PROTOCOL_VERSION = 1
+# Receivers ignore unknown fields, so a new field that changes a result needs a new version.
+PROTOCOL_VERSION = 2
 
 # A client that sends this header gets an interim response at each interval while its request
 # runs, which distinguishes a slow request from a paused or partitioned node.
