@@ -72,10 +72,11 @@ def test_a_hedged_fetch_is_repeated_on_the_other_holder():
     assert first.is_obsolete
 
 
-def test_a_selective_filter_coalesces_into_one_chunk():
-    pieces = [build_piece(index, 1, (0, 1 + index % 16)) for index in range(60)]
+def test_a_selective_filter_coalesces_up_to_the_range_limit():
+    pieces = [build_piece(index, 1, (0, 1 + index % 16)) for index in range(200)]
     scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)
-    assert len(scheduler.start_fetch(0, 1 << 20).tasks) == 60
+    fetches = iter(lambda: scheduler.start_fetch(0, 1 << 20), None)
+    assert [len(fetch.tasks) for fetch in fetches] == [64, 64, 64, 8]
 
 
 def test_other_rows_are_requested_before_a_duplicate():

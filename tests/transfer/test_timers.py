@@ -84,6 +84,13 @@ def test_active_records_of_earlier_releases_are_readable():
     assert records.decode_active_record(Entry("key", value, 1)).checkpoint == Checkpoint(9, 2)
 
 
+def test_third_loss_marks_a_receiver_unreliable_across_a_takeover():
+    state = create_state(RECORD, Checkpoint(loss_counts={1: 2}), {}, 0, 0)
+    assert not state.is_unreliable(1)
+    state.record_loss(1)
+    assert state.is_unreliable(1)
+
+
 def test_progress_that_is_reported_after_the_stall_timeout_counts():
     state = create_state(RECORD, Checkpoint(), {}, 0, 0)
     for event, now in [(events.TimerExpired(), 600.1), (events.Scanned(0.5), 600.4)]:
