@@ -3,6 +3,7 @@
 import argparse
 import json
 import random
+import signal
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -223,6 +224,7 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: random")
     arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with ExitStack() as stack:
         lines = run_benchmark(stack, arguments)
     print(f"seed {arguments.seed}", *lines, sep="\n")

@@ -65,9 +65,7 @@ class _Compactor:
         for key in snapshot.records.keys() - snapshot.retired_keys:
             version = snapshot.records[key].version
             target_bytes = _choose_target_bytes(context, version)
-            ratio = (
-                _CHANGED_EXTENT_RATIO if version.array in self._arrays else _AUDITED_EXTENT_RATIO
-            )
+            ratio = _choose_extent_ratio(version, is_changed=version.array in self._arrays)
             if (
                 any(policy.needs_compaction(shard, target_bytes, ratio) for shard in version.shards)
                 and choose_commit_node(context, version.array).node == context.config.node
@@ -149,7 +147,7 @@ class _ArrayCompactor:
             PlanRequest(shard, target_bytes, is_growing=shard is version.shards[-1])
             for shard in version.shards
             if shard not in self._empty_plans
-            and policy.needs_compaction(shard, target_bytes, _CHANGED_EXTENT_RATIO)
+            and policy.needs_compaction(shard, target_bytes, _choose_extent_ratio(version))
             # Repair starts again whenever its shard changes.
             and (
                 shard is version.shards[-1]
@@ -170,6 +168,11 @@ class _ArrayCompactor:
             elif plan:
                 self._empty_plans[request.shard] = request
         return runs
+
+
+def _choose_extent_ratio(version: Version, is_changed: bool = True) -> float:
+    """The small extents of a refresh must not cause a rewrite of the array's other shards."""
+    return _CHANGED_EXTENT_RATIO if is_changed and not version.pull else _AUDITED_EXTENT_RATIO
 
 
 def _choose_target_bytes(context: ControlContext, version: Version) -> int:
