@@ -63,5 +63,13 @@ coordinator corrects the plan, and a lost owner's part is divided only between d
 more schedules in the next 20,000 showed that the owner's copy must yield to lost rows, and a flaw
 in the model.
 
-## Results
+## Compaction of the slice
 
+These runs of `python -m benchmarks.refresh` used 16 + 6 nodes, a 4 GB source and 50 Mbit/s links,
+on a host that ran other jobs. A full pull sent 382 MB on all links, and Flight took 8.4 s.
+
+| Compaction rule | Result |
+|---|---|
+| As for any array | The small new shard triggered a rewrite of every shard. Refreshes that overlapped it saw 50 and 57 MB on the links instead of 6. |
+| Only shards with 8 times too many extents | The first refreshes: at most 1.9% of the bytes and 2.3% extra memory, medians 0.37 and 0.41 s. Over 100 days the destination received 7.2% a day. Afterwards: up to 3.5% of the bytes, 8.7% extra memory, and 1.34 times the memory on one node as on another. |
+| The same, with the smallest target size while the array has no local changes | Chosen, because only very small extents are then merged. The 100 days have not been measured with it. |

@@ -4,13 +4,15 @@ from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec import Struct
 from msgspec.structs import replace
 
 from shardwire.arrays import layout
 from shardwire.arrays.layout import MAX_EXTENT_BYTES, MAX_EXTENT_ROWS
+from shardwire.catalog import decode_record
 from shardwire.maintenance.compaction.messages import RewrittenRun
 from shardwire.manifest.table import Manifest
-from shardwire.model import Extent, Shard, Version
+from shardwire.model import Extent, Shard, Version, get_original_id
 from shardwire.schema import deserialize_schema
 
 MAX_PLANNED_EXTENT_COUNT = 1024
@@ -20,9 +22,19 @@ MIN_TAIL_EXTENT_COUNT = 8
 _SMALL_SHARE = 2 / 3
 
 
+class _Pull(Struct, frozen=True):
+    """The field of a PullRecord that shows whether the array has local changes."""
+
+    version_id: str
+
+
 def choose_target_bytes(version: Version, node_count: int) -> int:
     """Return the logical size that one write of all rows would give its extents."""
     shard_bytes = sum(shard.logical_bytes for shard in version.shards) / node_count
+    pull = decode_record(version.pull, _Pull) if version.pull else None
+    if pull is not None and pull.version_id == get_original_id(version.id):
+        # Larger merges would send each refresh's rows again, and make later trims larger.
+        shard_bytes = 0
     column_count = len(deserialize_schema(version.schema))
     return int(layout.choose_extent_bytes(shard_bytes, column_count, layout.MIN_EXTENT_BYTES))
 
