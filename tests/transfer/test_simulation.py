@@ -4,11 +4,13 @@ import math
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from shardwire.arrays.pins import Pin
 from shardwire.transfer.coordinator import attempt, delivery, planning, replication, state
 from shardwire.transfer.records import TransferRecord
 from tests.transfer.simulation import platform
+from tests.transfer.simulation.model import count_runs
 from tests.transfer.simulation.schedule import Schedule, run_schedule
 
 SEEDS = range(3000)
@@ -22,6 +24,20 @@ def test_schedules_have_no_violation(batch_index):
 
 def test_refresh_schedules_have_no_violation():
     outcomes = Counter(run_schedule(seed, is_refresh=True) for seed in SEEDS[:1000])
+    assert outcomes["replicated"] > outcomes["failed"] > outcomes["cancelled"] > 0
+
+
+def test_schedules_with_a_loose_bound_have_no_violation(monkeypatch):
+    def count_loose_runs(snapshot):
+        return [
+            [replace(run, stored_bytes=2 * run.stored_bytes) for run in runs]
+            for runs in count_runs(snapshot)
+        ]
+
+    monkeypatch.setattr(platform, "count_runs", count_loose_runs)
+    # Unequal parts need scattered copies, for which these budgets have no spare group.
+    seeds = [s for s in SEEDS[:600] if isinstance(Schedule(s).record.status.request.partition, str)]
+    outcomes = Counter(map(run_schedule, seeds))
     assert outcomes["replicated"] > outcomes["failed"] > outcomes["cancelled"] > 0
 
 

@@ -457,6 +457,7 @@ def _gather_pieces(
     selections: Selections,
     ranges: Words2D,
     sizes: Words2D,
+    max_piece_count: int,
     verification_count: int,
     target: BlockTable,
     row_counts: Words,
@@ -468,7 +469,6 @@ def _gather_pieces(
     output, buffer = view_words(borrow_array(target.memory)), allocate_words(0)
     bitmap_words = count_bitmap_words(find_range(selections.row_counts, 0)[1]) + 2
     size = extent_count = first = 0
-    max_piece_count = len(ranges)
     while first < len(ranges):
         stop = (
             first + _count_mergeable(sizes[first : first + max_piece_count])
@@ -516,6 +516,7 @@ def _run_gather(
     selections: Selections,
     ranges: Words2D,
     sizes: Words2D,
+    max_piece_count: int,
     verification_count: int,
     buffer: Bytes,
 ) -> tuple[BlockTable, Words]:
@@ -531,7 +532,7 @@ def _run_gather(
     row_counts = np.empty(max(len(sizes), 1), np.int64)
     target = BlockTable(buffer, np.empty((len(row_counts), column_count, ENTRY_WORDS), np.int64))
     memory, count, index = _gather_pieces(
-        source, selections, ranges, sizes, verification_count, target, row_counts
+        source, selections, ranges, sizes, max_piece_count, verification_count, target, row_counts
     )
     if index >= 0:
         piece, column = divmod(index, column_count)
@@ -545,6 +546,8 @@ def gather_chunk(
     ranges: Words2D | None = None,
     buffer: Bytes | None = None,
     sizes: Words2D | None = None,
+    *,
+    merges_pieces: bool = True,
 ) -> tuple[BlockTable, Words]:
     """Return extents with the rows of the pieces, and their row counts.
 
@@ -560,7 +563,8 @@ def gather_chunk(
     max_bytes = sizes[:, STORED_BYTES].sum()
     if buffer is None or len(buffer) < max_bytes:
         buffer = np.empty(max_bytes, np.uint8)
-    return _run_gather(table, selections, ranges, sizes, 1, buffer)
+    max_piece_count = len(ranges) if merges_pieces else 1
+    return _run_gather(table, selections, ranges, sizes, max_piece_count, 1, buffer)
 
 
 def gather_extent(
@@ -581,4 +585,6 @@ def gather_extent(
     source_bytes = table.entries[..., SIZE].sum(axis=1)
     estimate = source_bytes @ (counts / np.maximum(selections.row_counts, 1))
     buffer = np.empty(int(1.5 * estimate), np.uint8)
-    return _run_gather(table, selections, ranges, ranges[:0], verification_count, buffer)[0]
+    return _run_gather(
+        table, selections, ranges, ranges[:0], len(ranges), verification_count, buffer
+    )[0]

@@ -19,6 +19,8 @@ class ChunkOptions(Struct, frozen=True, array_like=True):
     effort: int = 0
     # The sender defers the request at once if it already has more requests than this.
     max_load: float = math.inf
+    # Otherwise each range becomes one extent.
+    merges_pieces: bool = True
 
 
 class ChunkRequest(Struct, frozen=True):

@@ -6,6 +6,7 @@ from functools import partial
 from itertools import starmap
 
 import numpy as np
+from cachetools import LRUCache
 
 from shardwire.encoding import SELECTED_ROWS
 from shardwire.encoding.jit import Words2D
@@ -17,6 +18,7 @@ from shardwire.scan import messages
 from shardwire.scan.dispatcher import BatchResult, Indices
 from shardwire.scan.engine import Scan, ScanEngine, ShardScan, build_batch, uses_arrow
 from shardwire.scan.failover import discard_task
+from shardwire.scan.group_sizer import GroupSizer
 from shardwire.scan.messages import CountRequest, CountResponse, ExtentBatch, Piece, RowRange, Size
 from shardwire.scan.pieces import merge_runs, select_pieces
 from shardwire.scan.selection import SIZE_FIELD_COUNT, Selection
@@ -54,6 +56,10 @@ class ShardCounter:
         self._is_loading_manifest = False
         # The start time of the running call to each other holder.
         self._call_times: dict[int, float] = {}
+        # By the requested rows.
+        self._sizers: LRUCache[tuple[int, int | None], GroupSizer] = LRUCache(
+            messages.MAX_RUN_COUNT
+        )
         # These have a row for each extent.
         self._sizes: Words2D = np.zeros((0, SIZE_FIELD_COUNT), np.int64)
         self._is_counted = np.zeros(0, np.bool_)
@@ -69,7 +75,13 @@ class ShardCounter:
             return CountResponse(False, is_progressing=self._is_progressing())
         if task.exception() and self._task is task:
             self._task = None
-        return CountResponse(True, task.result(), self._list_pieces(request))
+        runs = task.result()
+        if request.max_grouped_bytes is None:
+            return CountResponse(True, runs, self._list_pieces(request))
+        if (rows := (request.start, request.stop)) not in self._sizers:
+            pieces = self._list_pieces(request)
+            self._sizers[rows] = GroupSizer(self._engine, self._selection, request.ticket, pieces)
+        return await self._sizers[rows].poll_size(request.max_grouped_bytes)
 
     def get_result(self) -> tuple[Manifest, int, Indices]:
         """Return the manifest, its first row in the version, and each extent's selected rows."""

@@ -78,6 +78,8 @@ class CountRequest(Struct, frozen=True):
     max_piece_count: int | None = None
     # The resolution of CountResponse.runs. The request that starts the count decides.
     max_run_count: Annotated[int, Meta(ge=1, le=MAX_RUN_COUNT)] = MIN_RUN_COUNT
+    # Asks for CountResponse.grouped_bytes instead of the pieces.
+    max_grouped_bytes: int | None = None
 
 
 class CountResponse(Struct, frozen=True):
@@ -89,6 +91,8 @@ class CountResponse(Struct, frozen=True):
     pieces: tuple[Piece, ...] = ()
     # False if an incomplete count waits only for nodes that do not answer.
     is_progressing: bool = True
+    # What a receiver stores for the pieces' groups. The sum stops once it exceeds the maximum.
+    grouped_bytes: int = 0
 
 
 class ExtentBatch(Struct, frozen=True, array_like=True):

@@ -34,7 +34,6 @@ from shardwire.scan.chunks import (
     ObjectRequest,
     compute_chunk_checksum,
 )
-from shardwire.scan.messages import RowRange
 from shardwire.scan.scheduler import REPAIR_TENANT, Job
 from shardwire.scan.selection import Selection
 from shardwire.scan.spans import describe_spans
@@ -155,7 +154,7 @@ def _load_rows(
     selection: Selection, request: ChunkRequest, resources: ExitStack
 ) -> tuple[BlockTable, ChunkContent]:
     table, selections = resources.enter_context(selection.open_rows(request.ranges))
-    chunk, content = _gather_rows(table, selections, request.ranges, resources)
+    chunk, content = _gather_rows(table, selections, request, resources)
     if not request.run_starts:
         return chunk, content
     selections = selection.omit_deleted_rows([r.extent_id for r in request.ranges], selections)
@@ -164,8 +163,9 @@ def _load_rows(
 
 
 def _gather_rows(
-    table: BlockTable, selections: Selections, ranges: tuple[RowRange, ...], resources: ExitStack
+    table: BlockTable, selections: Selections, request: ChunkRequest, resources: ExitStack
 ) -> tuple[BlockTable, ChunkContent]:
+    ranges = request.ranges
     row_counts = [rows.stop - rows.start for rows in ranges]
     is_whole = row_counts == selections.row_counts.tolist()
     if is_whole and (selections.offsets == ALL_ROWS).all():
@@ -179,5 +179,7 @@ def _gather_rows(
     if len(ranges) > 1:
         check_limit("chunk size in bytes", logical_bytes, MAX_CHUNK_LOGICAL_BYTES)
     buffer = np.frombuffer(resources.enter_context(borrow_buffer(stored_bytes)), np.uint8)
-    chunk, chunk_row_counts = gather_chunk(table, selections, bounds, buffer, sizes)
+    chunk, chunk_row_counts = gather_chunk(
+        table, selections, bounds, buffer, sizes, merges_pieces=request.options.merges_pieces
+    )
     return chunk, ChunkContent(tuple(chunk_row_counts.tolist()))

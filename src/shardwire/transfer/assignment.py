@@ -15,6 +15,7 @@ from shardwire.arrays.placement import SCATTER_WIDTH
 from shardwire.cluster.members import Member
 from shardwire.errors import DataUnavailableError, InvalidRequestError
 from shardwire.planning import compute_partition, intersect_range
+from shardwire.scan.groups import MAX_GROUP_BYTES
 from shardwire.scan.messages import Size
 from shardwire.store.segment import PAGE_BYTES
 from shardwire.transfer.receiver.messages import Part
@@ -27,6 +28,8 @@ _MARGIN_BYTES = 4 * PAGE_BYTES
 
 # Each group holds all the copies of an equal share of a part.
 TargetGroups = tuple[tuple[int, ...], ...]
+# By slice rows: what a part stores as groups (see scan/groups.py), or its bound if that cannot fit.
+GroupedSizes = Mapping[tuple[int, int], int]
 
 
 class CopyPlan(Struct, frozen=True):
@@ -110,6 +113,24 @@ def assign_parts(
     )
 
 
+def apply_grouped_sizes(parts: Sequence[Part], sizes: GroupedSizes) -> tuple[Part, ...]:
+    """Group each part that then needs less memory."""
+    return tuple(
+        replace(part, stored_bytes=size, is_grouped=True)
+        if not part.reuse and size < part.stored_bytes
+        else part
+        for part in parts
+        for size in [sizes.get((part.start, part.stop), part.stored_bytes)]
+    )
+
+
+def list_unsized_parts(parts: Sequence[Part], sizes: GroupedSizes) -> tuple[Part, ...]:
+    """The rows that a part with links receives are not fixed, so it has no grouped size."""
+    return tuple(
+        p for p in parts if p.start < p.stop and not p.reuse and (p.start, p.stop) not in sizes
+    )
+
+
 def divide_part(part: Part, free_bytes: Mapping[int, int], id_prefix: str) -> list[Part]:
     """Divide `part` among the nodes with the most `free_bytes`, in proportion to those."""
     nodes = sorted(free_bytes, key=free_bytes.__getitem__, reverse=True)[: _get_width(part)]
@@ -139,7 +160,7 @@ def _slice_part(part: Part, part_id: str, node: int, start: int, stop: int) -> P
             copy_bytes=copy_bytes,
             delegations=delegations,
         )
-    return Part(part_id, node, start, stop, size, reuse)
+    return Part(part_id, node, start, stop, size, reuse, part.is_grouped)
 
 
 def _get_width(part: Part) -> int:
@@ -203,6 +224,27 @@ def find_copy_plan(
             if placement.is_complete and fits_capacities(required_bytes, capacities):
                 return plan
     return None
+
+
+def plan_grouped_copies(
+    parts: Sequence[Part],
+    capacities: Mapping[int, int],
+    members: Mapping[int, Member],
+    replicas: int,
+) -> CopyPlan | None:
+    """Like find_copy_plan, but allow for grouped parts, whose extents do not shrink to fit.
+
+    If no plan fits such parts, return an exact one, which the nodes refuse.
+    """
+    grouped_count = sum(part.is_grouped for part in parts)
+    plan = find_copy_plan(parts, capacities, members, replicas, prefers_exact=grouped_count > 0)
+    if not grouped_count or replicas == 1:
+        return plan
+    spare_bytes = min(grouped_count, SCATTER_WIDTH) * MAX_GROUP_BYTES
+    reduced = {node: size - spare_bytes for node, size in capacities.items()}
+    if plan is None or plan.is_scattered:
+        plan = CopyPlan(tuple(capacities), is_scattered=False)
+    return find_copy_plan(parts, reduced, members, replicas) or plan
 
 
 def fits_capacities(required_bytes: Counter[int], capacities: Mapping[int, int]) -> bool:

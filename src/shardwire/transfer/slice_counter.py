@@ -2,7 +2,8 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
+from itertools import accumulate
 
 from msgspec.structs import replace
 
@@ -11,6 +12,8 @@ from shardwire.errors import (
     DataUnavailableError,
     NodeUnreachableError,
 )
+from shardwire.planning import intersect_range
+from shardwire.scan.failover import run_all
 from shardwire.scan.fetch import get_count_timeout
 from shardwire.scan.messages import (
     COUNT_SHARD,
@@ -23,9 +26,9 @@ from shardwire.scan.messages import (
     Size,
 )
 from shardwire.scan.pieces import sum_sizes
-from shardwire.transfer.messages import (
-    Snapshot,
-)
+from shardwire.transfer.assignment import GroupedSizes, count_shard_rows
+from shardwire.transfer.messages import Snapshot
+from shardwire.transfer.receiver.messages import Part
 
 # Passing a few pieces through the coordinator saves each receiver of a small pull a call.
 _MAX_INLINE_PIECE_COUNT = 32
@@ -70,6 +73,26 @@ class SliceCounter:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
         return shard_runs
+
+    async def size_parts(
+        self, snapshot: Snapshot, parts: Sequence[Part], capacities: Mapping[int, int]
+    ) -> GroupedSizes:
+        """Have the source build each part's groups, until they exceed the capacity of its node."""
+        offsets = [0, *accumulate(count_shard_rows(await self.count_shards(snapshot)))]
+
+        async def size_part(part: Part) -> tuple[tuple[int, int], int]:
+            capacity, calls = capacities.get(part.node, 0), []
+            for index, start, stop in intersect_range(offsets, part.start, part.stop):
+                shard, rows = (
+                    snapshot.shards[index],
+                    (start - offsets[index], stop - offsets[index]),
+                )
+                request = CountRequest(snapshot.ticket, shard, *rows, max_grouped_bytes=capacity)
+                calls.append(self._request_count(snapshot, index, request))
+            size = sum(response.grouped_bytes for response in await run_all(calls))
+            return (part.start, part.stop), size if size <= capacity else part.stored_bytes
+
+        return dict(await run_all(map(size_part, parts)))
 
     async def _count_shard(self, snapshot: Snapshot, index: int) -> tuple[Size, ...]:
         shard = snapshot.shards[index]

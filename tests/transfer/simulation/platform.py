@@ -176,7 +176,7 @@ class Platform:
 
     def _get_duration(self, command):
         match command:
-            case events.CountSlice():
+            case events.CountSlice() | events.SizeParts():
                 return self.count_seconds
             case events.CopyShard():
                 return COPY_SECONDS
@@ -245,6 +245,8 @@ class Platform:
                 source.release_pin()
             case events.CountSlice(_, snapshot):
                 return events.SliceCount(snapshot.layout, count_runs(snapshot), {}, frozenset())
+            case events.SizeParts(_, _, parts):
+                return {(p.start, p.stop): (p.stop - p.start) * ROW_BYTES for p in parts}
 
     def _can_send(self):
         is_reachable = self.is_running("source") and not self.faults["unknown", "source"]
@@ -324,6 +326,8 @@ def _get_target(command):
         return command.part.node
     if isinstance(command, events.ReserveMemory):
         return command.node
-    if isinstance(command, events.PinSnapshot | events.ReleasePin | events.CountSlice):
+    if isinstance(
+        command, events.PinSnapshot | events.ReleasePin | events.CountSlice | events.SizeParts
+    ):
         return "source"
     return "catalog"

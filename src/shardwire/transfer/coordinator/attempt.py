@@ -10,7 +10,7 @@ from msgspec import Struct
 from shardwire.catalog import Transaction
 from shardwire.cluster.members import Member
 from shardwire.model import Shard
-from shardwire.transfer.assignment import Placement
+from shardwire.transfer.assignment import GroupedSizes, Placement
 from shardwire.transfer.coordinator.events import Command, Key, SliceCount
 from shardwire.transfer.messages import Snapshot
 from shardwire.transfer.receiver.messages import (
@@ -107,6 +107,7 @@ class Attempt(Struct, kw_only=True):
     grant_conditions: Transaction | None = None
     grant_time: float = -math.inf
     count: SliceCount | None = None
+    grouped_sizes: GroupedSizes = {}
 
     # The record that will be saved once its reservations are granted.
     proposal: TransferRecord | None = None

@@ -96,6 +96,14 @@ class SliceCount(Struct, frozen=True):
     reuse: Reuse = Reuse()
 
 
+class SizeParts(Command, frozen=True):
+    """Returns GroupedSizes, and reports Scanned events until then."""
+
+    snapshot: Snapshot
+    parts: tuple[Part, ...]
+    capacities: Mapping[int, int]
+
+
 class ReserveMemory(Command, frozen=True):
     node: int
     request: ReserveRequest

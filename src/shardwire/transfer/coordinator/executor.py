@@ -91,6 +91,8 @@ class Executor:
                 return None
             case events.CountSlice():
                 return await self._count_slice(command)
+            case events.SizeParts(_, snapshot, parts, capacities):
+                return await self._counter.size_parts(snapshot, parts, capacities)
             case events.AuthorizeOwner():
                 owner, grants = self._record.status.owner, list_required_grants(context, spec)
                 return await context.authorizer.fence_grants(owner, self._record.owner_id, grants)

@@ -14,11 +14,15 @@ from shardwire.errors import DataUnavailableError, InsufficientMemoryError, Inva
 from shardwire.scan.pieces import sum_sizes
 from shardwire.transfer.assignment import (
     CopyPlan,
+    GroupedSizes,
+    apply_grouped_sizes,
     compute_placement,
     count_shard_rows,
     divide_part,
     find_copy_plan,
     fits_capacities,
+    list_unsized_parts,
+    plan_grouped_copies,
 )
 from shardwire.transfer.coordinator import events, pinning, reporting, reservations
 from shardwire.transfer.coordinator.attempt import (
@@ -46,6 +50,10 @@ def record_count(attempt: Attempt, command: events.CountSlice, count: SliceCount
     attempt.count = count
 
 
+def record_sizes(attempt: Attempt, command: events.SizeParts, sizes: GroupedSizes) -> None:
+    attempt.grouped_sizes = {**attempt.grouped_sizes, **sizes}
+
+
 def plan_transfer(attempt: Attempt) -> None:
     """Count the slice, divide it and reserve its memory, all or nothing."""
     if attempt.snapshot is None or attempt.queue_position:
@@ -61,8 +69,9 @@ def plan_transfer(attempt: Attempt) -> None:
         _review_proposal(attempt, attempt.proposal)
     if attempt.failure is not None:
         return
-    if attempt.proposal is None and attempt.has_passed(attempt.next_plan_time):
-        _propose_plan(attempt, attempt.count)
+    is_sizing = COUNT_KEY in attempt.pending
+    if attempt.proposal is None and not is_sizing and attempt.has_passed(attempt.next_plan_time):
+        _propose_plan(attempt, attempt.snapshot, attempt.count)
     reservations.reserve_memory(attempt, RENEWAL_SECONDS)
 
 
@@ -71,7 +80,7 @@ def _list_usable_nodes(attempt: Attempt) -> list[int]:
     return [n for n, m in members if is_writable(m) and n not in attempt.unreachable_times]
 
 
-def _propose_plan(attempt: Attempt, count: SliceCount) -> None:
+def _propose_plan(attempt: Attempt, snapshot: Snapshot, count: SliceCount) -> None:
     record, nodes = attempt.record, _list_usable_nodes(attempt)
     if not attempt.plan_count:
         attempt.finish_phase("count")
@@ -90,7 +99,17 @@ def _propose_plan(attempt: Attempt, count: SliceCount) -> None:
     total = sum_sizes(list(chain.from_iterable(count.shard_runs)))
     if attempt.refusal_count:
         capacities = _get_capacities(attempt, nodes)
-        copy_plan = find_copy_plan(parts, capacities, attempt.members, record.replicas) or copy_plan
+        limits = (capacities, attempt.members, record.replicas)
+        if not (fitting_plan := find_copy_plan(parts, *limits)):
+            # The count's bound does not fit, but the exact size may.
+            if unsized := list_unsized_parts(parts, attempt.grouped_sizes):
+                if attempt.can_issue(COUNT_KEY):
+                    attempt.issue_command(
+                        events.SizeParts(COUNT_KEY, snapshot, unsized, capacities)
+                    )
+                return
+            parts = apply_grouped_sizes(parts, attempt.grouped_sizes)
+        copy_plan = fitting_plan or plan_grouped_copies(parts, *limits) or copy_plan
     # An answer to an earlier proposal must not count for an equal one.
     attempt.node_reports.clear()
     attempt.proposal = replace(

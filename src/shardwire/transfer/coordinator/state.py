@@ -217,6 +217,7 @@ _RESULT_HANDLERS: dict[type[Command], Callable[[Attempt, Any, Any], None]] = {
     events.PinSnapshot: pinning.record_snapshot,
     events.ReleasePin: _record_release,
     events.CountSlice: planning.record_count,
+    events.SizeParts: planning.record_sizes,
     events.ReserveMemory: reservations.record_capacity,
     events.FreeMemory: _record_release,
     events.PollPart: delivery.record_report,

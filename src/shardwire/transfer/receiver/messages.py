@@ -43,6 +43,8 @@ class Part(Struct, frozen=True, array_like=True):
     stop: int
     stored_bytes: int
     reuse: PartReuse | None = None
+    # If set, stored_bytes is the exact size of the part's groups, so it must be stored as those.
+    is_grouped: bool = False
 
     @property
     def delegations(self) -> tuple[Delegation, ...]:

@@ -27,11 +27,12 @@ from shardwire.scan.fetch import list_pieces
 from shardwire.scan.fetch_pool import FetchJob, FetchPool, Step
 from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count, select_pieces
-from shardwire.scan.receiving import Chunk, fetch_chunk
+from shardwire.scan.receiving import Chunk, allocate_table, fetch_chunk
 from shardwire.scan.spans import list_run_starts, resolve_spans
 from shardwire.store.lazy_allocation import LazyAllocation
 from shardwire.store.ranges import RangeSet
 from shardwire.transfer.receiver.delegation import DelegatedPart, add_statuses
+from shardwire.transfer.receiver.groups import Group, GroupScheduler, build_groups
 from shardwire.transfer.receiver.hedging import Activity, HedgePolicy
 from shardwire.transfer.receiver.ledger import (
     LedgerEntry,
@@ -114,7 +115,7 @@ class PartJob(FetchJob):
         self._fault: str | None = None
         self._progress_time: float | None = None
         self._row_count = self._sealed_wire_bytes = self._peak_stream_count = 0
-        self._peak_unsealed_bytes = 0
+        self._peak_unsealed_bytes = self._group_wire_bytes = 0
         self._resent_bytes: int = predecessor._resent_bytes if predecessor else 0
         self._sender_bytes: Counter[int] = Counter()
         self._times = StreamTimes(time.monotonic())
@@ -142,7 +143,7 @@ class PartJob(FetchJob):
             status = PartStatus(
                 incarnation=self._context.store.incarnation,
                 row_count=self._row_count,
-                wire_bytes=self._sealed_wire_bytes + self._resent_bytes,
+                wire_bytes=self._sealed_wire_bytes + self._group_wire_bytes + self._resent_bytes,
                 resent_bytes=self._resent_bytes,
                 peak_stream_count=self._peak_stream_count,
                 sender_bytes=dict(self._sender_bytes),
@@ -237,7 +238,9 @@ class PartJob(FetchJob):
                 self._finish_if_complete()
                 return
             self._missing = list(missing)
-            self._sources = _narrow_sources(part.start, request.sources, self._missing)
+            # Groups are counted from the start of each source.
+            listed = [(part.start, part.stop)] if part.is_grouped else self._missing
+            self._sources = _narrow_sources(part.start, request.sources, listed)
             for index, source in self._sources.items():
                 if source.shard_pieces:
                     pieces = select_pieces(source.shard_pieces, source.start, source.stop)
@@ -336,6 +339,11 @@ class PartJob(FetchJob):
     def _create_scheduler(self) -> None:
         request, now = self.request, time.monotonic()
         sealed_ranges = [(stop, start) for (_, stop), (start, _) in pairwise(self._missing)]
+        if (part := request.part).is_grouped:
+            head, tail = (part.start, self._missing[0][0]), (self._missing[-1][1], part.stop)
+            groups = build_groups(self._pieces, [head, *sealed_ranges, tail])
+            self._scheduler = GroupScheduler(groups, self._suspects, now, request.is_sender_bound)
+            return
         tasks: list[Task] = []
         for start, pieces in sorted(self._pieces.items()):
             added = build_tasks(start, pieces, sealed_ranges)
@@ -370,9 +378,12 @@ class PartJob(FetchJob):
             self._release_stream(self._streams.pop(fetch))
             byte_count, start_time = stream.handle.received_bytes, stream.activity.start_time
             self._times.record_request(fetch.holder, byte_count, start_time, time.monotonic())
-            if not scheduler.remaining_row_count and not self._streams:
-                self._has_own_rows = True
-                self._finish_if_complete()
+            self._finish_if_received(scheduler)
+
+    def _finish_if_received(self, scheduler: ChunkScheduler) -> None:
+        if not scheduler.remaining_row_count and not self._streams:
+            self._has_own_rows = True
+            self._finish_if_complete()
 
     def _receive_chunk(self, scheduler: ChunkScheduler, fetch: Fetch, stream: _Stream) -> None:
         if fetch.holder not in self._addresses:
@@ -382,29 +393,56 @@ class PartJob(FetchJob):
         ranges = tuple([piece.rows for piece in pieces])
         # Each fetch has its own allocation, so late bytes never touch sealed rows.
         with LazyAllocation(store, request.fence.intent_id) as target:
-            options = ChunkOptions(stream.effort, fetch.max_load)
+            is_grouped = request.part.is_grouped
+            options = ChunkOptions(stream.effort, fetch.max_load, merges_pieces=not is_grouped)
             chunk = fetch_chunk(
                 self._context.rpc,
                 self._addresses[fetch.holder],
                 ChunkRequest(request.ticket, ranges, options, tuple(map(list_run_starts, pieces))),
-                allocate=target.allocate_table,
+                allocate=allocate_table if is_grouped else target.allocate_table,
                 handle=stream.handle,
                 clock=self.tuner.clock,
                 record_header=partial(self._record_header, scheduler, fetch, stream),
             )
             spans = resolve_spans(pieces, chunk.header.content.spans)
-            entries = build_entries(request.part.id, fetch.tasks[0].start, chunk, spans)
-            metadata_by_id = {entry.extent_id: encode_entry(entry) for entry in entries}
             self.tuner.record_chunk(chunk.sample)
             self._context.traffic.record_received(request.source_cluster, chunk.sample.wire_bytes)
+            if isinstance(scheduler, GroupScheduler):
+                with self._pool.lock:
+                    self._require_needed(fetch)
+                    self._group_wire_bytes += chunk.sample.wire_bytes
+                    if group := scheduler.add_chunk(fetch, chunk, spans):
+                        self._steps.append(partial(self._seal_group, scheduler, group))
+                    return self._record_chunk(chunk, fetch, stream)
+            entries = build_entries(request.part.id, fetch.tasks[0].start, chunk, spans)
+            metadata_by_id = {entry.extent_id: encode_entry(entry) for entry in entries}
             with self._seal_lock:
-                if self._is_stopped or fetch.is_obsolete:
-                    raise DataUnavailableError("the chunk is no longer needed")
+                self._require_needed(fetch)
                 store.seal_extents(target.allocation, metadata_by_id)
                 with self._pool.lock:
                     scheduler.complete_fetch(fetch)
                     self._add_entries(entries)
                     self._record_chunk(chunk, fetch, stream)
+
+    def _require_needed(self, fetch: Fetch) -> None:
+        if self._is_stopped or fetch.is_obsolete:
+            raise DataUnavailableError("the chunk is no longer needed")
+
+    def _seal_group(self, scheduler: GroupScheduler, group: Group) -> None:
+        request, store = self.request, self._context.store
+        with LazyAllocation(store, request.fence.intent_id) as target:
+            chunk, spans = group.merge_chunks(target)
+            entries = build_entries(request.part.id, group.tasks[0].start, chunk, spans)
+            metadata_by_id = {entry.extent_id: encode_entry(entry) for entry in entries}
+            with self._seal_lock:
+                if self._is_stopped:
+                    return
+                store.seal_extents(target.allocation, metadata_by_id)
+        with self._pool.lock:
+            scheduler.close_group(group)
+            self._group_wire_bytes -= chunk.sample.wire_bytes
+            self._add_entries(entries)
+            self._finish_if_received(scheduler)
 
     def _record_header(
         self, scheduler: ChunkScheduler, fetch: Fetch, stream: _Stream, header: ChunkHeader

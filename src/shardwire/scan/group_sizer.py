@@ -1,0 +1,103 @@
+"""Computes what a receiver stores for groups of pieces, by building and discarding them."""
+
+import asyncio
+from collections import deque
+from collections.abc import Sequence
+from functools import partial
+from itertools import groupby
+
+import numpy as np
+
+from shardwire.encoding import gather_chunk
+from shardwire.manifest.bounds import BOUND_DTYPE
+from shardwire.scan.chunks import ChunkRequest
+from shardwire.scan.engine import ScanEngine
+from shardwire.scan.groups import Extents, list_groups, merge_group
+from shardwire.scan.holders import try_holders
+from shardwire.scan.messages import COUNT_POLL_SECONDS, CountResponse, Piece, RowRange
+from shardwire.scan.pieces import get_piece_row_count
+from shardwire.scan.receiving import fetch_chunk
+from shardwire.scan.selection import Selection
+from shardwire.store.segment import PAGE_BYTES
+
+# A span of provenance takes about 60 bytes, and replication needs a manifest twice.
+_SPAN_BYTES = 160
+
+
+class GroupSizer:
+    """Only a poll starts work, so an abandoned sizer stops, and a failed one resumes."""
+
+    def __init__(
+        self, engine: ScanEngine, selection: Selection, ticket: bytes, pieces: Sequence[Piece]
+    ) -> None:
+        self._engine = engine
+        self._selection = selection
+        self._ticket = ticket
+        self._pending = deque(list_groups(pieces))
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._error: Exception | None = None
+        self._stored_bytes = 0
+        self._has_progressed = False
+        # A fetch blocks a thread of the event loop's pool.
+        self._fetch_lock = asyncio.Lock()
+
+    async def poll_size(self, max_stored_bytes: int) -> CountResponse:
+        """The response is complete once all groups are sized, or exceed `max_stored_bytes`."""
+        loop, job = asyncio.get_running_loop(), self._selection.job
+        deadline = loop.time() + COUNT_POLL_SECONDS
+        while (self._pending or self._tasks) and self._stored_bytes <= max_stored_bytes:
+            if (error := self._error) is not None:
+                self._error = None
+                raise error
+            if (timeout := deadline - loop.time()) <= 0:
+                has_progressed, self._has_progressed = self._has_progressed, False
+                return CountResponse(False, is_progressing=has_progressed or job.is_busy)
+            while self._pending and len(self._tasks) < job.scheduler.thread_count:
+                task = loop.create_task(self._add_group(self._pending.popleft()))
+                task.add_done_callback(self._tasks.remove)
+                self._tasks.add(task)
+            await asyncio.wait(self._tasks, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+        return CountResponse(True, grouped_bytes=self._stored_bytes)
+
+    async def _add_group(self, pieces: list[Piece]) -> None:
+        remote: dict[RowRange, Extents] = {}
+        try:
+            async with self._fetch_lock:
+                for piece in pieces:
+                    if not self._engine.context.store.contains(piece.rows.extent_id):
+                        arguments = (piece, self._engine.peers.list_suspects())
+                        remote[piece.rows] = await asyncio.to_thread(self._fetch_piece, *arguments)
+                        self._has_progressed = True
+            measure_group = partial(self._measure_group, pieces, remote)
+            stored_bytes = await asyncio.wrap_future(self._selection.job.submit_task(measure_group))
+        except Exception as error:
+            self._pending.append(pieces)
+            self._error = error
+        else:
+            self._stored_bytes += stored_bytes
+            self._has_progressed = True
+
+    def _fetch_piece(self, piece: Piece, suspects: set[int]) -> Extents:
+        context, request = self._engine.context, ChunkRequest(self._ticket, (piece.rows,))
+        chunk = try_holders(
+            piece.holders,
+            suspects,
+            lambda node: fetch_chunk(context.rpc, context.directory.get_address(node), request),
+        )
+        return chunk.table, chunk.header.content.row_counts
+
+    def _measure_group(self, pieces: list[Piece], remote: dict[RowRange, Extents]) -> int:
+        chunks: list[Extents] = []
+        for is_remote, run in groupby((piece.rows for piece in pieces), remote.__contains__):
+            ranges = list(run)
+            if is_remote:
+                chunks += [remote[rows] for rows in ranges]
+                continue
+            bounds = np.array([(rows.start, rows.stop) for rows in ranges], np.int64)
+            with self._selection.open_rows(ranges) as (table, selections):
+                chunks.append(gather_chunk(table, selections, bounds, merges_pieces=False))
+        table, _ = merge_group(chunks)
+        extent_count, column_count, _ = table.entries.shape
+        span_count = sum(min(len(p.lineage) or 1, get_piece_row_count(p)) for p in pieces)
+        extent_bytes = PAGE_BYTES + column_count * BOUND_DTYPE.itemsize
+        return int(len(table.memory) + extent_count * extent_bytes + span_count * _SPAN_BYTES)
