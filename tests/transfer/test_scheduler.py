@@ -86,10 +86,10 @@ def test_other_rows_are_requested_before_a_duplicate():
     assert [scheduler.start_fetch(1, 1000).tasks[0].start for _ in range(4)] == [100, 200, 300, 0]
 
 
-def defer_fetches(scheduler, loads):
+def defer_fetches(scheduler, loads, stream_count=20):
     fetches = []
     for load in loads:
-        fetches.append(scheduler.start_fetch(0, 1 << 20))
+        fetches.append(scheduler.start_fetch(0, 1 << 20, stream_count))
         scheduler.record_load(fetches[-1], load, 0)
         scheduler.defer_fetch(fetches[-1], 0)
     return fetches
@@ -121,6 +121,15 @@ def test_an_even_plan_uses_only_long_runs_of_second_copies(run_length, expected_
     pieces = [build_piece(i, 100_000, (0, 1 + i // run_length % 2)) for i in range(200)]
     scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0, is_sender_bound=False)
     assert {scheduler.start_fetch(0, 8 << 20).holder for _ in range(6)} == expected_holders
+
+
+@pytest.mark.parametrize(("owner_load", "expected_holders"), [(10, {0}), (11, {1, 2})])
+def test_short_runs_replace_an_owner_that_serves_other_pulls(owner_load, expected_holders):
+    pieces = [build_piece(index, 20_000, (0, 1 + index % 2)) for index in range(200)]
+    scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0, is_sender_bound=False)
+    scheduler.record_load(scheduler.start_fetch(0, 1 << 20, stream_count=10), owner_load, 0)
+    fetches = [scheduler.start_fetch(0, 1 << 20, stream_count=10) for _ in range(4)]
+    assert {fetch.holder for fetch in fetches} == expected_holders
 
 
 def test_second_copies_replace_a_slow_owner():

@@ -98,11 +98,16 @@ class _Queue:
     holder: _Holder
     # Multiplies the holder's load.
     cost: float = 1.0
+    # Replaces `cost` while an owner is contended.
+    contended_cost: float = 1.0
     backlog_bytes: int = 0
     # May contain tasks that other holders have taken since.
     tasks: deque[Task] = field(default_factory=deque)
     # Tasks of hedged fetches wait for the other rows, because the original often finishes first.
     duplicates: deque[Task] = field(default_factory=deque)
+
+    def get_cost(self, is_contended: bool) -> float:
+        return self.contended_cost if is_contended else self.cost
 
     def peek_task(self) -> Task | None:
         while self.tasks and (self.tasks[0].fetches or self.tasks[0].is_sealed):
@@ -160,27 +165,32 @@ class ChunkScheduler:
         }
         for task in reversed(tasks):
             self._enqueue_task(task)
-        is_scattered = len(self._holders.keys() - {nodes[0] for nodes in placements}) > 1
+        self._owners = [self._holders[node] for node, is_owner in self._queues if is_owner]
+        is_scattered = len(self._holders) - len(self._owners) > 1
         run_cost_bytes = _SENDER_BOUND_RUN_COST_BYTES if is_sender_bound else _RUN_COST_BYTES
         for (_, is_owner), queue in self._queues.items():
             if not is_owner:
                 run_count = 1 + sum(a.successor is not b for a, b in pairwise(queue.tasks))
-                queue.cost += run_count * run_cost_bytes / max(1, queue.backlog_bytes)
+                runs_per_byte = run_count / max(1, queue.backlog_bytes)
+                queue.cost += runs_per_byte * run_cost_bytes
+                queue.contended_cost += runs_per_byte * _SENDER_BOUND_RUN_COST_BYTES
             elif is_sender_bound and is_scattered:
-                queue.cost = _SENDER_BOUND_OWNER_COST
+                queue.cost = queue.contended_cost = _SENDER_BOUND_OWNER_COST
         for node in self._holders.keys() & suspects:
             self._holders[node].suspect_until = now + _SUSPICION_SECONDS
 
     def start_fetch(self, now: float, chunk_bytes: int, stream_count: int = 1) -> Fetch | None:
         """Choose up to about chunk_bytes of stored data from the holder with the lowest cost."""
-        ranks = self._rank_queues(now)
+        # An even plan gives an owner at most one other receiver, so more load is other pulls'.
+        is_contended = any(owner.reported_load > stream_count for owner in self._owners)
+        ranks = self._rank_queues(now, is_contended)
         if not ranks:
             return None
         (tier, _, _), queue = ranks[0]
-        max_load = math.inf
+        max_load, load_factor = math.inf, queue.get_cost(is_contended)
         for (other_tier, other_cost, _), other in ranks[1:3]:
             if other_tier == tier and other.holder is not queue.holder:
-                max_load = min(max_load, _LOAD_TOLERANCE * other_cost / queue.cost)
+                max_load = min(max_load, _LOAD_TOLERANCE * other_cost / load_factor)
         first = (queue.tasks or queue.duplicates).popleft()
         if not first.fetches:
             self._split_task(first, chunk_bytes)
@@ -254,7 +264,9 @@ class ChunkScheduler:
             if task.is_pending:
                 self._enqueue_task(task)
 
-    def _rank_queues(self, now: float) -> list[tuple[tuple[int, float, int], _Queue]]:
+    def _rank_queues(
+        self, now: float, is_contended: bool
+    ) -> list[tuple[tuple[int, float, int], _Queue]]:
         """Return the usable queues, best first, with their (tier, cost, negated backlog)."""
         ranks = []
         for queue in self._queues.values():
@@ -264,7 +276,7 @@ class ChunkScheduler:
                 continue
             if task := queue.peek_task():
                 # Rounding leaves the choice among similar costs to the backlog.
-                cost = float(round((holder.estimate_load(now) + 1) * queue.cost))
+                cost = float(round((holder.estimate_load(now) + 1) * queue.get_cost(is_contended)))
                 tier = 2 * is_suspect + bool(task.fetches)
                 ranks.append(((tier, cost, -queue.backlog_bytes), queue))
         ranks.sort(key=itemgetter(0))
