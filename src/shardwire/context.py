@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from shardwire.rpc.control_server import ControlServer
     from shardwire.rpc.data_client import DataClient
     from shardwire.rpc.data_server import DataServer
+    from shardwire.rpc.node_credentials import NodeCredentials
     from shardwire.scan.scheduler import Scheduler
     from shardwire.security.audit import AuditLog
     from shardwire.security.authorizer import Authorizer
@@ -67,6 +68,7 @@ class WorkerContext:
     config: NodeConfig
     store: BlockStore
     directory: Directory
+    credentials: NodeCredentials
     rpc: DataClient
     authorizer: WorkerAuthorizer
     signer: Signer

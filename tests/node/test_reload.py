@@ -103,7 +103,7 @@ def test_running_source_trusts_a_new_cluster_and_never_passes_on_its_grants(
     run_command("pull mother events -p second/admin.toml")
 
 
-def test_pulls_work_in_both_directions_after_each_step_of_a_rotation(
+def test_pulls_and_scans_work_after_each_step_of_a_rotation(
     run_command, initialize_cluster, start_nodes, start_process, hosts
 ):
     def start_etcd():
@@ -138,8 +138,21 @@ def test_pulls_work_in_both_directions_after_each_step_of_a_rotation(
             with shardwire.connect(f"{destination}/admin.toml") as client:
                 client.pull(source, "events", name=step).wait(60)
                 assert client.read(step).read_all() == TABLE
+                assert client.query(f'SELECT * FROM "{step}"') == TABLE
+                assert client.delete(step, where="value < 10") == 10
 
     assert "certificate verify failed" in run_command("ls -p outdated.toml", 5)["message"]
+
+
+def test_reload_during_the_imports_does_not_stop_a_node(initialize_cluster):
+    initialize_cluster("mother", "mother", 7400)
+    node = Node("mother")
+    try:
+        wait_until(lambda: "numpy" in Path(f"/proc/{node.process.pid}/maps").read_text())
+        node.reload_config()
+    finally:
+        node.process.kill()
+        node.process.wait()
 
 
 def can_list_arrays(profile):

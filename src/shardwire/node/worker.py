@@ -118,6 +118,7 @@ def _start_services(config: NodeConfig, credentials: NodeCredentials) -> DataLis
             compute_headroom(config.memory_bytes),
         ),
         directory=Directory(config),
+        credentials=credentials,
         rpc=DataClient(credentials),
         authorizer=authorizer,
         signer=load_signer(config.credentials.secret_file),

@@ -8,7 +8,6 @@ from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError, NodeUnreachableError
 from shardwire.rpc.async_client import AsyncClient
 from shardwire.rpc.endpoint import Empty, Endpoint, Request, Response
-from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.scan.failover import discard_task
 from shardwire.scan.messages import PROBE_WORKER
 
@@ -23,7 +22,7 @@ class PeerCaller:
     """Belongs to the data server's event loop."""
 
     def __init__(self, context: WorkerContext) -> None:
-        self._rpc = AsyncClient(NodeCredentials(context.config), context.rpc.suspects)
+        self._rpc = AsyncClient(context.credentials, context.rpc.suspects)
         self._directory = context.directory
         self._probes: dict[int, asyncio.Task[bool]] = {}
         self._answer_times: dict[int, float] = {}
