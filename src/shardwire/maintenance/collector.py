@@ -53,7 +53,8 @@ class Collector:
         references = self._references
         with self._lock:
             for intent_id, sequence in self._store.list_reservations().items():
-                if sequence <= request.state.sequence and intent_id not in request.open_intents:
+                is_open = intent_id == RESTORE_INTENT or intent_id in request.open_intents
+                if sequence <= request.state.sequence and not is_open:
                     self._store.release_reservation(intent_id)
             references.update_references(request.references)
             pinned = references.list_pinned_candidates()

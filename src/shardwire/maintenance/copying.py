@@ -105,8 +105,8 @@ class _CopyJob(FetchJob):
             self._store_object(copy.object_id, source, 0)
 
     def _store_object(self, object_id: str, source: int, effort: int) -> None:
-        context = self._context
-        with LazyAllocation(context.store, self._intent_id) as target:
+        context, is_restoration = self._context, self._intent_id == RESTORE_INTENT
+        with LazyAllocation(context.store, self._intent_id, is_restoration) as target:
             chunk = fetch_chunk(
                 context.rpc,
                 context.directory.get_address(source),
@@ -118,7 +118,7 @@ class _CopyJob(FetchJob):
             context.store.seal_extents(
                 target.allocation,
                 {object_id: b""},
-                retag=self._intent_id != RESTORE_INTENT,
+                retag=not is_restoration,
                 exclusions=chunk.header.content.exclusions,
             )
         self.tuner.record_chunk(chunk.sample)

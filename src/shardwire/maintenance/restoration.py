@@ -4,13 +4,20 @@ import logging
 import threading
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 
-from shardwire.errors import CorruptDataError, DataUnavailableError, ShardwireError
+from shardwire.errors import (
+    CorruptDataError,
+    DataUnavailableError,
+    InsufficientMemoryError,
+    ShardwireError,
+)
 from shardwire.maintenance.copying import Copier
 from shardwire.maintenance.messages import RESTORE_INTENT, Copy
 from shardwire.store import BlockStore
+from shardwire.store.segment import PAGE_BYTES
 from shardwire.threads import lower_thread_priority
 
 logger = logging.getLogger(__name__)
@@ -28,16 +35,23 @@ _MIN_SCRUB_COST_BYTES = 64_000
 class Restorer:
     """Restored copies keep their holder, so manifests and the catalog do not change."""
 
-    def __init__(self, copier: Copier) -> None:
+    def __init__(
+        self, store: BlockStore, copier: Copier, is_responsive: Callable[[int], bool]
+    ) -> None:
+        self._store = store
+        self._is_responsive = is_responsive
         self._copier = copier
         self._lock = threading.Lock()
         self._missing: dict[str, Copy] = {}
         self._thread: threading.Thread | None = None
         self._is_failing = False
+        # The copies that every other holder lacks too. They get no reservation.
+        self._lost_ids: set[str] = set()
 
     def set_missing_copies(self, copies: Sequence[Copy]) -> None:
         with self._lock:
             self._missing = {copy.object_id: copy for copy in copies if len(copy.sources) > 1}
+            self._reserve_memory()
             if self._missing and not (self._thread and self._thread.is_alive()):
                 self._thread = threading.Thread(target=self._run_round, name="restore", daemon=True)
                 self._thread.start()
@@ -51,7 +65,15 @@ class Restorer:
         object_count = len(queue)
         try:
             copies = iter(partial(self._take_next, queue), None)
-            errors = list(self._copier.fetch_objects(copies, RESTORE_INTENT).values())
+            failures = self._copier.fetch_objects(copies, RESTORE_INTENT)
+            errors = list(failures.values())
+            with self._lock:
+                self._lost_ids = {
+                    object_id
+                    for object_id in failures.keys() & self._missing
+                    if all(map(self._is_responsive, self._missing[object_id].sources))
+                }
+                self._reserve_memory()
         except ShardwireError as error:
             errors = [str(error)]
         if not errors:
@@ -61,6 +83,19 @@ class Restorer:
         self._is_failing = bool(errors)
         if errors:
             time.sleep(_RETRY_SECONDS)
+
+    def _reserve_memory(self) -> None:
+        """Keep writers from taking the memory that the missing copies need."""
+        store = self._store
+        required_bytes = sum(
+            copy.stored_bytes + PAGE_BYTES
+            for object_id, copy in self._missing.items()
+            if object_id not in self._lost_ids and not store.contains(object_id)
+        )
+        max_bytes = store.get_reserved_bytes(RESTORE_INTENT) + max(0, store.get_available_bytes())
+        # If a writer is faster, the next collection pass reserves what is left.
+        with suppress(InsufficientMemoryError):
+            store.reserve(RESTORE_INTENT, min(required_bytes, max_bytes))
 
     def _take_next(self, queue: deque[Copy]) -> Copy | None:
         """Return the next queued copy that is still missing, with its latest sources."""

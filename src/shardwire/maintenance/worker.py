@@ -14,7 +14,7 @@ from shardwire.maintenance.jobs import register_job
 from shardwire.maintenance.losses import worker as losses_worker
 from shardwire.maintenance.relocation import measure_shard, relocate_shard
 from shardwire.maintenance.restoration import Restorer, Scrubber
-from shardwire.manifest.storage import read_manifest, register_manifest_endpoints
+from shardwire.manifest.storage import is_responsive, read_manifest, register_manifest_endpoints
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Empty
 from shardwire.scan.keys import restore_key_sets, retain_key_filters
@@ -29,7 +29,7 @@ _MAX_GROWTH_SHARE = 1 / 64
 def register_worker(context: WorkerContext) -> None:
     collector = Collector(context.store, context.config.node, partial(read_manifest, context))
     copier = Copier(context)
-    restorer = Restorer(copier)
+    restorer = Restorer(context.store, copier, partial(is_responsive, context))
     scrubber = Scrubber(context.store)
     corrupt_count = 0
 

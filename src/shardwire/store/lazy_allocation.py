@@ -13,9 +13,9 @@ from shardwire.store.objects import Allocation
 class LazyAllocation(ExitStack):
     allocation: Allocation
 
-    def __init__(self, store: BlockStore, intent_id: str) -> None:
+    def __init__(self, store: BlockStore, intent_id: str, uses_headroom: bool = False) -> None:
         super().__init__()
-        self._allocate = partial(store.allocate, intent_id)
+        self._allocate = partial(store.allocate, intent_id, uses_headroom=uses_headroom)
 
     def allocate_table(self, block_sizes: ArrayLike) -> BlockTable:
         self.allocation = self.enter_context(self._allocate(block_sizes))

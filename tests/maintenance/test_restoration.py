@@ -1,0 +1,42 @@
+from contextlib import closing
+from queue import SimpleQueue
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from shardwire.errors import InsufficientMemoryError
+from shardwire.maintenance.messages import RESTORE_INTENT, Copy
+from shardwire.maintenance.restoration import Restorer
+from shardwire.store import BlockStore
+from tests.polling import wait_until
+
+BLOCK = np.zeros(600_000, np.uint8)
+
+
+@pytest.fixture
+def restoration(tmp_path):
+    """A node with a 1 MiB budget that waits for the outcome of one copy of BLOCK."""
+    outcomes = SimpleQueue()
+    copier = SimpleNamespace(fetch_objects=lambda copies, intent_id: outcomes.get(timeout=60))
+    with closing(BlockStore(tmp_path, 1 << 20)) as store:
+        restorer = Restorer(store, copier, is_responsive=lambda node: True)
+        restorer.set_missing_copies([Copy("missing", len(BLOCK), (0, 1))])
+        yield store, outcomes
+
+
+def test_writer_cannot_take_the_memory_of_a_missing_copy(restoration):
+    store, outcomes = restoration
+    with pytest.raises(InsufficientMemoryError):
+        store.put("writer", "new", [BLOCK])
+    store.put(RESTORE_INTENT, "missing", [BLOCK])
+    outcomes.put({})
+    wait_until(lambda: store.get_usage().reserved_bytes == 0)
+
+
+def test_copy_that_all_holders_lost_keeps_no_memory(restoration):
+    store, outcomes = restoration
+    outcomes.put({"missing": "no holder has it"})
+    wait_until(lambda: store.get_usage().reserved_bytes == 0)
+    store.put("writer", "new", [BLOCK])
+    assert store.contains("new")
