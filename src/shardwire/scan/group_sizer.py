@@ -8,7 +8,7 @@ from itertools import groupby
 
 import numpy as np
 
-from shardwire.encoding import gather_chunk
+from shardwire.encoding import SIZE, gather_chunk
 from shardwire.manifest.bounds import BOUND_DTYPE
 from shardwire.scan.chunks import ChunkRequest
 from shardwire.scan.engine import ScanEngine
@@ -18,10 +18,11 @@ from shardwire.scan.messages import COUNT_POLL_SECONDS, CountResponse, Piece, Ro
 from shardwire.scan.pieces import get_piece_row_count
 from shardwire.scan.receiving import fetch_chunk
 from shardwire.scan.selection import Selection
+from shardwire.store.ranges import round_up
 from shardwire.store.segment import PAGE_BYTES
 
-# A span of provenance takes about 60 bytes, and replication needs a manifest twice.
-_SPAN_BYTES = 160
+# In a manifest: an extent without its column bounds, and a span of its provenance.
+_MANIFEST_ENTRY_BYTES, _SPAN_BYTES = 160, 80
 
 
 class GroupSizer:
@@ -99,5 +100,8 @@ class GroupSizer:
         table, _ = merge_group(chunks)
         extent_count, column_count, _ = table.entries.shape
         span_count = sum(min(len(p.lineage) or 1, get_piece_row_count(p)) for p in pieces)
-        extent_bytes = PAGE_BYTES + column_count * BOUND_DTYPE.itemsize
-        return int(len(table.memory) + extent_count * extent_bytes + span_count * _SPAN_BYTES)
+        entry_bytes = _MANIFEST_ENTRY_BYTES + column_count * BOUND_DTYPE.itemsize
+        manifest_bytes = extent_count * entry_bytes + span_count * _SPAN_BYTES
+        sizes = table.entries[..., SIZE].sum(axis=1).tolist()
+        # Replication writes a second manifest.
+        return int(sum(round_up(size, PAGE_BYTES) for size in sizes) + 2 * manifest_bytes)
