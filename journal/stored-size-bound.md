@@ -37,6 +37,6 @@ in single runs on a busy machine. Small pieces with disjoint value ranges still 
 - The bound must hold when a piece travels alone, so it cannot count what merging saves. It is 1.12
   times the stored size for 7.5% of 12 MiB extents of sensor events, 1.20 for 6 MiB extents, and
   1.34 for 30% of 2,000 columns in 12 MiB extents. Closing that gap needs chunks whose pieces are
-  fixed by the count, or a receiver that merges again.
+  fixed by the count, or a receiver that merges again: see [exact-reservations.md](exact-reservations.md).
 - Many columns that each narrow a little are not read: a third of the rows of 40 random walks is
   bounded 13% too high.

@@ -154,7 +154,7 @@ def test_slice_that_needs_90_percent_is_accepted_and_stays_within_its_plan(clust
         get_node("mother", 1).kill()
         assert lab.plan_pull("mother", "wide", where=WHERE).receivers == plan.receivers
 
-    with throttle_transfers(clusters.mother, 8 if fault in ("sender", "receiver") else None):
+    with throttle_transfers(clusters.mother, 2 if fault in ("sender", "receiver") else None):
         transfer = lab.pull("mother", "wide", where=WHERE)
         if fault in ("sender", "receiver"):
             wait_until(lambda: transfer.get_status().state == "streaming")
@@ -162,8 +162,9 @@ def test_slice_that_needs_90_percent_is_accepted_and_stays_within_its_plan(clust
             get_node("mother", 1).kill()
         elif fault == "receiver":
             wait_until(lambda: transfer.get_status().progress > 0)
-            for node in clusters.platform.list_nodes("lab"):
-                node.kill()
+            assert transfer.last_status.state == "streaming"
+            for index, node in enumerate(clusters.platform.list_nodes("lab")):
+                node.kill(wipe=index == 1)
                 node.start()
     transfer.wait(60, replicated=True)
 
