@@ -71,6 +71,21 @@ def test_a_long_path_gets_more_streams_only_if_it_is_fast():
     assert slow.stream_limit <= 3 < 30 <= fast.stream_limit
 
 
+def test_a_congested_sender_is_not_mistaken_for_a_distant_one():
+    tuner = create_tuner(1e6)
+    for _ in range(100):
+        receive_chunk(tuner, 1e6, round_trip=0.04)
+    assert tuner.stream_limit <= 2
+    assert tuner.window_bytes < 20_000
+
+
+def test_a_longer_route_is_detected_by_the_next_pull():
+    tuner = create_tuner(25e6)
+    tuner.start_probe()
+    receive_chunk(tuner, 25e6, round_trip=0.04)
+    assert tuner.window_bytes >= 1e6
+
+
 def test_a_slow_link_has_few_unsealed_bytes():
     tuner = create_tuner(1.25e6)
     assert tuner.stream_limit * tuner.chunk_bytes <= 2 * 1.26e6
