@@ -1,7 +1,9 @@
-"""Waiting for a future that outlives its waiters."""
+"""Futures that outlive their waiters, and a fair queue of futures."""
 
 import asyncio
-from typing import TypeVar
+from collections import OrderedDict, deque
+from collections.abc import Hashable
+from typing import Generic, TypeVar
 
 Result = TypeVar("Result")
 
@@ -16,3 +18,31 @@ async def await_shielded(future: asyncio.Future[Result]) -> Result:
     ignore_exception(future)
     await asyncio.wait([future])
     return future.result()
+
+
+class FairQueue(Generic[Result]):
+    """Waiters in round-robin order of their keys, and in arrival order within a key."""
+
+    def __init__(self) -> None:
+        self._queues = OrderedDict[Hashable, deque[asyncio.Future[Result]]]()
+
+    def add_waiter(self, key: Hashable) -> asyncio.Future[Result]:
+        waiter = asyncio.Future[Result]()
+        self._queues.setdefault(key, deque()).append(waiter)
+        return waiter
+
+    def pop_waiter(self) -> asyncio.Future[Result] | None:
+        """Remove and return the next waiter that is not done, if there is one."""
+        while self._queues:
+            key, queue = self._queues.popitem(last=False)
+            while queue:
+                if not (waiter := queue.popleft()).done():
+                    self._queues[key] = queue
+                    return waiter
+        return None
+
+    def list_waiters(self) -> list[asyncio.Future[Result]]:
+        """Discard the waiters that are done, and return the others."""
+        for key, queue in list(self._queues.items()):
+            self._queues[key] = deque(waiter for waiter in queue if not waiter.done())
+        return [waiter for queue in self._queues.values() for waiter in queue]

@@ -31,8 +31,9 @@ class EchoTarget:
             writer.write(line)
         writer.close()
 
-    def start_call(self, line):
-        return asyncio.create_task(self.pool.send_request(0, line, asyncio.StreamReader.readline))
+    def start_call(self, line, endpoint_name="echo"):
+        call = self.pool.send_request(0, endpoint_name, line, asyncio.StreamReader.readline)
+        return asyncio.create_task(call)
 
     async def close(self):
         self.pool.close()
@@ -45,6 +46,21 @@ def test_burst_shares_a_stream_while_a_handshake_is_slow():
         target.may_reply.set()
         assert await asyncio.gather(*map(target.start_call, lines)) == lines
         assert target.attempt_count == 2
+        await target.close()
+
+    asyncio.run(run_burst())
+
+
+def test_call_does_not_wait_behind_the_burst_of_another_endpoint():
+    async def run_burst():
+        target, replies = EchoTarget(1), []
+        target.may_reply.set()
+        calls = [target.start_call(b"poll\n") for _ in range(50)]
+        calls.append(target.start_call(b"query\n", "query"))
+        for call in calls:
+            call.add_done_callback(lambda done: replies.append(done.result()))
+        await asyncio.gather(*calls)
+        assert replies.index(b"query\n") == 1
         await target.close()
 
     asyncio.run(run_burst())
@@ -69,7 +85,7 @@ def test_connection_error_fails_every_waiting_call():
 
     async def run_calls():
         pool = StreamPool(refuse_connection)
-        calls = [asyncio.create_task(pool.send_request(0, b"", None)) for _ in range(3)]
+        calls = [asyncio.create_task(pool.send_request(0, "echo", b"", None)) for _ in range(3)]
         for call in calls:
             with pytest.raises(ConnectionRefusedError):
                 await call

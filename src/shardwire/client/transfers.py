@@ -68,7 +68,9 @@ class Transfer:
         end_time = contact_time + (math.inf if timeout is None else timeout)
         while True:
             remaining = max(0.0, end_time - time.monotonic())
-            request = messages.StatusRequest(self.id, milestone, min(remaining, _POLL_SECONDS))
+            # The node shortens the wait unless it has many polls.
+            wait_seconds = min(remaining, max(_POLL_SECONDS, self._session.timeout / 4))
+            request = messages.StatusRequest(self.id, milestone, wait_seconds)
             try:
                 status = self._session.control.call(
                     messages.GET_TRANSFER,

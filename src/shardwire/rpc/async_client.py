@@ -3,6 +3,7 @@
 import asyncio
 import re
 import ssl
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import closing, suppress
 from http import HTTPStatus
@@ -33,7 +34,7 @@ class AsyncClient:
         # The nodes whose data port failed a call.
         self.suspects = Suspects() if suspects is None else suspects
         self._credentials = credentials
-        self._connect_lock = asyncio.Lock()
+        self._connect_locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
         self._pool = StreamPool(self._open_stream)
 
     async def close(self) -> None:
@@ -103,13 +104,13 @@ class AsyncClient:
     ) -> Reply:
         if not self._pool.has_idle_stream((address, port)):
             # Hundreds of TLS handshakes at once would block the event loop for seconds, so each
-            # iteration starts at most one. The wait is local, so `timeout` does not cover it.
-            async with self._connect_lock:
+            # iteration starts at most one per endpoint. `timeout` does not cover this local wait.
+            async with self._connect_locks[endpoint_name]:
                 await asyncio.sleep(0)
         try:
             async with asyncio.timeout(timeout):
                 return await self._pool.send_request(
-                    (address, port), content, read_reply, may_resend
+                    (address, port), endpoint_name, content, read_reply, may_resend
                 )
         except (OSError, EOFError, asyncio.LimitOverrunError) as error:
             raise protocol.build_unreachable_error(address, port, endpoint_name, error) from error

@@ -6,6 +6,7 @@ import socket
 import ssl
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from aiohttp import web
 
@@ -19,6 +20,8 @@ logger = logging.getLogger(__name__)
 _http_logger = logging.getLogger(f"{__name__}.http")
 _http_logger.disabled = True
 
+# With one accept in each iteration of a busy event loop, clients would time out in the backlog.
+_ACCEPT_BATCH_SIZE = 16
 
 HttpHandler = Callable[[web.BaseRequest, socket.socket], Awaitable[web.StreamResponse]]
 
@@ -56,24 +59,32 @@ class ControlListener:
         self._server = web.Server(self._dispatch_request)
 
     async def serve_forever(self) -> None:
-        loop = asyncio.get_running_loop()
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._expire_connections())
                 while True:
                     try:
-                        stream, _ = await loop.sock_accept(self._listener)
+                        streams = await self._accept_streams()
                     except OSError as error:
                         logger.warning("cannot accept a control connection: %s", error)
                         await asyncio.sleep(ACCEPT_RETRY_SECONDS)
                         continue
-                    self._table.add(stream, time.monotonic())
-                    tasks.create_task(self._start_tls(stream))
+                    for stream in streams:
+                        self._table.add(stream, time.monotonic())
+                        tasks.create_task(self._start_tls(stream))
         finally:
             self._listener.close()
             for connection in self._server.connections:
                 if connection.transport is not None:
                     connection.transport.abort()
+
+    async def _accept_streams(self) -> list[socket.socket]:
+        streams = [(await asyncio.get_running_loop().sock_accept(self._listener))[0]]
+        with suppress(OSError):
+            while len(streams) < _ACCEPT_BATCH_SIZE:
+                streams.append(self._listener.accept()[0])
+                streams[-1].setblocking(False)
+        return streams
 
     async def _start_tls(self, stream: socket.socket) -> None:
         try:

@@ -8,10 +8,11 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Hashable
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
-from shardwire.futures import await_shielded
+from shardwire.futures import FairQueue, await_shielded, ignore_exception
 from shardwire.rpc.pool import EXPIRY_INTERVAL_SECONDS, IdleConnections
 
 Target = TypeVar("Target", bound=Hashable)
@@ -31,16 +32,22 @@ class Stream:
 
     def close(self) -> None:
         self.writer.transport.abort()
+        # asyncio logs the error that closed a stream unless a running event loop retrieves it.
+        with suppress(RuntimeError):
+            ignore_exception(asyncio.get_running_loop().create_task(self.writer.wait_closed()))
 
 
 class StreamPool(Generic[Target]):
-    """Opens one stream at a time to a target. A call takes the first that opens or becomes idle."""
+    """Opens one stream at a time to a target. A call takes the first that opens or becomes idle.
+
+    Endpoints get streams in round-robin order, so a burst of long polls delays only its own kind.
+    """
 
     def __init__(self, open_stream: Callable[[Target], Awaitable[Stream]]) -> None:
         self._open_stream = open_stream
         self._idle = IdleConnections(Stream.close)
-        # A target has an entry while a task opens streams to it. The keys are in arrival order.
-        self._waiters = defaultdict[Target, dict[asyncio.Future[Stream], None]](dict)
+        # A target has an entry while a task opens streams to it.
+        self._waiters = defaultdict[Target, FairQueue[Stream]](FairQueue)
         self._tasks: set[asyncio.Task[Any]] = set()
         self._expiry_timer: asyncio.TimerHandle | None = None
 
@@ -55,6 +62,7 @@ class StreamPool(Generic[Target]):
     async def send_request(
         self,
         target: Target,
+        endpoint_name: str,
         content: bytes,
         read_reply: Callable[[asyncio.StreamReader], Awaitable[Reply]],
         may_resend: bool = True,
@@ -78,7 +86,7 @@ class StreamPool(Generic[Target]):
             return reply
 
         while True:
-            stream = self._idle.pop(target) or await self._wait_for_stream(target)
+            stream = self._idle.pop(target) or await self._wait_for_stream(target, endpoint_name)
             exchange = self._start_task(exchange_messages(stream))
             try:
                 return await await_shielded(exchange)
@@ -90,24 +98,20 @@ class StreamPool(Generic[Target]):
                 if not stream.is_reused or (is_sent and not may_resend):
                     raise
 
-    async def _wait_for_stream(self, target: Target) -> Stream:
+    async def _wait_for_stream(self, target: Target, endpoint_name: str) -> Stream:
         if target not in self._waiters:
             self._start_task(self._open_streams(target))
-        waiters = self._waiters[target]
-        waiter = asyncio.Future[Stream]()
-        waiters[waiter] = None
+        waiter = self._waiters[target].add_waiter(endpoint_name)
         try:
             return await waiter
         except asyncio.CancelledError:
             if not waiter.cancelled() and waiter.exception() is None:
                 self._release_stream(target, waiter.result())
             raise
-        finally:
-            del waiters[waiter]
 
     async def _open_streams(self, target: Target) -> None:
         try:
-            while waiters := self._list_waiters(target):
+            while waiters := self._waiters[target].list_waiters():
                 try:
                     async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
                         self._release_stream(target, await self._open_stream(target))
@@ -121,12 +125,9 @@ class StreamPool(Generic[Target]):
         finally:
             del self._waiters[target]
 
-    def _list_waiters(self, target: Target) -> list[asyncio.Future[Stream]]:
-        return [waiter for waiter in self._waiters.get(target, ()) if not waiter.done()]
-
     def _release_stream(self, target: Target, stream: Stream) -> None:
-        if waiters := self._list_waiters(target):
-            waiters[0].set_result(stream)
+        if target in self._waiters and (waiter := self._waiters[target].pop_waiter()):
+            waiter.set_result(stream)
         else:
             stream.is_reused = True
             self._idle.add(target, stream, time.monotonic())

@@ -5,7 +5,7 @@ import math
 import time
 from contextlib import suppress
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from shardwire.arrays.access import authorize_array, load_current_version
 from shardwire.arrays.placement import resolve_replicas
@@ -52,6 +52,10 @@ from shardwire.transfer.source import register_source
 
 _MAX_WAIT_SECONDS = 1.0
 _POLL_SECONDS = 0.05
+# A poll that reaches no milestone ends after this time, and checks for a takeover.
+_MIN_POLL_TIMEOUT_SECONDS = 0.7
+# With many polls that time grows, so that at most this many end in a second.
+_MAX_POLL_RATE = 50
 _FORWARD_SECONDS = 1.5
 _MAX_CALL_ID_COUNT = 16
 _MAX_LISTED_COUNT = 1000
@@ -62,6 +66,7 @@ class TransferService:
     def __init__(self, context: ControlContext, supervisor: Supervisor) -> None:
         self._context = context
         self._supervisor = supervisor
+        self._open_poll_count = 0
 
     async def start_pull(self, request: PullRequest, caller: Caller) -> TransferStatus:
         """Start or join the transfer. The client repeats the call while it is "accepting"."""
@@ -112,7 +117,16 @@ class TransferService:
         return await compute_plan(self._context, source, spec, replicas, caller.name)
 
     async def get_transfer(self, request: messages.StatusRequest, caller: Caller) -> TransferStatus:
-        wait_seconds = min(max(request.wait_seconds, 0.0), _MAX_WAIT_SECONDS)
+        timeout = max(_MIN_POLL_TIMEOUT_SECONDS, self._open_poll_count / _MAX_POLL_RATE)
+        wait_seconds = min(max(request.wait_seconds, 0.0), timeout)
+        self._open_poll_count += 1
+        try:
+            return await self._poll_status(replace(request, wait_seconds=wait_seconds), caller)
+        finally:
+            self._open_poll_count -= 1
+
+    async def _poll_status(self, request: messages.StatusRequest, caller: Caller) -> TransferStatus:
+        wait_seconds = request.wait_seconds
         coordinator = self._supervisor.coordinators.get(request.transfer_id)
         if coordinator is not None:
             await self._require_owner(coordinator.record, caller)
@@ -293,7 +307,7 @@ async def fetch_live_status(
                 context.membership.get_address(node),
                 messages.GET_TRANSFER,
                 request,
-                timeout=min(request.wait_seconds, _MAX_WAIT_SECONDS) + _FORWARD_SECONDS,
+                timeout=request.wait_seconds + _FORWARD_SECONDS,
             )
     status = status or await load_last_status(context.catalog, record)
     if request.wait_seconds and not status.has_reached(request.milestone):

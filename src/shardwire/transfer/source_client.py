@@ -1,6 +1,8 @@
 """The destination's control calls to a source cluster."""
 
+import math
 import random
+import time
 from contextlib import suppress
 
 from shardwire.context import ControlContext
@@ -31,6 +33,8 @@ class SourceClient:
         self._live_addresses: list[NodeAddress] = []
         self._address: NodeAddress | None = None
         self._failure_count = 0
+        # The duration of the fastest call, which is an upper bound on the round trip.
+        self.min_call_seconds = math.inf
 
     async def pin_snapshot(self, request: PinRequest) -> Snapshot:
         snapshot = await self._call_control(PIN_SNAPSHOT, request)
@@ -56,6 +60,7 @@ class SourceClient:
         seeds = self._context.config.get_peer_addresses(self._cluster)
         self._address = address = self._address or random.choice(seeds)
         timeout = min(1.0 + self._failure_count / 2, 3.0)
+        start_time = time.monotonic()
         try:
             response = await self._context.rpc.call_control(
                 address, endpoint, request, timeout=timeout
@@ -67,4 +72,5 @@ class SourceClient:
             self._address = random.choice(others or seeds)
             raise
         self._failure_count = 0
+        self.min_call_seconds = min(self.min_call_seconds, time.monotonic() - start_time)
         return response

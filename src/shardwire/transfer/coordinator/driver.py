@@ -6,11 +6,14 @@ import math
 import time
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from shardwire.cluster.members import Member
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
-from shardwire.transfer.coordinator import events, reporting
+from shardwire.transfer.coordinator import events, pinning, reporting
 from shardwire.transfer.coordinator.executor import Executor
+from shardwire.transfer.coordinator.pacing import StartPacer
 from shardwire.transfer.coordinator.state import apply_event, create_state
 from shardwire.transfer.messages import Milestone, TransferStatus
 from shardwire.transfer.records import Checkpoint, TransferRecord
@@ -19,6 +22,9 @@ from shardwire.transfer.source_client import SourceClient
 logger = logging.getLogger(__name__)
 
 _CLEAN_UP_WAIT_SECONDS = 0.5
+# A queued pull takes a longer pin and renews it later, so that the renewal rate grows with the
+# logarithm of the queue's length.
+_PIN_SECONDS_PER_POSITION = 0.05
 
 
 class Coordinator:
@@ -28,6 +34,7 @@ class Coordinator:
         self,
         context: ControlContext,
         source: SourceClient,
+        pacer: StartPacer,
         record: TransferRecord,
         checkpoint: Checkpoint,
     ) -> None:
@@ -41,6 +48,10 @@ class Coordinator:
         self._timer: asyncio.TimerHandle | None = None
         self._record_changed = asyncio.Event()
         self._has_ended = False
+        self._pacer = pacer
+        self._slot: asyncio.Future[None] | None = None
+        # What the latest renewal added to the pin's time to live, if the source confirmed it.
+        self._pin_extension_seconds = 0.0
 
     @property
     def record(self) -> TransferRecord:
@@ -69,7 +80,11 @@ class Coordinator:
         try:
             self._apply_event(events.TimerExpired())
             while not self._state.has_ended:
+                was_queued = self._slot is not None and not self._slot.done()
                 event = await self._events.get()
+                if was_queued and pinning.is_source_usable(self._state):
+                    # Waiting for other pulls is not a stall.
+                    self._apply_event(events.Scanned(0.0))
                 if (revision := self._membership.revision) != self._state.members_revision:
                     self._apply_event(events.MembersChanged(self._get_members(), revision))
                 self._apply_event(event)
@@ -79,10 +94,13 @@ class Coordinator:
             self._set_timer(math.inf)
             for task in self._tasks:
                 task.cancel()
+            if self._slot is not None:
+                self._pacer.release_slot(self._slot)
 
     def _apply_event(self, event: events.Event) -> None:
         previous = self._state
         self._state, commands = apply_event(previous, event, time.monotonic())
+        self._update_slot()
         for command in commands:
             task = asyncio.create_task(self._execute_command(command))
             self._tasks.add(task)
@@ -93,9 +111,35 @@ class Coordinator:
             self._log_change(previous.record.status, self.record.status)
             self._notify_waiters()
 
+    def _update_slot(self) -> None:
+        """Request a slot for the first count, and release it before the clean-up."""
+        record = self.record
+        if self._slot is None and not record.parts and events.COUNT_KEY in self._state.pending:
+            self._slot = self._pacer.request_slot(record.status.owner)
+            self._slot.add_done_callback(lambda _: self._events.put_nowait(events.TimerExpired()))
+        elif self._slot is not None and not record.is_running:
+            self._pacer.release_slot(self._slot)
+
+    async def _execute_in_slot(self, command: events.Command) -> object:
+        """While the slot is queued, only execute commands on the record and the pin."""
+        slot = self._slot
+        if slot is None or slot.done() or command.key == events.RECORD_KEY:
+            return await self._executor.execute_command(command)
+        if not isinstance(command, events.PinSnapshot):
+            await asyncio.wait([slot])
+            return await self._executor.execute_command(command)
+        await asyncio.wait([slot], timeout=self._pin_extension_seconds)
+        self._pin_extension_seconds = 0.0
+        position = 0 if slot.done() else self._pacer.get_position(slot)
+        seconds = min(position * _PIN_SECONDS_PER_POSITION, self.record.stall_timeout / 2)
+        request = replace(command.request, ttl=command.request.ttl + seconds)
+        snapshot = await self._executor.execute_command(replace(command, request=request))
+        self._pin_extension_seconds = seconds
+        return snapshot
+
     async def _execute_command(self, command: events.Command) -> None:
         try:
-            result = await self._executor.execute_command(command)
+            result = await self._execute_in_slot(command)
         except Exception as error:
             if not isinstance(error, ShardwireError):
                 extra = {"transfer_id": self.record.status.id}

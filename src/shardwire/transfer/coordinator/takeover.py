@@ -14,6 +14,7 @@ from shardwire.rpc.endpoint import Empty
 from shardwire.scan.failover import run_all
 from shardwire.transfer import records
 from shardwire.transfer.coordinator.driver import Coordinator
+from shardwire.transfer.coordinator.pacing import StartPacer
 from shardwire.transfer.coordinator.state import TRANSIENT_ERRORS, continue_checkpoint
 from shardwire.transfer.messages import LIST_COORDINATED
 from shardwire.transfer.records import Checkpoint, TransferRecord, decode_active_record
@@ -41,6 +42,7 @@ class Supervisor:
         self.coordinators: dict[str, Coordinator] = {}
         self.get_source = cache(partial(SourceClient, context))
         self._context = context
+        self._get_pacer = cache(lambda source: StartPacer(lambda: source.min_call_seconds))
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._suspected: set[Entry] = set()
         # Nodes' clocks may differ, so a record's age is the time for which this node has seen it.
@@ -55,7 +57,8 @@ class Supervisor:
                 return current
             self._tasks[transfer_id].cancel()
         source = self.get_source(record.status.request.source_cluster)
-        coordinator = Coordinator(self._context, source, record, checkpoint)
+        pacer = self._get_pacer(source)
+        coordinator = Coordinator(self._context, source, pacer, record, checkpoint)
         self.coordinators[transfer_id] = coordinator
         self._tasks[transfer_id] = self._context.start_task(coordinator.run())
         self._tasks[transfer_id].add_done_callback(partial(self._remove_coordinator, transfer_id))

@@ -1,0 +1,72 @@
+"""The queue of the pulls that a destination node has accepted but not started."""
+
+import asyncio
+
+import pytest
+
+import shardwire
+from shardwire.transfer.coordinator import pacing
+from tests.transfer.support import (
+    assert_array_equal,
+    build_noise,
+    drop_all_and_assert_empty,
+    throttle_transfers,
+)
+
+
+def test_slots_are_bounded_and_shared_between_tenants():
+    async def run_burst():
+        pacer = pacing.StartPacer(lambda: 0.0)
+        burst = [pacer.request_slot("a") for _ in range(200)]
+        first, second = pacer.request_slot("b"), pacer.request_slot("b")
+        assert sum(slot.done() for slot in burst) == pacing.SLOT_COUNT
+        assert first.done()
+        assert not second.done()
+        for slot in (burst.pop(pacing.SLOT_COUNT), first, *burst[:2]):
+            pacer.release_slot(slot)
+        assert second.done()
+        assert [slot for slot in burst if slot.done()] == burst[: pacing.SLOT_COUNT + 1]
+
+    asyncio.run(run_burst())
+
+
+def test_distant_source_gets_more_slots():
+    async def count_granted_slots(round_trip_seconds):
+        pacer = pacing.StartPacer(lambda: round_trip_seconds)
+        return sum(pacer.request_slot("a").done() for _ in range(200))
+
+    assert asyncio.run(count_granted_slots(0.105)) == pacing.SLOT_COUNT + 10
+    assert asyncio.run(count_granted_slots(10)) == pacing.MAX_SLOT_COUNT
+
+
+def test_pulls_that_never_end_do_not_block_the_queue(monkeypatch):
+    async def wait_for_slots():
+        pacer = pacing.StartPacer(lambda: 0.0)
+        _, pending = await asyncio.wait([pacer.request_slot("a") for _ in range(20)], timeout=60)
+        assert not pending
+
+    monkeypatch.setattr(pacing, "IDLE_SECONDS", 0.001)
+    asyncio.run(wait_for_slots())
+
+
+def test_queued_pulls_keep_their_snapshots_and_can_end_early():
+    table, preload = build_noise(4_000_000), ["tests.transfer.single_slot"]
+    with shardwire.LocalPlatform({"mother": 1, "lab": 1}, preload=preload) as platform:
+        mother, lab = platform.connect("mother"), platform.connect("lab")
+        mother.write("events", table)
+
+        def pull_rows(name, **options):
+            return lab.pull("mother", "events", name=name, limit=10, **options)
+
+        with throttle_transfers(mother, node_mbit=1):
+            running = lab.pull("mother", "events")
+            queued = [pull_rows(f"slice{index}", stall_timeout=3) for index in range(20)]
+            assert pull_rows("cancelled").cancel().state == "cancelled"
+            with pytest.raises(shardwire.TransferFailedError, match="deadline"):
+                pull_rows("expired", deadline=5).wait(60)
+            assert {transfer.get_status().state for transfer in queued} == {"counting"}
+            mother.drop("events")
+            running.cancel()
+        for transfer in queued:
+            assert_array_equal(lab, transfer.wait(60).request.name, table[:10])
+        drop_all_and_assert_empty(mother, lab)
