@@ -140,10 +140,13 @@ class PartJob(FetchJob):
 
     def get_status(self) -> PartStatus:
         with self._pool.lock:
+            # Arriving bytes delay the stall timeout, so the status must show them.
+            streams = (stream for fetch, stream in self._streams.items() if not fetch.is_obsolete)
+            unsealed_bytes = self._group_wire_bytes + sum(s.handle.received_bytes for s in streams)
             status = PartStatus(
                 incarnation=self._context.store.incarnation,
                 row_count=self._row_count,
-                wire_bytes=self._sealed_wire_bytes + self._group_wire_bytes + self._resent_bytes,
+                wire_bytes=self._sealed_wire_bytes + unsealed_bytes + self._resent_bytes,
                 resent_bytes=self._resent_bytes,
                 peak_stream_count=self._peak_stream_count,
                 sender_bytes=dict(self._sender_bytes),
