@@ -137,5 +137,6 @@ def _call_client(client: shardwire.Client, request: Request, source_cluster: str
                 transfer.wait(_WAIT_TIMEOUT, replicated=is_committed)
         case _:
             raise ValueError(f"unknown request kind {request.kind!r}")
-    status = msgspec.convert(transfer.last_status, TransferStatus, from_attributes=True)
-    return Response(status=status, wire_bytes=transfer.last_status.wire_bytes)
+    last = transfer.last_status
+    status = msgspec.convert(last, TransferStatus, from_attributes=True)
+    return Response(status=status, wire_bytes=last.wire_bytes, idle_seconds=last.idle_seconds)
