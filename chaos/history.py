@@ -214,11 +214,12 @@ class History(Struct):
         return any(fault.kind in kinds for fault in self.list_cluster_faults(start, end, side))
 
     def lacks_memory(self, start: float, end: float, side: Side) -> bool:
-        return self.has_fault(start, end, ["fill_memory"], side) or any(
-            start - _SAMPLE_MARGIN_SECONDS <= sample.time <= end + _SAMPLE_MARGIN_SECONDS
-            for sample in self.samples
-            if sample.side == side and sample.max_node_fraction >= _FULL_NODE_FRACTION
-        )
+        """If no status was available around that time, the previous one applies."""
+        start_time, end_time = start - _SAMPLE_MARGIN_SECONDS, end + _SAMPLE_MARGIN_SECONDS
+        earlier = [s for s in self.samples if s.side == side and s.time <= end_time]
+        samples = [sample for sample in earlier if sample.time >= start_time] or earlier[-1:]
+        is_full = any(sample.max_node_fraction >= _FULL_NODE_FRACTION for sample in samples)
+        return is_full or self.has_fault(start, end, ["fill_memory"], side)
 
 
 def append_record(directory: Path, writer: str, record: Record) -> None:

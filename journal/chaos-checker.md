@@ -143,3 +143,83 @@ the first run.
 |---|---|---|---|---|---|
 | 45771a2 | 1,029 | 80,658 | 1.28 s, 1.03 s | 10 slow; 6 queries found no reachable holder | 0 |
 | 37b17b7 | 1,030 | 82,464 | 1.04 s, 1.18 s | 17 slow | 0 |
+
+## The rewrite after release 0.2.0
+
+The coordinator, scan engine, chunk path, manifests and catalog records were replaced, and P4 and P6
+became stricter. A model that wrote none of that code extended the runner.
+
+### Gaps between the promises and the checker
+
+| Promise | The checker accepted | Now |
+|---|---|---|
+| P2 | No subset or refresh was requested | Both are checked against the same model |
+| P3 | Any latency of pulls, and of commands on an array being sent | Two more latency classes |
+| P3 | A late error without a quorum | A listing must fail within 2 s |
+| P4 | Any failure at `stall_timeout=0.5` or before acceptance | It needs a fault during that attempt; `no_outages` has none |
+| P4 | A commit that never replicates, and progress that falls and rises again | Stalls are measured after commit too, against the highest progress so far |
+| P4 | `InsufficientMemoryError` after the reservation | It needs a fault in the destination |
+| P6 | Only losses after replication, in an almost empty cluster | Losses before replication, full clusters and bit flips |
+| All | Unavailable and unknown results without a fault | They need a fault in the last 10 s |
+
+### Decisions
+
+| Question | Choice | Rejected, without measurement |
+|---|---|---|
+| How does a loss hit the time between commit and replication? | A switch delays the copies until a pull has committed. | Polling alone, because small arrays replicate in milliseconds. |
+| What does a subset record? | A digest of its key columns, which the checker computes for each candidate snapshot. | Row ranges in the model. |
+| Which rows does a sample select? | One read of an array of positions before the faults. | A copy of the product's hash function. |
+| How is an early return of `drain_node` detected? | The node is wiped at once. With one replica, that loses rows. | Its used bytes, which fall only after collection. |
+
+### Runs
+
+All on a shared 32-vCPU machine. Load is the peak one-minute average per core.
+
+| Commit | Profiles and seeds | Faults | Load | Violations |
+|---|---|---|---|---|
+| About 1528a26 | The old runner, 1 and 2 | 241 | 2.0 | 0 |
+| The same, Python 3.14t | The old runner, 4 | 121 | 2.0 | Cause 1 |
+| An unfinished refresh branch | Three profiles, 2 | 0 | | No array could be read; the branch lacked a field |
+| b4611e6 | `operations`, `bit_flips`, `full_85`, 2 | 82 | 2.1 | Causes 2 and 3 |
+| 8d36009 | `full_70` and both replica counts, 3 | 155 | 2.1 | Cause 4; P3 three times, causes 5 and 6 |
+| e289dd9 | `stalls`, `flapping`, `no_outages`, 2 | 78 | 1.2 | 0 |
+| 222acb4 | `bit_flips`, 2 | 51 | 1.1 | Causes 2 and 7 |
+| aa8929a, dc54a0c | `main-job` | | | Cause 8, twice |
+| dc54a0c | `operations`, `full_85`, 4 | 90 | 1.3 | Cause 3 |
+| 2b0be71 | `main-job --resident-share 0.3` | | | 0; 90.6% full |
+| 2b0be71 | `full_85 --fill-jitter 0.6`, 4 and 5 | 224 | 2.2 | P3, cause 9 |
+| f95cafb | `suite --jobs 4`, 641 s | 1,048 | 3.1 | Causes 9, 10 and 11 |
+| 7c8fabb | `main-job` | | | 0; 92.2% full |
+| 7c8fabb, Python 3.14t | `standard`, `bit_flips`, `full_85`, 12 | 335 | 6.4 | Causes 12 and 13. P3 six times, with a p99 of 10 s or more: all three platforms stalled during the same 25 s. |
+
+The two options in the 2b0be71 rows let runs continue past causes 3 and 8. The defaults kept failing
+until those were fixed.
+
+### Findings
+
+No run returned a wrong, partial or duplicate row, or lost one.
+
+| | Symptom | Cause |
+|---|---|---|
+| 1 | Tracebacks on Python 3.14 | `asyncio.shield` logs the error of an abandoned call. |
+| 2 | Corrupt objects stayed for over 90 s. | Superseded manifests were neither freed nor restored. |
+| 3 | Equal writes left five nodes 64 to 90% full, and were refused at 83% on average. | Every new array started its copies at the same offset. The first guess, ties in `assign_groups`, was wrong. |
+| 4 | The retry of a keyed pull raised `ArrayNotFoundError`. | Its keys were staged on the current version, which had been dropped. |
+| 5 | 100-row writes took 2.1 to 3.5 s with one silent node. | Inferred: each stage had its own timeout on that node. |
+| 6 | Keyed pulls took 2.0 to 2.8 s to be accepted. | Inferred: staging, upload, pull and release ran in series. |
+| 7 | A worker had a segmentation fault. | Inferred: a bit flipped between a batch's verification and its decoding. The same window could have changed a value. |
+| 8 | A pull that would end 90.2% full was refused. | It reserved 1.085 times its size, and the headroom takes 3.1%. |
+| 9 | 100-row writes failed only after 5.1 s. | Repair had filled the survivors, and writes waited 5 s for memory. |
+| 10 | A traceback in a worker | Nothing retrieved the error of a cancelled batch. |
+| 11 | On flapping links, `progress` and `wire_bytes` stood still for 10.8 s at `stall_timeout=8`. The pull then committed. | Inferred: partial chunks or waits for the cap reset the stall timer, and the status shows neither. |
+| 12 | Tracebacks on Python 3.14 after a connection reset | Inferred: the garbage collector finalizes a stream's close future before its protocol. |
+| 13 | One extent kept a single copy for 90 s after the last fault, at 91% full. | A wiped node filled up before it had restored that copy, probably through rebalancing. Repair does not move the copies of a live node. |
+
+### Mistakes in the checker
+
+- The first `stalls` run had only one transfer that failed while streaming; the others had not been
+  accepted. Long outages now wait for a stream, and their senders are slower.
+- Twelve true memory errors were reported as unexplained, because no status could be sampled for up
+  to 47 s around them. Such a gap now takes the previous sample.
+- A worker that its supervisor restarts lacks the in-process faults. After cause 7, the runner
+  therefore also reported that the node kept its corrupt copies. This is not fixed.
