@@ -176,8 +176,10 @@ def measure_cluster(arguments):
         # One at a time, because all the nodes re-attach on this machine's cores.
         for node in nodes:
             node.start()
-        time.sleep(5)
-        assert mother.get_status().under_replicated_bytes == 0
+        deadline = time.monotonic() + 120
+        while missing_bytes := mother.get_status().under_replicated_bytes:
+            assert time.monotonic() < deadline, f"{missing_bytes=}"
+            time.sleep(1)
 
         plans = []
         print_repeats("pin, count and plan", lambda: plans.append(lab.plan_pull("mother", name)))
