@@ -82,9 +82,11 @@ class Response(Struct, frozen=True, omit_defaults=True):
     sample: bytes | None = None
     names: frozenset[str] | None = None
     status: TransferStatus | None = None
-    # For diagnosis only: no check trusts the coordinator's own account of its progress.
     wire_bytes: int = 0
+    resent_bytes: int = 0
+    # For diagnosis only: no check trusts the coordinator's own account of its waits.
     idle_seconds: float = 0.0
+    bottleneck: str | None = None
     # The exception's class and its base classes, most specific first.
     error_types: tuple[str, ...] = ()
     error: str = ""

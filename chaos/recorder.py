@@ -139,4 +139,5 @@ def _call_client(client: shardwire.Client, request: Request, source_cluster: str
             raise ValueError(f"unknown request kind {request.kind!r}")
     last = transfer.last_status
     status = msgspec.convert(last, TransferStatus, from_attributes=True)
-    return Response(status=status, wire_bytes=last.wire_bytes, idle_seconds=last.idle_seconds)
+    names = ("wire_bytes", "resent_bytes", "idle_seconds", "bottleneck")
+    return Response(status=status, **{name: getattr(last, name) for name in names})

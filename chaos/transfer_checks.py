@@ -174,10 +174,7 @@ def _check_stalls(transfer: TransferHistory, history: History) -> Iterator[Viola
     Only a new maximum is progress, so rows that are sent again do not count.
     """
     statuses = [report.response.status for report in transfer.reports]
-    positions = (
-        (s.attempt, s.has_outcome, s.state == "committed", s.progress, s.replication_progress)
-        for s in statuses
-    )
+    positions = map(_get_position, transfer.reports)
     keys = zip(accumulate(positions, max), (status.state for status in statuses), strict=True)
     for _, group in groupby(zip(keys, transfer.reports, strict=True), key=lambda item: item[0]):
         reports = [report for _, report in group if not report.response.status.has_outcome]
@@ -188,6 +185,14 @@ def _check_stalls(transfer: TransferHistory, history: History) -> Iterator[Viola
         if is_overdue and not history.list_cluster_faults(start, end, "destination"):
             message = f"no progress for {end - start:.1f} s: {reports[-1].format_summary()}"
             yield Violation("P4", message, is_timing=True)
+
+
+def _get_position(report: Operation) -> tuple:
+    """The bytes of an incomplete chunk are progress too."""
+    response, status = report.response, report.response.status
+    phase = (status.attempt, status.has_outcome, status.state == "committed")
+    new_bytes = response.wire_bytes - response.resent_bytes
+    return *phase, status.progress, status.replication_progress, new_bytes
 
 
 def _check_revocation(transfer: TransferHistory, history: History) -> Iterator[Violation]:

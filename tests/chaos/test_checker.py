@@ -222,6 +222,13 @@ def test_unavailable_rows_during_a_fault(client, expected):
     assert list_broken_promises([CREATE, CRASH, read]) == expected
 
 
+@pytest.mark.parametrize(("resent_bytes", "expected"), [(0, []), (100, ["P4"])])
+def test_only_new_bytes_are_progress(resent_bytes, expected):
+    response = Response(status=STREAMING, wire_bytes=100, resent_bytes=resent_bytes)
+    report = replace(build_report("wait", 16, STREAMING), response=response)
+    assert list_broken_promises([*build_transfer(), report]) == expected
+
+
 def test_flapping_link_does_not_permit_a_failure():
     fault = Fault("flap", "sender", "source", "0", 3, 19, down_seconds=2)
     assert list_broken_promises(build_failure(), faults=[fault]) == ["P4"]
