@@ -84,9 +84,9 @@ class Response(Struct, frozen=True, omit_defaults=True):
     status: TransferStatus | None = None
     wire_bytes: int = 0
     resent_bytes: int = 0
-    # For diagnosis only: no check trusts the coordinator's own account of its waits.
-    idle_seconds: float = 0.0
     bottleneck: str | None = None
+    # For diagnosis only: no check trusts the coordinator's own stall timer.
+    idle_seconds: float = 0.0
     # The exception's class and its base classes, most specific first.
     error_types: tuple[str, ...] = ()
     error: str = ""

@@ -171,14 +171,15 @@ def _may_have_changed(array: str, start: float, end: float, history: History) ->
 def _check_stalls(transfer: TransferHistory, history: History) -> Iterator[Violation]:
     """A status is current only while the destination's nodes and catalog are reachable.
 
-    Only a new maximum is progress, so rows that are sent again do not count.
+    Only a new maximum is progress, so rows that are sent again do not count. A wait for the
+    source's bandwidth cap is no stall.
     """
     statuses = [report.response.status for report in transfer.reports]
     positions = map(_get_position, transfer.reports)
     keys = zip(accumulate(positions, max), (status.state for status in statuses), strict=True)
     for _, group in groupby(zip(keys, transfer.reports, strict=True), key=lambda item: item[0]):
         reports = [report for _, report in group if not report.response.status.has_outcome]
-        if not reports:
+        if all(report.response.bottleneck == "cap" for report in reports):
             continue
         start, end = reports[0].end, reports[-1].start
         is_overdue = end - start > transfer.request.stall_timeout + _MARGIN_SECONDS

@@ -221,5 +221,9 @@ No run returned a wrong, partial or duplicate row, or lost one.
   accepted. Long outages now wait for a stream, and their senders are slower.
 - Twelve true memory errors were reported as unexplained, because no status could be sampled for up
   to 47 s around them. Such a gap now takes the previous sample.
+- Cause 11 led to two changes that accept more histories. New bytes of an incomplete chunk are
+  progress, now that `wire_bytes` includes them. A period is also exempt if all its statuses name the
+  bandwidth cap: release 0.2.0 already documents that wait as progress, and a failure without a fault
+  would itself violate P4. This exemption trusts the coordinator's `bottleneck`.
 - A worker that its supervisor restarts lacks the in-process faults. After cause 7, the runner
   therefore also reported that the node kept its corrupt copies. This is not fixed.

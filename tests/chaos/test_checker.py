@@ -229,6 +229,18 @@ def test_only_new_bytes_are_progress(resent_bytes, expected):
     assert list_broken_promises([*build_transfer(), report]) == expected
 
 
+@pytest.mark.parametrize(("bottleneck", "expected"), [("cap", []), ("link", ["P4"])])
+def test_wait_is_exempt_only_if_every_status_names_the_cap(bottleneck, expected):
+    status = replace(STREAMING, progress=0.5)
+    reports = [
+        replace(
+            build_report("wait", start, None), response=Response(status=status, bottleneck=name)
+        )
+        for start, name in ((4, "cap"), (18, bottleneck))
+    ]
+    assert list_broken_promises([*build_transfer(), *reports]) == expected
+
+
 def test_flapping_link_does_not_permit_a_failure():
     fault = Fault("flap", "sender", "source", "0", 3, 19, down_seconds=2)
     assert list_broken_promises(build_failure(), faults=[fault]) == ["P4"]
