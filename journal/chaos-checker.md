@@ -191,6 +191,7 @@ All on a shared 32-vCPU machine. Load is the peak one-minute average per core.
 | f95cafb | `suite --jobs 4`, 641 s | 1,048 | 3.1 | Causes 9, 10 and 11 |
 | 7c8fabb | `main-job` | | | 0; 92.2% full |
 | 7c8fabb, Python 3.14t | `standard`, `bit_flips`, `full_85`, 12 | 335 | 6.4 | Causes 12 and 13. P3 six times, with a p99 of 10 s or more: all three platforms stalled during the same 25 s. |
+| 90fbd10 | `suite --jobs 4`, 680 s | 1,048 | 10 | Cause 11, for 2.8 s at `stall_timeout=0.5`. P3 six times, with a p99 of 2.0 to 9.0 s. |
 
 The two options in the 2b0be71 rows let runs continue past causes 3 and 8. The defaults kept failing
 until those were fixed.
