@@ -119,7 +119,7 @@ Since that commit, aggregates run on a private copy that is verified after copyi
 run flipped a bit between verification and use. On the shared machine, that added 0.1 to 1.3 ns a
 row to most `GROUP BY`s, which is near the noise there.
 
-The cause of the slow queries in the burst is not known. In one profiled run, the destination's
+[pull-bursts.md](pull-bursts.md) has the causes of the slow queries, which were found later. In one profiled run, the destination's
 workers answered probes within 0.25 s and `describe` took up to 1.4 s, while a query took 5.1 s. The
 busier control process used two thirds of a core, with a flat profile. Separate connections from the
 control process to its worker for queries gave 2.9 and 4.1 s on the shared machine, against 4.5 and
