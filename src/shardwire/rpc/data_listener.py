@@ -29,7 +29,7 @@ logger = logging.getLogger(__name__)
 # A thread exits after this time without a request, unless it is one of the last few.
 _THREAD_IDLE_TIMEOUT_SECONDS = 30.0
 _MIN_IDLE_THREAD_COUNT = 3
-# Past the thread limit, the last idle thread is replaced only if no request ends within this time.
+# The nth thread past the limit starts only if no request ends within n times this duration.
 # A hard limit could deadlock nodes whose handlers call each other.
 _STALL_SECONDS = 0.02
 _ONE_READ = select.EPOLLIN | select.EPOLLONESHOT
@@ -154,9 +154,9 @@ class DataListener:
                     continue
                 connection, _ = self._idle.pop(events[0][0])
                 self._busy_threads.add(threading.get_ident())
+                excess_count = len(self._busy_threads) + 1 - self._get_thread_limit()
                 needs_thread = not other_count and (
-                    len(self._busy_threads) < self._get_thread_limit()
-                    or not self._lock.wait(_STALL_SECONDS)
+                    excess_count <= 0 or not self._lock.wait(excess_count * _STALL_SECONDS)
                 )
             if needs_thread:
                 self._start_thread()
