@@ -1,6 +1,7 @@
 """The records of a run. All times come from the monotonic clock of the runner's machine."""
 
 import math
+from bisect import bisect
 from collections import defaultdict
 from collections.abc import Collection
 from pathlib import Path
@@ -24,7 +25,10 @@ REVOCATION_KINDS = ("revoke", "revoke_committed")
 _HARMLESS_KINDS = ("skew_clock", "cancel_pin")
 # The workload's concurrent requests fit on a node that has used or reserved less of its budget.
 _FULL_NODE_FRACTION = 0.9
+# The workload cannot fill a cluster that starts below this.
+_FILLED_CLUSTER_FRACTION = 0.65
 _SAMPLE_MARGIN_SECONDS = 3.0
+_MAX_SAMPLE_AGE_SECONDS = 60.0
 
 
 class Request(Struct, frozen=True, omit_defaults=True):
@@ -163,6 +167,13 @@ class Sample(Struct, frozen=True, tag=True):
     # The one-minute load average of the runner's machine.
     load_per_core: float = 0.0
 
+    @property
+    def has_full_node(self) -> bool:
+        return self.max_node_fraction >= _FULL_NODE_FRACTION
+
+    def is_near(self, start: float, end: float, margin_seconds: float) -> bool:
+        return start - margin_seconds <= self.time <= end + margin_seconds
+
 
 class Activity(Struct, frozen=True, tag=True):
     """The rounds of compaction or rebalancing that the nodes committed."""
@@ -216,12 +227,19 @@ class History(Struct):
         return any(fault.kind in kinds for fault in self.list_cluster_faults(start, end, side))
 
     def lacks_memory(self, start: float, end: float, side: Side) -> bool:
-        """If no status was available around that time, the previous one applies."""
-        start_time, end_time = start - _SAMPLE_MARGIN_SECONDS, end + _SAMPLE_MARGIN_SECONDS
-        earlier = [s for s in self.samples if s.side == side and s.time <= end_time]
-        samples = [sample for sample in earlier if sample.time >= start_time] or earlier[-1:]
-        is_full = any(sample.max_node_fraction >= _FULL_NODE_FRACTION for sample in samples)
-        return is_full or self.has_fault(start, end, ["fill_memory"], side)
+        """If no status was available around that time, those before and after must both agree."""
+        if self.has_fault(start, end, ["fill_memory"], side):
+            return True
+        samples = [sample for sample in self.samples if sample.side == side]
+        if not samples or samples[0].used_fraction < _FILLED_CLUSTER_FRACTION:
+            return False
+        if nearby := [s for s in samples if s.is_near(start, end, _SAMPLE_MARGIN_SECONDS)]:
+            return any(sample.has_full_node for sample in nearby)
+        index = bisect(samples, start, key=lambda sample: sample.time)
+        return 0 < index < len(samples) and all(
+            sample.has_full_node and sample.is_near(start, end, _MAX_SAMPLE_AGE_SECONDS)
+            for sample in samples[index - 1 : index + 1]
+        )
 
 
 def append_record(directory: Path, writer: str, record: Record) -> None:

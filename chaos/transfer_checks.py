@@ -18,6 +18,10 @@ from chaos.history import (
 
 # The allowed delay between a stall timeout and its report, and between a recovery and progress.
 _MARGIN_SECONDS = 2.0
+# A few of the workload's largest slices take this long at the lowest cap.
+_MAX_CAP_WAIT_SECONDS = 15.0
+# The size of the workload's longest row before encoding.
+_MAX_ROW_BYTES = 50
 _TRANSFER_KINDS = ("pull", "conflicting_pull", "status", "wait", "cancel")
 _VERSION_CHANGING_KINDS = ("append", "replace", "update", "delete", "drop")
 
@@ -171,17 +175,23 @@ def _may_have_changed(array: str, start: float, end: float, history: History) ->
 def _check_stalls(transfer: TransferHistory, history: History) -> Iterator[Violation]:
     """A status is current only while the destination's nodes and catalog are reachable.
 
-    Only a new maximum is progress, so rows that are sent again do not count. A wait for the
-    source's bandwidth cap is no stall.
+    Only a new maximum is progress, so rows that are sent again do not count. Without a fault,
+    a short wait for the source's bandwidth cap is no stall.
     """
     statuses = [report.response.status for report in transfer.reports]
     positions = map(_get_position, transfer.reports)
     keys = zip(accumulate(positions, max), (status.state for status in statuses), strict=True)
     for _, group in groupby(zip(keys, transfer.reports, strict=True), key=lambda item: item[0]):
         reports = [report for _, report in group if not report.response.status.has_outcome]
-        if all(report.response.bottleneck == "cap" for report in reports):
+        if not reports:
             continue
         start, end = reports[0].end, reports[-1].start
+        if (
+            all(report.response.bottleneck == "cap" for report in reports)
+            and end - start <= _MAX_CAP_WAIT_SECONDS
+            and not history.list_cluster_faults(start, end)
+        ):
+            continue
         is_overdue = end - start > transfer.request.stall_timeout + _MARGIN_SECONDS
         if is_overdue and not history.list_cluster_faults(start, end, "destination"):
             message = f"no progress for {end - start:.1f} s: {reports[-1].format_summary()}"
@@ -192,7 +202,7 @@ def _get_position(report: Operation) -> tuple:
     """The bytes of an incomplete chunk are progress too."""
     response, status = report.response, report.response.status
     phase = (status.attempt, status.has_outcome, status.state == "committed")
-    new_bytes = response.wire_bytes - response.resent_bytes
+    new_bytes = min(response.wire_bytes - response.resent_bytes, _MAX_ROW_BYTES * status.row_count)
     return *phase, status.progress, status.replication_progress, new_bytes
 
 

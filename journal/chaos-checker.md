@@ -221,10 +221,14 @@ No run returned a wrong, partial or duplicate row, or lost one.
 - The first `stalls` run had only one transfer that failed while streaming; the others had not been
   accepted. Long outages now wait for a stream, and their senders are slower.
 - Twelve true memory errors were reported as unexplained, because no status could be sampled for up
-  to 47 s around them. Such a gap now takes the previous sample.
+  to 47 s around them. Such a gap then took the previous sample.
 - Cause 11 led to two changes that accept more histories. New bytes of an incomplete chunk are
   progress, now that `wire_bytes` includes them. A period is also exempt if all its statuses name the
   bandwidth cap: release 0.2.0 already documents that wait as progress, and a failure without a fault
   would itself violate P4. This exemption trusts the coordinator's `bottleneck`.
+- Another model's review showed that all three of these changes accepted too much. `bottleneck` stayed
+  "cap" while every sender was paused, bytes could grow without limit, and a sample of any age excused
+  a memory error. The cap now excuses at most 15 s without a fault, and bytes count up to the slice's
+  size. A gap needs full samples on both sides within 60 s, in a cluster that started filled.
 - A worker that its supervisor restarts lacks the in-process faults. After cause 7, the runner
   therefore also reported that the node kept its corrupt copies. This is not fixed.

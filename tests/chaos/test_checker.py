@@ -229,16 +229,48 @@ def test_only_new_bytes_are_progress(resent_bytes, expected):
     assert list_broken_promises([*build_transfer(), report]) == expected
 
 
-@pytest.mark.parametrize(("bottleneck", "expected"), [("cap", []), ("link", ["P4"])])
-def test_wait_is_exempt_only_if_every_status_names_the_cap(bottleneck, expected):
+def build_slow_transfer(responses):
+    """`responses` maps the time of each report to its fields. The progress does not change."""
     status = replace(STREAMING, progress=0.5)
     reports = [
-        replace(
-            build_report("wait", start, None), response=Response(status=status, bottleneck=name)
-        )
-        for start, name in ((4, "cap"), (18, bottleneck))
+        replace(build_report("wait", start, None), response=Response(status=status, **fields))
+        for start, fields in responses.items()
     ]
-    assert list_broken_promises([*build_transfer(), *reports]) == expected
+    return [*build_failure(COMMITTED, max(responses) + 2), *reports]
+
+
+@pytest.mark.parametrize(
+    ("bottleneck", "end", "faults", "expected"),
+    [
+        ("cap", 18, [], []),
+        ("link", 18, [], ["P4"]),
+        ("cap", 30, [], ["P4"]),
+        ("cap", 18, [replace(CRASH, end=18)], ["P4"]),
+    ],
+)
+def test_only_a_short_wait_for_the_cap_without_a_fault_is_exempt(bottleneck, end, faults, expected):
+    operations = build_slow_transfer({4: {"bottleneck": "cap"}, end: {"bottleneck": bottleneck}})
+    assert list_broken_promises(operations, faults=faults) == expected
+
+
+def test_bytes_beyond_the_size_of_the_slice_are_not_progress():
+    responses = {start: {"wire_bytes": 1000 * start} for start in range(4, 30, 2)}
+    assert list_broken_promises(build_slow_transfer(responses)) == ["P4"]
+
+
+@pytest.mark.parametrize(
+    ("samples", "expected"),
+    [
+        ([(90, 0.9, 0.96), (110, 0.9, 0.96)], []),
+        ([(1, 0.9, 0.96), (110, 0.9, 0.96)], ["error"]),
+        ([(90, 0.9, 0.96), (110, 0.8, 0.8)], ["error"]),
+        ([(1, 0.0, 0.0), (100, 0.9, 0.96)], ["error"]),
+    ],
+)
+def test_memory_error_needs_recent_samples_of_a_filled_cluster(samples, expected):
+    create = build_call("create", 100, 101, raised="InsufficientMemoryError")
+    samples = [Sample("source", *values) for values in samples]
+    assert list_broken_promises([create], samples=samples) == expected
 
 
 def test_flapping_link_does_not_permit_a_failure():
@@ -249,13 +281,13 @@ def test_flapping_link_does_not_permit_a_failure():
 @pytest.mark.parametrize(("kind", "expected"), [("append", []), ("delete", ["error"])])
 def test_full_cluster_may_refuse_an_append_but_not_a_delete(kind, expected):
     operations = [CREATE, build_call(kind, 2, 3, raised="InsufficientMemoryError")]
-    samples = [Sample("source", 2, max_node_fraction=0.96)]
+    samples = [Sample("source", 2, 0.9, 0.96)]
     assert list_broken_promises(operations, samples=samples) == expected
 
 
 def test_pull_that_has_its_reservation_must_fit():
     operations = build_failure(replace(FAILED, error_type="InsufficientMemoryError"))
-    samples = [Sample("destination", 2, max_node_fraction=0.96)]
+    samples = [Sample("destination", 2, 0.9, 0.96)]
     assert list_broken_promises(operations, samples=samples) == ["P4"]
 
 
