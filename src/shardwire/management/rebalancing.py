@@ -5,6 +5,7 @@ Only such a node starts rebalancing, so a layout that is uneven on purpose other
 
 import asyncio
 import logging
+import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
@@ -43,6 +44,8 @@ from shardwire.model import Shard, Version
 logger = logging.getLogger(__name__)
 
 _STATE_KEY = "rebalancing"
+# A node that keeps restarting would lose the only copy of a row, so those wait for stable members.
+_STABLE_MEMBERSHIP_SECONDS = 10.0
 
 
 class _State(Struct, frozen=True):
@@ -58,11 +61,14 @@ class Rebalancer:
         self._context = context
         self._groups: dict[Shard, list[HolderGroup]] = {}
         self._retry_seconds = 0.0
+        self._members_revision, self._members_change_time = 0, 0.0
 
     async def run_forever(self) -> None:
         membership = self._context.membership
         while True:
             revision, is_done = membership.revision, False
+            if revision != self._members_revision:
+                self._members_revision, self._members_change_time = revision, time.monotonic()
             self._retry_seconds = min(
                 1.5 * self._retry_seconds + JOB_POLL_SECONDS, MAX_RETRY_SECONDS
             )
@@ -153,11 +159,12 @@ class Rebalancer:
     ) -> bool:
         """Return True if no move can make usage more even."""
         usable_nodes = frozenset(nodes)
+        is_stable = time.monotonic() > self._members_change_time + _STABLE_MEMBERSHIP_SECONDS
         movable = [
             shard
             for version in versions
             # Transfers and repair go first.
-            if version.pending_transfer is None
+            if version.pending_transfer is None and (is_stable or version.replicas > 1)
             for shard in version.shards
             if self._groups.get(shard) and not needs_repair(shard, version.replicas, usable_nodes)
         ]
