@@ -4,7 +4,8 @@ import random
 
 import pytest
 
-from shardwire.catalog import Entry
+from shardwire.arrays.records import ArrayPointer
+from shardwire.catalog import Entry, encode_record
 from shardwire.catalog.backend import ReadResult
 from shardwire.catalog.checkpoint import (
     CatalogCheckpoint,
@@ -16,6 +17,7 @@ from shardwire.catalog.checkpoint import (
 from shardwire.catalog.commit_log import Proposal
 from shardwire.catalog.restore import replay_proposals, restore_catalog
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
+from shardwire.management.recovery import get_record_meaning
 
 
 async def replay_logs(catalogs):
@@ -143,3 +145,12 @@ def test_replay_does_not_restore_a_key_deleted_before_the_checkpoint():
     proposals = [Proposal("a", 1, {"dropped": b""}, [], 2), Proposal("b", 5, {"kept": b""}, [], 6)]
 
     assert replay_proposals(checkpoint, proposals).values == {"kept": b"newer"}
+
+
+@pytest.mark.parametrize(("version_id", "expected_keys"), [("a+1", set()), ("b", {"arrays/t"})])
+def test_compaction_with_an_unknown_outcome_leaves_its_array_certain(version_id, expected_keys):
+    checkpoint = CatalogCheckpoint(5, (Entry("arrays/t", encode_record(ArrayPointer("a")), 4),))
+    proposal = Proposal("p", 5, {"arrays/t": encode_record(ArrayPointer(version_id))}, [], None)
+
+    replay = replay_proposals(checkpoint, [proposal], get_record_meaning)
+    assert replay.uncertain_keys == expected_keys

@@ -1,6 +1,6 @@
 """Rebuilds a lost catalog from a checkpoint and the nodes' commit logs."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -28,8 +28,15 @@ class Replay(Struct, frozen=True):
     uncertain_keys: set[str]
 
 
-def replay_proposals(checkpoint: CatalogCheckpoint, proposals: Sequence[Proposal]) -> Replay:
-    """Apply the commits after `checkpoint`. The write with the highest revision wins each key."""
+def replay_proposals(
+    checkpoint: CatalogCheckpoint,
+    proposals: Sequence[Proposal],
+    get_meaning: Callable[[str, bytes | None], object] = lambda key, value: value,
+) -> Replay:
+    """Apply the commits after `checkpoint`. The write with the highest revision wins each key.
+
+    A write with an unknown outcome matters only if it changes the result of `get_meaning`.
+    """
     values: dict[str, bytes | None] = {entry.key: entry.value for entry in checkpoint.entries}
     revisions = {entry.key: entry.revision for entry in checkpoint.entries}
     for proposal, key, value in _iterate_writes(proposals):
@@ -42,7 +49,7 @@ def replay_proposals(checkpoint: CatalogCheckpoint, proposals: Sequence[Proposal
         for proposal, key, value in _iterate_writes(proposals)
         if proposal.revision is None
         and proposal.base_revision >= revisions.get(key, ABSENT)
-        and value != values.get(key)
+        and get_meaning(key, value) != get_meaning(key, values.get(key))
     }
     return Replay(
         {key: value for key, value in values.items() if value is not None}, uncertain_keys

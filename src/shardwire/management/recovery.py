@@ -22,7 +22,7 @@ from shardwire.errors import (
     DataUnavailableError,
     InvalidRequestError,
 )
-from shardwire.model import NodeAddress
+from shardwire.model import NodeAddress, get_original_id
 from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
 
 _BACKUP_TIMEOUT_SECONDS = 10.0
@@ -92,7 +92,9 @@ class CatalogRecovery:
         checkpoint = await load_checkpoint(self._context.catalog)
         logs = {node: backup.log for node, backup in (await self._fetch_backups()).items()}
         proposals = [proposal for log in logs.values() for proposal in log.proposals]
-        replay = await asyncio.to_thread(replay_proposals, checkpoint, proposals)
+        replay = await asyncio.to_thread(
+            replay_proposals, checkpoint, proposals, get_record_meaning
+        )
         complete_nodes = {
             node
             for node, log in logs.items()
@@ -139,6 +141,13 @@ async def _require_lost_catalog(catalog: Catalog) -> None:
                 f"the catalog holds arrays of another cluster ({cluster_uuid=}): "
                 "check the catalog endpoints, or empty that catalog first"
             )
+
+
+def get_record_meaning(key: str, value: bytes | None) -> object:
+    """Compaction changes an array's pointer, but not its rows."""
+    if value is None or not key.startswith(records.ARRAY_PREFIX):
+        return value
+    return get_original_id(decode_record(value, records.ArrayPointer).version_id)
 
 
 def reconcile_arrays(
