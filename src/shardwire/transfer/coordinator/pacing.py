@@ -30,6 +30,8 @@ class StartPacer:
         self._tenants: dict[asyncio.Future[None], Hashable] = {}
         self._grant_times: dict[asyncio.Future[None], float] = {}
         self._release_time = -math.inf
+        # Each expiry adds a slot, so that n long pulls start within log(n) expiries.
+        self._added_slot_count = 0
 
     def request_slot(self, tenant: Hashable) -> asyncio.Future[None]:
         """Return a future that is done once the pull may start."""
@@ -43,6 +45,8 @@ class StartPacer:
         """Record the end of a pull, whose `slot` may be queued, granted or expired."""
         if not slot.cancel():
             self._release_time = slot.get_loop().time()
+        if slot in self._grant_times:
+            self._added_slot_count = max(0, self._added_slot_count - 1)
         self._remove_slot(slot)
 
     def get_position(self, slot: asyncio.Future[None]) -> int:
@@ -51,7 +55,8 @@ class StartPacer:
 
     def _has_free_slot(self) -> bool:
         extra_count = self._get_round_trip_seconds() / ROUND_TRIP_SECONDS_PER_SLOT
-        return len(self._grant_times) + 1 <= min(SLOT_COUNT + extra_count, MAX_SLOT_COUNT)
+        slot_count = min(SLOT_COUNT + extra_count, MAX_SLOT_COUNT) + self._added_slot_count
+        return len(self._grant_times) + 1 <= slot_count
 
     def _grant_slot(self, slot: asyncio.Future[None]) -> None:
         slot.set_result(None)
@@ -65,6 +70,7 @@ class StartPacer:
         if slot.get_loop().time() < expiry_time:
             slot.get_loop().call_at(expiry_time, self._check_expiry, slot)
         else:
+            self._added_slot_count += 1
             self._remove_slot(slot)
 
     def _remove_slot(self, slot: asyncio.Future[None]) -> None:
@@ -72,3 +78,5 @@ class StartPacer:
         self._grant_times.pop(slot, None)
         while self._has_free_slot() and (waiter := self._waiters.pop_waiter()):
             self._grant_slot(waiter)
+        if len(self._tenants) == len(self._grant_times):
+            self._added_slot_count = 0
