@@ -65,7 +65,7 @@ def get_statistics(attempt: Attempt) -> TransferStatistics:
         elapsed_seconds=attempt.now - attempt.start_time,
         idle_seconds=idle_seconds,
         stall_cause=get_stall_cause(attempt) if idle_seconds >= MIN_STALL_SECONDS else None,
-        bottleneck=find_bottleneck(attempt),
+        bottleneck=find_bottleneck(attempt) if idle_seconds < MIN_STALL_SECONDS else None,
         queue_position=attempt.queue_position,
     )
 
