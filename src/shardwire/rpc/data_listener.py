@@ -29,7 +29,7 @@ logger = logging.getLogger(__name__)
 # A thread exits after this time without a request, unless it is one of the last few.
 _THREAD_IDLE_TIMEOUT_SECONDS = 30.0
 _MIN_IDLE_THREAD_COUNT = 3
-# The nth thread past the limit starts only if no request ends within n times this duration.
+# The nth thread past the limit starts only if no request ends within log2(2n) of these.
 # A hard limit could deadlock nodes whose handlers call each other.
 _STALL_SECONDS = 0.02
 _ONE_READ = select.EPOLLIN | select.EPOLLONESHOT
@@ -156,7 +156,8 @@ class DataListener:
                 self._busy_threads.add(threading.get_ident())
                 excess_count = len(self._busy_threads) + 1 - self._get_thread_limit()
                 needs_thread = not other_count and (
-                    excess_count <= 0 or not self._lock.wait(excess_count * _STALL_SECONDS)
+                    excess_count <= 0
+                    or not self._lock.wait(excess_count.bit_length() * _STALL_SECONDS)
                 )
             if needs_thread:
                 self._start_thread()
