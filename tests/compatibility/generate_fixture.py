@@ -1,14 +1,13 @@
 """Save what the installed release stores, so that later releases can be tested on it.
 
 At a release commit, run `python -m tests.compatibility.generate_fixture` and commit the archive.
-It has each node's store and state directories, each catalog, and the expected results. It has no
-keys and no tokens.
+It has each node's store and state directories, each catalog, a backup and the expected results.
+It has no keys and no tokens.
 """
 
 import json
 import tarfile
 import tempfile
-from importlib.metadata import version
 from pathlib import Path
 
 import msgspec
@@ -33,6 +32,7 @@ def map_stored_paths(platform):
         for index, node in enumerate(platform.list_nodes(cluster)):
             paths[f"{cluster}/store-{index}"] = Path(node.config.store_directory)
             paths[f"{cluster}/state-{index}"] = Path(node.config.state_directory)
+        paths[f"{cluster}/backups"] = Path(node.config.backup_directory)
         for suffix in ("", "-wal", "-shm"):
             paths[f"{cluster}/catalog{suffix}"] = Path(node.config.catalog.sqlite_path + suffix)
     return paths
@@ -73,6 +73,7 @@ def write_arrays(client):
     client.delete("deleted", where="id BETWEEN 10 AND 29")
     expected["deleted"] = pa.concat_tables([table[:10], table[30:]])
 
+    client.create_backup("dropped")
     client.drop("dropped")
     del expected["dropped"]
     return expected
@@ -106,7 +107,7 @@ def populate_platform(platform, output_directory):
 
 
 def main():
-    archive_path = FIXTURE_DIRECTORY / f"{version('shardwire')}.tar.xz"
+    archive_path = FIXTURE_DIRECTORY / f"{shardwire.__version__}.tar.xz"
     with shardwire.LocalPlatform(CLUSTERS) as platform, tempfile.TemporaryDirectory() as expected:
         populate_platform(platform, Path(expected))
         for node in list_all_nodes(platform):

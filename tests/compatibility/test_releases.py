@@ -43,6 +43,7 @@ def upgraded_platform(release_directory):
             node.kill(wipe=True)
             shutil.rmtree(node.config.state_directory)
         for name, path in map_stored_paths(platform).items():
+            shutil.rmtree(path, ignore_errors=True)
             path.unlink(missing_ok=True)
             if (release_directory / name).exists():
                 shutil.move(release_directory / name, path)
@@ -135,6 +136,16 @@ def test_arrays_can_be_read_modified_and_pulled(
 
         client.restore_backup(name, replace=True)
         assert_array_equals(client, name, saved)
+
+
+def test_backup_can_be_restored(upgraded_platform, release_directory):
+    if not (release_directory / "mother/backups").exists():
+        pytest.skip("this release has no backups")
+    mother = upgraded_platform.connect("mother")
+    mother.restore_backup("dropped")
+    expected = pa.ipc.open_stream(release_directory / "expected/mother/written").read_all()
+    assert_array_equals(mother, "dropped", expected)
+    mother.drop("dropped")
 
 
 def test_transfer_id_returns_its_recorded_result(upgraded_platform, records):
