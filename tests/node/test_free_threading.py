@@ -1,8 +1,11 @@
 import subprocess
 import sys
 import sysconfig
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+
+from shardwire.rpc.buffers import borrow_buffer, view_bytes
 
 IMPORT_ALL_MODULES = """
 import importlib, pkgutil, sys, shardwire
@@ -26,3 +29,16 @@ def test_demo_runs_without_the_gil():
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
     assert "global interpreter lock" not in result.stderr
+
+
+def test_threads_share_no_memoryview():
+    def use_buffers(_):
+        byte_count = 0
+        for _ in range(50_000):
+            with borrow_buffer(1 << 20) as view:
+                pass
+            byte_count += len(view[:1]) + len(view_bytes(b"")[:1])
+        return byte_count
+
+    with ThreadPoolExecutor(4) as pool:
+        assert list(pool.map(use_buffers, range(4))) == [50_000] * 4

@@ -1,6 +1,9 @@
 """Byte views of the buffers that make up a payload.
 
 NumPy is imported on first use, so that commands without a payload start sooner.
+
+Threads must not share a memoryview. Without the GIL, CPython 3.14 counts a view's slices without
+synchronization, and can release the buffer while it is in use.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -12,19 +15,18 @@ from shardwire.rpc.pool import ConnectionPool
 # Any C-contiguous object with the buffer protocol. Python 3.11 has no type for it.
 Buffer: TypeAlias = Any
 
-EMPTY_VIEW = memoryview(b"")
 # Below this mean size, copying the buffers costs less than comparing their addresses.
 _MIN_MERGED_BYTES = 16 << 10
 # The C allocator returns larger blocks to the kernel, so each use would fault their pages in.
 _POOLED_SIZES = range(128 << 10, 64 << 20)
 
 # Keyed by capacity. Idle buffers expire as idle connections do.
-_idle_buffers = ConnectionPool[memoryview](lambda buffer: None)
+_idle_buffers = ConnectionPool[Buffer](lambda buffer: None)
 
 
 def view_bytes(buffer: Buffer) -> memoryview:
     view = memoryview(buffer)
-    return view.cast("B") if view.nbytes else EMPTY_VIEW
+    return view.cast("B") if view.nbytes else memoryview(b"")
 
 
 def allocate_view(size: int) -> memoryview:
@@ -41,9 +43,10 @@ def borrow_buffer(size: int) -> Iterator[memoryview]:
         yield allocate_view(size)
         return
     capacity = 1 << (size - 1).bit_length()
-    buffer = _idle_buffers.acquire(capacity) or allocate_view(capacity)
+    if (buffer := _idle_buffers.acquire(capacity)) is None:
+        buffer = allocate_view(capacity).obj
     try:
-        yield buffer[:size]
+        yield memoryview(buffer)[:size]
     finally:
         _idle_buffers.release(capacity, buffer)
 

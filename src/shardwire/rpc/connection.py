@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from shardwire.limits import MAX_MESSAGE_BYTES
 from shardwire.rpc import frames
 from shardwire.rpc.blocking import enable_blocking_calls, transfer_all
-from shardwire.rpc.buffers import EMPTY_VIEW, Buffer, merge_buffers
+from shardwire.rpc.buffers import Buffer, merge_buffers
 from shardwire.rpc.payload import PayloadReader, send_payload
 from shardwire.rpc.protocol import SERVER_INACTIVITY_TIMEOUT_SECONDS
 from shardwire.rpc.sockets import (
@@ -36,7 +36,7 @@ class Connection:
         self._sends_plaintext = self._has_received_payload = False
         self._window_bytes: int | None = None
         # The rest of the last TLS record.
-        self._unread = EMPTY_VIEW
+        self._unread = memoryview(b"")
 
     def perform_handshake(self) -> None:
         self.stream.settimeout(self.timeout)

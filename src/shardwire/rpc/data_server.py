@@ -14,7 +14,7 @@ import uvloop
 
 from shardwire.errors import InvalidRequestError, PermissionDeniedError, ShardwireError
 from shardwire.rpc.admission import ConnectionTable, PayloadBudget
-from shardwire.rpc.buffers import EMPTY_VIEW, Buffer, allocate_view
+from shardwire.rpc.buffers import Buffer, allocate_view
 from shardwire.rpc.data_listener import AcceptedConnection, DataListener
 from shardwire.rpc.endpoint import Caller, Empty, Endpoint, Request, Response
 from shardwire.rpc.frames import FAILURE, SUCCESS, Frame
@@ -186,7 +186,7 @@ class DataServer:
     def _receive_payload(self, reader: PayloadReader, resources: ExitStack) -> memoryview:
         size = reader.remaining_bytes
         if not size:
-            return EMPTY_VIEW
+            return memoryview(b"")
         self._payload_budget.acquire(size)
         resources.callback(self._payload_budget.release, size)
         payload = allocate_view(size)

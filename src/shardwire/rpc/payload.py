@@ -16,7 +16,6 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from shardwire.rpc.blocking import transfer_all
 from shardwire.rpc.buffers import (
-    EMPTY_VIEW,
     Buffer,
     allocate_view,
     borrow_buffer,
@@ -73,7 +72,7 @@ class PayloadReader:
         self._segment_index = 0
         self._segment_bytes = _get_segment_bytes(size)
         self._timeout = timeout
-        self._plaintext = self._unread = EMPTY_VIEW
+        self._plaintext = self._unread = memoryview(b"")
 
     def read_into(self, *buffers: Buffer) -> None:
         """Fill `buffers` with the next bytes of the payload."""
