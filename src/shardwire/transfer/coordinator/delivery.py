@@ -194,9 +194,11 @@ def _build_request(attempt: Attempt, part: Part, snapshot: Snapshot) -> ReceiveR
     record, count, offsets = attempt.record, attempt.count, _get_source_offsets(attempt, snapshot)
     overlaps = intersect_range(offsets, part.start, part.stop)
     largest_share = max(offsets[index + 1] - offsets[index] for index, _, _ in overlaps)
+    # The successors of a lost receiver share a few owners, while the other source nodes are idle.
+    missing_row_count = offsets[-1] - sum(r.status.row_count for r in attempt.part_reports.values())
     max_owner_share = max(
         _SENDER_BOUND_SHARE * (part.stop - part.start),
-        _UNEVEN_SHARE_FACTOR * offsets[-1] / max(1, len(snapshot.addresses)),
+        _UNEVEN_SHARE_FACTOR * missing_row_count / max(1, len(snapshot.addresses)),
     )
     sources = tuple(
         SourceRange(
