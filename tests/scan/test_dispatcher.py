@@ -1,6 +1,7 @@
 """The dispatcher against modelled holders."""
 
 import asyncio
+import time
 from collections import Counter
 from types import SimpleNamespace
 
@@ -66,6 +67,20 @@ def test_other_holders_finish_the_scan_of_a_stalled_leader():
         await asyncio.sleep(FOREVER if node == 0 else 0)
 
     assert dispatch_extents(HOLDERS, run_node) == {1: 20, 2: 20, 3: 20}
+
+
+def test_interval_between_declined_offers_grows():
+    offer_times, start_time = [], time.monotonic()
+
+    async def run_node(node, indices, is_offer):
+        if is_offer:
+            offer_times.append(time.monotonic() - start_time)
+            raise OverloadedError
+        await asyncio.sleep(0.1)
+
+    assert dispatch_extents(HOLDERS, run_node) == {0: EXTENT_COUNT}
+    assert offer_times
+    assert sum(seconds < 0.8 for seconds in offer_times) <= 8
 
 
 def test_slow_batch_with_side_effects_is_not_repeated():

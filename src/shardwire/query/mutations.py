@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Mapping, MutableMapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 from typing import TypeVar
@@ -48,6 +49,8 @@ class MutationService:
         # These threads wait for other holders. One batch takes at most an eighth of them.
         self._batch_thread_count = context.config.core_count // 2 + 1
         self._writers = create_bulk_pool(8 * self._batch_thread_count)
+        # These have normal priority, and serve short jobs.
+        self._short_writers = ThreadPoolExecutor(8 * self._batch_thread_count, "writer")
         # After a commit conflict the mutation runs again under the same intent, and scans only the
         # extents that the other writer added.
         self._outcomes: MutableMapping[messages.MutationJob, _Outcomes] = TTLCache(
@@ -126,7 +129,7 @@ class MutationService:
             return messages.MutateShardResponse(None, 0, 0.0)
         rewrites = {index: rewrite for index, (rewrite, _) in changes.items()}
         return messages.MutateShardResponse(
-            await self._run_writer(partial(self._stage_shard, request, manifest, rewrites)),
+            await self._run_writer(scan, partial(self._stage_shard, request, manifest, rewrites)),
             sum(rewrite.row_count for rewrite in rewrites.values()),
             max(start_time - rewrite_time for _, rewrite_time in changes.values()),
         )
@@ -163,7 +166,7 @@ class MutationService:
 
         async def run_rewrite(position: int) -> None:
             async with writer_slots:
-                await self._run_writer(partial(rewrite_extent, position))
+                await self._run_writer(scan, partial(rewrite_extent, position))
 
         report = await scan.run_batch(request.batch, find_matches)
         positions = [i for i, extent_id in enumerate(request.batch.ids) if extent_id in matches]
@@ -174,8 +177,9 @@ class MutationService:
         job = self._context.scheduler.get_job(LOCAL_TENANT, request.assignment.scan_id)
         return self._engine.get_scan(job, uses_arrow(plan.filter), has_side_effects=True)
 
-    def _run_writer(self, function: Callable[[], Result]) -> asyncio.Future[Result]:
-        return asyncio.wrap_future(self._writers.submit(function))
+    def _run_writer(self, scan: Scan, function: Callable[[], Result]) -> asyncio.Future[Result]:
+        writers = self._short_writers if scan.job.is_short else self._writers
+        return asyncio.wrap_future(writers.submit(function))
 
     def _stage_shard(
         self, request: MutateShardRequest, manifest: Manifest, rewrites: Mapping[int, Rewrite]

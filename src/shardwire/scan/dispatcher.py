@@ -28,6 +28,8 @@ _LOCAL_BATCH_COUNT = 2
 _OFFER_GROWTH = 4
 # A batch is overdue after this multiple of its expected time.
 _HEDGE_FACTOR = 3
+# Each poll permits an offer. The interval grows, so that slow scans do not add to an overload.
+_MAX_POLL_SECONDS = 0.5
 
 
 @dataclass(frozen=True)
@@ -97,6 +99,7 @@ class Dispatcher:
         self._batches: dict[asyncio.Task[BatchResult], _Batch] = {}
         self._node_errors: dict[int, str] = {}
         self._start_time = time.monotonic()
+        self._poll_count, self._next_poll_time = 0, self._start_time + POLL_SECONDS
         # In a scan of the whole array every holder is busy, so offers start one at a time.
         self._offer_balance = 0
         self._decline_counts = Counter[int]()
@@ -114,8 +117,9 @@ class Dispatcher:
                 if not self._batches:
                     await asyncio.sleep(POLL_SECONDS)
                     continue
+                timeout = self._get_poll_seconds(time.monotonic())
                 finished, _ = await asyncio.wait(
-                    self._batches, timeout=POLL_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                    self._batches, timeout=timeout, return_when=asyncio.FIRST_COMPLETED
                 )
                 for task in finished:
                     if task in self._batches:
@@ -123,6 +127,9 @@ class Dispatcher:
         finally:
             for task in self._batches:
                 discard_task(task)
+
+    def _get_poll_seconds(self, now: float) -> float:
+        return min(max(POLL_SECONDS, (now - self._start_time) / 2), _MAX_POLL_SECONDS)
 
     def _assign_batches(self) -> Iterator[_Batch]:
         local_node, now = self._local_node, time.monotonic()
@@ -134,8 +141,10 @@ class Dispatcher:
                 yield (batch := self._build_batch(local_node, indices))
                 is_pending[batch.indices] = False
                 batch_counts[local_node] += 1
-        poll_count = int((now - self._start_time) / POLL_SECONDS)
-        if not poll_count and is_local.all():
+        if now >= self._next_poll_time:
+            self._poll_count += 1
+            self._next_poll_time += self._get_poll_seconds(self._next_poll_time)
+        if not self._poll_count and is_local.all():
             return
 
         suspects = self._list_suspects()
@@ -143,7 +152,7 @@ class Dispatcher:
         nodes, is_all_local = self._is_held.keys(), is_local.all()
         offer_size = np.count_nonzero(is_pending) // (len(nodes) + 1) + 1
         for node in sorted(nodes - set(batch_counts), key=self._decline_counts.__getitem__):
-            may_offer = node in self._helpers or poll_count + self._offer_balance > 0
+            may_offer = node in self._helpers or self._poll_count + self._offer_balance > 0
             if is_all_local and not may_offer and node != local_node:
                 continue
             is_held = self._is_held[node]
@@ -167,7 +176,9 @@ class Dispatcher:
     def _find_overdue(self, suspects: Collection[int], now: float) -> NDArray[np.bool_]:
         is_overdue = ~self.is_done & (self._run_counts > 0)
         for batch in self._batches.values():
-            seconds = POLL_SECONDS + self._workload.estimate_seconds(self._costs[batch.indices])
+            # A local batch is late if the CPUs are saturated, and repeating it adds to their load.
+            seconds = _MAX_POLL_SECONDS if batch.node == self._local_node else POLL_SECONDS
+            seconds += self._workload.estimate_seconds(self._costs[batch.indices])
             is_slow = now - batch.start_time > _HEDGE_FACTOR * seconds
             is_silent = batch.node in suspects and batch.node != self._local_node
             if not is_silent and (self._workload.has_side_effects or not is_slow):

@@ -106,6 +106,8 @@ class Scan:
         """
         if batch.is_offer and self in self.engine.led_shard_counts:
             raise OverloadedError("the node is still scanning its own shards")
+        if batch.is_offer and self.job.scheduler.has_queued_tasks():
+            raise OverloadedError("the node's scheduler has queued tasks")
         costs = np.array(batch.row_counts, np.int64) + _EXTENT_OVERHEAD_ROWS
         task_count = max(1, round(int(costs.sum()) * self.seconds_per_row / _TASK_SECONDS))
         cuts = []

@@ -15,6 +15,9 @@ _FIRST_PROBE_DELAY_SECONDS = 0.2
 _MAX_PROBE_DELAY_SECONDS = 0.8
 # The first timeout makes the node a suspect, and the last one fails its calls.
 _PROBE_TIMEOUTS_SECONDS = (0.4, 2.0, 5.0)
+# Concurrent calls delay each other, and a false suspicion repeats work. Above this many calls,
+# probe delays and the first timeout are doubled.
+_MAX_NARROW_CALL_COUNT = 16
 _UNLIMITED_SECONDS = 1e6
 
 
@@ -26,6 +29,7 @@ class PeerCaller:
         self._directory = context.directory
         self._probes: dict[int, asyncio.Task[bool]] = {}
         self._answer_times: dict[int, float] = {}
+        self._call_count = 0
 
     def is_suspect(self, node: int) -> bool:
         """Suspicion only changes the order in which holders are asked."""
@@ -44,8 +48,9 @@ class PeerCaller:
         call = asyncio.create_task(
             self._rpc.call_data(address, endpoint, request, timeout=_UNLIMITED_SECONDS)
         )
+        self._call_count += 1
         try:
-            while not (await asyncio.wait([call], timeout=delay_seconds))[0]:
+            while not (await asyncio.wait([call], timeout=self._scale_seconds(delay_seconds)))[0]:
                 probe = self._probes.get(node)
                 if probe is None or probe.done():
                     probe = self._probes[node] = asyncio.create_task(self._probe_node(node))
@@ -57,10 +62,15 @@ class PeerCaller:
                 delay_seconds = min(2 * delay_seconds, _MAX_PROBE_DELAY_SECONDS)
             return call.result()
         finally:
+            self._call_count -= 1
             discard_task(call)
 
+    def _scale_seconds(self, seconds: float) -> float:
+        return 2 * seconds if self._call_count > _MAX_NARROW_CALL_COUNT else seconds
+
     async def _probe_node(self, node: int) -> bool:
-        for timeout in _PROBE_TIMEOUTS_SECONDS:
+        first_timeout, *later_timeouts = _PROBE_TIMEOUTS_SECONDS
+        for timeout in (self._scale_seconds(first_timeout), *later_timeouts):
             with suppress(DataUnavailableError):
                 address = self._directory.get_address(node)
                 await self._rpc.call_data(address, PROBE_WORKER, Empty(), timeout=timeout)

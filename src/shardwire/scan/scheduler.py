@@ -35,7 +35,9 @@ _INITIAL_WEIGHT = 64
 # A job's weight halves each time that it has used all cores for this long.
 _WEIGHT_HALF_LIFE_SECONDS = 0.025
 # Until a job has used this much CPU time, run_task neither queues nor changes threads.
-_INLINE_CPU_SECONDS = 0.005
+_SHORT_JOB_SECONDS = 0.02
+# The expected CPU time of a first task, and the limit of a short job with several queued tasks.
+_TASK_SECONDS = 0.005
 # One extent under a costly filter can take seconds. After this time, a spare thread takes the place
 # of such a task's thread, for jobs that have no running task.
 _OVERRUN_SECONDS = 0.05
@@ -81,7 +83,7 @@ class Job:
     cpu_seconds: float = 0.0
     virtual_time: float = 0.0
     is_cancelled: bool = False
-    expected_task_seconds: float = _INLINE_CPU_SECONDS
+    expected_task_seconds: float = _TASK_SECONDS
     tasks: deque[_QueuedTask] = field(default_factory=deque)
     running_count: int = 0
 
@@ -90,10 +92,13 @@ class Job:
         return bool(self.tasks or self.running_count)
 
     @property
+    def is_short(self) -> bool:
+        return self.cpu_seconds < (_SHORT_JOB_SECONDS if len(self.tasks) <= 1 else _TASK_SECONDS)
+
+    @property
     def is_interactive(self) -> bool:
         """Return whether the next task is the start of a local request."""
-        is_new = self.cpu_seconds < _INLINE_CPU_SECONDS and not self.running_count
-        return is_new and self.tenant.name == LOCAL_TENANT
+        return self.is_short and not self.running_count and self.tenant.name == LOCAL_TENANT
 
     def submit_task(
         self, function: Callable[[], Result], is_abandoned: Callable[[], bool] | None = None
@@ -109,7 +114,7 @@ class Job:
         """Return the result of `function`. A job's first short tasks run on the calling thread."""
         self.require_active()
         inline_slots = self.scheduler._inline_slots
-        if self.cpu_seconds >= _INLINE_CPU_SECONDS or not inline_slots.acquire(blocking=False):
+        if not self.is_short or not inline_slots.acquire(blocking=False):
             return self.submit_task(function, is_abandoned).result()
         start_time = time.thread_time()
         try:
@@ -149,6 +154,9 @@ class Scheduler:
                 self._jobs[job_id] = job
             self._recent_jobs[job_id] = job
             return job
+
+    def has_queued_tasks(self) -> bool:
+        return bool(self._waiting_tenants)
 
     def cancel_job(self, job_id: str) -> None:
         """Fail the job's queued and future tasks with JobCancelledError."""
