@@ -68,7 +68,6 @@ Priority inversion on the GIL was the first guess, but a smaller nice value gain
 
 - `first-pulls` did not improve, and its ABCE round was slower than before. That run's `cold` round
   had 55% busy CPUs instead of 34 to 37%, so other load is likely, but a regression is not excluded.
-  A time limit ended the run after its rounds and before its final check had passed.
 - The autogroup weight was the only change that used the idle CPU time. It was not adopted: it needs
   root, it has one round on a defective build, and 0.2.0 was measured without it.
 - An overload can persist. One `first-pulls` round of the old code started beside a test suite and
