@@ -192,6 +192,9 @@ All on a shared 32-vCPU machine. Load is the peak one-minute average per core.
 | 7c8fabb | `main-job` | | | 0; 92.2% full |
 | 7c8fabb, Python 3.14t | `standard`, `bit_flips`, `full_85`, 12 | 335 | 6.4 | Causes 12 and 13. P3 six times, with a p99 of 10 s or more: all three platforms stalled during the same 25 s. |
 | 90fbd10 | `suite --jobs 4`, 680 s | 1,048 | 10 | Cause 11, for 2.8 s at `stall_timeout=0.5`. P3 six times, with a p99 of 2.0 to 9.0 s. |
+| a346b46 | `suite`, 533 s | 1,049 | 3.9 | Causes 14 and 15. P3 twice, with a p99 of 2.15 and 2.71 s. |
+| a346b46, Python 3.14t | `standard`, `full_85`, 12 | 222 | 3.9 | P3 for new pulls, 3.10 s |
+| a346b46 | `main-job` | | | 0; 92.2% full |
 
 The two options in the 2b0be71 rows let runs continue past causes 3 and 8. The defaults kept failing
 until those were fixed.
@@ -215,6 +218,8 @@ No run returned a wrong, partial or duplicate row, or lost one.
 | 11 | On flapping links, `progress` and `wire_bytes` stood still for 10.8 s at `stall_timeout=8`. The pull then committed. | Inferred: partial chunks or waits for the cap reset the stall timer, and the status shows neither. |
 | 12 | Tracebacks on Python 3.14 after a connection reset | Inferred: the garbage collector finalizes a stream's close future before its protocol. |
 | 13 | One extent kept a single copy for 90 s after the last fault, at 91% full. | A wiped node filled up before it had restored that copy, probably through rebalancing. Repair does not move the copies of a live node. |
+| 14 | A read raised `VersionMismatchError` for format version 130. | A bit flipped on the wire, and a chunk's blocks were validated before its checksum was compared. |
+| 15 | As 11, for 10.7 s. | The statuses name the cap whenever the links are up, and `idle_seconds` then restarts. The cap excuses no period with a fault. |
 
 ### Mistakes in the checker
 
