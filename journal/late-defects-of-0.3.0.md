@@ -16,3 +16,4 @@ tests.
 | A one-core receiver had 70 threads at a load of 300 | The data port added a thread every 20 ms while it was stalled | The wait grows with the logarithm of the excess | A linear wait would need 25 s for 50 threads behind a paused peer |
 | The last of 100 capped pulls did not start within 60 s | [Slots](pull-bursts.md) run them four at a time | Each expiry adds a slot | That did not change this case, whose pulls apparently end within their slots. Its test now lifts the slots, to keep 100 pulls on one receiver |
 | On Python 3.14t, 2 of about 30 reads of 5.8 GB failed with a released `memoryview` or a crash | CPython counts the slices of a view without synchronization, and threads shared pooled and empty views | The pool holds arrays, and each use makes its own view | |
+| A bit flipped in a block's version, without TLS, failed a read with `VersionMismatchError` | Validation preceded the checksum | The checksum decides, so the chunk is requested again | |

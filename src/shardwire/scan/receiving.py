@@ -16,7 +16,7 @@ from shardwire.encoding.tables import (
     build_entries,
     write_checksums,
 )
-from shardwire.errors import CorruptDataError
+from shardwire.errors import CorruptDataError, VersionMismatchError
 from shardwire.limits import MAX_BUFFERED_PAYLOAD_BYTES
 from shardwire.model import NodeAddress
 from shardwire.rpc.buffers import borrow_buffer
@@ -134,10 +134,20 @@ def _verify_chunk(request: ChunkRequest | ObjectRequest, chunk: Chunk, sender: s
         if sum(counts) != expected_count or min(counts, default=0) <= 0:
             raise CorruptDataError(f"{sender} sent {sum(counts)} rows; {expected_count=}")
         row_counts: Words = np.array(counts, np.int64)
-        chunk.logical_bytes = validate_chunk(table, row_counts).tolist()
+        try:
+            chunk.logical_bytes = validate_chunk(table, row_counts).tolist()
+        except VersionMismatchError:
+            # The version may have been corrupted in transit, and then a retry succeeds.
+            write_checksums(table)
+            _verify_checksum(request, chunk, sender)
+            raise
     else:
         write_checksums(table)
         if indices := list(content.discarded_indices):
             table.entries[0, indices, OFFSET], table.entries[0, indices, CHECKSUM] = -1, 0
-    if compute_chunk_checksum(request, content, table) != chunk.header.checksum:
+    _verify_checksum(request, chunk, sender)
+
+
+def _verify_checksum(request: ChunkRequest | ObjectRequest, chunk: Chunk, sender: str) -> None:
+    if compute_chunk_checksum(request, chunk.header.content, chunk.table) != chunk.header.checksum:
         raise CorruptDataError(f"a chunk from {sender} failed its checksum")
