@@ -1,6 +1,6 @@
 # Runs on separate machines
 
-[docs/performance.md](../docs/performance.md) has the figures and the hardware. The bottlenecks have
+[The figures of 0.2.0](figures-of-0.2.0.md) has the figures and the hardware. The bottlenecks have
 their own entries: [page zeroing](memory-preallocation.md), [distance](distance.md),
 [receivers with idle cores](many-core-receivers.md), [handshakes](handshake-pacing.md) and
 [streams and windows](virtual-network-pulls.md).

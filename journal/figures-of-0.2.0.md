@@ -1,9 +1,12 @@
-# Performance
+# Figures of 0.2.0
+
+These are the figures that 0.2.0 published. Its CPU-bound comparisons used
+[peers that were too weak](benchmark-peers.md#the-peers-were-still-too-weak-on-large-nodes).
 
 From 64 nodes to 24, Shardwire is 7x as fast as the best Arrow Flight configuration on a range
 slice, and 1.5x to 2.2x on a scattered slice. One receiver takes 11 to 13 logical GB/s. When CPUs
 are the limit, it misses its 2x target on a 7.5% slice and against MPI. Misses are in bold.
-[Benchmarks](benchmarks.md) describes the peers, the slices and each column.
+[Benchmarks](../docs/benchmarks.md) describes the peers, the slices and each column.
 
 ## Transfers on one machine
 
@@ -12,7 +15,7 @@ and default settings. Each time runs from `pull` to a visible array. The systems
 warm-up, shown in parentheses, and three runs; every result was checked. Speedups are ratios of
 medians. The peer is the fastest Flight configuration that ran: all four at 1 Gbit/s and unshaped,
 and otherwise those that send the fewest bytes. Flight uses TLS records, and Shardwire the cheaper
-[payload encryption](protocol.md). The [journal](../journal/baseline.md) has the commits, the seeds
+[payload encryption](../docs/protocol.md). The [journal](baseline.md) has the commits, the seeds
 and the slower peers.
 
 ```sh
@@ -22,8 +25,6 @@ python -m benchmarks.transfer --gigabytes 12 --slice scattered-30 --systems shar
 python -m benchmarks.transfer --gigabytes 24 --preset cpu-bound
 python -m benchmarks.transfer --preset incompressible
 ```
-
-![Speed relative to Arrow Flight](images/speedup.png)
 
 | Slice, link | Shardwire, s | Flight, s | Speedup | Target | Flight variant |
 |---|---|---|---|---|---|
@@ -154,7 +155,7 @@ For the scattered 30% slice of the sensor table, at 88.5 logical bytes a row:
 |---|---|---|
 | Bytes on the wire | 15.0 a row for independent columns; 13.1 with their dependencies | 14.5 at 50 Mbit/s, with packet headers and control messages |
 | Links | The 24 receivers' line rate | 96% at 50 Mbit/s, 85% at 200 Mbit/s, 69% at 1 Gbit/s |
-| CPU, without compression | 0.6 s/GB in the [kernels](block-format.md#sizes-and-costs), or 55 GB/s on 32 cores | 2.7 s/GB with sockets, encryption and the interpreter; 8.9 GB/s |
+| CPU, without compression | 0.6 s/GB in the [kernels](../docs/block-format.md#sizes-and-costs), or 55 GB/s on 32 cores | 2.7 s/GB with sockets, encryption and the interpreter; 8.9 GB/s |
 | CPU, highest effort | 2.7 s/GB in the kernels | 6.2 s/GB at 200 Mbit/s |
 | One receiver, unfiltered blocks | Its measured 0.27 CPU s/GB with TLS allow 30 GB/s on 8 cores | 13.1 GB/s, with 3.5 cores busy |
 
@@ -202,9 +203,9 @@ partial chunks of a killed receiver.
 
 ## Separate machines
 
-These figures come from [`benchmarks.deployed`](benchmarks.md#deployed-clusters) at commit 2d7c007,
+These figures come from [`benchmarks.deployed`](../docs/benchmarks.md#deployed-clusters) at commit 2d7c007,
 on 88 virtual machines with 4 AMD EPYC vCPUs and 16 GiB each, with TLS, and etcd on six more. The
-nodes are [installed](deployment.md) as documented, but started without systemd and so without
+nodes are [installed](../docs/deployment.md) as documented, but started without systemd and so without
 `LimitNICE`. The destination uses `preallocate`.
 
 The network is a software tunnel that uses the machines' cores, with a 60,000-byte MTU and a round
@@ -228,8 +229,6 @@ The scattered ratio is uncertain because Flight varies so much: against its fast
 the limit. The 200.6 GB slice has 2.27 billion rows, and ran once.
 
 ### Throughput against node count
-
-![Throughput against node count](images/throughput-scaling.png)
 
 | Nodes | Machines | Slice, GB | Seconds | Median GB/s | 0.1.0 on 8 vCPUs, GB/s | Idle CPU per node | Idle sockets per node |
 |---|---|---|---|---|---|---|---|
@@ -278,7 +277,7 @@ timed. Destroyed machines stayed down.
 | Receiver destroyed between 46 and 52% | 34.2 | 40.9 | 198 |
 | Both etcd leaders paused for 15 s at 25%, then the clusters partitioned for 15 s | 35.5 | 43.1 | 14 |
 
-The [history checker](guarantees.md#deployed-clusters)'s workload ran beside all four pulls. It found
+The [history checker](../docs/guarantees.md#deployed-clusters)'s workload ran beside all four pulls. It found
 no violation in 18,496 calls and 954 transfers, and both clusters then returned to 0 used bytes and 0
 pins.
 
