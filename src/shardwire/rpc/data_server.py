@@ -33,7 +33,7 @@ _MAX_UNAUTHENTICATED_MESSAGE_BYTES = 16 << 10
 _DISCONNECTION_POLL_SECONDS = 0.5
 # For the blocking calls of asynchronous handlers.
 _LOOP_THREAD_COUNT = 16
-_MIN_THREAD_LIMIT = 32
+_MIN_THREAD_LIMIT = 8
 
 
 @dataclass(slots=True)
