@@ -18,3 +18,4 @@ tests.
 | On Python 3.14t, 2 of about 30 reads of 5.8 GB failed with a released `memoryview` or a crash | CPython counts the slices of a view without synchronization, and threads shared pooled and empty views | The pool holds arrays, and each use makes its own view | |
 | A bit flipped in a block's version, without TLS, failed a read with `VersionMismatchError` | Validation preceded the checksum | The checksum decides, so the chunk is requested again | |
 | That test counted 79 threads when the suite ran on two cores | The limits of a one-core node allow about 80: 36 for the data port and 36 for fetches | The data port's base limit is 8 instead of 32 | With 16, two of four runs that shared two cores still failed. The effect on latency is not measured |
+| `test_loss_of_all_holders_fails_and_names_them` failed once beside a second suite: the pull committed | Not established. The node may have sent all its rows before the kill | None | |
