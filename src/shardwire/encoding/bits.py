@@ -9,10 +9,8 @@ import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
 from shardwire.encoding.jit import (
-    BufferList,
     Bytes,
     Words,
-    borrow_array,
     borrow_as,
     inline_subroutine,
     subroutine,
@@ -57,12 +55,6 @@ def split_words(buffer: Words, count: int) -> tuple[Words, Words]:
 @subroutine
 def view_words(data: Bytes) -> Words:
     return data[: len(data) & -8].view(np.int64)
-
-
-@subroutine
-def borrow_words(buffers: BufferList, index: int) -> Words:
-    """Return a view of buffers[index] that must not outlive the kernel's call."""
-    return view_words(borrow_array(buffers[index]))
 
 
 @subroutine

@@ -106,9 +106,11 @@ class _CopyJob(FetchJob):
 
     def _store_object(self, object_id: str, source: int, effort: int) -> None:
         context, is_restoration = self._context, self._intent_id == RESTORE_INTENT
-        usage = context.store.get_usage()
-        # Deletes keep the rest of the headroom.
-        uses_headroom = is_restoration and usage.free_bytes > -usage.headroom_bytes // 4
+        uses_headroom = False
+        if is_restoration:
+            usage = context.store.get_usage()
+            # Deletes keep the rest of the headroom.
+            uses_headroom = usage.free_bytes > -usage.headroom_bytes // 4
         with LazyAllocation(context.store, self._intent_id, uses_headroom) as target:
             chunk = fetch_chunk(
                 context.rpc,
