@@ -27,7 +27,7 @@ from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.scan.dispatcher import BatchResult, Indices
 from shardwire.scan.engine import Scan, ShardScan, get_engine
-from shardwire.scan.failover import POLL_SECONDS, discard_task, run_all
+from shardwire.scan.failover import discard_task, run_all
 from shardwire.scan.messages import BatchReport, ExtentBatch
 from shardwire.scan.scheduler import LOCAL_TENANT
 from shardwire.scan.selection import select_rows
@@ -228,8 +228,8 @@ async def _scan_prefix(
     """Scan until the first shards have `row_count` rows. Often the first one is enough."""
     tasks = [asyncio.ensure_future(scan_shard(assignments[0]))]
     try:
-        await asyncio.wait(tasks, timeout=2 * POLL_SECONDS)
-        if not tasks[0].done() or tasks[0].result() < row_count:
+        # A timeout here would multiply the calls by the shard count when the cluster is slow.
+        if await tasks[0] < row_count:
             tasks += map(asyncio.ensure_future, map(scan_shard, assignments[1:]))
         for task in tasks:
             if (row_count := row_count - await task) <= 0:

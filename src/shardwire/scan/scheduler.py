@@ -26,6 +26,7 @@ from shardwire.threads import lower_thread_priority
 Result = TypeVar("Result")
 
 # Any other tenant is named after a destination cluster. No cluster name contains a space.
+# This one counts as much as all others together, so that each pull does not slow its queries.
 LOCAL_TENANT = "local requests"
 COMPACTION_TENANT = "background compaction"
 # Gets a third of the CPU time however many other tenants are busy.
@@ -267,6 +268,8 @@ class Scheduler:
         elif tenant.name == REPAIR_TENANT:
             other_weights = (other.weight for other in self._waiting_tenants if other is not tenant)
             tenant.weight = max(1.0, sum(other_weights)) / 2
+        elif tenant.name == LOCAL_TENANT:
+            tenant.weight *= max(1, sum(other is not tenant for other in self._waiting_tenants))
         tenant.virtual_time += cpu_seconds / tenant.weight
 
 
