@@ -3,6 +3,7 @@
 from collections import Counter
 from functools import lru_cache
 
+import msgspec
 import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
@@ -12,6 +13,9 @@ from shardwire.zstd import compress_frame, decompress_frame
 # The compressed schema is part of each version record, which must fit in a catalog transaction.
 MAX_SERIALIZED_SCHEMA_BYTES = 256 * 1024
 _MAX_UNCOMPRESSED_SCHEMA_BYTES = 16 * 1024 * 1024
+
+# The field metadata with the dictionary that a column was written with.
+DICTIONARY_METADATA_KEY = b"shardwire.dictionary"
 
 _STRING_TYPE_IDS = frozenset(
     data_type.id
@@ -35,6 +39,12 @@ def is_string_type(data_type: pa.DataType) -> bool:
 
 def is_vector_type(data_type: pa.DataType) -> bool:
     return isinstance(data_type, pa.FixedSizeListType) and _is_number_type(data_type.value_type)
+
+
+def infer_vector_type(lists: pa.Array) -> pa.DataType:
+    """Return the vector type of `lists` if all have one length, and otherwise their own type."""
+    lengths = lists.value_lengths().drop_null().unique()
+    return pa.list_(lists.type.value_type, lengths[0].as_py()) if len(lengths) == 1 else lists.type
 
 
 def _is_number_type(data_type: pa.DataType) -> bool:
@@ -98,6 +108,18 @@ def validate_schema(schema: pa.Schema) -> None:
         size = get_fixed_size(field.type)
         check_limit(f"byte count of a value of column {field.name!r}", size, MAX_VALUE_BYTES)
     serialize_schema(schema)
+
+
+def get_recorded_dictionary(field: pa.Field) -> pa.Array | None:
+    """Return the values as large_binary, or None if the field's metadata has none."""
+    if not (text := (field.metadata or {}).get(DICTIONARY_METADATA_KEY)):
+        return None
+    values = msgspec.msgpack.decode(text.decode().encode("latin-1"), type=list[bytes])
+    return pa.array(values, pa.large_binary())
+
+
+def is_ordered_dictionary(data_type: pa.DataType) -> bool:
+    return bool(pa.types.is_dictionary(data_type) and data_type.ordered)
 
 
 def serialize_schema(schema: pa.Schema) -> bytes:

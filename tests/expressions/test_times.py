@@ -3,6 +3,7 @@
 import random
 from calendar import monthrange
 from datetime import UTC, date, datetime, timedelta, timezone
+from importlib.resources import files
 from zoneinfo import ZoneInfo
 
 import duckdb
@@ -12,6 +13,12 @@ import pytest
 from shardwire.errors import InvalidRequestError
 from tests.expressions.evaluation import evaluate_sql
 
+
+def read_zone(name):
+    with (files("tzdata") / "zoneinfo" / name).open("rb") as file:
+        return ZoneInfo.from_file(file)
+
+
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 TICKS_PER_SECOND = {"s": 1, "us": 10**6, "ns": 10**9}
 ZONES = {
@@ -19,7 +26,7 @@ ZONES = {
     "UTC": UTC,
     "-03:30": timezone(-timedelta(hours=3.5)),
     # Havana repeats midnight and skips it, and Lord Howe Island shifts by half an hour.
-    **{name: ZoneInfo(name) for name in ("Asia/Tokyo", "America/Havana", "Australia/Lord_Howe")},
+    **{name: read_zone(name) for name in ("Asia/Tokyo", "America/Havana", "Australia/Lord_Howe")},
 }
 TRANSITIONS = ["2026-03-08T05Z", "2026-11-01T05Z", "2026-04-04T15Z", "2100-11-07T05Z"]
 PARTS = {

@@ -13,6 +13,7 @@ from shardwire.cli.output import (
     format_bytes,
     format_schema,
     format_table,
+    list_values,
     print_json,
     print_result,
 )
@@ -127,7 +128,8 @@ def run_query(arguments: argparse.Namespace) -> None:
     with open_client(arguments) as client:
         table = client.query(arguments.sql)
     if arguments.json:
-        print_json(table.to_pylist())
+        rows = zip(*map(list_values, table.columns), strict=True)
+        print_json([dict(zip(table.column_names, row, strict=True)) for row in rows])
     else:
         print(format_arrow_table(table))
 

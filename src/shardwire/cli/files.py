@@ -7,7 +7,8 @@ import logging
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
+from logging.handlers import BufferingHandler
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -58,8 +59,9 @@ def load_files(arguments: argparse.Namespace) -> None:
     from shardwire.client.sources import Source
     from shardwire.files.reader import consume_files, measure_files
 
-    # With --json, standard error has only the JSON error.
-    logging.basicConfig(format="shardwire: %(message)s", level="ERROR" if arguments.json else None)
+    # With --json, standard error has only the JSON error, and the result has the warnings.
+    log = BufferingHandler(sys.maxsize)
+    logging.basicConfig(format="shardwire: %(message)s", handlers=[log] if arguments.json else None)
     options = CsvOptions(
         delimiter=arguments.delimiter,
         encoding=arguments.encoding,
@@ -91,7 +93,9 @@ def load_files(arguments: argparse.Namespace) -> None:
     totals, columns = consume_files(
         write_rows, arguments.paths, arguments.format, options, arguments.columns, array_schema
     )
-    print_result(arguments, totals, f"Loaded {totals} into {arguments.name}\n{columns}")
+    warnings = dict.fromkeys(each.getMessage().removeprefix("warning: ") for each in log.buffer)
+    result = asdict(totals) | {"warnings": list(warnings)}
+    print_result(arguments, result, f"Loaded {totals} into {arguments.name}\n{columns}")
 
 
 def export_array(arguments: argparse.Namespace) -> None:

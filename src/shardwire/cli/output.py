@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import argparse
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -32,10 +33,28 @@ def format_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> st
 
 def format_arrow_table(table: pa.Table) -> str:
     columns = [
-        ["NULL" if value is None else value for value in column.to_pylist()]
+        ["NULL" if value is None else value for value in list_values(column, " ")]
         for column in table.columns
     ]
     return format_table(table.column_names, zip(*columns, strict=True))
+
+
+def list_values(column: pa.ChunkedArray, time_separator: str = "T") -> list[object]:
+    """Return Python values, or ISO 8601 text for the times that Python's types cannot hold."""
+    import pyarrow as pa
+
+    if not pa.types.is_temporal(column.type):
+        return list(column.to_pylist())
+    if getattr(column.type, "unit", None) != "ns":
+        with suppress(OverflowError, ValueError):
+            return list(column.to_pylist())
+    from shardwire.expressions.calendar import format_durations, format_times
+
+    values = column.combine_chunks()
+    if pa.types.is_duration(column.type):
+        return list(format_durations(values))
+    texts = values.cast(pa.string()) if pa.types.is_time(column.type) else format_times(values)
+    return [text and text.replace(" ", time_separator) for text in texts.to_pylist()]
 
 
 def format_schema(schema: pa.Schema) -> str:

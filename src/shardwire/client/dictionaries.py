@@ -4,14 +4,16 @@ Blocks store only row values. The written dictionary is kept in the field's meta
 follows the column through transfers, and is hidden from the schemas that users see.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import msgspec
 import pyarrow as pa
 
+from shardwire.arrays.compatibility import check_dictionary_order
+from shardwire.errors import InvalidRequestError
+from shardwire.schema import DICTIONARY_METADATA_KEY, get_recorded_dictionary, is_ordered_dictionary
 from shardwire.zstd import compress_frame
 
-_METADATA_KEY = b"shardwire.dictionary"
 # Every ticket carries the schema, so its dictionaries must compress to a small total.
 _MAX_COMPRESSED_BYTES = 16 << 10
 _MAX_DICTIONARY_BYTES = 256 << 10
@@ -22,43 +24,64 @@ def list_dictionary_indices(schema: pa.Schema) -> list[int]:
 
 
 def record_dictionaries(schema: pa.Schema, batch: pa.RecordBatch) -> pa.Schema:
-    """Add the dictionaries of `batch` that fit to `schema`, starting with the ordered ones."""
+    """Add the dictionaries of `batch` that fit to `schema`. The ordered ones must fit."""
     free_bytes = _MAX_COMPRESSED_BYTES
     for index in sorted(list_dictionary_indices(schema), key=lambda i: not schema[i].type.ordered):
         field, dictionary = schema[index], batch.column(index).dictionary
-        if dictionary.nbytes > _MAX_DICTIONARY_BYTES:
-            continue
-        values = dictionary.cast(pa.large_binary()).drop_null().unique()
-        encoded = msgspec.msgpack.encode(values.to_pylist())
-        if (size := len(compress_frame(encoded))) <= free_bytes:
-            free_bytes -= size
-            # Latin-1 maps bytes to text, and Arrow requires metadata to be valid UTF-8.
-            metadata = {**(field.metadata or {}), _METADATA_KEY: encoded.decode("latin-1")}
-            schema = schema.set(index, field.with_metadata(metadata))
+        if dictionary.nbytes <= _MAX_DICTIONARY_BYTES:
+            values = dictionary.cast(pa.large_binary()).drop_null().unique()
+            encoded = msgspec.msgpack.encode(values.to_pylist())
+            if (size := len(compress_frame(encoded))) <= free_bytes:
+                free_bytes -= size
+                # Latin-1 maps bytes to text, and Arrow requires metadata to be valid UTF-8.
+                entry = {DICTIONARY_METADATA_KEY: encoded.decode("latin-1")}
+                schema = schema.set(index, field.with_metadata((field.metadata or {}) | entry))
+                continue
+        if field.type.ordered:
+            raise _build_size_error(field)
     return schema
+
+
+def check_order(schema: pa.Schema, batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+    """Yield the batches whose ordered dictionaries agree with the recorded ones, or raise."""
+    previous = {i: None for i, field in enumerate(schema) if is_ordered_dictionary(field.type)}
+    for batch in batches:
+        for index, previous_dictionary in previous.items():
+            if not batch.num_rows or not is_ordered_dictionary(batch.schema[index].type):
+                continue
+            dictionary = batch.column(index).dictionary
+            if previous_dictionary is None or not dictionary.equals(previous_dictionary):
+                if dictionary.nbytes > _MAX_DICTIONARY_BYTES:
+                    raise _build_size_error(schema[index])
+                check_dictionary_order(schema[index], dictionary)
+                previous[index] = dictionary
+        yield batch
+
+
+def _build_size_error(field: pa.Field) -> InvalidRequestError:
+    return InvalidRequestError(
+        f"cannot keep the order of the dictionary of column {field.name!r}: the limits are "
+        f"{_MAX_DICTIONARY_BYTES} bytes for one, and {_MAX_COMPRESSED_BYTES} compressed bytes for "
+        "all. Write it as strings or as an unordered dictionary"
+    )
 
 
 def hide_dictionaries(schema: pa.Schema) -> pa.Schema:
-    for index, _ in _iterate_recorded(schema):
-        field = schema[index]
-        metadata = {key: value for key, value in field.metadata.items() if key != _METADATA_KEY}
-        schema = schema.set(
-            index, pa.field(field.name, field.type, field.nullable, metadata or None)
-        )
-    return schema
-
-
-def _iterate_recorded(schema: pa.Schema) -> Iterator[tuple[int, bytes]]:
     for index in list_dictionary_indices(schema):
-        if text := (schema[index].metadata or {}).get(_METADATA_KEY):
-            yield index, text.decode().encode("latin-1")
+        field = schema[index]
+        metadata = dict(field.metadata or {})
+        if metadata.pop(DICTIONARY_METADATA_KEY, None):
+            field = pa.field(field.name, field.type, field.nullable, metadata or None)
+            schema = schema.set(index, field)
+    return schema
 
 
 class DictionaryRestorer:
     def __init__(self, schema: pa.Schema) -> None:
         self._dictionaries = {
-            index: pa.array(msgspec.msgpack.decode(encoded, type=list[bytes]), pa.large_binary())
-            for index, encoded in _iterate_recorded(schema)
+            index: recorded
+            for index in list_dictionary_indices(schema)
+            if (recorded := get_recorded_dictionary(schema[index])) is not None
         }
 
     def list_empty_batches(self, schema: pa.Schema) -> list[pa.RecordBatch]:

@@ -7,14 +7,12 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
-from numpy.typing import NDArray
 
 from shardwire.arrays.compatibility import check_schemas_match
-from shardwire.client.dictionaries import list_dictionary_indices, record_dictionaries
+from shardwire.client.columns import CONVERSION_ERRORS, convert_column, is_time_column
+from shardwire.client.dictionaries import check_order, list_dictionary_indices, record_dictionaries
 from shardwire.errors import InvalidRequestError
-from shardwire.schema import validate_schema
-
-_CONVERSION_ERRORS = (pa.ArrowException, TypeError, ValueError, OverflowError)
+from shardwire.schema import infer_vector_type, validate_schema
 
 
 @dataclass(frozen=True)
@@ -35,9 +33,11 @@ def open_source(data: Any) -> Source:
     first = _find_first_batch(batches)
     if first is None:
         return source
-    batches = batches if isinstance(batches, list) else chain(iter([first]), batches)
     schema = record_dictionaries(schema, first) if first.schema == schema else schema
-    return Source(schema, batches, source.estimated_bytes)
+    if isinstance(batches, list):
+        return Source(schema, list(check_order(schema, batches)), source.estimated_bytes)
+    batches = chain(iter([first]), batches)
+    return Source(schema, check_order(schema, batches), source.estimated_bytes)
 
 
 def _find_first_batch(batches: Iterable[pa.RecordBatch]) -> pa.RecordBatch | None:
@@ -73,7 +73,7 @@ def _is_data_frame(data: Any, package: str) -> bool:
 def convert_data(data: Any) -> Source:
     try:
         if isinstance(data, Mapping):
-            data = pa.table({name: _convert_column(name, data[name]) for name in data})
+            data = pa.table({name: convert_column(name, data[name]) for name in data})
         elif isinstance(data, pa.RecordBatch):
             data = pa.Table.from_batches([data])
         elif _is_data_frame(data, "pandas"):
@@ -87,7 +87,7 @@ def convert_data(data: Any) -> Source:
             is_reader = isinstance(data, pa.RecordBatchReader)
             reader = data if is_reader else pa.RecordBatchReader.from_stream(data)
             return Source(reader.schema, iter(reader))
-    except _CONVERSION_ERRORS as error:
+    except CONVERSION_ERRORS as error:
         if "non-struct type" in str(error):
             raise InvalidRequestError(
                 f"data is a single column ({type(data).__name__}): pass {{'column_name': data}}"
@@ -100,39 +100,19 @@ def _convert_pandas_frame(frame: Any) -> pa.Table:
     # An unnamed integer index holds only row numbers, for example after a filter.
     is_positional = frame.index.names == [None] and frame.index.dtype.kind in "iu"
     table = pa.Table.from_pandas(frame, preserve_index=not is_positional)
-    for index, field in zip(range(frame.shape[1]), table.schema, strict=False):
+    for index, (dtype, field) in enumerate(zip(frame.dtypes, table.schema, strict=False)):
+        if (isinstance(dtype, np.dtype) and dtype.kind in "SU") or (
+            dtype == np.object_ and is_time_column(table[index])
+        ):
+            column = convert_column(field.name, frame.iloc[:, index])
+            table = table.set_column(index, field.name, column)
         # pandas holds a vector as one NumPy array per row, for which Arrow infers a list.
-        if pa.types.is_list(field.type) and isinstance(
+        elif pa.types.is_list(field.type) and isinstance(
             next(iter(frame.iloc[:, index].dropna()), None), np.ndarray
         ):
-            lengths = table[index].combine_chunks().value_lengths().drop_null().unique()
-            if len(lengths) == 1:
-                vector_type = pa.list_(field.type.value_type, lengths[0].as_py())
-                table = table.set_column(index, field.name, table[index].cast(vector_type))
+            vector_type = infer_vector_type(table[index].combine_chunks())
+            table = table.set_column(index, field.name, table[index].cast(vector_type))
     return table
-
-
-def _convert_column(name: str, values: Any) -> pa.Array | pa.ChunkedArray:
-    if isinstance(values, str | bytes | Mapping):
-        # Arrow would make one row of each character, byte or key.
-        raise InvalidRequestError(
-            f"column {name!r} must be an array or a list, not {type(values).__name__}"
-        )
-    if isinstance(values, np.ndarray) and not values.dtype.isnative:
-        values = values.astype(values.dtype.newbyteorder("="))
-    try:
-        if isinstance(values, np.ndarray) and values.ndim == 2:
-            return _convert_matrix(values)
-        return values if isinstance(values, pa.Array | pa.ChunkedArray) else pa.array(values)
-    except _CONVERSION_ERRORS as error:
-        raise InvalidRequestError(f"column {name!r} has no Arrow type: {error}") from error
-
-
-def _convert_matrix(matrix: NDArray[Any]) -> pa.Array:
-    """Return one vector per row. The masked elements of a masked array are null."""
-    elements = pa.array(np.ravel(matrix))
-    vector_type = pa.list_(elements.type, matrix.shape[1])
-    return pa.Array.from_buffers(vector_type, len(matrix), [None], children=[elements])
 
 
 def _convert_iterable(data: Any) -> Source:

@@ -4,6 +4,8 @@ It works on whole seconds and checks every result, because Arrow's kernels wrap 
 limits of a timestamp type.
 """
 
+from decimal import Decimal
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -99,6 +101,15 @@ def format_times(times: pa.Array) -> pa.Array:
     return pc.binary_join_element_wise(
         texts, fractions, pa.array(suffixes, pa.string()).take(minutes.indices), ""
     )
+
+
+def format_durations(durations: pa.Array) -> list[str | None]:
+    """Return ISO 8601 text, such as -PT1.5S."""
+    unit = Decimal(int(get_unit(durations.type))).scaleb(-9)
+    return [
+        None if count is None else f"{'-' * (count < 0)}PT{(abs(count) * unit).normalize():f}S"
+        for count in durations.view(pa.int64()).to_pylist()
+    ]
 
 
 def _split_times(times: pa.Array) -> tuple[Integers, Integers]:

@@ -11,6 +11,7 @@ from shardwire.expressions.data_types import (
     Kind,
     OperandError,
     find_common_type,
+    get_compute_type,
     get_kind,
     get_local_zone,
     get_unit,
@@ -61,6 +62,23 @@ def coerce_operand(operand: Expression, target: pa.DataType) -> Expression:
             f"add AT TIME ZONE '{zone}' for its local time, or AT TIME ZONE 'UTC'"
         )
     return build_cast(operand, target)
+
+
+def build_assignment(operand: Expression, stored_type: pa.DataType) -> Expression:
+    """Convert to the compute type of a column, with only values that the column can hold."""
+    if pa.types.is_float16(stored_type):
+        # Rounding to float32 first would move a value that is near a tie onto it.
+        operand = build_cast(coerce_operand(operand, pa.float64()), stored_type)
+        return build_cast(operand, pa.float32())
+    operand = coerce_operand(operand, get_compute_type(stored_type))
+    is_time = pa.types.is_time(stored_type)
+    return build_call(_validate_values, stored_type, operand) if is_time else operand
+
+
+def _validate_values(values: pa.Array) -> pa.Array:
+    """TIME '24:00' is a bound for comparisons, but not a time of day."""
+    values.validate(full=True)
+    return values
 
 
 def check_time_zones(operands: Sequence[Expression], zone: str | None = None) -> None:

@@ -109,8 +109,13 @@ class Compiler:
         self.column_indices: set[int] = set()
         self._resolver = ColumnResolver(schema)
 
-    def compile_node(self, node: exp.Expr, target: pa.DataType | None = None) -> Expression:
-        """Compile `node` and convert it implicitly to `target`, if that is given."""
+    def compile_node(
+        self,
+        node: exp.Expr,
+        target: pa.DataType | None = None,
+        convert: Callable[[Expression, pa.DataType], Expression] = coerce_operand,
+    ) -> Expression:
+        """Compile `node` and convert it to `target`, if that is given."""
         while isinstance(node, exp.Paren):
             node = node.this
         if isinstance(node, _ORDERING_OPERATORS):
@@ -118,7 +123,7 @@ class Compiler:
                 self.check_sortable(operand)
         try:
             result = self._build_expression(node)
-            return result if target is None else coerce_operand(result, target)
+            return result if target is None else convert(result, target)
         except _OPERAND_ERRORS as error:
             raise InvalidRequestError(f"{str(error)[:384]}, in {quote_sql(node)}") from None
 

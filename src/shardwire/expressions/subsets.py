@@ -4,19 +4,23 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from shardwire.errors import InvalidRequestError
+from shardwire.expressions.casts import convert_array
 from shardwire.expressions.columns import resolve_columns
 from shardwire.expressions.conditions import HasKey, InRows, InSample
 from shardwire.expressions.data_types import (
-    MAX_DECIMAL_PRECISION,
     Kind,
     get_compute_type,
     get_kind,
     get_local_zone,
+    get_physical_range,
     get_zone,
+    widen_to_decimal,
 )
 from shardwire.expressions.expression import report_evaluation_errors
 from shardwire.expressions.filters import Filter, compile_filter
 from shardwire.expressions.float16 import convert_keys_to_bits
+from shardwire.expressions.literals import build_physical_array
+from shardwire.expressions.rounding import rescale_decimals, round_decimals, view_scale
 from shardwire.limits import check_limit
 from shardwire.schema import has_string_blocks
 from shardwire.subset import Subset
@@ -88,11 +92,29 @@ def _convert_keys(keys: pa.Array, stored_type: pa.DataType) -> pa.Array:
     if keys.type == pa.null():
         return keys.cast(get_compute_type(stored_type))
     types = (keys.type, stored_type)
-    if scales := [each.scale for each in types if pa.types.is_decimal(each)]:
-        keys = keys.cast(pa.decimal256(MAX_DECIMAL_PRECISION, max(0, *scales)))
+    if any(map(pa.types.is_decimal, types)):
+        return _convert_decimal_keys(keys, get_compute_type(stored_type))
     converted = keys.cast(stored_type, safe=False)
     is_exact = pc.equal(converted.cast(keys.type, safe=False), keys)
     if all(map(pa.types.is_integer, types)):
         # A round trip undoes the wrap-around between signed and unsigned.
         is_exact = pc.and_(is_exact, pc.equal(pc.sign(converted), pc.sign(keys)))
     return pc.if_else(is_exact, converted.cast(get_compute_type(stored_type), safe=False), None)
+
+
+def _convert_decimal_keys(keys: pa.Array, target: pa.DataType) -> pa.Array:
+    """Arrow's cast narrows a decimal before it rescales it, and lets large values wrap around."""
+    is_decimal = pa.types.is_decimal(keys.type)
+    keys = keys.cast(get_compute_type(keys.type) if is_decimal else widen_to_decimal(keys.type))
+    scale = getattr(target, "scale", 0)
+    truncated = round_decimals(keys, scale, "towards_zero")
+    # Arrow cannot compare decimals with a negative scale.
+    integers, factor = view_scale(truncated, 0), 10 ** (scale - truncated.type.scale)
+    (low, high), (_, limit) = get_physical_range(target), get_physical_range(integers.type)
+    low, high = build_physical_array(
+        [max(-(-low // factor), -limit), min(high // factor, limit)], integers.type
+    )
+    is_in_range = pc.and_(pc.greater_equal(integers, low), pc.less_equal(integers, high))
+    restored = rescale_decimals(truncated, keys.type)
+    is_exact = pc.and_(is_in_range, pc.equal(view_scale(restored, 0), view_scale(keys, 0)))
+    return convert_array(pc.if_else(is_exact, integers, None).view(truncated.type), target)

@@ -1,12 +1,14 @@
-"""UTC offsets of timestamps, from the database that Python and pandas print them with.
+"""UTC offsets of timestamps, from the tzdata package.
 
-Arrow's own lookup ignores daylight saving time after 2037.
+The system's database differs between hosts, and Arrow's lookup ignores daylight saving time after
+2037.
 """
 
 from bisect import bisect_left
 from datetime import datetime, timedelta, tzinfo
 from enum import Enum, auto
 from functools import lru_cache
+from importlib.resources import files
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -32,8 +34,13 @@ class Clock(Enum):
 @lru_cache(maxsize=256)
 def load_zone(name: str) -> tzinfo | None:
     try:
-        return datetime.strptime(name, "%z").tzinfo if name[:1] in ("+", "-") else ZoneInfo(name)
-    except (LookupError, ValueError, OSError):
+        if name[:1] in ("+", "-"):
+            return datetime.strptime(name, "%z").tzinfo
+        if name not in (files("tzdata") / "zones").read_text("ascii").split():
+            raise LookupError(name)
+        with (files("tzdata") / "zoneinfo" / name).open("rb") as file:
+            return ZoneInfo.from_file(file, name)
+    except (LookupError, ValueError):
         raise pa.ArrowInvalid(
             f"unknown time zone {name[:64]!r}: expected a name such as 'Asia/Tokyo', or '+09:00'"
         ) from None

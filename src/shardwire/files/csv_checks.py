@@ -49,12 +49,19 @@ class CsvChecker:
         values = f'(({quoted} *|[^"{separators}][^{separators}]*|)[{separators}])*'
         self._valid_values_pattern = f"{values}+".encode()
         self._quote_error_pattern = f'^{values}{quoted}([^" {separators}]| +[^ {separators}])'
-        self._identifier_pattern = (
-            rf'(^|[{separators}])["\s]*({IDENTIFIER_PATTERN})["\s]*[{separators}]'
+        self._identifier_pattern, self._long_fraction_pattern = (
+            rf'(^|[{separators}])["\s]*({pattern})["\s]*[{separators}]'
+            for pattern in (IDENTIFIER_PATTERN, _get_long_fraction_pattern(options.decimal_point))
         )
+        # For each column that was inferred to be float64, a value that it rounds.
+        self.rounded_texts: dict[str, str | None] = {
+            field.name: None
+            for field in schema
+            if pa.types.is_floating(field.type) and field.name in inferred_names
+        }
 
     def search_chunk(self, chunk: bytes, skip_rows: int) -> bool:
-        """Check the quotes, and return whether a value may be an identifier.
+        """Check the quotes, and return whether a value may be an identifier or be rounded.
 
         `chunk` starts with a row, and may end inside one. Most chunks take a single search.
         """
@@ -62,6 +69,8 @@ class CsvChecker:
         if skip_rows:
             chunk = re.split(rb"\r\n?|\n", chunk, maxsplit=skip_rows)[-1]
         patterns = [self._identifier_pattern] if self._fields else []
+        if None in self.rounded_texts.values():
+            patterns.append(self._long_fraction_pattern)
         checks_quotes = self._options.has_quoting and not self._options.escape_character
         if checks_quotes and b'"' in chunk:
             patterns.append(self._quote_error_pattern)
@@ -80,6 +89,10 @@ class CsvChecker:
         for index, field in self._fields.items():
             if text := self._find_misread_text(field, values[index], texts[field.name]):
                 raise ColumnValueError(index, f"{field.type} would change the value {text!r}")
+            if self.rounded_texts.get(field.name, "") is None:
+                pattern = _get_long_fraction_pattern(self._options.decimal_point)
+                if text := find_match(texts[field.name], rf"^\s*{pattern}\s*$"):
+                    self.rounded_texts[field.name] = text
 
     def _find_misread_text(self, field: pa.Field, values: pa.Array, texts: pa.Array) -> str | None:
         if pa.types.is_timestamp(field.type):
@@ -91,6 +104,12 @@ class CsvChecker:
         if pa.types.is_floating(field.type):
             return find_match(texts.filter(pc.is_inf(values)), "[0-9]")
         return find_match(texts.filter(pc.less(values, pa.scalar(0, field.type))), "[xX]")
+
+
+def _get_long_fraction_pattern(decimal_point: str) -> str:
+    """Match a number with more digits than a float64 has."""
+    point = rf"\x{{{ord(decimal_point):x}}}"
+    return rf"[+-]?[0{point}]*[1-9][0-9{point}]{{17,}}[1-9]0*"
 
 
 def _may_be_misread(values: pa.ChunkedArray) -> bool:

@@ -156,6 +156,10 @@ class CsvFile:
                 f"cannot read column {field.name!r} of {self._path}: {error}; "
                 f"pass --type {field.name}=TYPE or --null{hint}"
             ) from None
+        for name, text in checker.rounded_texts.items():
+            if text:
+                message = "warning: column %r of %s loads as float64, which rounds %r; see --type"
+                logger.warning(message, name, self._path, text)
         if empty_row_count and len(schema) > 1:
             message = "warning: %s has lines with only delimiters; %d load as rows of nulls"
             logger.warning(message, self._path, empty_row_count)

@@ -7,8 +7,6 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from shardwire.files.csv_types import find_match
-
 logger = logging.getLogger(__name__)
 
 _NUMBER_PATTERN = r"^\s*[+-]?[0-9]*\.?[0-9]+([eE][+-]?[0-9]+)?\s*$"
@@ -22,7 +20,6 @@ _DATE_PATTERN = (
 _FORMATTED_NUMBER_PATTERN = (
     r"^[\s\p{Sc}(\x{2212}-]*[0-9]+([,.'\p{Zs}][0-9]{3})*([.,][0-9]+)?[\p{Zs}\p{Sc}%)-]*$"
 )
-_LONG_FRACTION_PATTERN = r"^\s*[+-]?[0.,]*[1-9][0-9.,]{17,}[1-9]0*\s*$"
 
 
 def warn_about_header(path: Path, schema: pa.Schema) -> None:
@@ -45,8 +42,6 @@ def warn_about_column(path: Path, field: pa.Field, sample: pa.Array) -> None:
     subject = f"warning: column {field.name!r} of {path}"
     if field.name != field.name.strip():
         logger.warning("%s has spaces around its name; names and text keep their spaces", subject)
-    if pa.types.is_floating(field.type) and (text := find_match(sample, _LONG_FRACTION_PATTERN)):
-        logger.warning("%s loads as float64, which rounds %r; see --type", subject, text)
     if not pa.types.is_string(field.type):
         return
     values = sample.view(pa.string()).drop_null()

@@ -53,6 +53,15 @@ def find_range_index(schema: pa.Schema) -> tuple[str, range] | None:
     return None
 
 
+def list_row_number_columns(schema: pa.Schema) -> list[str]:
+    """Return the column of an unnamed integer pandas index, which `Client.write` omits."""
+    with suppress(ValueError, LookupError, TypeError):
+        [name] = schema.pandas_metadata["index_columns"]
+        if name == "__index_level_0__" and pa.types.is_integer(schema.field(name).type):
+            return [name]
+    return []
+
+
 def add_index_field(schema: pa.Schema, name: str) -> pa.Schema:
     """Append the column `name`, and tell pandas that it is the index."""
     metadata = schema.pandas_metadata

@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from shardwire.client.parallel import prefetch_items
+from shardwire.schema import infer_vector_type, is_vector_type
 
 _BATCH_BYTES = 16 << 20
 _MAX_BATCH_ROWS = 131_072
@@ -34,8 +35,20 @@ def open_parquet(
             batches = open_file().iter_batches(batch_rows, indices, names)
             yield prefetch_items(batches, _PREFETCHED_BATCH_COUNT)
 
-    schema = open_file().schema_arrow
+    schema = _infer_vector_types(open_file())
     return schema, iterate_parts()
+
+
+def _infer_vector_types(file: pq.ParquetFile) -> pa.Schema:
+    """pandas saves vectors as lists. Their first rows give the length, which a cast then checks."""
+    schema = file.schema_arrow
+    for index, field in enumerate(schema):
+        if pa.types.is_list(field.type) and is_vector_type(pa.list_(field.type.value_type, 1)):
+            batches = file.iter_batches(_SAMPLE_ROW_COUNT, columns=[field.name])
+            samples = (batch[0] for batch in batches if batch[0].null_count < len(batch))
+            if (sample := next(samples, None)) is not None:
+                schema = schema.set(index, field.with_type(infer_vector_type(sample)))
+    return schema
 
 
 def estimate_logical_bytes(metadata: pq.FileMetaData) -> int:

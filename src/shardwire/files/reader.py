@@ -18,6 +18,7 @@ from shardwire.files.implicit_columns import (
     add_columns,
     add_index_field,
     find_range_index,
+    list_row_number_columns,
     read_partitions,
 )
 from shardwire.files.parquet_reader import estimate_logical_bytes, open_parquet
@@ -173,6 +174,9 @@ def _select_fields(
             raise InvalidRequestError(f"{path} has no column {name!r}{suggestion}")
     if columns is not None:
         schema = pa.schema(map(schema.field, columns), schema.metadata)
+    elif array_schema is not None:
+        names = set(list_row_number_columns(schema)) - set(array_schema.names)
+        schema = pa.schema([each for each in schema if each.name not in names], schema.metadata)
     if array_schema is None or sorted(schema.names) != sorted(array_schema.names):
         return schema
     fields = []

@@ -161,9 +161,12 @@ def _format_column(field: pa.Field, values: pa.ChunkedArray) -> pa.Array | pa.Ch
         check_range(seconds, _ISO_8601_SECONDS, "a year outside 0 to 9999")
     if pa.types.is_timestamp(data_type) and data_type.tz not in (None, "UTC"):
         # Its package imports the SQL parser, which other exports do not need.
-        from shardwire.expressions.calendar import format_times
+        from shardwire.expressions.calendar import convert_to_local, format_times
 
-        return format_times(values.combine_chunks())
+        times = values.combine_chunks()
+        local_seconds = convert_to_local(times, pa.timestamp("s")).cast(pa.int64())
+        check_range(local_seconds, _ISO_8601_SECONDS, "a local year outside 0 to 9999")
+        return format_times(times)
     return values
 
 

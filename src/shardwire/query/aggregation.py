@@ -15,11 +15,12 @@ from shardwire.expressions.data_types import (
     MAX_DECIMAL_PRECISION,
     Kind,
     OperandError,
+    get_unit,
 )
 from shardwire.expressions.expression import Expression, build_call, build_column, require_kind
 from shardwire.expressions.parsing import check_arguments
 from shardwire.expressions.rows import Rows
-from shardwire.query.moments import MOMENTS_TYPE, build_moments, compute_dispersion
+from shardwire.query.moments import build_moments, compute_dispersion, get_moments_type
 
 # Arrow's sums wrap around, so a sum's type leaves this many digits for the row count.
 _ROW_COUNT_DIGITS = 14
@@ -91,7 +92,9 @@ class Aggregation(Compiler):
         if argument is None:
             raise OperandError("the aggregate function needs an argument")
         if compute_result := _DISPERSIONS.get(type(node)):
-            return build_call(compute_result, pa.float64(), self._add_column("moments", argument))
+            moments = self._add_column("moments", argument)
+            unit = float(get_unit(self._row_compiler.compile_node(argument).type))
+            return build_call(partial(compute_result, unit=unit), pa.float64(), moments)
         if isinstance(node, exp.Avg):
             total, count = self._add_column("sum", argument), self._add_column("count", argument)
             return build_call(_compute_means, pa.float64(), total, count)
@@ -115,8 +118,11 @@ class Aggregation(Compiler):
                 argument = build_call(_replace_false_with_null, pa.bool_(), condition)
                 function, state_type, column_index = "count", pa.int64(), None
             elif function == "moments":
-                argument = coerce_operand(argument, pa.float64())
-                state_type, column_index = MOMENTS_TYPE, None
+                if pa.types.is_signed_integer(argument.type):
+                    argument = build_cast(argument, pa.int64())
+                elif argument.type != pa.uint64() and not pa.types.is_decimal(argument.type):
+                    argument = coerce_operand(argument, pa.float64())
+                state_type, column_index = get_moments_type(argument.type), None
             elif function == "count_distinct" and argument.type == pa.null():
                 # Acero counts an untyped NULL as a value.
                 argument, state_type = build_cast(argument, pa.bool_()), pa.bool_()

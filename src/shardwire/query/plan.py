@@ -134,6 +134,8 @@ class QueryPlan(ABC):
         columns = []
         for node, name in zip(self._statement.outputs, self._output_names, strict=True):
             column = table[name]
+            if isinstance(node, exp.Min | exp.Max) and isinstance(node.this, exp.Column):
+                node = node.this
             if column.type == UUID_TYPE:
                 column = column.cast(pa.uuid())
             elif isinstance(node, exp.Column):
