@@ -138,6 +138,8 @@ class StagedExtent(Struct, frozen=True):
     extent: Extent
     # One signed ExtentProof for each holder.
     proofs: list[bytes]
+    # In a reply to PUT_EXTENT: the bytes that the holder has committed, and may commit in total.
+    memory_load: tuple[int, int] = (0, 1)
 
 
 class MoveExtentRequest(Struct, frozen=True):
