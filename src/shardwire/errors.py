@@ -54,7 +54,15 @@ class NodeUnreachableError(DataUnavailableError):
 
 
 class OverloadedError(DataUnavailableError):
-    """The request was refused without effect and can be retried."""
+    """A node is at a limit, and refused the request without effect. Retry after a delay."""
+
+
+class ConflictError(DataUnavailableError):
+    """A lease, the members or the array changed during the request, which can start again."""
+
+
+class StatementTimeoutError(InvalidRequestError):
+    """A statement needs more than its time limit. In an overload, OverloadedError replaces this."""
 
 
 class CorruptDataError(DataUnavailableError):
@@ -87,3 +95,13 @@ class StaleEpochError(ShardwireError):
 
 class WaitTimeoutError(OutcomeUnknownError, TimeoutError):
     """The timeout of Transfer.wait passed. The transfer continues."""
+
+
+# A client repeats its request after these.
+RETRYABLE_ERRORS = (
+    CatalogUnavailableError,
+    ConflictError,
+    NodeUnreachableError,
+    OutcomeUnknownError,
+    OverloadedError,
+)

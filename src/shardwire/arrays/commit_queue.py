@@ -25,7 +25,7 @@ from shardwire.arrays.commit import (
 )
 from shardwire.arrays.messages import MutationRequest, Receipt
 from shardwire.context import ControlContext
-from shardwire.errors import InvalidRequestError, OverloadedError
+from shardwire.errors import ConflictError, InvalidRequestError
 from shardwire.futures import await_shielded
 from shardwire.model import Shard, Version
 
@@ -148,7 +148,7 @@ def get_commit_queue(context: ControlContext) -> CommitQueue:
 
 async def _wait_for_transfer(version: Version, deadline: float) -> None:
     if time.monotonic() >= deadline:
-        raise OverloadedError(
+        raise ConflictError(
             f"array {version.array!r} cannot change until transfer "
             f"{version.pending_transfer!r} has replicated it"
         )

@@ -20,12 +20,12 @@ from shardwire.cluster.messages import PING
 from shardwire.cluster.periodic import run_periodically, wait_with_checks
 from shardwire.context import ControlContext
 from shardwire.errors import (
+    RETRYABLE_ERRORS,
     ArrayNotFoundError,
     CatalogUnavailableError,
     InsufficientMemoryError,
     NodeUnreachableError,
     OutcomeUnknownError,
-    OverloadedError,
     ShardwireError,
 )
 from shardwire.limits import validate_name
@@ -34,13 +34,6 @@ from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
 
 Mutation = TypeVar("Mutation", bound=MutationRequest)
 
-# The client repeats a request after these errors, so they leave its intent open.
-_RETRYABLE_ERRORS = (
-    CatalogUnavailableError,
-    NodeUnreachableError,
-    OutcomeUnknownError,
-    OverloadedError,
-)
 _FORWARD_TIMEOUT_SECONDS = 3600.0
 _PROBE_INTERVAL_SECONDS = 0.15
 _PROBE_TIMEOUT_SECONDS = 0.5
@@ -85,7 +78,8 @@ async def _run_mutation(
     renewal = context.start_task(run_periodically(renew_intent, LEASE_RENEWAL_SECONDS))
     try:
         return await handler(request)
-    except _RETRYABLE_ERRORS:
+    except RETRYABLE_ERRORS:
+        # The client repeats the request, so its intent stays open.
         raise
     except Exception:
         # A duplicate of the request may still be running. The abort makes the failure final.
@@ -120,7 +114,7 @@ async def _route_mutation(
             may_have_executed = isinstance(error, NodeUnreachableError)
     try:
         return await _run_mutation(context, request, handler)
-    except _RETRYABLE_ERRORS as error:
+    except RETRYABLE_ERRORS as error:
         if may_have_executed:
             raise OutcomeUnknownError(f"node {commit_node.node} did not answer; {error}") from error
         raise

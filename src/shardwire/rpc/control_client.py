@@ -10,6 +10,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from shardwire.errors import (
+    RETRYABLE_ERRORS,
     CatalogUnavailableError,
     DataUnavailableError,
     InvalidRequestError,
@@ -38,13 +39,6 @@ _MAX_CATALOG_FAILURES = 3
 _DISCOVERY_INTERVAL_SECONDS = 30.0
 _DISCOVERY_RETRY_DELAY_SECONDS = 1.0
 _DISCOVERY_TIMEOUT_SECONDS = 0.5
-
-_RETRYABLE_ERRORS = (
-    NodeUnreachableError,
-    OverloadedError,
-    CatalogUnavailableError,
-    OutcomeUnknownError,
-)
 
 
 @dataclass
@@ -154,7 +148,7 @@ class ControlClient:
             address = self._address
             try:
                 return self._attempt_call(address, call)
-            except _RETRYABLE_ERRORS as error:
+            except RETRYABLE_ERRORS as error:
                 if isinstance(error.__cause__, ssl.SSLCertVerificationError):
                     untrusted.add(address)
                     if untrusted.issuperset(self._addresses):
