@@ -13,7 +13,8 @@ import shardwire
 from benchmarks.processes import read_cpu_seconds
 from shardwire.catalog import Catalog
 from shardwire.catalog.factory import create_backend
-from shardwire.cluster.directory import Directory
+from shardwire.catalog.state_files import load_state_file
+from shardwire.cluster.members import Member, get_view_path
 
 
 def read_memory_mib(pid):
@@ -71,11 +72,11 @@ async def measure_catalog_latency(config, directory):
 
 
 def measure_detection(observer, node, inject_fault, repair_fault):
-    """Return the seconds until the worker of `observer` sees `node` as dead, for three trials."""
-    directory = Directory(observer.config)
+    """Return the seconds until `observer` sees `node` as dead, for three trials."""
+    path = get_view_path(observer.config.state_directory)
 
     def wait_for_hint(is_alive=False):
-        while directory.is_alive(node.config.node) != is_alive:
+        while load_state_file(path, dict[int, Member])[node.config.node].is_alive != is_alive:
             time.sleep(0.01)
 
     durations = []

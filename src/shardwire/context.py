@@ -14,6 +14,7 @@ if TYPE_CHECKING:
     from shardwire.catalog import Catalog
     from shardwire.cluster.directory import Directory
     from shardwire.cluster.membership import Membership
+    from shardwire.cluster.worker_health import WorkerHealth
     from shardwire.config import NodeConfig
     from shardwire.rpc.async_client import AsyncClient
     from shardwire.rpc.control_server import ControlServer
@@ -42,6 +43,7 @@ class ControlContext:
     audit: AuditLog
     signer: Signer
     server: ControlServer
+    worker: WorkerHealth
     # The event loop holds only weak references to tasks.
     _tasks: set[asyncio.Task[Any]] = field(default_factory=set, init=False)
 

@@ -1,8 +1,8 @@
 """A cluster whose etcd reaches its quota."""
 
 import asyncio
+import math
 import os
-from contextlib import suppress
 
 import pytest
 import urllib3
@@ -49,13 +49,11 @@ def test_full_catalog_shows_its_alarm_and_recovers_once_there_is_space(monkeypat
         request = b'{"key": "ZmlsbGVyLw==", "range_end": "ZmlsbGVyMA=="}'  # filler/ to filler0
         loop.run(backend._gateway.post(backend._endpoints[0], "kv/deleterange", request, 10))
 
-        def write_large_record():
-            with suppress(CatalogUnavailableError):
-                return loop.run(backend.commit(Transaction(puts={"large": os.urandom(500_000)})))
-
+        wait_until(lambda: get_health(platform).status == 200)
+        backend._full_time = -math.inf
         # These overwrites exceed the quota again, so they need the history to be discarded.
-        for _ in range(24):
-            wait_until(write_large_record)
+        for _ in range(48):
+            assert loop.run(backend.commit(Transaction(puts={"large": os.urandom(500_000)})))
         loop.run(backend.close())
         wait_until(lambda: get_health(platform).status == 200)
         client.write("after", {"x": [3]})

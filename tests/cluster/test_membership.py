@@ -1,5 +1,8 @@
 """Failure hints and the cluster status on a running cluster."""
 
+import os
+from pathlib import Path
+
 import pyarrow as pa
 import pytest
 
@@ -18,6 +21,13 @@ def platform():
         yield platform
 
 
+def read_worker_view(node):
+    paths = Path(f"/proc/{node.pids[-1]}/fd").iterdir()
+    path = next(path for path in paths if "memfd:members" in os.path.realpath(path))
+    with path.open("rb") as file:
+        return Directory(node.config, file.fileno()).list_members()
+
+
 def list_dead_nodes(members):
     return [member.node for member in members if not member.is_alive]
 
@@ -25,11 +35,10 @@ def list_dead_nodes(members):
 @pytest.mark.parametrize(("fault", "repair"), [("kill", "start"), ("pause", "resume")])
 def test_adjacent_failures_reach_the_status_and_every_worker(platform, fault, repair):
     nodes = platform.list_nodes("mother")
-    directories = [Directory(node.config) for node in nodes[2:]]
     client = platform.connect("mother", addresses=platform.get_addresses("mother")[-1:])
 
     def have_dead_nodes(expected):
-        return all(list_dead_nodes(view.list_members()) == expected for view in directories)
+        return all(list_dead_nodes(read_worker_view(node)) == expected for node in nodes[2:])
 
     # Nodes 0 and 1 are the relays through which the status reaches all other nodes.
     for node in nodes[:2]:

@@ -29,7 +29,7 @@ from shardwire.catalog.identity import (
 )
 from shardwire.catalog.read_batching import ReadBatcher
 from shardwire.catalog.serialization import decode_record
-from shardwire.catalog.state_files import load_state_file, save_state_file
+from shardwire.catalog.state_files import load_state_file, save_state_file, try_save_state_file
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
 from shardwire.limits import check_limit
 
@@ -64,12 +64,15 @@ class Catalog:
         self.commit_log = self._open_commit_log()
 
     @classmethod
-    async def open(cls, backend: Backend, state_directory: Path) -> "Catalog":
-        """Only a node's first start, with no remembered identity, needs a reachable backend."""
+    async def open(cls, backend: Backend, state_directory: Path, cluster: str = "") -> "Catalog":
+        """Only a node's first start, with no remembered identity, needs a reachable backend.
+
+        That start refuses a catalog that belongs to another cluster than `cluster`, if given.
+        """
         path = state_directory / _STATE_FILE
         state = load_state_file(path, _RememberedState)
         if state is None:
-            state = _RememberedState(await load_or_create_identity(backend), 0)
+            state = _RememberedState(await load_or_create_identity(backend, cluster), 0)
             await asyncio.to_thread(save_state_file, path, state)
         return cls(backend, state, state_directory)
 
@@ -201,8 +204,10 @@ class Catalog:
         """Remember the epoch and revision, to detect a lost catalog after a restart too."""
         async with self._state_lock:
             state = _RememberedState(self.identity, self._latest_revision)
-            if state != self._saved_state:
-                await asyncio.to_thread(save_state_file, self._state_directory / _STATE_FILE, state)
+            path = self._state_directory / _STATE_FILE
+            if state != self._saved_state and await asyncio.to_thread(
+                try_save_state_file, path, state
+            ):
                 self._saved_state = state
 
     async def close(self) -> None:

@@ -60,7 +60,8 @@ class LogContents(Struct, frozen=True):
 
 class CommitLog:
     def __init__(self, directory: Path) -> None:
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with suppress(OSError):
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.directory = directory
         self._origin_path = directory / "origin"
         self._boot_id = _BOOT_ID_PATH.read_text()
@@ -140,7 +141,8 @@ class CommitLog:
         except OSError as error:
             # A full disk must not stop commits. Recovery sees the log as incomplete instead.
             logger.warning("cannot append to the commit log: %s", error)
-            self._origin_path.unlink(missing_ok=True)
+            with suppress(OSError):
+                self._origin_path.unlink()
 
     def _load_contents(self) -> LogContents:
         records = [record for path in self._list_segments() for record in _read_segment(path)]

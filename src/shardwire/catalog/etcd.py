@@ -8,8 +8,10 @@ reused, so they need no expiry.
 """
 
 import asyncio
+import math
 import os
 import ssl
+import time
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -29,6 +31,11 @@ from shardwire.catalog.etcd_client import EtcdClient, EtcdRequest
 from shardwire.catalog.etcd_gateway import EtcdGateway, NoSpaceError
 from shardwire.catalog.etcd_messages import decode_response, encode_read, encode_transaction
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
+from shardwire.futures import ignore_exception
+
+
+class _CatalogFullError(CatalogUnavailableError):
+    """etcd is at its quota."""
 
 
 @dataclass
@@ -49,6 +56,9 @@ class EtcdBackend:
             _WriterSlot(f"{INTERNAL_PREFIX}writers/{writer_name}/{index}") for index in count()
         )
         self._idle_slots: list[_WriterSlot] = []
+        self._reclamation: asyncio.Task[None] | None = None
+        # When a write last failed although space had just been reclaimed.
+        self._full_time = -math.inf
 
     def set_ssl_context(self, ssl_context: ssl.SSLContext) -> None:
         self._gateway.ssl_context = ssl_context
@@ -61,6 +71,23 @@ class EtcdBackend:
         return decode_response(await self._client.send(request)).build_snapshot()
 
     async def commit(self, transaction: Transaction) -> int | None:
+        try:
+            return await self._commit_in_idle_slot(transaction)
+        except _CatalogFullError:
+            if time.monotonic() < self._full_time + etcd_space.RECLAMATION_INTERVAL_SECONDS:
+                raise
+        # History may fill the quota between two periodic reclamations, and must not fail a write.
+        if self._reclamation is None or self._reclamation.done():
+            self._reclamation = asyncio.create_task(self.reclaim_space())
+            ignore_exception(self._reclamation)
+        await asyncio.wait([self._reclamation], timeout=REQUEST_TIMEOUT_SECONDS)
+        try:
+            return await self._commit_in_idle_slot(transaction)
+        except _CatalogFullError:
+            self._full_time = time.monotonic()
+            raise
+
+    async def _commit_in_idle_slot(self, transaction: Transaction) -> int | None:
         slot = self._idle_slots.pop() if self._idle_slots else next(self._new_slots)
         try:
             return await self._commit_in_slot(transaction, slot)
@@ -94,6 +121,8 @@ class EtcdBackend:
                     request.unresolved_count -= 1
             if request.unresolved_count:
                 raise OutcomeUnknownError(f"a catalog write may have applied: {error}") from error
+            if isinstance(request.final_error, NoSpaceError):
+                raise _CatalogFullError(str(error)) from error
             raise
 
     async def _swap_slot(
@@ -117,9 +146,11 @@ class EtcdBackend:
     async def reclaim_space(self) -> None:
         if await etcd_space.reclaim_space(self._gateway, self._endpoints):
             # If live records fill the quota, this write raises the alarm again.
-            await self.commit(Transaction())
+            await self._commit_in_idle_slot(Transaction())
 
     async def close(self) -> None:
+        if self._reclamation is not None:
+            self._reclamation.cancel()
         await self._client.close()
 
 

@@ -20,6 +20,7 @@ from shardwire.errors import CatalogUnavailableError
 logger = logging.getLogger(__name__)
 
 STATUS_PATH = "maintenance/status"
+RECLAMATION_INTERVAL_SECONDS = 2.0
 
 _NO_SPACE = "NOSPACE"
 _MAINTENANCE_TIMEOUT_SECONDS = 120.0

@@ -43,8 +43,8 @@ async def open_catalog(config: NodeConfig) -> Catalog:
     state_directory = Path(config.state_directory)
     for attempt_index in range(_OPEN_RETRY_COUNT):
         try:
-            return await Catalog.open(backend, state_directory)
+            return await Catalog.open(backend, state_directory, config.cluster)
         except (CatalogUnavailableError, OutcomeUnknownError) as error:
             if attempt_index == 0:
                 logger.warning("the first start is waiting for the catalog: %s", error)
-    return await Catalog.open(backend, state_directory)
+    return await Catalog.open(backend, state_directory, config.cluster)

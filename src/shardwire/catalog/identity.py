@@ -6,11 +6,20 @@ believed it would free every block, so nodes remember a random epoch and check i
 
 from msgspec import Struct
 
-from shardwire.catalog.backend import ABSENT, INTERNAL_PREFIX, Backend, KeyRange, Transaction
+from shardwire.catalog.backend import (
+    ABSENT,
+    INTERNAL_PREFIX,
+    Backend,
+    KeyRange,
+    Transaction,
+    get_prefix_stop,
+)
 from shardwire.catalog.serialization import decode_record, encode_record
-from shardwire.model import generate_id
+from shardwire.errors import InvalidRequestError
+from shardwire.model import NodeAddress, generate_id
 
 IDENTITY_KEY = INTERNAL_PREFIX + "identity"
+MEMBER_PREFIX = "members/"
 
 
 class Identity(Struct, frozen=True):
@@ -19,6 +28,8 @@ class Identity(Struct, frozen=True):
     # The lost catalogs from which an operator recovered this one.
     previous_epochs: tuple[str, ...] = ()
     is_restoring: bool = False
+    # Empty in a catalog that a release up to 0.3.0 created.
+    cluster: str = ""
 
     @property
     def revision_offset(self) -> int:
@@ -38,9 +49,28 @@ def build_install_identity(identity: Identity, replaced_revision: int = ABSENT) 
     )
 
 
-async def load_or_create_identity(backend: Backend) -> Identity:
+class _MemberAddress(Struct, frozen=True):
+    address: NodeAddress
+
+
+async def load_or_create_identity(backend: Backend, cluster: str) -> Identity:
+    ranges = [
+        KeyRange(IDENTITY_KEY),
+        KeyRange(MEMBER_PREFIX, get_prefix_stop(MEMBER_PREFIX), limit=1),
+    ]
     while True:
-        (entries,) = (await backend.read([KeyRange(IDENTITY_KEY)])).ranges
+        entries, members = (await backend.read(ranges)).ranges
         if entries:
-            return decode_record(entries[0].value, Identity)
-        await backend.commit(build_install_identity(Identity(generate_id(), generate_id())))
+            break
+        identity = Identity(generate_id(), generate_id(), cluster=cluster)
+        await backend.commit(build_install_identity(identity))
+    identity = decode_record(entries[0].value, Identity)
+    owners = [identity.cluster]
+    if cluster:
+        owners += [decode_record(entry.value, _MemberAddress).address.cluster for entry in members]
+    if cluster and (owner := next(filter(None, owners), cluster)) != cluster:
+        raise InvalidRequestError(
+            f"the catalog belongs to cluster {owner!r}, but this node has {cluster=}: "
+            "correct the [catalog] section of its configuration"
+        )
+    return identity

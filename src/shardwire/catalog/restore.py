@@ -74,7 +74,9 @@ async def restore_catalog(backend: Backend, lost: Identity, values: Mapping[str,
     if lost.epoch in found.previous_epochs and not found.is_restoring:
         raise InvalidRequestError("the catalog has already been recovered")
     epochs = {*lost.previous_epochs, lost.epoch, *found.previous_epochs, found.epoch}
-    identity = Identity(lost.cluster_uuid, generate_id(), tuple(sorted(epochs)))
+    identity = Identity(
+        lost.cluster_uuid, generate_id(), tuple(sorted(epochs)), cluster=lost.cluster
+    )
 
     claim = build_install_identity(
         replace(identity, is_restoring=True), entries[0].revision if entries else ABSENT

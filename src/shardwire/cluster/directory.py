@@ -1,29 +1,38 @@
-"""The worker's view of the cluster, read from the file that its control process maintains."""
+"""The worker's view of the cluster, which its control process maintains in shared memory."""
 
 import os
+import struct
 import threading
 from collections.abc import Mapping
 
-from shardwire.catalog.state_files import load_state_file
-from shardwire.cluster.members import Member, MemberView, get_view_path
+from shardwire.catalog import decode_record, encode_record
+from shardwire.checksum import compute_checksum
+from shardwire.cluster.members import Member, MemberView
 from shardwire.config import NodeConfig
+
+# The size and the checksum of the record that follows.
+_HEADER = struct.Struct("<QQ")
+
+
+def publish_view(descriptor: int, members: Mapping[int, Member]) -> None:
+    """Takes no lock, which a hung worker could hold. Readers ignore a partial write."""
+    record = encode_record(members)
+    os.pwrite(descriptor, _HEADER.pack(len(record), compute_checksum(record)) + record, 0)
 
 
 class Directory(MemberView):
-    def __init__(self, config: NodeConfig) -> None:
-        self._path = get_view_path(config.state_directory)
+    def __init__(self, config: NodeConfig, descriptor: int) -> None:
+        self._descriptor = descriptor
         self._members = {config.node: Member(config.address, config.failure_domain)}
-        self._file_signature = (0, 0, 0)
+        self._header = b""
         self._lock = threading.Lock()
 
     def _get_members(self) -> Mapping[int, Member]:
-        try:
-            status = os.stat(self._path)
-        except FileNotFoundError:
-            return self._members
-        signature = (status.st_ino, status.st_mtime_ns, status.st_size)
+        header = os.pread(self._descriptor, _HEADER.size, 0)
         with self._lock:
-            if signature != self._file_signature:
-                self._members = load_state_file(self._path, dict[int, Member]) or self._members
-                self._file_signature = signature
+            if header != self._header:
+                size, checksum = _HEADER.unpack(header)
+                record = os.pread(self._descriptor, size, _HEADER.size)
+                if compute_checksum(record) == checksum:
+                    self._members, self._header = decode_record(record, dict[int, Member]), header
             return self._members

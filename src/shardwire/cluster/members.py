@@ -28,7 +28,7 @@ class Member(Struct, frozen=True, gc=False):
 
 
 def get_view_path(state_directory: str) -> Path:
-    """Return the file through which the control process shares its view with the worker."""
+    """Return the file from which a node that restarts without a catalog learns the members."""
     return Path(state_directory, "members")
 
 

@@ -12,7 +12,9 @@ from msgspec.structs import replace
 
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT
-from shardwire.catalog.state_files import load_state_file, save_state_file
+from shardwire.catalog.identity import MEMBER_PREFIX
+from shardwire.catalog.state_files import load_state_file, try_save_state_file
+from shardwire.cluster.directory import publish_view
 from shardwire.cluster.members import Member, MemberView, get_view_path
 from shardwire.config import NodeConfig
 from shardwire.errors import (
@@ -24,14 +26,14 @@ from shardwire.errors import (
 
 __all__ = ["Member", "Membership"]
 
-MEMBER_PREFIX = "members/"
 CHANGE_KEY = "members-changed"
 # Marks a node that may lack copies, from its registration until it has checked its store.
 INCOMPLETE_PREFIX = "incomplete-stores/"
 
 
 class Membership(MemberView):
-    def __init__(self, config: NodeConfig, catalog: Catalog) -> None:
+    def __init__(self, config: NodeConfig, catalog: Catalog, view_descriptor: int) -> None:
+        self._view_descriptor = view_descriptor
         self._config = config
         self._catalog = catalog
         self._view_path = get_view_path(config.state_directory)
@@ -46,6 +48,8 @@ class Membership(MemberView):
         self._members: dict[int, Member] = {}
         with suppress(CorruptDataError):
             self._members = load_state_file(self._view_path, dict[int, Member]) or {}
+        if self._members:
+            publish_view(view_descriptor, self._members)
 
     def _get_members(self) -> Mapping[int, Member]:
         return self._members
@@ -97,10 +101,11 @@ class Membership(MemberView):
                 member = decode_record(entry.value, Member)
                 members[member.node] = replace(member, revision=entry.revision)
             members = {node: item for node, item in sorted(members.items()) if not item.is_removed}
-            await asyncio.to_thread(save_state_file, self._view_path, members, is_durable=False)
+            publish_view(self._view_descriptor, members)
             self._members, self._view_epoch, self.revision = members, epoch, change.revision
             self._changed.set()
             self._changed.clear()
+            await asyncio.to_thread(try_save_state_file, self._view_path, members, is_durable=False)
 
     async def wait_for_change(self) -> None:
         await self._changed.wait()

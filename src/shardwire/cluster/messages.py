@@ -99,6 +99,7 @@ DRAIN_NODE = Endpoint("cluster.drain_node", DrainRequest, DrainProgress, Access.
 REMOVE_NODE = Endpoint("cluster.remove_node", NodeRequest, Empty, Access.USER)
 
 PING = Endpoint("cluster.ping", Empty, Empty, Access.NODE)
+PING_WORKER = Endpoint("cluster.ping_worker", Empty, Empty, Access.NODE)
 PROBE_NODE = Endpoint("cluster.probe_node", NodeProbeRequest, Empty, Access.NODE)
 COLLECT_USAGE = Endpoint("cluster.collect_usage", UsageRequest, UsageReport, Access.NODE)
 GET_WORKER_USAGE = Endpoint("cluster.get_worker_usage", Empty, WorkerReport, Access.NODE)

@@ -7,6 +7,7 @@ from functools import partial
 from shardwire.arrays.expiry import EXPIRY_INTERVAL_SECONDS, RecordExpiry
 from shardwire.backup import control as backup_control
 from shardwire.catalog.checkpoint import save_checkpoint
+from shardwire.catalog.etcd_space import RECLAMATION_INTERVAL_SECONDS
 from shardwire.cluster import messages
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
@@ -26,7 +27,6 @@ from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.rpc.protocol import LIST_ADDRESSES, AddressList
 
 _REFRESH_INTERVAL_SECONDS = 1.0
-_RECLAMATION_INTERVAL_SECONDS = 2.0
 _MAX_LISTED_ADDRESS_COUNT = 32
 
 
@@ -60,6 +60,7 @@ async def _list_addresses(context: ControlContext) -> AddressList:
 
 def _start_failure_detection(context: ControlContext) -> None:
     async def answer_ping(request: Empty, caller: Caller) -> Empty:
+        context.worker.check_alive()
         return request
 
     async def poll_catalog() -> None:
@@ -101,7 +102,7 @@ def _start_space_reclamation(context: ControlContext) -> None:
         if random.random() * live_count < 1:
             await context.catalog.backend.reclaim_space()
 
-    context.start_task(run_periodically(reclaim_catalog_space, _RECLAMATION_INTERVAL_SECONDS))
+    context.start_task(run_periodically(reclaim_catalog_space, RECLAMATION_INTERVAL_SECONDS))
 
 
 def _start_checkpoints(context: ControlContext) -> None:

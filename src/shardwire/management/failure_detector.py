@@ -71,7 +71,7 @@ class FailureDetector:
     async def maintain_registration(self) -> None:
         """Refresh the view, and register again if this node was wrongly reported as dead."""
         await self._membership.refresh()
-        if not self._membership.is_started:
+        if not (self._membership.is_started and self._context.worker.is_alive):
             return
         member = self._membership.get_member(self._address.node)
         is_reported_dead = member is not None and not member.is_alive

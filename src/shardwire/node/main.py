@@ -72,7 +72,7 @@ async def _serve(
 
     async with AsyncExitStack() as resources:
         credentials = NodeCredentials(config)
-        context = await _create_context(config, credentials, resources)
+        context = await _create_context(config, credentials, supervisor, resources)
         # A node must start without a catalog, so that an operator can recover the catalog from it.
         try:
             await context.membership.refresh()
@@ -91,7 +91,7 @@ async def _serve(
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])
         listener = context.server.listen(config.bind_host or config.host, config.control_port)
         serving = context.start_task(listener.serve_forever())
-        supervising = context.start_task(supervisor.restart_on_exit())
+        supervising = context.start_task(supervisor.restart_on_failure(context.rpc))
         await context.membership.start()
         logger.info("node is ready at %s:%d", config.host, config.control_port)
         if on_ready is not None:
@@ -100,13 +100,17 @@ async def _serve(
 
 
 async def _create_context(
-    config: NodeConfig, credentials: NodeCredentials, resources: AsyncExitStack
+    config: NodeConfig,
+    credentials: NodeCredentials,
+    supervisor: WorkerSupervisor,
+    resources: AsyncExitStack,
 ) -> ControlContext:
     signer = load_signer(config.credentials.secret_file)
     catalog = await open_catalog(config)
     resources.push_async_callback(catalog.close)
     audit = AuditLog(config.state_directory, config.node)
-    membership, rpc = Membership(config, catalog), AsyncClient(credentials)
+    membership = Membership(config, catalog, supervisor.view_descriptor)
+    rpc = AsyncClient(credentials)
     replicator = PrincipalReplicator(config, catalog, membership, rpc)
     authorizer = Authorizer(PrincipalRegistry(config, catalog, replicator), audit)
     context = ControlContext(
@@ -117,6 +121,7 @@ async def _create_context(
         authorizer=authorizer,
         audit=audit,
         signer=signer,
+        worker=supervisor.health,
         server=ControlServer(
             credentials,
             authorizer.authenticate_token,

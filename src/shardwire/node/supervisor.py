@@ -1,4 +1,4 @@
-"""Starts the worker process and replaces it when it exits."""
+"""Starts the worker process and replaces it when it exits or hangs."""
 
 import asyncio
 import logging
@@ -7,18 +7,30 @@ import signal
 import socket
 import sys
 from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 
+from shardwire.cluster.messages import PING_WORKER
+from shardwire.cluster.worker_health import WorkerHealth
 from shardwire.config import NodeConfig
 from shardwire.errors import ShardwireError
 from shardwire.node import worker
+from shardwire.rpc.async_client import AsyncClient
+from shardwire.rpc.endpoint import Empty
 from shardwire.rpc.protocol import ErrorMessage, decode_json
 
 logger = logging.getLogger(__name__)
 
 _RESTART_RETRY_DELAY_SECONDS = 1.0
 _MAX_LINE_BYTES = 1 << 16
+# A silent worker is sampled at this interval. Counting samples excludes pauses of the whole node.
+_SAMPLE_SECONDS = 0.25
+# Without a runnable thread for the first count, a silent worker has failed. At the second it is
+# killed. A worker with runnable threads is busy, unless it stays silent for the third.
+_FAILURE_SAMPLE_COUNT, _KILL_SAMPLE_COUNT, _MAX_BUSY_SAMPLE_COUNT = 4, 40, 480
+# A restart within this time does not change the membership.
+_RESTART_SECONDS = 5.0
 
 
 class WorkerSupervisor:
@@ -30,12 +42,14 @@ class WorkerSupervisor:
 
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
+        self.health = WorkerHealth(config.node)
+        self.view_descriptor = os.memfd_create("members")
         self._channel, worker_channel = socket.socketpair()
         control_pid = os.getpid()
         self._pid: int | None = os.fork()
         if self._pid == 0:
             self._channel.close()
-            worker.run_worker(config, worker_channel, control_pid)
+            worker.run_worker(config, worker_channel, self.view_descriptor, control_pid)
         worker_channel.close()
         self._channel.setblocking(False)
 
@@ -47,20 +61,69 @@ class WorkerSupervisor:
         if line != worker.READY_LINE:
             raise decode_json(line, ErrorMessage).to_exception()
 
-    async def restart_on_exit(self) -> None:
+    async def restart_on_failure(self, rpc: AsyncClient) -> None:
         while True:
-            await self._receive_line()
-            if self._pid is not None:
-                # Unmapping a large store can take seconds. WNOWAIT keeps the PID allocated.
-                await asyncio.to_thread(os.waitid, os.P_PID, self._pid, os.WEXITED | os.WNOWAIT)
-            logger.warning("restarting the worker, which exited with code %s", self.stop())
+            watchdog = asyncio.create_task(self._kill_hung_worker(rpc))
             try:
-                await self._spawn_worker()
-                await self.wait_until_ready()
-                logger.info("the worker has restarted")
-            except (ShardwireError, OSError) as error:
-                logger.error("the worker failed to start: %s", error)
+                await self._receive_line()
+            finally:
+                watchdog.cancel()
+            timer = asyncio.get_running_loop().call_later(
+                _RESTART_SECONDS, self.health.report_failure
+            )
+            while not await self._restart_worker():
                 await asyncio.sleep(_RESTART_RETRY_DELAY_SECONDS)
+            timer.cancel()
+            self.health.is_alive = True
+
+    async def _restart_worker(self) -> bool:
+        if self._pid is not None:
+            # Unmapping a large store can take seconds. WNOWAIT keeps the PID allocated.
+            await asyncio.to_thread(os.waitid, os.P_PID, self._pid, os.WEXITED | os.WNOWAIT)
+        logger.warning("restarting the worker, which exited with code %s", self.stop())
+        try:
+            await self._spawn_worker()
+            await self.wait_until_ready()
+        except (ShardwireError, OSError) as error:
+            logger.error("the worker failed to start: %s", error)
+            return False
+        logger.info("the worker has restarted")
+        return True
+
+    async def _kill_hung_worker(self, rpc: AsyncClient) -> None:
+        assert self._pid is not None
+        interval = 2 * _SAMPLE_SECONDS * self._config.poll_interval_scale
+        while await self._wait_for_answer(rpc, self._pid):
+            self.health.is_alive = True
+            await asyncio.sleep(interval)
+        logger.error("killing the worker, which is hung")
+        self.health.report_failure()
+        os.kill(self._pid, signal.SIGKILL)
+
+    async def _wait_for_answer(self, rpc: AsyncClient, pid: int) -> bool:
+        """Return False if the worker is hung."""
+        timeout = _MAX_BUSY_SAMPLE_COUNT * _SAMPLE_SECONDS
+
+        async def ping_worker() -> None:
+            while True:
+                with suppress(ShardwireError):
+                    await rpc.call_data(self._config.address, PING_WORKER, Empty(), timeout=timeout)
+                    return
+                await asyncio.sleep(_SAMPLE_SECONDS)
+
+        ping, blocked_count = asyncio.create_task(ping_worker()), 0
+        try:
+            for _ in range(_MAX_BUSY_SAMPLE_COUNT):
+                if (await asyncio.wait([ping], timeout=_SAMPLE_SECONDS))[0]:
+                    return True
+                blocked_count = 0 if _is_runnable(pid) else blocked_count + 1
+                if blocked_count == _FAILURE_SAMPLE_COUNT:
+                    self.health.report_failure()
+                elif blocked_count == _KILL_SAMPLE_COUNT:
+                    break
+            return False
+        finally:
+            ping.cancel()
 
     async def update_config(self, config: NodeConfig) -> None:
         """Make the worker, and any replacement, load the credentials that `config` names."""
@@ -88,10 +151,12 @@ class WorkerSupervisor:
         self._channel.close()
         self._channel = channel
         channel.setblocking(False)
+        os.set_inheritable(self.view_descriptor, True)
+        arguments = [worker.__name__, str(self.view_descriptor), str(os.getpid())]
         with worker_channel:
             self._pid = os.posix_spawn(
                 sys.executable,
-                [sys.executable, "-P", "-m", worker.__name__, str(os.getpid())],
+                [sys.executable, "-P", "-m", *arguments],
                 os.environ,
                 file_actions=[(os.POSIX_SPAWN_DUP2, worker_channel.fileno(), 0)],
             )
@@ -100,3 +165,12 @@ class WorkerSupervisor:
     async def _send_config(self) -> None:
         line = msgspec.json.encode(self._config) + b"\n"
         await asyncio.get_running_loop().sock_sendall(self._channel, line)
+
+
+def _is_runnable(pid: int) -> bool:
+    """Return whether a thread of the process runs, or waits for a core or for the kernel."""
+    for path in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with suppress(OSError):
+            if path.read_bytes().rpartition(b") ")[2][:1] in (b"R", b"D"):
+                return True
+    return False

@@ -1,5 +1,6 @@
 """The worker process, which owns the block store and the data port."""
 
+import asyncio
 import ctypes
 import gc
 import logging
@@ -17,6 +18,7 @@ import msgspec
 import pyarrow as pa
 
 from shardwire.cluster.directory import Directory
+from shardwire.cluster.messages import PING_WORKER
 from shardwire.config import NodeConfig
 from shardwire.context import WorkerContext
 from shardwire.encoding import warm_up
@@ -47,7 +49,9 @@ _MIN_WORKING_BYTES = 512 << 20
 _libc = ctypes.CDLL(None)
 
 
-def run_worker(config: NodeConfig, channel: socket.socket, control_pid: int) -> NoReturn:
+def run_worker(
+    config: NodeConfig, channel: socket.socket, view_descriptor: int, control_pid: int
+) -> NoReturn:
     """Serve until killed. The store needs no shutdown, so SIGKILL is the only way to stop."""
     try:
         _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
@@ -59,7 +63,7 @@ def run_worker(config: NodeConfig, channel: socket.socket, control_pid: int) -> 
         if os.getppid() == control_pid:
             ensure_private_directory(Path(config.store_directory))
             credentials = NodeCredentials(config)
-            listener = _start_services(config, credentials)
+            listener = _start_services(config, credentials, view_descriptor)
             threading.Thread(
                 target=_follow_reloads, args=(channel, credentials), name="reload", daemon=True
             ).start()
@@ -104,7 +108,9 @@ def _receive_configs(channel: socket.socket) -> Iterator[NodeConfig]:
         yield from (msgspec.json.decode(line, type=NodeConfig) for line in lines)
 
 
-def _start_services(config: NodeConfig, credentials: NodeCredentials) -> DataListener:
+def _start_services(
+    config: NodeConfig, credentials: NodeCredentials, view_descriptor: int
+) -> DataListener:
     authorizer = WorkerAuthorizer(config, credentials)
     _configure_allocator(config.core_count)
     warm_up()
@@ -117,7 +123,7 @@ def _start_services(config: NodeConfig, credentials: NodeCredentials) -> DataLis
             config.preallocate,
             compute_headroom(config.memory_bytes),
         ),
-        directory=Directory(config),
+        directory=Directory(config, view_descriptor),
         credentials=credentials,
         rpc=DataClient(credentials),
         authorizer=authorizer,
@@ -125,6 +131,8 @@ def _start_services(config: NodeConfig, credentials: NodeCredentials) -> DataLis
         server=DataServer(credentials, authorizer.authenticate_token, config.core_count),
         scheduler=Scheduler(config.core_count, max(_MIN_WORKING_BYTES, config.memory_bytes // 32)),
     )
+    # This passes through a connection thread and the event loop, so it detects a hang of either.
+    context.server.register_async(PING_WORKER, lambda request, _: asyncio.sleep(0, request))
     for register_worker in WORKER_SERVICES:
         register_worker(context)
     return context.server.listen(config.bind_host or config.host, config.data_port)
@@ -133,7 +141,7 @@ def _start_services(config: NodeConfig, credentials: NodeCredentials) -> DataLis
 def main() -> NoReturn:
     """Start a replacement worker. Standard input is the channel, and carries the configuration."""
     channel = socket.socket(fileno=sys.stdin.fileno())
-    run_worker(next(_receive_configs(channel)), channel, control_pid=int(sys.argv[1]))
+    run_worker(next(_receive_configs(channel)), channel, *map(int, sys.argv[1:]))
 
 
 if __name__ == "__main__":

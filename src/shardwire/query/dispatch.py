@@ -9,8 +9,8 @@ from shardwire.arrays.messages import LEASE_RENEWAL_SECONDS, LEASE_TTL_SECONDS
 from shardwire.arrays.pins import acquire_pin, release_pin
 from shardwire.context import ControlContext
 from shardwire.errors import (
+    ConflictError,
     DataUnavailableError,
-    OverloadedError,
     ShardwireError,
 )
 from shardwire.model import Version, generate_id
@@ -35,16 +35,15 @@ async def scan_version(
     request: Request,
     timeout: float,
 ) -> Response:
+    call = context.rpc.call_data(
+        context.config.address, endpoint, request, timeout=timeout + _WORKER_MARGIN_SECONDS
+    )
     try:
-        return await context.rpc.call_data(
-            context.config.address, endpoint, request, timeout=timeout + _WORKER_MARGIN_SECONDS
-        )
+        return await context.worker.wait_for_call(call)
     except DataUnavailableError as error:
         # The rows may have been moved, or collected before the pin. The client retries this error.
         if (await records.load_array(context.catalog, version.array)).version != version:
-            raise OverloadedError(
-                f"array {version.array!r} changed during a scan: {error}"
-            ) from None
+            raise ConflictError(f"array {version.array!r} changed during a scan: {error}") from None
         raise
 
 

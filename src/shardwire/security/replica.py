@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Iterable
 from pathlib import Path
 
-from shardwire.catalog.state_files import load_state_file, save_state_file
+from shardwire.catalog.state_files import load_state_file, try_save_state_file
 from shardwire.security.messages import PrincipalRecord
 from shardwire.security.principals import Principal, PrincipalKind
 
@@ -37,5 +37,5 @@ class PrincipalReplica:
         async with self._save_lock:
             if not self._is_saved:
                 records = self.list_records()
-                await asyncio.to_thread(save_state_file, self._path, records)
-                self._is_saved = records == self.list_records()
+                is_saved = await asyncio.to_thread(try_save_state_file, self._path, records)
+                self._is_saved = is_saved and records == self.list_records()
