@@ -15,9 +15,8 @@ from cachetools import LRUCache, cached
 from shardwire.encoding import Block, Indices, encode_column
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions import compile_filter, resolve_columns
-from shardwire.expressions.casts import convert_array
+from shardwire.expressions.casts import build_assignment, convert_array
 from shardwire.expressions.compiler import Compiler
-from shardwire.expressions.data_types import get_compute_type
 from shardwire.expressions.expression import Expression, report_evaluation_errors
 from shardwire.expressions.parsing import parse_sql
 from shardwire.expressions.rows import BlockRows, GetBlock
@@ -124,7 +123,7 @@ def _compile_assignments(
         field = schema.field(index)
         try:
             node = parse_sql(text, "expression", MAX_QUERY_LENGTH)
-            expressions[index] = compiler.compile_node(node, get_compute_type(field.type))
+            expressions[index] = compiler.compile_node(node, field.type, build_assignment)
         except InvalidRequestError as error:
             raise InvalidRequestError(f"cannot assign to column {field.name!r}: {error}") from None
     return expressions
