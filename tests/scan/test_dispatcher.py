@@ -8,9 +8,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from shardwire.errors import DataUnavailableError, NodeUnreachableError, OverloadedError
+from shardwire.errors import NodeUnreachableError, OverloadedError
 from shardwire.scan.dispatcher import BatchResult, Dispatcher, ExtentsUnavailableError
-from shardwire.scan.failover import call_any_holder
 from shardwire.scan.messages import BatchReport
 
 EXTENT_COUNT = 60
@@ -114,19 +113,3 @@ def test_error_separates_missing_copies_from_unreachable_holders():
 
     assert raised.value.indices.tolist() == [30]
     assert raised.value.node_errors == {1: "connection refused"}
-
-
-def test_next_holder_is_called_when_the_first_becomes_a_suspect():
-    suspects = set()
-
-    async def call_holder(node):
-        if node == 0:
-            suspects.add(node)
-            await asyncio.sleep(FOREVER)
-        if node == 1:
-            raise DataUnavailableError("no manifest")
-        return node
-
-    assert asyncio.run(call_any_holder([0, 1, 2], call_holder, suspects.__contains__)) == 2
-    with pytest.raises(DataUnavailableError, match="no manifest"):
-        asyncio.run(call_any_holder([1], call_holder, suspects.__contains__))

@@ -12,6 +12,7 @@ from typing import TypeVar
 
 import pyarrow as pa
 
+from shardwire.cluster.tasks import discard_task, run_all
 from shardwire.context import WorkerContext
 from shardwire.expressions.expression import report_evaluation_errors
 from shardwire.manifest.pruning import select_extents
@@ -27,7 +28,6 @@ from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.scan.dispatcher import BatchResult, Indices
 from shardwire.scan.engine import Scan, ShardScan, get_engine
-from shardwire.scan.failover import discard_task, run_all
 from shardwire.scan.messages import BatchReport, ExtentBatch
 from shardwire.scan.scheduler import LOCAL_TENANT
 from shardwire.scan.selection import select_rows

@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 from itertools import accumulate
 
+from shardwire.cluster.calls import PeerCaller, call_any_holder
 from shardwire.errors import (
     DataUnavailableError,
     InvalidRequestError,
@@ -17,8 +18,6 @@ from shardwire.manifest.pruning import list_excluded_shards
 from shardwire.model import Version, generate_id
 from shardwire.query.messages import CANCEL_SCAN, CancelScanRequest, ShardAssignment
 from shardwire.rpc.endpoint import Endpoint, Request, Response
-from shardwire.scan.failover import call_any_holder
-from shardwire.scan.peers import PeerCaller
 
 # The event loop holds only weak references to tasks.
 _cancellations: set[asyncio.Task[None]] = set()

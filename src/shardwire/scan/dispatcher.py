@@ -15,13 +15,15 @@ from typing import Any, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from shardwire.cluster.tasks import discard_task
 from shardwire.errors import DataUnavailableError, OverloadedError
 from shardwire.manifest.pages import NO_HOLDER
-from shardwire.scan.failover import POLL_SECONDS, discard_task
 from shardwire.scan.messages import BatchReport
 
 Indices = NDArray[np.int64]
 
+# The first interval at which running batches are checked for silence and delay.
+POLL_SECONDS = 0.025
 # The second batch keeps the local threads busy while the first one ends.
 _LOCAL_BATCH_COUNT = 2
 # Each offer that a holder accepts permits this many offers to further holders.

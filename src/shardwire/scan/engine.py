@@ -15,14 +15,15 @@ from typing import Any, TypeVar
 import numpy as np
 from cachetools import LRUCache
 
+from shardwire.cluster.calls import PeerCaller
+from shardwire.cluster.tasks import run_all
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError, OverloadedError
 from shardwire.expressions import Filter
 from shardwire.manifest.table import Manifest
+from shardwire.rpc.async_client import AsyncClient
 from shardwire.scan.dispatcher import BatchResult, Dispatcher, ExtentsUnavailableError, Indices
-from shardwire.scan.failover import run_all
 from shardwire.scan.messages import BatchReport, ExtentBatch
-from shardwire.scan.peers import PeerCaller
 from shardwire.scan.scheduler import Job
 
 Result = TypeVar("Result")
@@ -43,7 +44,9 @@ _RETAINED_SCAN_COUNT = 4096
 class ScanEngine:
     def __init__(self, context: WorkerContext) -> None:
         self.context = context
-        self.peers = PeerCaller(context)
+        self.peers = PeerCaller(
+            AsyncClient(context.credentials, context.rpc.suspects), context.directory
+        )
         # The number of shards that this node leads for each scan, in order of arrival.
         self.led_shard_counts = Counter["Scan"]()
         self._scans: MutableMapping[str, Scan] = LRUCache(_RETAINED_SCAN_COUNT)

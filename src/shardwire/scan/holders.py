@@ -1,32 +1,46 @@
-"""Tries the holders of an object in turn."""
+"""Tries the holders of an object in turn, for callers that block."""
 
 import time
+from collections import deque
 from collections.abc import Callable, Iterable
 from typing import TypeVar
 
-from shardwire.errors import DataUnavailableError, NodeUnreachableError
+from shardwire.errors import DataUnavailableError, NodeUnreachableError, OverloadedError
 from shardwire.scan.admission import SenderBusyError
 
 Result = TypeVar("Result")
 
 
 def try_holders(
-    holders: Iterable[int], suspects: set[int], call_holder: Callable[[int], Result]
+    holders: Iterable[int],
+    suspects: set[int],
+    call_holder: Callable[[int], Result],
+    busy_timeout_seconds: float = 60.0,
 ) -> Result:
     """Return the first result, or raise DataUnavailableError with each holder's error.
 
-    Nodes in `suspects` are tried last, and nodes that do not answer are added to it.
+    Busy holders take turns, and OverloadedError ends that after `busy_timeout_seconds`. Nodes in
+    `suspects` are tried only once all others have failed, and silent nodes are added to it.
     """
-    causes = []
-    remaining = sorted(holders, key=suspects.__contains__)
-    while remaining:
+    causes, deadline = [], time.monotonic() + busy_timeout_seconds
+    ordered = sorted(holders, key=suspects.__contains__)
+    last_resorts = deque(node for node in ordered if node in suspects)
+    # Each entry has the time at which the node may be called again.
+    turns = deque((node, 0.0) for node in ordered[: len(ordered) - len(last_resorts)])
+    while turns or last_resorts:
+        node, retry_time = turns.popleft() if turns else (last_resorts.popleft(), 0.0)
+        if (delay := retry_time - time.monotonic()) > 0:
+            time.sleep(delay)
         try:
-            return call_holder(remaining[0])
+            return call_holder(node)
         except SenderBusyError as error:
-            time.sleep(error.retry_seconds)
+            if (now := time.monotonic()) > deadline:
+                raise OverloadedError(
+                    f"the holders stayed busy for {busy_timeout_seconds:g} s: {error}"
+                ) from None
+            turns.append((node, now + error.retry_seconds))
         except DataUnavailableError as error:
             causes.append(str(error))
-            node = remaining.pop(0)
             if isinstance(error, NodeUnreachableError):
                 suspects.add(node)
     raise DataUnavailableError("; ".join(causes) or "none of its holders is available")
