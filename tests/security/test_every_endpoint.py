@@ -42,6 +42,7 @@ NODE_ONLY = [
     "cluster.get_backup",
     "cluster.get_worker_usage",
     "cluster.ping",
+    "cluster.ping_worker",
     "cluster.probe_node",
     "cluster.refresh_node",
     "cluster.restore_catalog",
