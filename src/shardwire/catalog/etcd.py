@@ -15,7 +15,6 @@ import time
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import count
 
 from shardwire.catalog import etcd_space
 from shardwire.catalog.backend import (
@@ -32,6 +31,8 @@ from shardwire.catalog.etcd_gateway import EtcdGateway, NoSpaceError
 from shardwire.catalog.etcd_messages import decode_response, encode_read, encode_transaction
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
 from shardwire.futures import ignore_exception
+
+_MAX_CONCURRENT_WRITE_COUNT = 6
 
 
 class _CatalogFullError(CatalogUnavailableError):
@@ -52,10 +53,11 @@ class EtcdBackend:
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
         self._gateway = EtcdGateway(ssl_context)
         self._client = EtcdClient(self._endpoints, self._gateway)
-        self._new_slots = (
-            _WriterSlot(f"{INTERNAL_PREFIX}writers/{writer_name}/{index}") for index in count()
-        )
-        self._idle_slots: list[_WriterSlot] = []
+        self._idle_slots = asyncio.LifoQueue[_WriterSlot]()
+        for index in reversed(range(_MAX_CONCURRENT_WRITE_COUNT)):
+            self._idle_slots.put_nowait(
+                _WriterSlot(f"{INTERNAL_PREFIX}writers/{writer_name}/{index}")
+            )
         self._reclamation: asyncio.Task[None] | None = None
         # When a write last failed although space had just been reclaimed.
         self._full_time = -math.inf
@@ -88,11 +90,15 @@ class EtcdBackend:
             raise
 
     async def _commit_in_idle_slot(self, transaction: Transaction) -> int | None:
-        slot = self._idle_slots.pop() if self._idle_slots else next(self._new_slots)
+        is_queued = self._idle_slots.empty()
+        slot = await self._idle_slots.get()
         try:
+            if is_queued:
+                # In an outage, the queue must not add to the time until a write fails.
+                self.check_responsive()
             return await self._commit_in_slot(transaction, slot)
         finally:
-            self._idle_slots.append(slot)
+            self._idle_slots.put_nowait(slot)
 
     async def _commit_in_slot(self, transaction: Transaction, slot: _WriterSlot) -> int | None:
         token = os.urandom(16)

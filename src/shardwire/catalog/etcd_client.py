@@ -4,7 +4,7 @@ import asyncio
 import random
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from shardwire.catalog.adaptive_timeout import AdaptiveTimeout
 from shardwire.catalog.backend import REQUEST_TIMEOUT_SECONDS
@@ -22,8 +22,8 @@ from shardwire.errors import CatalogUnavailableError
 # Earlier attempts stay open: a cluster that is merely slow still answers before the deadline.
 _MIN_HEDGE_DELAY_SECONDS = 0.25
 _MAX_HEDGE_DELAY_SECONDS = 1.2
-# Attempts outlive their request, because a late response raises the hedge delay.
-_ATTEMPT_TIMEOUT_SECONDS = 4.0
+# An attempt that was sent outlives its request, because a late response raises the hedge delay.
+_ATTEMPT_TIMEOUT_SECONDS = 10.0
 _RETRY_DELAY_SECONDS = 0.05
 # Requests wait for an election, but not once an outage has outlasted one. This is just long
 # enough to try each of three members.
@@ -45,6 +45,7 @@ class EtcdRequest:
     final_error: EtcdError | None = None
     # Attempts that a member may have received, and whose result is unknown.
     unresolved_count: int = 0
+    sent_attempts: set[object] = field(default_factory=set)
 
 
 class EtcdClient:
@@ -111,6 +112,8 @@ class EtcdClient:
                     next_attempt_time = min(next_attempt_time, now + _RETRY_DELAY_SECONDS)
         finally:
             for task in attempts:
+                if task not in request.sent_attempts:
+                    task.cancel()
                 self._open_attempts.add(task)
                 task.add_done_callback(self._open_attempts.discard)
         details = "; ".join(f"{endpoint}: {reason}" for endpoint, reason in failures.items())
@@ -125,14 +128,20 @@ class EtcdClient:
     ) -> bytes | None:
         """Return the response body, or None after recording the reason in `failures`."""
         failures.setdefault(endpoint, _NO_RESPONSE)
-        start_time = time.monotonic()
-        request.unresolved_count += 1
+        start_time, task = time.monotonic(), asyncio.current_task()
+
+        def record_delivery() -> None:
+            request.sent_attempts.add(task)
+            request.unresolved_count += 1
+
         try:
             response = await self._gateway.post(
-                endpoint, request.path, request.body, _ATTEMPT_TIMEOUT_SECONDS
+                endpoint, request.path, request.body, _ATTEMPT_TIMEOUT_SECONDS, record_delivery
             )
         except EtcdError as error:
-            request.unresolved_count -= isinstance(error, NotAppliedError)
+            request.unresolved_count -= task in request.sent_attempts and isinstance(
+                error, NotAppliedError
+            )
             if isinstance(error, RejectedError | NoSpaceError):
                 request.final_error = error
             failures[endpoint] = self._latest_failure = str(error)

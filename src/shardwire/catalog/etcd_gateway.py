@@ -1,14 +1,30 @@
 """Single calls to the JSON gateway of an etcd member, and what their failures imply."""
 
+import asyncio
+import socket
 import ssl
+from collections.abc import Callable
 from http import HTTPStatus
+from urllib.parse import urlsplit
 
-import aiohttp
 import msgspec
+
+from shardwire.rpc import http
+from shardwire.rpc.stream_pool import Stream, StreamPool
 
 # With this metadata a member without a leader refuses a request at once, before proposing it.
 _HEADERS = {"Grpc-Metadata-Hasleader": "true", "Content-Type": "application/json"}
-_MAX_CONNECTIONS_PER_MEMBER = 32
+# Also bounds the requests that one node has in a member, however slow that member is.
+_MAX_CONNECTIONS_PER_MEMBER = 12
+# A handshake costs etcd as much as several requests, so a slow member keeps its connections.
+# The kernel closes one within seconds if the member's host does not acknowledge packets.
+_DRAIN_SECONDS = 60.0
+_SOCKET_OPTIONS = (
+    (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 3),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1),
+    (socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 5000),
+)
 _TRANSIENT_REFUSALS = ("no leader", "too many requests")
 _PERMANENT_REFUSALS = ("permission denied", "user name is empty", "CommonName", "too large")
 
@@ -36,34 +52,45 @@ class _ErrorResponse(msgspec.Struct):
 class EtcdGateway:
     def __init__(self, ssl_context: ssl.SSLContext) -> None:
         self.ssl_context = ssl_context
-        self._session: aiohttp.ClientSession | None = None
+        self._pool = StreamPool(self._open_stream, _MAX_CONNECTIONS_PER_MEMBER, _DRAIN_SECONDS)
 
-    async def post(self, endpoint: str, path: str, body: bytes, timeout_seconds: float) -> bytes:
-        """Return the response body, or raise EtcdError."""
-        if self._session is None:
-            connector = aiohttp.TCPConnector(limit=0, limit_per_host=_MAX_CONNECTIONS_PER_MEMBER)
-            self._session = aiohttp.ClientSession(
-                connector=connector, headers=_HEADERS, cookie_jar=aiohttp.DummyCookieJar()
-            )
+    async def post(
+        self,
+        endpoint: str,
+        path: str,
+        body: bytes,
+        timeout_seconds: float,
+        on_send: Callable[[], None] = lambda: None,
+    ) -> bytes:
+        """Return the response body, or raise EtcdError. Nothing is sent before `on_send`."""
+        headers = _HEADERS | {"Host": urlsplit(endpoint).netloc}
+        request = http.encode_request(f"/v3/{path}", body, headers)
         try:
-            async with self._session.post(
-                f"{endpoint}/v3/{path}",
-                data=body,
-                ssl=self.ssl_context,
-                timeout=aiohttp.ClientTimeout(timeout_seconds),
-            ) as response:
-                content = await response.read()
-        except aiohttp.ClientConnectorError as error:
-            raise NotAppliedError(f"cannot connect: {error.__cause__ or error}") from error
-        except (aiohttp.ClientError, OSError) as error:
+            async with asyncio.timeout(timeout_seconds):
+                status, content = await self._pool.send_request(
+                    endpoint, path, request, http.read_response, False, on_send
+                )
+        except (OSError, EOFError, asyncio.LimitOverrunError) as error:
             raise EtcdError(repr(error)) from error
-        if response.status != HTTPStatus.OK:
-            raise _classify_failure(response.status, content)
+        if status != HTTPStatus.OK:
+            raise _classify_failure(status, content)
         return content
 
     async def close(self) -> None:
-        if self._session is not None:
-            await self._session.close()
+        self._pool.close()
+
+    async def _open_stream(self, endpoint: str) -> Stream:
+        url = urlsplit(endpoint)
+        try:
+            reader, writer = await asyncio.open_connection(
+                url.hostname, url.port or 443, ssl=self.ssl_context
+            )
+            if (tcp_socket := writer.get_extra_info("socket")) is not None:
+                for option in _SOCKET_OPTIONS:
+                    tcp_socket.setsockopt(*option)
+        except OSError as error:
+            raise EtcdError(f"cannot connect: {error!r}") from error
+        return Stream(reader, writer)
 
 
 def _classify_failure(status: int, content: bytes) -> EtcdError:

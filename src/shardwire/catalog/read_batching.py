@@ -1,28 +1,34 @@
-"""Sends the reads that start in one iteration of the event loop as one request.
+"""Sends the reads that start during one request as the next request.
 
-A read never joins a request that was already sent, so it stays linearizable. An overloaded process
-has long iterations, and so makes fewer requests for each read.
+A read never joins a request that was already sent, so it stays linearizable. The slower the catalog
+or this process is, the fewer requests each read costs.
 """
 
 import asyncio
 from collections.abc import Sequence
+from typing import Any
 
 from shardwire.catalog.backend import Backend, Entry, KeyRange, ReadResult
-from shardwire.futures import await_shielded
+from shardwire.futures import await_shielded, ignore_exception
 
 # etcd's default limit on the operations of a request.
 _MAX_RANGE_COUNT = 128
+# Bounds the delay behind a large read, or one to an unresponsive member.
+_MAX_DELAY_SECONDS = 0.1
 
 
 class _Batch:
-    def __init__(self, backend: Backend) -> None:
+    def __init__(self, backend: Backend, previous: asyncio.Task[Any] | None) -> None:
         self.ranges: set[KeyRange] = set()
         self.is_sent = False
-        self.result = asyncio.create_task(self._read_ranges(backend))
-        # If every reader is cancelled, nothing else retrieves the exception.
-        self.result.add_done_callback(lambda task: task.cancelled() or task.exception())
+        self.result = asyncio.create_task(self._read_ranges(backend, previous))
+        ignore_exception(self.result)
 
-    async def _read_ranges(self, backend: Backend) -> tuple[int, dict[KeyRange, list[Entry]]]:
+    async def _read_ranges(
+        self, backend: Backend, previous: asyncio.Task[Any] | None
+    ) -> tuple[int, dict[KeyRange, list[Entry]]]:
+        if previous is not None and not previous.done():
+            await asyncio.wait([previous], timeout=_MAX_DELAY_SECONDS)
         self.is_sent = True
         ranges = list(self.ranges)
         snapshot = await backend.read(ranges)
@@ -37,7 +43,7 @@ class ReadBatcher:
     async def read(self, ranges: Sequence[KeyRange]) -> ReadResult:
         batch = self._batch
         if batch is None or batch.is_sent or len(batch.ranges) + len(ranges) > _MAX_RANGE_COUNT:
-            batch = self._batch = _Batch(self._backend)
+            batch = self._batch = _Batch(self._backend, batch.result if batch else None)
         batch.ranges.update(ranges)
         revision, entries = await await_shielded(batch.result)
         return ReadResult(revision, [list(entries[key_range]) for key_range in ranges])

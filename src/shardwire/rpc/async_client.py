@@ -1,7 +1,6 @@
 """Calls from an event loop to other nodes' control and data ports."""
 
 import asyncio
-import re
 import ssl
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
@@ -10,7 +9,7 @@ from http import HTTPStatus
 
 from shardwire.errors import NodeUnreachableError, PermissionDeniedError
 from shardwire.model import NodeAddress
-from shardwire.rpc import frames, protocol
+from shardwire.rpc import frames, http, protocol
 from shardwire.rpc.credentials import create_tls_context, get_server_name
 from shardwire.rpc.endpoint import Endpoint, Request, Response
 from shardwire.rpc.hosts import is_ip_address, resolve_host
@@ -21,10 +20,6 @@ from shardwire.rpc.suspects import Suspects
 
 # In TLS 1.3, a client completes its handshake before the server rejects its certificate.
 _REJECTION_ERRORS = (ConnectionResetError, BrokenPipeError, EOFError, ssl.SSLError)
-# A ControlServer always sends Content-Length.
-_RESPONSE_HEAD = re.compile(
-    rb"HTTP/1\.1 (\d{3}) .*?\r\ncontent-length: (\d{1,10})\r\n", re.I | re.S
-)
 
 
 class AsyncClient:
@@ -52,14 +47,14 @@ class AsyncClient:
         """A mutation is sent at most once, so an error in the reply describes its only delivery."""
         deadline = asyncio.get_running_loop().time() + timeout
         path = protocol.get_endpoint_path(endpoint.name)
-        content = protocol.encode_http_request(path, protocol.encode_json(request), {})
+        content = http.encode_request(path, protocol.encode_json(request), {})
         try:
             status, body = await self._call_port(
                 address,
                 address.control_port,
                 endpoint.name,
                 content,
-                _read_http_response,
+                http.read_response,
                 timeout,
                 may_resend=not is_mutation,
             )
@@ -126,8 +121,8 @@ class AsyncClient:
                 reader, writer = await _connect(address, address.control_port, anonymous_context)
                 with closing(writer):
                     headers = {protocol.ISSUER_HEADER: issuer}
-                    writer.write(protocol.encode_http_request("/", b"", headers))
-                    status, _ = await _read_http_response(reader)
+                    writer.write(http.encode_request("/", b"", headers))
+                    status, _ = await http.read_response(reader)
             if status == HTTPStatus.FORBIDDEN:
                 raise PermissionDeniedError(
                     f"cluster {address.cluster!r} does not trust cluster "
@@ -154,13 +149,6 @@ async def _connect(
         host = await asyncio.to_thread(resolve_host, host)
     server_name = get_server_name(address.node)
     return await asyncio.open_connection(host, port, ssl=context, server_hostname=server_name)
-
-
-async def _read_http_response(reader: asyncio.StreamReader) -> tuple[int, bytes]:
-    head = _RESPONSE_HEAD.match(await reader.readuntil(b"\r\n\r\n"))
-    if head is None:
-        raise ConnectionError("the HTTP response has no status or no Content-Length")
-    return int(head[1]), await reader.readexactly(int(head[2]))
 
 
 async def _read_frame(reader: asyncio.StreamReader) -> frames.Frame:

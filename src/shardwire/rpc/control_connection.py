@@ -6,7 +6,8 @@ from collections.abc import Callable, Mapping
 
 from shardwire.model import NodeAddress
 from shardwire.rpc.credentials import Credentials, get_server_name
-from shardwire.rpc.protocol import HEARTBEAT_RESPONSE, encode_http_request
+from shardwire.rpc.http import encode_request
+from shardwire.rpc.protocol import HEARTBEAT_RESPONSE
 from shardwire.rpc.sockets import create_socket
 
 
@@ -38,7 +39,7 @@ class ControlConnection:
     ) -> tuple[int, bytes]:
         """Return the status and body. Calls `get_timeout` again after each heartbeat."""
         self._stream.settimeout(get_timeout())
-        self._stream.sendall(encode_http_request(path, body, headers))
+        self._stream.sendall(encode_request(path, body, headers))
         with http.client.HTTPResponse(self._stream, method="POST") as response:
             # A heartbeat is one TLS record, so peek returns all of it or none of it.
             while response.fp.peek().startswith(HEARTBEAT_RESPONSE):

@@ -1,7 +1,6 @@
 """The parts of the wire protocol that the control and data ports share."""
 
 import logging
-from collections.abc import Mapping
 from functools import cache
 from typing import Any, TypeVar
 
@@ -102,12 +101,6 @@ def describe_caller(caller: Caller) -> str:
 
 def get_endpoint_path(endpoint_name: str) -> str:
     return f"/v{PROTOCOL_VERSION}/{endpoint_name}"
-
-
-def encode_http_request(path: str, body: bytes, headers: Mapping[str, str]) -> bytes:
-    headers = {"Host": "node", "Content-Length": str(len(body)), **headers}
-    header_lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
-    return f"POST {path} HTTP/1.1\r\n{header_lines}\r\n".encode() + body
 
 
 def build_unreachable_error(

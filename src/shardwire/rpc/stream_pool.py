@@ -5,8 +5,9 @@ the node would stay slow. journal/interactive-latency.md has the measurements.
 """
 
 import asyncio
+import math
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Hashable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -20,8 +21,6 @@ Reply = TypeVar("Reply")
 
 # A new attempt replaces one that TCP's backoff would delay after a partition heals.
 _CONNECT_TIMEOUT_SECONDS = 4.0
-# How long a connection waits for the reply to a cancelled call, in order to be reused.
-_DRAIN_TIMEOUT_SECONDS = 4.0
 
 
 @dataclass(eq=False)
@@ -43,15 +42,28 @@ class StreamPool(Generic[Target]):
     Endpoints get streams in round-robin order, so a burst of long polls delays only its own kind.
     """
 
-    def __init__(self, open_stream: Callable[[Target], Awaitable[Stream]]) -> None:
+    def __init__(
+        self,
+        open_stream: Callable[[Target], Awaitable[Stream]],
+        max_busy_count: float = math.inf,
+        drain_seconds: float = 4.0,
+    ) -> None:
+        """A stream awaits the reply to a cancelled call for `drain_seconds`, in order to be reused.
+
+        No stream is opened to a target that has `max_busy_count` outstanding requests.
+        """
         self._open_stream = open_stream
+        self._max_busy_count = max_busy_count
+        self._drain_seconds = drain_seconds
         self._idle = IdleConnections(Stream.close)
-        # A target has an entry while a task opens streams to it.
+        self._busy_counts = Counter[Target]()
         self._waiters = defaultdict[Target, FairQueue[Stream]](FairQueue)
+        self._opening_targets: set[Target] = set()
         self._tasks: set[asyncio.Task[Any]] = set()
         self._expiry_timer: asyncio.TimerHandle | None = None
 
     def close(self) -> None:
+        self._max_busy_count = 0
         for task in self._tasks:
             task.cancel()
         self._idle.close_all()
@@ -66,42 +78,49 @@ class StreamPool(Generic[Target]):
         content: bytes,
         read_reply: Callable[[asyncio.StreamReader], Awaitable[Reply]],
         may_resend: bool = True,
+        on_send: Callable[[], None] = lambda: None,
     ) -> Reply:
-        """With `may_resend`, the reply may belong to a second delivery of the request."""
-        is_sent = False
+        """With `may_resend`, the reply may belong to a second delivery of the request.
 
-        async def exchange_messages(stream: Stream) -> Reply:
-            nonlocal is_sent
+        A call that ends before `on_send` was called is never sent.
+        """
+
+        async def receive_reply(stream: Stream) -> Reply:
             try:
-                if stream.writer.is_closing() or stream.reader.at_eof():
-                    raise ConnectionResetError("connection closed")
-                is_sent = True
-                stream.writer.write(content)
                 reply = await read_reply(stream.reader)
             except BaseException:
-                stream.close()
+                self._discard_stream(target, stream)
                 raise
             stream.is_reused = True
             self._release_stream(target, stream)
             return reply
 
         while True:
-            stream = self._idle.pop(target) or await self._wait_for_stream(target, endpoint_name)
-            exchange = self._start_task(exchange_messages(stream))
+            if stream := self._idle.pop(target):
+                self._busy_counts[target] += 1
+            else:
+                stream = await self._wait_for_stream(target, endpoint_name)
+            if stream.writer.is_closing() or stream.reader.at_eof():
+                self._discard_stream(target, stream)
+                if stream.is_reused:
+                    continue
+                raise ConnectionResetError("connection closed")
+            on_send()
+            stream.writer.write(content)
+            exchange = self._start_task(receive_reply(stream))
             try:
                 return await await_shielded(exchange)
             except asyncio.CancelledError:
-                asyncio.get_running_loop().call_later(_DRAIN_TIMEOUT_SECONDS, exchange.cancel)
+                asyncio.get_running_loop().call_later(self._drain_seconds, exchange.cancel)
                 raise
             except (OSError, EOFError):
                 # The node may have restarted since the stream was last used.
-                if not stream.is_reused or (is_sent and not may_resend):
+                if not (stream.is_reused and may_resend):
                     raise
 
     async def _wait_for_stream(self, target: Target, endpoint_name: str) -> Stream:
-        if target not in self._waiters:
-            self._start_task(self._open_streams(target))
         waiter = self._waiters[target].add_waiter(endpoint_name)
+        self._start_opening(target)
         try:
             return await waiter
         except asyncio.CancelledError:
@@ -109,12 +128,19 @@ class StreamPool(Generic[Target]):
                 self._release_stream(target, waiter.result())
             raise
 
+    def _start_opening(self, target: Target) -> None:
+        if target not in self._opening_targets and self._max_busy_count:
+            self._opening_targets.add(target)
+            self._start_task(self._open_streams(target))
+
     async def _open_streams(self, target: Target) -> None:
         try:
-            while waiters := self._waiters[target].list_waiters():
+            while (waiters := self._waiters[target].list_waiters()) and (
+                self._busy_counts[target] < self._max_busy_count
+            ):
                 try:
                     async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
-                        self._release_stream(target, await self._open_stream(target))
+                        stream = await self._open_stream(target)
                 except TimeoutError:
                     continue
                 except Exception as error:
@@ -122,16 +148,25 @@ class StreamPool(Generic[Target]):
                     for waiter in waiters:
                         if not waiter.done():
                             waiter.set_exception(error)
+                else:
+                    self._busy_counts[target] += 1
+                    self._release_stream(target, stream)
         finally:
-            del self._waiters[target]
+            self._opening_targets.remove(target)
 
     def _release_stream(self, target: Target, stream: Stream) -> None:
-        if target in self._waiters and (waiter := self._waiters[target].pop_waiter()):
+        if waiter := self._waiters[target].pop_waiter():
             waiter.set_result(stream)
         else:
+            self._busy_counts[target] -= 1
             stream.is_reused = True
             self._idle.add(target, stream, time.monotonic())
             self._schedule_expiry()
+
+    def _discard_stream(self, target: Target, stream: Stream) -> None:
+        stream.close()
+        self._busy_counts[target] -= 1
+        self._start_opening(target)
 
     def _start_task(self, coroutine: Coroutine[Any, Any, Reply]) -> asyncio.Task[Reply]:
         task = asyncio.create_task(coroutine)
