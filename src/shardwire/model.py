@@ -72,6 +72,10 @@ class Shard(Struct, frozen=True, array_like=True):
     # Whether every extent has bounds, has no deletion vector and is not misplaced.
     is_clean: bool = False
 
+    def __hash__(self) -> int:
+        # The generated hash would visit every holder and bound.
+        return hash((self.node, self.manifest_id))
+
 
 class Version(Struct, frozen=True, kw_only=True):
     """One immutable state of an array. Repair changes `shards` but never the rows."""

@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from shardwire.encoding import encode_batch
+from shardwire.encoding.tables import OFFSET
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.collector import Collector
 from shardwire.maintenance.messages import (
@@ -68,7 +69,8 @@ class CollectorHarness:
 
     def list_columns(self, extent_id):
         with self.store.open(extent_id) as stored:
-            return "".join(name for index, name in enumerate("abc") if stored.has_block(index))
+            offsets = stored.get_table().entries[0, :, OFFSET]
+            return "".join(name for name, offset in zip("abc", offsets, strict=True) if offset >= 0)
 
     def count_rows(self, extent_id, where):
         ticket = ScanTicket(

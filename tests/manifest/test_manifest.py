@@ -9,6 +9,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from shardwire.cluster.directory import Directory
 from shardwire.errors import VersionMismatchError
 from shardwire.manifest import lineage, storage
 from shardwire.manifest.deletions import decode_deletion_vector, encode_deletion_vector
@@ -16,6 +17,7 @@ from shardwire.manifest.pages import MAX_PAGE_EXTENT_COUNT, NO_HOLDER
 from shardwire.manifest.table import build_manifest
 from shardwire.model import Extent, generate_id
 from shardwire.store import BlockStore
+from tests.arrays.test_placement import build_member
 
 
 def build_extents(count):
@@ -62,8 +64,10 @@ def test_edits_match_a_list_and_keep_pages_half_full(count, data):
 
 def test_change_of_one_extent_stores_one_page(tmp_path):
     store = BlockStore(tmp_path, 1 << 30)
+    config = SimpleNamespace(node=0, failure_domain="a", address=build_member(0).address)
+    config.state_directory = tmp_path
     context = SimpleNamespace(
-        store=store, config=SimpleNamespace(node=0, failure_domain="a"), directory=None
+        store=store, config=config, directory=Directory(config), rpc=SimpleNamespace(suspects=())
     )
     expected = build_extents(13_000)
     first = storage.save_manifest(context, "writer", 0, expected, 1)

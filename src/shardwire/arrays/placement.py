@@ -1,28 +1,20 @@
-"""Pure functions that choose the nodes holding each copy of an extent."""
-
-from __future__ import annotations
+"""The order in which a write prefers nodes for the copies of an extent."""
 
 from collections.abc import Iterator, Sequence
 from itertools import chain, count, islice
 from math import gcd
-from typing import TYPE_CHECKING
 
+from shardwire.cluster.members import Member
+from shardwire.cluster.placement import DEFAULT_REPLICAS, MemoryLoads, place_copies
+from shardwire.cluster.placement import is_writable as is_writable
 from shardwire.errors import InvalidRequestError
 
-if TYPE_CHECKING:
-    from shardwire.cluster.membership import Member
-
-DEFAULT_REPLICAS = 2
 SCATTER_WIDTH = 16
 # Runs let a selective scan coalesce consecutive extents from one holder. A shard is cut into at
 # least this many runs, so that a small row range still reaches every node of the scatter set.
 _MIN_RUN_COUNT = 128
 _MAX_RUN_LENGTH = 16
 _GOLDEN_SECTION = (3 - 5**0.5) / 2
-
-
-def is_writable(member: Member) -> bool:
-    return member.is_alive and not member.is_draining
 
 
 def resolve_replicas(members: Sequence[Member], replicas: int | None) -> int:
@@ -45,6 +37,8 @@ def choose_holders(
     extent_count: int | None,
     replicas: int,
     existing: Sequence[int] = (),
+    loads: MemoryLoads | None = None,
+    byte_count: int = 0,
 ) -> tuple[int, ...]:
     """Return `existing` plus writable nodes, until they span `replicas` failure domains.
 
@@ -52,27 +46,22 @@ def choose_holders(
     shorter than `replicas` if too few failure domains are writable.
     """
     members_by_node = {member.address.node: member for member in members}
-    holders = list(existing)
-    domains = {members_by_node[node].failure_domain for node in holders if node in members_by_node}
+    holders = [members_by_node[node] for node in existing if node in members_by_node]
     owner_member = members_by_node.get(owner)
     owner_domain = owner_member.failure_domain if owner_member else None
 
     outside_domain = (m for m in _iterate_ring(members, owner) if m.failure_domain != owner_domain)
     scatter_set = list(islice(outside_domain, SCATTER_WIDTH))
     offset = extent_index // _get_run_length(extent_count or 0) % max(1, len(scatter_set))
-    candidates = chain(
-        [owner_member] if owner_member and is_writable(owner_member) else [],
-        scatter_set[offset:],
-        scatter_set[:offset],
-        _iterate_ring(members, owner),
-    )
-    for candidate in candidates:
-        if len(domains) >= replicas:
-            break
-        if candidate.failure_domain not in domains:
-            domains.add(candidate.failure_domain)
-            holders.append(candidate.address.node)
-    return tuple(holders)
+    candidates = chain(scatter_set[offset:], scatter_set[:offset], _iterate_ring(members, owner))
+    added = []
+    if (
+        owner_member
+        and is_writable(owner_member)
+        and place_copies([owner_member], replicas, holders)
+    ):
+        added, holders = [owner], [*holders, owner_member]
+    return (*existing, *added, *place_copies(candidates, replicas, holders, loads, byte_count))
 
 
 def assign_groups(sizes: Sequence[int], weights: Sequence[int]) -> list[int]:

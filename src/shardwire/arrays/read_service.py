@@ -100,13 +100,24 @@ class ReadService:
         while entries := await catalog.list_prefix(prefix, keys_only=True):
             entries.sort(key=lambda entry: entry.revision)
             ids = [entry.key.rpartition("/")[2] for entry in entries]
-            pins = await list_pins(catalog) if len(ids) > 1 else []
-            # A transfer's pin retains only its slice.
-            pinned = [p.version_id for p in pins if p.transfer_id is None and p.version_id in ids]
-            version_id = request.version_id if request.version_id in pinned else (pinned or ids)[-1]
+            version_id = await self._choose_record(array, ids, request.version_id)
             if found := await records.load_version(catalog, array, version_id):
                 return found[0]
         raise ArrayNotFoundError(f"version {original_id} of array {array!r} no longer exists")
+
+    async def _choose_record(self, array: str, ids: list[str], requested_id: str) -> str:
+        """Prefer a record that has all its blocks. A transfer's pin retains only its slice."""
+        if len(ids) == 1:
+            return ids[0]
+        catalog = self._context.catalog
+        state, pins = await asyncio.gather(records.load_array(catalog, array), list_pins(catalog))
+        read_ids = {pin.version_id for pin in pins if pin.transfer_id is None}
+        transfer_ids = {pin.version_id for pin in pins} - read_ids
+        if requested_id in read_ids and requested_id in ids:
+            return requested_id
+        if state.version and get_original_id(state.version.id) == get_original_id(requested_id):
+            return state.version.id
+        return max(reversed(ids), key=lambda key: (key in read_ids, key not in transfer_ids))
 
 
 def _select_shards(version: Version, shard_index: int | None) -> slice:

@@ -18,6 +18,7 @@ from functools import cache
 from shardwire.arrays.expiry import RETIREMENT_DELAY_SECONDS
 from shardwire.arrays.records import GARBAGE_KEY, RETIREMENT_GRACE_SECONDS
 from shardwire.catalog.backend import KeyRange
+from shardwire.cluster.placement import get_metadata_copy_count
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
 from shardwire.maintenance.messages import (
@@ -164,8 +165,11 @@ class CollectionLoop:
         self._awaits_pruning = len(selections) < len(self._transfer_only_times)
         pins = [pin for version_pins in snapshot.pins.values() for pin in version_pins]
         pinned_digests = frozenset(pin.subset.keys.digest for pin in pins if pin.subset.keys)
-        retained_digests = (record.version.key_digest for record in snapshot.records.values())
-        digests = pinned_digests.union(snapshot.key_digests, filter(None, retained_digests))
+        copy_counts = dict.fromkeys(pinned_digests | snapshot.key_digests, MIN_KEY_COPY_COUNT)
+        for version in (record.version for record in snapshot.records.values()):
+            if digest := version.key_digest:
+                count = get_metadata_copy_count(version.replicas)
+                copy_counts[digest] = max(count, copy_counts.get(digest, 0))
         return CollectRequest(
             state=state,
             open_intents=snapshot.open_intents,
@@ -174,14 +178,18 @@ class CollectionLoop:
                 for key, record in sorted(snapshot.records.items())
                 if self._local_shards[record]
             ),
-            key_digests=digests,
+            key_digests=frozenset(copy_counts),
             pinned_key_digests=pinned_digests,
-            held_key_digests=frozenset(filter(self._is_key_holder, digests)),
+            held_key_digests=frozenset(
+                digest
+                for digest, count in copy_counts.items()
+                if self._is_key_holder(digest, count)
+            ),
             expiring_versions=snapshot.retired_keys.difference(snapshot.records),
         )
 
-    def _is_key_holder(self, digest: str) -> bool:
-        holders = rank_key_holders(self._context.membership, digest)[:MIN_KEY_COPY_COUNT]
+    def _is_key_holder(self, digest: str, copy_count: int) -> bool:
+        holders = rank_key_holders(self._context.membership, digest)[:copy_count]
         return any(member.node == self._context.config.node for member in holders)
 
     def _get_local_shards(self, record: VersionRecord) -> tuple[Shard, ...]:

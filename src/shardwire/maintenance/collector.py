@@ -6,6 +6,8 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from shardwire.arrays.records import RETIREMENT_GRACE_SECONDS
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.messages import RESTORE_INTENT, CollectRequest, Copy, StoreState
@@ -69,6 +71,8 @@ class Collector:
                 {info: pinned[info.id] for info in unreferenced if info.id in pinned}
             )
             missing = references.list_missing_copies()
+            if any(reference.is_pinned for reference in request.references):
+                missing = [replace(copy, may_share=not copy.is_manifest) for copy in missing]
             is_resolved = references.get_unreadable_sequence() is None
             return CollectionResult(
                 missing,

@@ -1,19 +1,51 @@
 """Copies objects between the nodes of a cluster. The new holder pulls, compressed and verified."""
 
-from collections.abc import Callable, Iterator
+import threading
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import Future
+from contextlib import contextmanager
 from functools import partial
 
 from shardwire.context import WorkerContext
 from shardwire.errors import CorruptDataError, DataUnavailableError
 from shardwire.maintenance.jobs import Lease
-from shardwire.maintenance.messages import RESTORE_INTENT, Copy, CopyRequest
+from shardwire.maintenance.messages import (
+    DESCRIBE_SHARING,
+    RESTORE_INTENT,
+    Copy,
+    CopyRequest,
+    ObjectIds,
+)
+from shardwire.manifest.storage import fetch_blocks
 from shardwire.rpc.data_client import CallHandle
 from shardwire.scan.chunks import ChunkOptions, ObjectRequest
 from shardwire.scan.fetch_pool import FetchJob, FetchPool, Step
 from shardwire.scan.holders import try_holders
-from shardwire.scan.receiving import fetch_chunk
+from shardwire.scan.receiving import FETCH_TIMEOUT_SECONDS, fetch_chunk
 from shardwire.store.lazy_allocation import LazyAllocation
+
+
+class _ActiveCopies:
+    """Serializes the copies of objects that share blocks, so that the later one finds them."""
+
+    def __init__(self) -> None:
+        self._condition = threading.Condition()
+        self._object_ids: set[str] = set()
+
+    @contextmanager
+    def lock_object(self, object_id: str, related_ids: Collection[str]) -> Iterator[None]:
+        with self._condition:
+            self._condition.wait_for(lambda: self._object_ids.isdisjoint((object_id, *related_ids)))
+            self._object_ids.add(object_id)
+        try:
+            yield
+        finally:
+            with self._condition:
+                self._object_ids.remove(object_id)
+                self._condition.notify_all()
+
+
+_active_copies = _ActiveCopies()
 
 
 class Copier:
@@ -94,6 +126,27 @@ class _CopyJob(FetchJob):
             self.stream_count -= 1
 
     def _fetch_from(self, copy: Copy, source: int) -> None:
+        context, object_id, sharing = self._context, copy.object_id, None
+        if copy.may_share:
+            address, query = context.directory.get_address(source), ObjectIds([object_id])
+            reply, _ = context.rpc.call(
+                address, DESCRIBE_SHARING, query, timeout=FETCH_TIMEOUT_SECONDS
+            )
+            sharing = reply.get(object_id)
+        if sharing is None:
+            return self._fetch_whole(copy, source)
+        with _active_copies.lock_object(object_id, sharing.shared_bytes):
+            if not context.store.put_shared(
+                self._intent_id,
+                object_id,
+                sharing,
+                partial(fetch_blocks, context, source, FETCH_TIMEOUT_SECONDS, object_id),
+                uses_headroom=self._may_use_headroom(),
+                retag=self._intent_id != RESTORE_INTENT,
+            ):
+                self._fetch_whole(copy, source)
+
+    def _fetch_whole(self, copy: Copy, source: int) -> None:
         # The wire codecs apply only to column blocks.
         effort = 0 if copy.is_manifest else self.tuner.start_request()
         try:
@@ -104,14 +157,16 @@ class _CopyJob(FetchJob):
             # The retry bypasses the wire codecs, so that a defect in them costs only time.
             self._store_object(copy.object_id, source, 0)
 
+    def _may_use_headroom(self) -> bool:
+        if self._intent_id != RESTORE_INTENT:
+            return False
+        usage = self._context.store.get_usage()
+        # Deletes keep the rest of the headroom.
+        return usage.free_bytes > -usage.headroom_bytes // 4
+
     def _store_object(self, object_id: str, source: int, effort: int) -> None:
-        context, is_restoration = self._context, self._intent_id == RESTORE_INTENT
-        uses_headroom = False
-        if is_restoration:
-            usage = context.store.get_usage()
-            # Deletes keep the rest of the headroom.
-            uses_headroom = usage.free_bytes > -usage.headroom_bytes // 4
-        with LazyAllocation(context.store, self._intent_id, uses_headroom) as target:
+        context = self._context
+        with LazyAllocation(context.store, self._intent_id, self._may_use_headroom()) as target:
             chunk = fetch_chunk(
                 context.rpc,
                 context.directory.get_address(source),
@@ -123,7 +178,7 @@ class _CopyJob(FetchJob):
             context.store.seal_extents(
                 target.allocation,
                 {object_id: b""},
-                retag=not is_restoration,
+                retag=self._intent_id != RESTORE_INTENT,
                 exclusions=chunk.header.content.exclusions,
             )
         self.tuner.record_chunk(chunk.sample)

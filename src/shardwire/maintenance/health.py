@@ -3,6 +3,7 @@
 from collections.abc import Collection
 
 from shardwire.maintenance.messages import MANIFEST_BYTES
+from shardwire.manifest.storage import lacks_manifest_copies
 from shardwire.model import Shard
 
 
@@ -17,6 +18,11 @@ def needs_repair(shard: Shard, replicas: int, usable_nodes: frozenset[int]) -> b
     )
 
 
+def needs_manifest_copy(shard: Shard, replicas: int) -> bool:
+    """Unlike `needs_repair`, this delays no other work: it may last while memory is full."""
+    return lacks_manifest_copies(shard.manifest_holders, shard.extent_holders, replicas)
+
+
 def estimate_absent_bytes(shard: Shard, replicas: int, live_nodes: Collection[int]) -> int:
     """Assume one copy on the owner and the others spread evenly, to avoid reading the manifest."""
     absent_copies = float(max(0, replicas - shard.copy_count))
@@ -29,4 +35,5 @@ def estimate_absent_bytes(shard: Shard, replicas: int, live_nodes: Collection[in
         dead_count = sum(node not in live_nodes for node in scattered)
         absent_copies += scattered_copies * dead_count / len(scattered)
     lost_manifest_count = sum(node not in live_nodes for node in shard.manifest_holders)
+    lost_manifest_count += needs_manifest_copy(shard, replicas)
     return round(absent_copies * shard.stored_bytes) + lost_manifest_count * MANIFEST_BYTES

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from shardwire.model import Shard
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
+from shardwire.store.sharing import Sharing
 
 # A job's endpoint answers within the poll interval, so a longer silence indicates a fault.
 JOB_POLL_SECONDS = 0.5
@@ -80,6 +81,12 @@ class Copy(Struct, frozen=True, array_like=True, gc=False):
     stored_bytes: int
     sources: tuple[int, ...]
     is_manifest: bool = False
+    # Whether the object may share blocks with an extent of another version.
+    may_share: bool = False
+
+
+class ObjectIds(Struct, frozen=True):
+    ids: list[str]
 
 
 class CopyRequest(Struct, frozen=True):
@@ -109,6 +116,12 @@ class ShardRequest(Struct, frozen=True):
     shard: Shard
 
 
+class DeficitRequest(Struct, frozen=True):
+    shard: Shard
+    replicas: int
+    excluded_nodes: frozenset[int]
+
+
 class RelocateRequest(Struct, frozen=True):
     intent_id: str
     shard: Shard
@@ -121,6 +134,10 @@ class RelocateRequest(Struct, frozen=True):
     target_groups: tuple[tuple[int, ...], ...] = ()
     # With moves, the result is for a new version record, and cannot replace the shard in place.
     moves: tuple[Move, ...] = ()
+    # The extents that background work repairs, each with the preferred nodes for its new copies.
+    targets: tuple[tuple[str, tuple[int, ...]], ...] = ()
+    # Copy.may_share of the new copies.
+    may_share: bool = False
 
 
 WAIT_FOR_STORE = Endpoint("maintenance.wait_for_store", StoreWaitRequest, Empty, Access.NODE)
@@ -129,6 +146,14 @@ COLLECT = Endpoint("maintenance.collect", CollectRequest, CollectResponse, Acces
 # The result has the cause for each object that no source supplied.
 COPY_OBJECTS = Endpoint(
     "maintenance.copy_objects", CopyRequest, JobResponse[dict[str, str]], Access.NODE
+)
+# The result omits the objects that share no block.
+DESCRIBE_SHARING = Endpoint(
+    "maintenance.describe_sharing", ObjectIds, dict[str, Sharing], Access.NODE
+)
+# The result has some of the extents that lack a copy.
+LIST_DEFICITS = Endpoint(
+    "maintenance.list_deficits", DeficitRequest, JobResponse[list[Copy]], Access.NODE
 )
 RELOCATE_SHARD = Endpoint("maintenance.relocate", RelocateRequest, JobResponse[Shard], Access.NODE)
 MEASURE_SHARD = Endpoint(

@@ -66,6 +66,9 @@ class ReferenceTracker:
                 del self._shards[manifest_id]
         for manifest_id, (shard, selections) in required.items():
             local = self._shards.get(manifest_id) or self._add_shard(manifest_id, shard, sequence)
+            if local.shard != shard:
+                # Repair has given the same manifest other holders.
+                local = self._add_shard(manifest_id, shard, local.first_sequence)
             local.selections = selections
             if not local.is_resolved:
                 self._resolve_extents(local)

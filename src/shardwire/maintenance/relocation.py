@@ -5,25 +5,49 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 from msgspec.structs import replace
 
 from shardwire.arrays.layout import MIN_EXTENT_BYTES
 from shardwire.arrays.placement import SCATTER_WIDTH, assign_groups, choose_holders
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, OverloadedError
+from shardwire.maintenance.health import needs_manifest_copy
 from shardwire.maintenance.jobs import Lease, run_nested_job
 from shardwire.maintenance.messages import (
     COPY_OBJECTS,
     OBJECTS_PER_JOB,
     Copy,
     CopyRequest,
+    DeficitRequest,
     HolderGroup,
     Move,
     RelocateRequest,
     ShardRequest,
 )
-from shardwire.manifest.storage import read_manifest, save_manifest
+from shardwire.manifest.pages import NO_HOLDER
+from shardwire.manifest.storage import load_manifest, save_manifest
 from shardwire.model import Extent, Shard
+
+# Bounds the size of a request, and the work that an interrupted round loses.
+_MAX_DEFICIT_COUNT = 4096
+
+
+def list_deficits(context: WorkerContext, request: DeficitRequest, lease: Lease) -> list[Copy]:
+    manifest = load_manifest(context, request.shard)
+    is_kept = ~np.isin(manifest.holders, [NO_HOLDER, *request.excluded_nodes])
+    indices = np.flatnonzero(is_kept.sum(axis=1) < request.replicas).tolist()
+    # At random, so that extents which cannot be repaired do not block the others.
+    indices = sorted(random.sample(indices, min(len(indices), _MAX_DEFICIT_COUNT)))
+    return [
+        Copy(object_id, stored_bytes, tuple(node for node in holders if node != NO_HOLDER))
+        for object_id, stored_bytes, holders in zip(
+            manifest.ids[indices].tolist(),
+            manifest.stored_bytes[indices].tolist(),
+            manifest.holders[indices].tolist(),
+            strict=True,
+        )
+    ]
 
 
 def relocate_shard(context: WorkerContext, request: RelocateRequest, lease: Lease) -> Shard:
@@ -31,7 +55,7 @@ def relocate_shard(context: WorkerContext, request: RelocateRequest, lease: Leas
 
 
 def measure_shard(context: WorkerContext, request: ShardRequest, lease: Lease) -> list[HolderGroup]:
-    groups = _group_sizes(read_manifest(context, request.shard))
+    groups = _group_sizes(load_manifest(context, request.shard))
     return [HolderGroup(nodes, len(sizes), sum(sizes.values())) for nodes, sizes in groups.items()]
 
 
@@ -55,12 +79,24 @@ def _group_sizes(extents: Sequence[Extent]) -> dict[tuple[int, ...], dict[int, i
     return groups
 
 
+def _order_holders(previous: Sequence[int], holders: list[int], replicas: int) -> tuple[int, ...]:
+    """Scans use the first holder, so a new copy takes the position of the one that it replaces."""
+    added = (node for node in holders if node not in previous)
+    kept = [node if node in holders else next(added, None) for node in previous]
+    # A holder without a replacement stays listed, because it may return.
+    absent = [node for node, successor in zip(previous, kept, strict=True) if successor is None]
+    fallbacks = absent[: max(0, replicas - len(holders))]
+    return (*(node for node in kept if node is not None), *added, *fallbacks)
+
+
 class _Relocation:
     def __init__(self, context: WorkerContext, request: RelocateRequest, lease: Lease) -> None:
         self._context = context
         self._request = request
         self._lease = lease
-        self._extents = list(read_manifest(context, request.shard))
+        self._manifest = load_manifest(context, request.shard)
+        self._extents = list(self._manifest)
+        self._targets = dict(request.targets)
         self._moves = assign_moves(self._extents, request.moves)
         # By extent index: the holders that stay, followed by those that confirmed a new copy.
         self._holders = [
@@ -86,21 +122,17 @@ class _Relocation:
         if not request.is_background:
             self._require_all_copies()
 
-        extents: list[Extent] = []
-        for extent, holders in zip(self._extents, self._holders, strict=True):
-            # An excluded holder without a replacement stays listed, because it may return.
-            fallbacks = [node for node in extent.holders if node not in holders]
-            fallback_count = max(0, request.replicas - len(holders))
-            holders = [*holders, *fallbacks[:fallback_count]]
-            if move := self._moves.get(len(extents)):
-                # Scans prefer the first holder, so a target takes its source's position.
-                order = [node if node in holders else move.target for node in extent.holders]
-                holders.sort(key=order.index)
-            extents.append(replace(extent, holders=tuple(holders)))
+        replacements = {}
+        for index, (extent, holders) in enumerate(zip(self._extents, self._holders, strict=True)):
+            if (
+                ordered := _order_holders(extent.holders, holders, request.replicas)
+            ) != extent.holders:
+                replacements[index] = [replace(extent, holders=ordered)]
         manifest_copy_count = len(set(shard.manifest_holders) - request.excluded_nodes)
-        if manifest_copy_count >= request.replicas and all(
-            set(new.holders) == set(old.holders)
-            for new, old in zip(extents, self._extents, strict=True)
+        if not (
+            replacements
+            or manifest_copy_count < max(request.replicas, len(shard.manifest_holders))
+            or needs_manifest_copy(shard, request.replicas)
         ):
             return shard
         owner = self._context.directory.get_member(shard.node)
@@ -108,7 +140,7 @@ class _Relocation:
             self._context,
             request.intent_id,
             self._context.config.node if owner is None or owner.is_draining else shard.node,
-            extents,
+            self._manifest.replace_extents(replacements),
             request.replicas,
             replaced_id=None if request.moves else shard.manifest_id,
         )
@@ -134,7 +166,7 @@ class _Relocation:
                     *holders,
                     *(node for node in planned_targets.get(index, ()) if node not in holders),
                 ][:replicas]
-                if len(chosen) < replicas and self._may_choose_targets():
+                if len(chosen) < replicas and self._may_choose_targets(index):
                     chosen = choose_holders(
                         members, owner, slot, len(self._extents), replicas, chosen
                     )
@@ -147,6 +179,12 @@ class _Relocation:
         if self._moves:
             moves = self._moves.items()
             return {i: [move.target] for i, move in moves if move.target not in self._target_errors}
+        if self._targets:
+            return {
+                index: [node for node in nodes if node not in self._target_errors]
+                for index, extent in enumerate(self._extents)
+                if (nodes := self._targets.get(extent.id))
+            }
         weights = Counter(self._request.target_groups)
         groups = [[node for node in group if node not in self._target_errors] for group in weights]
         if not groups:
@@ -164,10 +202,10 @@ class _Relocation:
             targets[index] = list(by_domain.values())
         return targets
 
-    def _may_choose_targets(self) -> bool:
+    def _may_choose_targets(self, index: int) -> bool:
         """A transfer waits for an unreachable target, whose share is reserved nowhere else."""
-        if self._request.moves:
-            return False
+        if self._request.is_background:
+            return self._extents[index].id in self._targets
         return not self._request.target_groups or all(
             isinstance(error, InsufficientMemoryError) for error in self._target_errors.values()
         )
@@ -175,7 +213,10 @@ class _Relocation:
     def _copy_to_target(self, target: int, indices: list[int]) -> None:
         for start in range(0, len(indices), OBJECTS_PER_JOB):
             batch = {i: self._extents[i] for i in indices[start : start + OBJECTS_PER_JOB]}
-            copies = tuple(Copy(e.id, e.stored_bytes, e.holders) for e in batch.values())
+            may_share = self._request.may_share
+            copies = tuple(
+                Copy(e.id, e.stored_bytes, e.holders, may_share=may_share) for e in batch.values()
+            )
             request = CopyRequest(self._request.intent_id, copies, self._request.is_background)
             try:
                 failures = run_nested_job(self._context, target, COPY_OBJECTS, request, self._lease)

@@ -1,7 +1,7 @@
 """Makes the copies that a version lacks. The workers move the data; nothing here is committed."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from shardwire.arrays.placement import choose_holders
 from shardwire.context import ControlContext
@@ -19,7 +19,14 @@ async def repair_all_shards(
     context: ControlContext, version: Version, intent_id: str, usable_nodes: frozenset[int]
 ) -> tuple[Shard, ...]:
     """Return the version's shards with all copies on `usable_nodes`, or raise the first error."""
-    results = await relocate_shards(context, version, intent_id, usable_nodes, is_background=False)
+    requests = [
+        RelocateRequest(
+            intent_id, shard, version.replicas, get_holders(shard) - usable_nodes, False
+        )
+        for shard in version.shards
+        if needs_repair(shard, version.replicas, usable_nodes)
+    ]
+    results = await run_relocations(context, requests)
     shards = []
     for shard in version.shards:
         result = results.get(shard, shard)
@@ -29,28 +36,10 @@ async def repair_all_shards(
     return tuple(shards)
 
 
-async def relocate_shards(
-    context: ControlContext,
-    version: Version,
-    intent_id: str,
-    usable_nodes: frozenset[int],
-    *,
-    is_background: bool,
-) -> dict[Shard, Shard | BaseException]:
-    """Map each shard that needs repair to its replacement, or to the error that prevented one."""
-    requests = [
-        RelocateRequest(
-            intent_id, shard, version.replicas, get_holders(shard) - usable_nodes, is_background
-        )
-        for shard in version.shards
-        if needs_repair(shard, version.replicas, usable_nodes)
-    ]
-    return await run_relocations(context, requests)
-
-
 async def run_relocations(
     context: ControlContext, requests: Sequence[RelocateRequest]
 ) -> dict[Shard, Shard | BaseException]:
+    """Map each shard to its replacement, or to the error that prevented one."""
     slots = asyncio.Semaphore(MAX_CONCURRENT_SHARDS)
 
     async def relocate_shard(request: RelocateRequest) -> Shard:
@@ -61,15 +50,20 @@ async def run_relocations(
     return {request.shard: result for request, result in zip(requests, results, strict=True)}
 
 
+def list_relocating_nodes(
+    context: ControlContext, shard: Shard, excluded_nodes: Collection[int]
+) -> list[int]:
+    """Return the nodes that can relocate the shard. The one that does holds the new manifest."""
+    owners = [shard.node] if shard.node in shard.extent_holders else []
+    holders = dict.fromkeys((*owners, *shard.manifest_holders, *shard.extent_holders[:2]))
+    return [node for node in holders if node not in excluded_nodes] or list(
+        choose_holders(context.membership.list_members(), shard.node, 0, None, 1)
+    )
+
+
 async def _run_relocation(context: ControlContext, request: RelocateRequest) -> Shard:
-    membership, shard = context.membership, request.shard
-    # The node that runs the relocation becomes a holder of the new manifest.
-    candidates = [node for node in shard.manifest_holders if node not in request.excluded_nodes]
-    if request.moves:
-        # The present holders may be full.
-        candidates = [request.moves[0].target]
-    if not candidates:
-        candidates = list(choose_holders(membership.list_members(), shard.node, 0, None, 1))
+    shard = request.shard
+    candidates = list_relocating_nodes(context, shard, request.excluded_nodes)
     try:
         return await run_job(context, candidates, RELOCATE_SHARD, request)
     except NodeUnreachableError as error:

@@ -22,7 +22,8 @@ from shardwire.context import ControlContext
 from shardwire.errors import OverloadedError, ShardwireError
 from shardwire.maintenance.collection import MAX_REVISION_AGE_SECONDS
 from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority, get_copy_intent_id
-from shardwire.maintenance.repair import relocate_shards
+from shardwire.maintenance.repair import run_relocations
+from shardwire.maintenance.repair_planning import RepairPlanner
 from shardwire.maintenance.snapshot import CatalogSnapshot, VersionRecord, get_snapshot_reader
 from shardwire.model import Shard, Version
 
@@ -41,6 +42,7 @@ class RepairLoop:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
         self._reader = get_snapshot_reader(context.catalog)
+        self._planner = RepairPlanner(context)
         # When this node first saw each dead member, by node ID and record revision.
         self._failure_times: dict[tuple[int, int], float] = {}
         self._healthy_state: tuple[int, frozenset[int]] | None = None
@@ -82,6 +84,7 @@ class RepairLoop:
         retries = self._retries if retry_state == self._retry_state else {}
         self._retries = {array: retries.get(array, (0.0, 0.5)) for array in arrays}
         self._retry_state = retry_state
+        self._planner.retain_plans(arrays)
         self._tasks = {array: task for array, task in self._tasks.items() if not task.done()}
         now = time.monotonic()
         for array, (retry_time, delay) in self._retries.items():
@@ -143,24 +146,25 @@ class RepairLoop:
         self, array: str, intent: ExclusiveIntent, usable_nodes: frozenset[int]
     ) -> bool:
         """Repair each version of the array once. Return whether any shard was relocated."""
-        context, catalog = self._context, self._context.catalog
-        has_progress = False
-        for record in self._list_repairable(await self._reader.read_snapshot(), usable_nodes):
-            version = record.version
-            if version.array != array:
-                continue
-            results = await relocate_shards(
-                context, version, intent.id, usable_nodes, is_background=True
-            )
-            if replacements := select_replacements(array, results):
-                has_progress = True
-                await commit_replacements(catalog, array, replacements, intent, is_in_place=True)
+        catalog = self._context.catalog
+        repairable = self._list_repairable(await self._reader.read_snapshot(), usable_nodes)
+        records = [record for record in repairable if record.version.array == array]
+        if not records:
+            return False
+        versions = [record.version for record in records]
+        async with self._planner.plan_relocations(versions, intent.id, usable_nodes) as requests:
+            results = await run_relocations(self._context, requests)
+        if not (replacements := select_replacements(array, results)):
+            return False
+        await commit_replacements(catalog, array, replacements, intent, is_in_place=True)
+        for record in records:
+            if not replacements.keys().isdisjoint(record.version.shards):
                 # If the version is still current, this fails on its revision.
+                relocated = _replace_shards(record.version, replacements)
                 await catalog.commit(
-                    build_relocate(_replace_shards(version, replacements), record.revision)
-                    | await intent.load_fence()
+                    build_relocate(relocated, record.revision) | await intent.load_fence()
                 )
-        return has_progress
+        return True
 
 
 def select_replacements(

@@ -9,7 +9,7 @@ from shardwire.arrays.records import INTENT_PREFIX, RETIRED_PREFIX, VERSION_PREF
 from shardwire.arrays.version_records import decode_version
 from shardwire.catalog import Catalog, Entry, decode_record
 from shardwire.catalog.backend import KeyRange, get_prefix_stop
-from shardwire.maintenance.health import get_holders, needs_repair
+from shardwire.maintenance.health import get_holders, needs_manifest_copy, needs_repair
 from shardwire.model import Version
 
 # Bounds how long decoding occupies the event loop.
@@ -33,7 +33,10 @@ class VersionRecord:
     @cached_property
     def _lacks_holders(self) -> bool:
         replicas = self.version.replicas
-        return any(needs_repair(shard, replicas, self._holders) for shard in self.version.shards)
+        return any(
+            needs_repair(shard, replicas, self._holders) or needs_manifest_copy(shard, replicas)
+            for shard in self.version.shards
+        )
 
 
 @dataclass(frozen=True)
@@ -52,6 +55,7 @@ class SnapshotReader:
     def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
         self._records: dict[str, VersionRecord] = {}
+        self._lock = asyncio.Lock()
 
     async def read_snapshot(self) -> CatalogSnapshot:
         ranges = [
@@ -85,25 +89,32 @@ class SnapshotReader:
                 )
 
     async def _load_records(self, listed: list[Entry]) -> dict[str, VersionRecord] | None:
-        """Return each record at exactly its listed revision, or None if one has changed since."""
-        records = {
-            entry.key: record
-            for entry in listed
-            if (record := self._records.get(entry.key)) and record.revision == entry.revision
-        }
-        changed = [entry for entry in listed if entry.key not in records]
-        for start in range(0, len(changed), _READ_BATCH_SIZE):
-            batch = changed[start : start + _READ_BATCH_SIZE]
-            entries = await self._catalog.get_many([entry.key for entry in batch])
-            for expected, entry in zip(batch, entries, strict=True):
-                if entry is None or entry.revision != expected.revision:
-                    return None
-                if (version := await decode_version(self._catalog, entry)) is None:
-                    return None
-                records[entry.key] = VersionRecord(version, entry.revision)
-            await asyncio.sleep(0)
-        self._records = records
-        return records
+        """Return each record at exactly its listed revision, or None if one has changed since.
+
+        The decoded records are kept in either case, so the next attempt reads only the changes.
+        """
+        # Concurrent callers must not each decode the same records.
+        async with self._lock:
+            known = self._records
+            changed_keys = [
+                entry.key
+                for entry in listed
+                if entry.key not in known or known[entry.key].revision != entry.revision
+            ]
+            for start in range(0, len(changed_keys), _READ_BATCH_SIZE):
+                entries = await self._catalog.get_many(
+                    changed_keys[start : start + _READ_BATCH_SIZE]
+                )
+                for entry in filter(None, entries):
+                    if version := await decode_version(self._catalog, entry):
+                        known[entry.key] = VersionRecord(version, entry.revision)
+                await asyncio.sleep(0)
+            records = {entry.key: known[entry.key] for entry in listed if entry.key in known}
+            self._records = records.copy()
+        is_exact = len(records) == len(listed) and all(
+            records[entry.key].revision == entry.revision for entry in listed
+        )
+        return records if is_exact else None
 
 
 @cache

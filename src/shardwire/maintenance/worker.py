@@ -12,12 +12,12 @@ from shardwire.maintenance.compaction.worker import register_compaction
 from shardwire.maintenance.copying import Copier
 from shardwire.maintenance.jobs import register_job
 from shardwire.maintenance.losses import worker as losses_worker
-from shardwire.maintenance.relocation import measure_shard, relocate_shard
+from shardwire.maintenance.relocation import list_deficits, measure_shard, relocate_shard
 from shardwire.maintenance.restoration import Restorer, Scrubber
 from shardwire.manifest.storage import is_responsive, read_manifest, register_manifest_endpoints
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Empty
-from shardwire.scan.keys import restore_key_sets, retain_key_filters
+from shardwire.scan.keys import KeyRestorer, retain_key_filters
 
 _CHECK_INTERVAL_SECONDS = 1.0
 # Changes leave their garbage on the nodes that store their results. So a store is collected early
@@ -30,6 +30,7 @@ def register_worker(context: WorkerContext) -> None:
     collector = Collector(context.store, context.config.node, partial(read_manifest, context))
     copier = Copier(context)
     restorer = Restorer(context.store, copier, partial(is_responsive, context))
+    key_restorer = KeyRestorer(context)
     scrubber = Scrubber(context.store)
     corrupt_count = 0
 
@@ -57,10 +58,10 @@ def register_worker(context: WorkerContext) -> None:
             scrubber.report_corruption()
             is_unverified = True
         retain_key_filters(request.pinned_key_digests)
-        restore_key_sets(context, request.held_key_digests)
+        has_keys = key_restorer.restore_key_sets(request.held_key_digests)
         restorer.set_missing_copies(result.missing_copies)
         context.missing_bytes = None if is_unverified else result.missing_bytes
-        is_complete = result.is_complete and not is_unverified
+        is_complete = result.is_complete and has_keys and not is_unverified
         return messages.CollectResponse(is_complete, context.missing_bytes)
 
     register_manifest_endpoints(context)
@@ -72,5 +73,9 @@ def register_worker(context: WorkerContext) -> None:
     register_job(context, messages.COPY_OBJECTS, copier.copy_objects, get_queue)
     register_job(context, messages.RELOCATE_SHARD, partial(relocate_shard, context), get_queue)
     register_job(context, messages.MEASURE_SHARD, partial(measure_shard, context))
+    register_job(context, messages.LIST_DEFICITS, partial(list_deficits, context))
+    context.server.register(
+        messages.DESCRIBE_SHARING, lambda request, _: context.store.describe_sharing(request.ids)
+    )
     losses_worker.register_worker(context)
     threading.Thread(target=scrubber.run_forever, name="scrub", daemon=True).start()

@@ -6,7 +6,7 @@ travel between nodes.
 
 import hashlib
 import threading
-from collections.abc import Callable, Iterable, Mapping, MutableMapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, MutableMapping, Sequence
 from functools import partial
 from itertools import accumulate, pairwise
 from weakref import WeakValueDictionary
@@ -16,6 +16,8 @@ import numpy as np
 from cachetools import LRUCache
 
 from shardwire.checksum import compute_checksum
+from shardwire.cluster.members import Member
+from shardwire.cluster.placement import get_metadata_copy_count, place_copies
 from shardwire.context import WorkerContext
 from shardwire.encoding import Block
 from shardwire.errors import (
@@ -43,8 +45,8 @@ _MAX_CACHED_MANIFESTS = 1024
 _Blocks = Mapping[int, Block]
 
 
-class ReadManifestRequest(msgspec.Struct, frozen=True):
-    manifest_id: str
+class ReadBlocksRequest(msgspec.Struct, frozen=True):
+    object_id: str
     block_indices: list[int]
 
 
@@ -64,7 +66,7 @@ class WriteManifestRequest(msgspec.Struct, frozen=True):
     blocks: BlockList
 
 
-READ_MANIFEST = Endpoint("manifests.read", ReadManifestRequest, BlockList, Access.NODE)
+READ_BLOCKS = Endpoint("manifests.read", ReadBlocksRequest, BlockList, Access.NODE)
 WRITE_MANIFEST = Endpoint("manifests.write", WriteManifestRequest, Empty, Access.NODE)
 
 
@@ -132,7 +134,7 @@ def save_manifest(
     *,
     replaced_id: str | None = None,
 ) -> Shard:
-    """Store a manifest here and in `replicas - 1` other failure domains, for shard owner `node`.
+    """Store the manifest of a shard that `node` owns, here and on holders of its extents.
 
     `replaced_id` names a manifest that lists the same extents with other holders.
     """
@@ -164,10 +166,7 @@ def save_manifest(
                 pass  # The holder lacks the base.
         write_blocks(None, blocks)
 
-    holder_sets = manifest.list_holder_sets()
-    # A manifest needs no more copies than its best-replicated extent has.
-    required_count = min(replicas, max(map(len, holder_sets)))
-    holders = _write_copies(context, write_copy, set[int]().union(*holder_sets), required_count)
+    holders = _write_copies(context, write_copy, node, manifest.list_holder_sets(), replicas)
     _cache.put(manifest_id, Manifest(_cache.intern_pages(manifest.pages), manifest_id))
     return manifest.describe_shard(node, manifest_id, holders)
 
@@ -200,8 +199,8 @@ def _decode_page_ids(root: Block) -> list[bytes]:
 
 
 def register_manifest_endpoints(context: WorkerContext) -> None:
-    def handle_read(request: ReadManifestRequest, call: DataCall) -> BlockList:
-        blocks = _read_local(context, request.manifest_id, request.block_indices)
+    def handle_read(request: ReadBlocksRequest, call: DataCall) -> BlockList:
+        blocks = _read_local(context, request.object_id, request.block_indices)
         call.reply_payload = list(blocks.values())
         return _describe_blocks(blocks)
 
@@ -210,7 +209,7 @@ def register_manifest_endpoints(context: WorkerContext) -> None:
         _write_local(context, request.intent_id, request.manifest_id, request.base_id, blocks)
         return Empty()
 
-    context.server.register(READ_MANIFEST, handle_read)
+    context.server.register(READ_BLOCKS, handle_read)
     context.server.register(WRITE_MANIFEST, handle_write)
 
 
@@ -223,11 +222,11 @@ def _describe_blocks(blocks: _Blocks) -> BlockList:
     return BlockList(list(blocks), list(map(len, values)), list(map(compute_checksum, values)))
 
 
-def _split_payload(manifest_id: str, expected: BlockList, payload: memoryview) -> _Blocks:
+def _split_payload(object_id: str, expected: BlockList, payload: memoryview) -> _Blocks:
     data, ranges = np.frombuffer(payload, np.uint8), pairwise(accumulate(expected.sizes, initial=0))
     blocks = {i: data[slice(*pair)] for i, pair in zip(expected.indices, ranges, strict=False)}
     if _describe_blocks(blocks) != expected:
-        raise CorruptDataError(f"manifest {manifest_id} failed its checksum in transit")
+        raise CorruptDataError(f"object {object_id} failed its checksum in transit")
     return blocks
 
 
@@ -236,15 +235,13 @@ def _read_local(context: WorkerContext, manifest_id: str, indices: list[int]) ->
         return {i: stored.get_block(i) for i in indices if 0 <= i < stored.block_count}
 
 
-def _read_remote(
-    context: WorkerContext, node: int, timeout: float, manifest_id: str, indices: list[int]
+def fetch_blocks(
+    context: WorkerContext, node: int, timeout: float, object_id: str, indices: list[int]
 ) -> _Blocks:
-    address, request = (
-        context.directory.get_address(node),
-        ReadManifestRequest(manifest_id, indices),
-    )
-    response, payload = context.rpc.call(address, READ_MANIFEST, request, timeout=timeout)
-    return _split_payload(manifest_id, response, payload)
+    """Return some blocks of any object, uncompressed."""
+    address, request = context.directory.get_address(node), ReadBlocksRequest(object_id, indices)
+    response, payload = context.rpc.call(address, READ_BLOCKS, request, timeout=timeout)
+    return _split_payload(object_id, response, payload)
 
 
 def _write_local(
@@ -292,7 +289,7 @@ def _fetch_manifest(context: WorkerContext, shard: Shard, manifest_id: str) -> M
     for timeout in _ATTEMPT_TIMEOUTS:
         for holder in sorted(holders, key=lambda node: not is_responsive(context, node)):
             try:
-                read_blocks = partial(_read_remote, context, holder, timeout, manifest_id)
+                read_blocks = partial(fetch_blocks, context, holder, timeout, manifest_id)
                 return decode_manifest(manifest_id, read_blocks)
             except DataUnavailableError as error:
                 errors[holder] = str(error)
@@ -303,45 +300,74 @@ def _fetch_manifest(context: WorkerContext, shard: Shard, manifest_id: str) -> M
     )
 
 
+def lacks_manifest_copies(
+    manifest_holders: Collection[int], extent_holders: Iterable[int], replicas: int
+) -> bool:
+    """A manifest that is on every holder of its extents cannot be lost before they are."""
+    return len(manifest_holders) < get_metadata_copy_count(replicas) and any(
+        node not in manifest_holders for node in extent_holders
+    )
+
+
 def _write_copies(
     context: WorkerContext,
     write_copy: Callable[[int, float], None],
-    extent_holders: set[int],
-    required_count: int,
+    owner: int,
+    holder_sets: set[tuple[int, ...]],
+    replicas: int,
 ) -> tuple[int, ...]:
-    """Return the holders, starting with this node."""
-    write_copy(context.config.node, 0.0)
-    holders = {context.config.failure_domain: context.config.node}
+    """Return the holders. Repair adds the copies beyond `replicas` that cannot be made at once."""
+    local_node, extent_holders = context.config.node, set[int]().union(*holder_sets)
+    # The write needs no more failure domains than its best-replicated extent has.
+    required_count = min(replicas, max(map(len, holder_sets)))
+    members = {member.node: member for member in context.directory.list_members()}
+    avoided = context.directory.list_unresponsive_nodes(context.rpc.suspects)
+    # A fixed order for each node reuses its connections, and finds the base manifest.
+    ranked = sorted(
+        members.values(),
+        key=lambda m: (
+            m.node != local_node,
+            m.node in avoided,
+            m.is_draining,
+            m.node not in extent_holders,
+            m.node != owner,
+            m.node < local_node,
+        ),
+    )
+    holders: dict[int, Member] = {}
     errors: dict[int, Exception] = {}
-    for timeout in _ATTEMPT_TIMEOUTS:
-        if len(holders) >= required_count:
-            break
-        members = context.directory.list_members()
-        # A fixed order for each node reuses its connections.
-        split = (context.config.node + 1) % max(1, len(members))
-        # Holders of the extents come first, so the manifest adds no point of failure.
-        for member in sorted(
-            members[split:] + members[:split],
-            key=lambda m: (
-                not is_responsive(context, m.node),
-                m.is_draining,
-                m.node not in extent_holders,
-            ),
-        ):
-            if member.failure_domain in holders or len(holders) >= required_count:
-                continue
+
+    def add_copy(candidates: Iterable[Member], timeout: float, is_extra: bool) -> bool:
+        """Return False if no candidate is left."""
+        untried = (member for member in candidates if member.node not in errors)
+        count = len(holders) + 1
+        nodes = place_copies(untried, count, holders.values(), may_share_domains=is_extra)
+        for node in nodes:
             try:
-                write_copy(member.node, timeout)
-                holders[member.failure_domain] = member.address.node
+                write_copy(node, timeout)
+                holders[node] = members[node]
             except (DataUnavailableError, InsufficientMemoryError) as error:
-                errors[member.address.node] = error
-    if len(holders) < required_count:
+                errors[node] = error
+                return not is_extra or isinstance(error, InsufficientMemoryError)
+        return bool(nodes)
+
+    for timeout in _ATTEMPT_TIMEOUTS:
+        errors.clear()
+        while len(holders) < required_count and add_copy(ranked, timeout, is_extra=False):
+            pass
+        if len(holders) == required_count:
+            break
+    else:
         is_full = any(isinstance(error, InsufficientMemoryError) for error in errors.values())
         raise (InsufficientMemoryError if is_full else DataUnavailableError)(
             f"stored a manifest in {len(holders)} of {required_count} failure domains "
             f"({_format_errors(errors)})"
         )
-    return tuple(holders.values())
+    writable = [m for m in ranked if m.node not in avoided and not m.is_draining]
+    while lacks_manifest_copies(holders, extent_holders, replicas):
+        if not add_copy(writable, _ATTEMPT_TIMEOUTS[0], is_extra=True):
+            break
+    return tuple(sorted(holders, key=lambda node: node != owner))
 
 
 def _format_errors(errors: dict[int, str] | dict[int, Exception]) -> str:

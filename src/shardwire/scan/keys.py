@@ -6,7 +6,7 @@ or a version names it. It is uploaded to a few nodes, and every node that scans 
 
 import hashlib
 import threading
-from collections.abc import Collection
+from collections.abc import Set
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from functools import partial
@@ -15,9 +15,16 @@ import numpy as np
 from msgspec.structs import replace
 
 from shardwire.cluster.members import Member, MemberView
+from shardwire.cluster.placement import get_metadata_copy_count, is_writable, place_copies
 from shardwire.context import WorkerContext
 from shardwire.encoding.jit import Bytes
-from shardwire.errors import DataUnavailableError, InsufficientMemoryError, PermissionDeniedError
+from shardwire.errors import (
+    DataUnavailableError,
+    InsufficientMemoryError,
+    NodeUnreachableError,
+    PermissionDeniedError,
+    ShardwireError,
+)
 from shardwire.expressions import Filter
 from shardwire.expressions.subsets import compile_subset
 from shardwire.limits import MAX_KEY_BYTES, check_limit
@@ -65,16 +72,36 @@ def load_filter(context: WorkerContext, ticket: ScanTicket) -> Filter | None:
     return _filters.load_filter(cache_key, context.config.memory_bytes, compile_keys)
 
 
-def restore_key_sets(context: WorkerContext, digests: Collection[str]) -> None:
-    """Fetch those of the key sets that the store lacks, in the background."""
+class KeyRestorer:
+    """Fetches the key sets that this node must hold but lacks, in the background."""
 
-    def fetch_missing_keys() -> None:
-        for digest in missing:
-            with suppress(DataUnavailableError):
-                _fetch_keys(context, digest)
+    def __init__(self, context: WorkerContext) -> None:
+        self._context = context
+        self._thread: threading.Thread | None = None
+        # The key sets for which another attempt at once would be futile.
+        self._failed_digests: set[str] = set()
 
-    if missing := [each for each in digests if not context.store.contains(get_key_object_id(each))]:
-        threading.Thread(target=fetch_missing_keys, name="restore-keys", daemon=True).start()
+    def restore_key_sets(self, digests: Set[str]) -> bool:
+        """Return False if the caller is to repeat the call soon."""
+        store = self._context.store
+        missing = {each for each in digests if not store.contains(get_key_object_id(each))}
+        self._failed_digests &= missing
+        if missing and not (self._thread and self._thread.is_alive()):
+            self._thread = threading.Thread(
+                target=self._fetch_key_sets, args=[missing], name="restore-keys", daemon=True
+            )
+            self._thread.start()
+        return missing <= self._failed_digests
+
+    def _fetch_key_sets(self, digests: set[str]) -> None:
+        for digest in digests:
+            try:
+                _fetch_keys(self._context, digest)
+            except NodeUnreachableError:
+                continue
+            except DataUnavailableError:
+                pass
+            self._failed_digests.add(digest)
 
 
 def get_key_object_id(digest: str) -> str:
@@ -82,17 +109,22 @@ def get_key_object_id(digest: str) -> str:
 
 
 def rank_key_holders(view: MemberView, digest: str) -> list[Member]:
-    """Return the members in the order in which they are given, and asked for, the keys."""
+    """Return the members in the order in which they are given, and asked for, the keys.
+
+    The order starts with one node of each failure domain.
+    """
     members = view.list_members()
     members.sort(key=lambda each: hashlib.sha256(f"{digest}{each.node}".encode()).digest())
-    return sorted(members, key=lambda member: (not member.is_alive, member.is_draining))
+    first_nodes = set(place_copies(filter(is_writable, members), len(members)))
+    return sorted(members, key=lambda m: (m.node not in first_nodes, not m.is_alive, m.is_draining))
 
 
 def _fetch_keys(context: WorkerContext, digest: str) -> Bytes:
     with suppress(DataUnavailableError), context.store.open(get_key_object_id(digest)) as stored:
         return stored.get_block(0)
+    error_type = DataUnavailableError
     for member in rank_key_holders(context.directory, digest):
-        with suppress(DataUnavailableError):
+        try:
             _, payload = context.rpc.call(
                 member.address, GET_KEYS, GetKeysRequest(digest), timeout=KEY_TIMEOUT_SECONDS
             )
@@ -100,9 +132,10 @@ def _fetch_keys(context: WorkerContext, digest: str) -> Bytes:
             with suppress(InsufficientMemoryError):
                 _store_keys(context, digest, content)
             return content
-    raise DataUnavailableError(
-        "no reachable node has the selection's keys; pull or read again with keys="
-    )
+        except DataUnavailableError as error:
+            if member.is_alive and isinstance(error, NodeUnreachableError):
+                error_type = NodeUnreachableError
+    raise error_type("no reachable node has the selection's keys; pull or read again with keys=")
 
 
 def _store_keys(context: WorkerContext, digest: str, content: Bytes) -> None:
@@ -127,6 +160,13 @@ def _forward_keys(
         future.result()
 
 
+def _notify_holders(context: WorkerContext, ticket: bytes, holders: list[Member]) -> None:
+    """Have the holders of retained keys fetch them. The upload waits only for its first copies."""
+    for member in holders:
+        with suppress(ShardwireError):
+            send_keys(context.rpc, KeyRoute(ticket, (member.address,)), np.empty(0, np.uint8))
+
+
 def _put_keys(context: WorkerContext, request: PutKeysRequest, call: DataCall) -> Empty:
     ticket = context.signer.verify(request.ticket, KeyTicket)
     if call.caller.kind is not Access.NODE and call.caller.name != ticket.holder:
@@ -142,15 +182,17 @@ def _put_keys(context: WorkerContext, request: PutKeysRequest, call: DataCall) -
     if ticket.array is not None:
         context.authorizer.recheck_read_grant(call.caller, ticket.array)
     _store_keys(context, ticket.digest, content)
-    others = [
-        m
-        for m in rank_key_holders(context.directory, ticket.digest)
-        if m.node != context.config.node
-    ]
+    members = rank_key_holders(context.directory, ticket.digest)
+    others = [member for member in members if member.node != context.config.node]
     others.sort(key=lambda m: (not m.is_alive, m.failure_domain == context.config.failure_domain))
     copy_ticket = context.signer.sign(replace(ticket, copy_count=1))
     route = KeyRoute(copy_ticket, tuple(member.address for member in others))
     _forward_keys(context, call, route, content, node_count=ticket.copy_count - 1)
+    if ticket.array is None and ticket.copy_count > 1:
+        holders = members[: get_metadata_copy_count(ticket.copy_count)]
+        threading.Thread(
+            target=_notify_holders, args=(context, copy_ticket, holders), daemon=True
+        ).start()
     return Empty()
 
 

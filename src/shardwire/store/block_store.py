@@ -8,7 +8,7 @@ is whatever no record covers, so a crash cannot leak memory.
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -30,6 +30,7 @@ from shardwire.store.objects import (
     DISCARDED_BLOCK,
     Allocation,
     Block,
+    BlockEntry,
     ObjectInfo,
     ObjectState,
     StoredObject,
@@ -44,7 +45,7 @@ from shardwire.store.objects import (
 )
 from shardwire.store.ranges import Range, align_range, merge_ranges, round_up
 from shardwire.store.segment import PAGE_BYTES, MappedSegment
-from shardwire.store.sharing import SharingGroups
+from shardwire.store.sharing import Sharing, SharingGroups, describe_sharing
 
 # Address space is free, and this much of it makes fragmentation harmless.
 _ADDRESS_SPACE_FACTOR = 8
@@ -168,7 +169,7 @@ class BlockStore:
         size, memory = round_up(byte_count, PAGE_BYTES), self._segment.memory
         with self._lock:
             self._check_intent(intent_id)
-            drawn_bytes = self._budget.charge(intent_id, size, uses_headroom)
+            drawn_bytes = self._budget.allocate_bytes(intent_id, size, uses_headroom)
             self._add_held_bytes(intent_id, size)
         allocation = Allocation(intent_id, BlockTable(memory[:0], entries), ())
         try:
@@ -180,7 +181,7 @@ class BlockStore:
             if not allocation.is_sealed:
                 self._arena.free(allocation.ranges)
                 with self._lock:
-                    self._budget.credit(size)
+                    self._budget.release_bytes(size)
                     self._add_held_bytes(intent_id, -size)
                     self._budget.restore_reservation(intent_id, drawn_bytes)
 
@@ -247,27 +248,57 @@ class BlockStore:
 
         With `base_indices`, block i is the base's block base_indices[i] unless it is replaced.
         """
-        blocks = list(replacements.values())
-        with (
-            self.open(base_id) as base,
-            self.allocate(intent_id, list(map(len, blocks)), uses_headroom) as allocation,
-        ):
+        with self.open(base_id) as base:
             entries = unpack_blocks(base.record)
             if base_indices is not None:
                 entries = [entries[index] for index in base_indices]
-            _set_checksums(allocation, _copy_blocks(blocks, allocation))
-            new_entries = BLOCK_ENTRY.iter_unpack(_locate_blocks(allocation).tobytes())
-            for index, entry in zip(replacements, new_entries, strict=True):
-                entries[index] = entry
-            record = Record(
-                object_id,
-                intent_id,
-                b"",
-                pack_blocks(entries),
-                compute_page_ranges(entries),
-                base.record.sharing_group,
-            )
-            self._insert([ObjectState(record)], allocation, retag=True)
+            record = Record(object_id, intent_id, b"", b"", (), base.record.sharing_group)
+            self._insert_derived(record, entries, replacements, uses_headroom, retag=True)
+
+    def describe_sharing(self, object_ids: Iterable[str]) -> dict[str, Sharing]:
+        """Describe those of the objects that share blocks with others."""
+        return {
+            state.record.id: sharing
+            for state in filter(None, map(self._objects.get, object_ids))
+            if (sharing := describe_sharing(state, self._sharing_groups.get_group(state)))
+        }
+
+    def put_shared(
+        self,
+        intent_id: str,
+        object_id: str,
+        sharing: Sharing,
+        fetch_blocks: Callable[[list[int]], Mapping[int, Block]],
+        *,
+        uses_headroom: bool = False,
+        retag: bool = True,
+    ) -> bool:
+        """Store a copy of another node's object, which shares the blocks that are already here.
+
+        `fetch_blocks` returns the others by index. Returns False, and stores nothing, if none is.
+        """
+        with ExitStack() as resources:
+            group, present = None, dict[tuple[int, int], BlockEntry]()
+            for base_id in sorted(sharing.shared_bytes, key=lambda key: -sharing.shared_bytes[key]):
+                with suppress(DataUnavailableError):
+                    base = resources.enter_context(self.open(base_id))
+                    entries = [entry for entry in unpack_blocks(base.record) if entry[1]]
+                    found = {entry[1:]: entry for entry in entries if entry[1:] not in present}
+                    is_useful = not found.keys().isdisjoint(sharing.blocks)
+                    if is_useful and group in (None, base.record.sharing_group):
+                        base.verify_blocks()
+                        group, present = base.record.sharing_group, present | found
+            if group is None:
+                return False
+            missing = [i for i, key in enumerate(sharing.blocks) if key and key not in present]
+            entries = [present.get(key or (0, 0), DISCARDED_BLOCK) for key in sharing.blocks]
+            blocks = fetch_blocks(missing) if missing else {}
+            fetched = {i: (len(block), compute_checksum(block)) for i, block in blocks.items()}
+            if fetched != {index: sharing.blocks[index] for index in missing}:
+                raise CorruptDataError(f"the fetched blocks of object {object_id} do not match it")
+            record = Record(object_id, intent_id, b"", b"", (), group, sharing.exclusions)
+            self._insert_derived(record, entries, blocks, uses_headroom, retag)
+            return True
 
     def link_objects(self, intent_id: str, links: Mapping[str, tuple[str, bytes]]) -> list[str]:
         """Create objects that share all blocks of their bases. Return the bases that are unusable.
@@ -465,6 +496,25 @@ class BlockStore:
                     return
             self._publish(states, allocation)
 
+    def _insert_derived(
+        self,
+        record: Record,
+        entries: list[BlockEntry],
+        replacements: Mapping[int, Block],
+        uses_headroom: bool,
+        retag: bool,
+    ) -> None:
+        """The caller keeps the objects open whose blocks `entries` names."""
+        blocks = list(replacements.values())
+        with self.allocate(record.intent_id, list(map(len, blocks)), uses_headroom) as allocation:
+            _set_checksums(allocation, _copy_blocks(blocks, allocation))
+            new_entries = BLOCK_ENTRY.iter_unpack(_locate_blocks(allocation).tobytes())
+            for index, entry in zip(replacements, new_entries, strict=True):
+                entries[index] = entry
+            ranges = compute_page_ranges(entries)
+            record = replace(record, block_table=pack_blocks(entries), ranges=ranges)
+            self._insert([ObjectState(record)], allocation, retag)
+
     def _publish(self, states: Sequence[ObjectState], allocation: Allocation | None = None) -> None:
         self._index.add(*[state.record for state in states])
         replaced_states = []
@@ -533,7 +583,7 @@ class BlockStore:
                     ranges += self._sharing_groups.remove(state)
             if not ranges:
                 return
-            self._budget.credit(sum(stop - start for start, stop in ranges))
+            self._budget.release_bytes(sum(stop - start for start, stop in ranges))
         self._arena.free(ranges)
 
 

@@ -55,7 +55,7 @@ class Budget:
     def release_reservation(self, intent_id: str) -> None:
         self._reservations.pop(intent_id, None)
 
-    def charge(self, intent_id: str, byte_count: int, uses_headroom: bool) -> int:
+    def allocate_bytes(self, intent_id: str, byte_count: int, uses_headroom: bool) -> int:
         """Count bytes as used, and return how many of them came from the reservation."""
         drawn_bytes = min(byte_count, self._reservations.get(intent_id, 0))
         if byte_count > drawn_bytes:
@@ -65,7 +65,7 @@ class Budget:
         self._used_bytes += byte_count
         return drawn_bytes
 
-    def credit(self, byte_count: int) -> None:
+    def release_bytes(self, byte_count: int) -> None:
         self._used_bytes -= byte_count
 
     def restore_reservation(self, intent_id: str, drawn_bytes: int) -> None:

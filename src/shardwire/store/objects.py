@@ -165,14 +165,6 @@ class StoredObject:
     def record(self) -> Record:
         return self._state.record
 
-    @property
-    def checksums(self) -> list[int]:
-        return [checksum for _, _, checksum in unpack_blocks(self.record)]
-
-    def has_block(self, index: int) -> bool:
-        """Return False for a block that `BlockStore.retain_blocks` discarded."""
-        return self._get_entry(index) != DISCARDED_BLOCK
-
     def is_excluded_by(self, where: str) -> bool:
         """Return True if `BlockStore.retain_blocks` recorded that `where` selects no row."""
         exclusions = self.record.exclusions

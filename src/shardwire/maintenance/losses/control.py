@@ -24,7 +24,7 @@ from shardwire.maintenance.collection import get_missing_bytes
 from shardwire.maintenance.jobs import map_concurrently, run_job
 from shardwire.maintenance.losses import messages
 from shardwire.maintenance.losses.messages import DeleteLostRequest, Losses, StoreHints, count_rows
-from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
+from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS, ObjectIds
 from shardwire.maintenance.repair import MAX_CONCURRENT_SHARDS
 from shardwire.maintenance.snapshot import CatalogSnapshot
 from shardwire.model import Shard, Version
@@ -128,7 +128,7 @@ async def _check_shards(
 
 async def _check_shard(context: ControlContext, hints: StoreHints, shard: Shard) -> Losses:
     """Only the manifest has the order of a shard's extents, so all its rows are lost with it."""
-    all_rows, query = [(0, shard.row_count)], messages.ObjectIds([shard.manifest_id or ""])
+    all_rows, query = [(0, shard.row_count)], ObjectIds([shard.manifest_id or ""])
     absent_count = 0
     for node in [node for node in shard.manifest_holders if node not in hints.silent_nodes]:
         try:

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from msgspec import Struct
 
 from shardwire.arrays.messages import MUTATION_ACCESS, MutationRequest, Receipt, RowRange
-from shardwire.maintenance.messages import JobResponse
+from shardwire.maintenance.messages import JobResponse, ObjectIds
 from shardwire.model import Shard
 from shardwire.rpc.endpoint import Access, Endpoint
 
@@ -26,10 +26,6 @@ class StoreHints(Struct, frozen=True):
     suspect_nodes: frozenset[int]
     # The suspects that are not asked.
     silent_nodes: frozenset[int]
-
-
-class ObjectIds(Struct, frozen=True):
-    ids: list[str]
 
 
 class CheckShardRequest(Struct, frozen=True):

@@ -12,8 +12,8 @@ from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.jobs import Lease, register_job
 from shardwire.maintenance.losses import messages
-from shardwire.maintenance.losses.messages import CheckShardRequest, Losses, ObjectIds
-from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
+from shardwire.maintenance.losses.messages import CheckShardRequest, Losses
+from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS, ObjectIds
 from shardwire.manifest.pages import NO_HOLDER
 from shardwire.manifest.storage import load_manifest, save_manifest
 from shardwire.manifest.table import Manifest

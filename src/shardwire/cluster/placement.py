@@ -1,0 +1,92 @@
+"""Chooses nodes by failure domain and free memory, for the copies of every kind of object."""
+
+from collections.abc import Iterable, Iterator
+
+from shardwire.cluster.members import Member
+
+DEFAULT_REPLICAS = 2
+
+
+class MemoryLoads:
+    """The known memory use of nodes. A node without an entry counts as having free capacity."""
+
+    def __init__(self, max_excess: float = 1.0) -> None:
+        """`max_excess` is how far a preferred node's utilization may exceed the mean."""
+        self._max_excess = max_excess
+        self._loads: dict[int, tuple[int, int]] = {}
+        self._used_bytes = self._capacity_bytes = 0
+
+    def __contains__(self, node: int) -> bool:
+        return node in self._loads
+
+    def set_load(self, node: int, used_bytes: int, capacity_bytes: int) -> None:
+        previous_used, previous_capacity = self._loads.get(node, (0, 0))
+        self._loads[node] = used_bytes, capacity_bytes
+        self._used_bytes += used_bytes - previous_used
+        self._capacity_bytes += capacity_bytes - previous_capacity
+
+    def add_bytes(self, node: int, byte_count: int) -> None:
+        if load := self._loads.get(node):
+            self.set_load(node, load[0] + byte_count, load[1])
+
+    def get_utilization(self, node: int, added_bytes: int) -> float:
+        load = self._loads.get(node)
+        return (load[0] + added_bytes) / load[1] if load else 0.0
+
+    def get_max_utilization(self) -> float:
+        """A preferred node also keeps at least half of the mean free memory."""
+        mean = self._used_bytes / max(1, self._capacity_bytes)
+        return mean + min(self._max_excess, (1 - mean) / 2)
+
+
+def place_copies(
+    candidates: Iterable[Member],
+    copy_count: int,
+    existing: Iterable[Member] = (),
+    loads: MemoryLoads | None = None,
+    byte_count: int = 0,
+    *,
+    may_share_domains: bool = False,
+) -> list[int]:
+    """Return the nodes to add to `existing`, so that there are `copy_count` failure domains.
+
+    `candidates` are in order of preference. Those that `byte_count` would leave much fuller than
+    the mean come last, in order of utilization. If the domains run out, the result is short, or
+    with `may_share_domains` continues with distinct nodes.
+    """
+    holders = {member.node: member.failure_domain for member in existing}
+    domains, existing_count = set(holders.values()), len(holders)
+    skipped = []
+    for member in _order_by_load(candidates, loads, byte_count) if loads else candidates:
+        if len(holders if may_share_domains else domains) >= copy_count:
+            break
+        if member.failure_domain in domains:
+            skipped.append(member)
+        else:
+            domains.add(member.failure_domain)
+            holders[member.node] = member.failure_domain
+    for member in skipped if may_share_domains else ():
+        if len(holders) < copy_count:
+            holders[member.node] = member.failure_domain
+    return list(holders)[existing_count:]
+
+
+def _order_by_load(
+    members: Iterable[Member], loads: MemoryLoads, byte_count: int
+) -> Iterator[Member]:
+    max_utilization, loaded = loads.get_max_utilization(), list[tuple[float, int, Member]]()
+    for member in members:
+        if (utilization := loads.get_utilization(member.node, byte_count)) <= max_utilization:
+            yield member
+        else:
+            loaded.append((utilization, len(loaded), member))
+    yield from (member for _, _, member in sorted(loaded))
+
+
+def get_metadata_copy_count(replicas: int) -> int:
+    """A manifest or key set outlives any two nodes, and any `replicas` nodes."""
+    return max(replicas, DEFAULT_REPLICAS) + 1
+
+
+def is_writable(member: Member) -> bool:
+    return member.is_alive and not member.is_draining

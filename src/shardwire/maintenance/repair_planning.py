@@ -1,0 +1,223 @@
+"""Chooses the nodes for the copies that repair makes.
+
+One planner sees every shard and version. Shards that chose alone would all fill the same nodes,
+and would separate the extents that share blocks.
+"""
+
+import asyncio
+import time
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator, Collection, Iterator, Mapping, Sequence
+from contextlib import asynccontextmanager, suppress
+
+from shardwire.arrays.layout import MIN_EXTENT_BYTES
+from shardwire.cluster.members import Member
+from shardwire.cluster.messages import GET_WORKER_USAGE
+from shardwire.cluster.placement import MemoryLoads, is_writable, place_copies
+from shardwire.context import ControlContext
+from shardwire.errors import DataUnavailableError
+from shardwire.maintenance import messages
+from shardwire.maintenance.health import get_holders, needs_manifest_copy, needs_repair
+from shardwire.maintenance.jobs import map_concurrently, run_job
+from shardwire.maintenance.messages import (
+    JOB_POLL_SECONDS,
+    JOB_POLL_TIMEOUT_SECONDS,
+    OBJECTS_PER_JOB,
+    Copy,
+    DeficitRequest,
+    ObjectIds,
+    RelocateRequest,
+)
+from shardwire.maintenance.repair import MAX_CONCURRENT_SHARDS, list_relocating_nodes
+from shardwire.model import Shard, Version
+from shardwire.rpc.endpoint import Empty
+from shardwire.store.budget import compute_headroom
+
+# The nodes within this utilization of the mean share the work, so that many links carry it.
+MAX_EXCESS_UTILIZATION = 0.03
+
+# The nodes for the new copies, by extent ID.
+Targets = dict[str, tuple[int, ...]]
+
+
+class TargetChooser:
+    """Takes the members in turn, and skips those that are much fuller than the mean."""
+
+    def __init__(self, members: Sequence[Member], loads: MemoryLoads) -> None:
+        self.loads = loads
+        self._members = {member.node: member for member in members}
+        self._candidates = [m for m in members if is_writable(m) and m.node in loads]
+        self._first_index = self._run_bytes = 0
+
+    def has_members(self, members: Sequence[Member]) -> bool:
+        return members == list(self._members.values())
+
+    def assign_targets(
+        self,
+        request: DeficitRequest,
+        deficits: Sequence[Copy],
+        shared_bytes: Mapping[str, Mapping[str, int]],
+        targets: Targets,
+    ) -> Counter[int]:
+        """Add `deficits` to `targets`, and return the bytes that this adds to each node.
+
+        An extent goes where an earlier round sent it, or an extent with which it shares blocks.
+        """
+        added_bytes, members = Counter[int](), self._members
+        for copy in deficits:
+            kept_nodes = (members.keys() & copy.sources) - request.excluded_nodes
+            holders = [members[node] for node in kept_nodes]
+            present_bytes: dict[int, int] = {}
+            related = {**shared_bytes.get(copy.object_id, {}), copy.object_id: copy.stored_bytes}
+            for object_id, byte_count in related.items():
+                for node in targets.get(object_id, ()):
+                    present_bytes[node] = max(byte_count, present_bytes.get(node, 0))
+            preferred = [
+                members[node]
+                for node, byte_count in present_bytes.items()
+                if node in self.loads
+                and self.loads.get_utilization(node, copy.stored_bytes - byte_count) < 1
+            ]
+            nodes = place_copies(preferred, request.replicas, holders)
+            holders += [members[node] for node in nodes]
+            others = place_copies(
+                self._iterate_candidates(), request.replicas, holders, self.loads, copy.stored_bytes
+            )
+            targets[copy.object_id] = (*nodes, *others)
+            for node in targets[copy.object_id]:
+                byte_count = copy.stored_bytes - present_bytes.get(node, 0)
+                self.loads.add_bytes(node, byte_count)
+                added_bytes[node] += byte_count
+            if others:
+                self._advance_turn(others[-1], copy.stored_bytes)
+        return added_bytes
+
+    def _iterate_candidates(self) -> Iterator[Member]:
+        count = len(self._candidates)
+        return (self._candidates[(self._first_index + index) % count] for index in range(count))
+
+    def _advance_turn(self, node: int, byte_count: int) -> None:
+        # Each target costs two TLS handshakes, so small extents stay together.
+        self._run_bytes += byte_count
+        if self._run_bytes >= MIN_EXTENT_BYTES:
+            nodes = (member.node for member in self._iterate_candidates())
+            self._first_index += next(i for i, other in enumerate(nodes, 1) if other == node)
+            self._run_bytes = 0
+
+
+class RepairPlanner:
+    def __init__(self, context: ControlContext) -> None:
+        self._context = context
+        self._lock = asyncio.Lock()
+        self._chooser = TargetChooser([], MemoryLoads())
+        self._chooser_expiry_time = 0.0
+        # Both are by array. Later rounds and attempts find the copies that earlier ones made.
+        self._targets = defaultdict[str, Targets](dict)
+        self._pending_bytes: dict[str, Counter[int]] = {}
+
+    def retain_plans(self, arrays: Collection[str]) -> None:
+        for array in [array for array in self._targets if array not in arrays]:
+            del self._targets[array]
+
+    @asynccontextmanager
+    async def plan_relocations(
+        self, versions: Sequence[Version], intent_id: str, usable_nodes: frozenset[int]
+    ) -> AsyncIterator[list[RelocateRequest]]:
+        """Plan one round for versions of one array. Other plans allow for it until exit."""
+        array, may_share = versions[0].array, len(versions) > 1
+        requests = {
+            shard: DeficitRequest(shard, version.replicas, get_holders(shard) - usable_nodes)
+            for version in versions
+            for shard in version.shards
+            if needs_repair(shard, version.replicas, usable_nodes)
+            or needs_manifest_copy(shard, version.replicas)
+        }
+        found = await map_concurrently(
+            self._list_deficits, requests.values(), MAX_CONCURRENT_SHARDS
+        )
+        deficits: dict[Shard, list[Copy]] = dict(zip(requests, found, strict=True))
+        shared_bytes = await self._measure_sharing(found) if may_share else {}
+        targets = self._targets[array]
+        try:
+            async with self._lock:
+                if any(found):
+                    await self._refresh_chooser()
+                pending_bytes = self._pending_bytes[array] = Counter()
+                for shard, request in requests.items():
+                    pending_bytes += await asyncio.to_thread(
+                        self._chooser.assign_targets,
+                        request,
+                        deficits[shard],
+                        shared_bytes,
+                        targets,
+                    )
+            yield [
+                RelocateRequest(
+                    intent_id,
+                    shard,
+                    request.replicas,
+                    request.excluded_nodes,
+                    is_background=True,
+                    targets=tuple((c.object_id, targets[c.object_id]) for c in deficits[shard]),
+                    may_share=may_share,
+                )
+                for shard, request in requests.items()
+            ]
+        finally:
+            self._pending_bytes.pop(array, None)
+
+    async def _list_deficits(self, request: DeficitRequest) -> list[Copy]:
+        context = self._context
+        nodes = list_relocating_nodes(context, request.shard, request.excluded_nodes)
+        # The relocation reports a manifest that is unavailable.
+        with suppress(DataUnavailableError):
+            copies = await run_job(context, nodes, messages.LIST_DEFICITS, request)
+            return [copy for copy in copies if any(map(context.membership.is_alive, copy.sources))]
+        return []
+
+    async def _measure_sharing(self, deficits: list[list[Copy]]) -> dict[str, dict[str, int]]:
+        context, ids_by_source = self._context, defaultdict(list)
+        for copy in (copy for copies in deficits for copy in copies):
+            source = max(copy.sources, key=context.membership.is_alive)
+            ids_by_source[source].append(copy.object_id)
+        shared_bytes: dict[str, dict[str, int]] = {}
+
+        async def ask_source(node: int) -> None:
+            with suppress(DataUnavailableError):
+                for start in range(0, len(ids_by_source[node]), OBJECTS_PER_JOB):
+                    reply = await context.rpc.call_data(
+                        context.membership.get_address(node),
+                        messages.DESCRIBE_SHARING,
+                        ObjectIds(ids_by_source[node][start : start + OBJECTS_PER_JOB]),
+                        timeout=JOB_POLL_TIMEOUT_SECONDS,
+                    )
+                    shared_bytes.update({key: item.shared_bytes for key, item in reply.items()})
+
+        await map_concurrently(ask_source, ids_by_source, MAX_CONCURRENT_SHARDS)
+        return shared_bytes
+
+    async def _refresh_chooser(self) -> None:
+        """Many small arrays share one reading of the nodes' usage."""
+        context, loads = self._context, MemoryLoads(MAX_EXCESS_UTILIZATION)
+        members = context.membership.list_members()
+        if time.monotonic() < self._chooser_expiry_time and self._chooser.has_members(members):
+            return
+        pending_bytes = sum(self._pending_bytes.values(), Counter())
+
+        async def fetch_load(member: Member) -> None:
+            with suppress(DataUnavailableError):
+                report = await context.rpc.call_data(
+                    member.address, GET_WORKER_USAGE, Empty(), timeout=JOB_POLL_TIMEOUT_SECONDS
+                )
+                usage = report.usage
+                # A node that has not checked its store may be about to restore its own copies.
+                if usage.missing_bytes is not None:
+                    loads.set_load(
+                        member.node,
+                        usage.used_bytes + usage.reserved_bytes + pending_bytes[member.node],
+                        usage.budget_bytes - compute_headroom(usage.budget_bytes),
+                    )
+
+        await map_concurrently(fetch_load, filter(is_writable, members), MAX_CONCURRENT_SHARDS)
+        self._chooser = TargetChooser(members, loads)
+        self._chooser_expiry_time = time.monotonic() + JOB_POLL_SECONDS
