@@ -19,6 +19,7 @@ from shardwire.maintenance.messages import (
     PinnedSelection,
     Reference,
 )
+from shardwire.manifest.holdings import select_holdings
 from shardwire.manifest.table import build_manifest
 from shardwire.model import Extent, Shard
 from shardwire.scan.bitmap_cache import BitmapCache
@@ -36,12 +37,12 @@ class CollectorHarness:
     def __init__(self, store):
         self.store = store
         self.manifests = {}
-        self.collector = Collector(store, NODE, self.read_manifest)
+        self.collector = Collector(store, NODE, self.load_holdings)
 
-    def read_manifest(self, shard):
+    def load_holdings(self, shard):
         if shard.manifest_id not in self.manifests:
             raise DataUnavailableError("no holder answered")
-        return build_manifest(self.manifests[shard.manifest_id])
+        return select_holdings(build_manifest(self.manifests[shard.manifest_id]), NODE)
 
     def put_objects(self, *object_ids, intent_id="writer"):
         for object_id in object_ids:

@@ -22,7 +22,7 @@ def assert_only_ranges_are_missing(client, name, row_count, ranges):
     assert np.array_equal(client.read(name).read_all()["id"], expected)
 
 
-def test_lost_extents_and_manifests_are_reported_and_deleted_exactly(cluster, capsys):
+def test_lost_extents_are_reported_and_deleted_exactly(cluster, capsys):
     client, platform = cluster.client, cluster.platform
     write_ids(client, "ids", ROW_COUNT, replicas=2)
     write_ids(client, "intact", 1000, replicas=3)
@@ -37,14 +37,18 @@ def test_lost_extents_and_manifests_are_reported_and_deleted_exactly(cluster, ca
 
     description = client.describe("ids")
     ranges, lost_count = description.lost_ranges, sum(map(len, description.lost_ranges))
-    # Node 1 stored its manifest on node 2. The shard of node 2 loses only some extents.
-    shards = description.shards
-    assert ranges[0].start == shards[1].start and ranges[0].stop >= shards[1].stop
-    assert shards[1].stop - shards[1].start < lost_count < shards[2].stop - shards[1].start
+    # Each of the two shards loses only the extents that have both nodes as their holders.
+    assert description.shards[1].start <= ranges[0].start
+    assert ranges[-1].stop <= description.shards[2].stop
+    for shard in description.shards[1:3]:
+        lost_rows = sum(
+            len(range(max(r.start, shard.start), min(r.stop, shard.stop))) for r in ranges
+        )
+        assert 0 < lost_rows < 0.7 * (shard.stop - shard.start)
     assert description.unavailable_ranges == client.describe("intact").lost_ranges == []
     status = client.get_status()
     assert (status.lost_row_count, status.unavailable_row_count) == (lost_count, 0)
-    with pytest.raises(shardwire.DataUnavailableError, match=r"no reachable copy|manifest"):
+    with pytest.raises(shardwire.DataUnavailableError, match="no reachable copy"):
         client.create_backup("ids")
 
     leader = NodeCaller(cluster.get_node(0), platform.get_credentials("mother"))
@@ -63,6 +67,22 @@ def test_lost_extents_and_manifests_are_reported_and_deleted_exactly(cluster, ca
     assert client.describe("ids").lost_ranges == []
     cluster.wait_until_replicated()
     cluster.assert_no_leak_after_drop()
+
+
+def test_shard_is_lost_with_all_three_copies_of_its_manifest(cluster):
+    client = cluster.client
+    write_ids(client, "ids", ROW_COUNT, replicas=2)
+    shard = client.describe("ids").shards[1]
+    for index in (1, 2, 3):
+        cluster.get_node(index).kill(wipe=True)
+    for index in (1, 2, 3):
+        cluster.get_node(index).start()
+    client.get_status()
+
+    ranges = client.describe("ids").lost_ranges
+    assert any(rows.start <= shard.start and shard.stop <= rows.stop for rows in ranges)
+    assert client.delete_lost_rows("ids") == sum(map(len, ranges))
+    assert_only_ranges_are_missing(client, "ids", ROW_COUNT, ranges)
 
 
 def test_rows_of_an_unreachable_holder_are_deleted_only_on_request(cluster):

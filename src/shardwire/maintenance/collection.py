@@ -15,6 +15,8 @@ import time
 from contextlib import suppress
 from functools import cache
 
+from msgspec.structs import replace
+
 from shardwire.arrays.expiry import RETIREMENT_DELAY_SECONDS
 from shardwire.arrays.records import GARBAGE_KEY, RETIREMENT_GRACE_SECONDS
 from shardwire.catalog.backend import KeyRange
@@ -196,10 +198,11 @@ class CollectionLoop:
         if record in self._local_shards:
             return self._local_shards[record]
         node = self._context.config.node
+        # The other holders and the bounds would make the request grow with the cluster.
         return tuple(
-            shard
+            replace(shard, extent_holders=(node,) if has_extents else (), bounds=())
             for shard in record.version.shards
-            if node in shard.extent_holders or node in shard.manifest_holders
+            if (has_extents := node in shard.extent_holders) or node in shard.manifest_holders
         )
 
     def _list_pinned_selections(

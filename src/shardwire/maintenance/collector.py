@@ -13,7 +13,7 @@ from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.messages import RESTORE_INTENT, CollectRequest, Copy, StoreState
 from shardwire.maintenance.pruning import prune_extent
 from shardwire.maintenance.references import ReferenceTracker, Selections
-from shardwire.manifest.table import Manifest
+from shardwire.manifest.holdings import Holdings
 from shardwire.model import Shard, generate_id, get_original_id
 from shardwire.scan.keys import get_key_object_id
 from shardwire.store import BlockStore, ObjectInfo
@@ -33,10 +33,10 @@ class CollectionResult:
 
 class Collector:
     def __init__(
-        self, store: BlockStore, node: int, read_manifest: Callable[[Shard], Manifest]
+        self, store: BlockStore, node: int, load_holdings: Callable[[Shard], Holdings]
     ) -> None:
         self._store = store
-        self._references = ReferenceTracker(store, node, read_manifest)
+        self._references = ReferenceTracker(store, node, load_holdings)
         self._process_id = generate_id()
         self._lock = threading.Lock()
         # For each unreferenced object, the expiring versions that might still refer to it.

@@ -9,8 +9,8 @@ from weakref import WeakKeyDictionary
 
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.messages import MANIFEST_BYTES, Copy, PinnedSelection, Reference
+from shardwire.manifest.holdings import Holdings
 from shardwire.manifest.pages import Page
-from shardwire.manifest.table import Manifest
 from shardwire.model import Shard
 from shardwire.store import BlockStore
 
@@ -30,19 +30,19 @@ class _LocalShard:
     # None if a version needs every block.
     selections: Selections | None = None
     has_all_objects: bool = False
-    # Retained, so that the shard's next manifest costs only its changed pages.
-    pages: Sequence[Page] = ()
+    # Retained, so that scans find them, and the shard's next manifest costs only its changed pages.
+    holdings: Holdings | None = None
 
 
 class ReferenceTracker:
     """Not thread-safe."""
 
     def __init__(
-        self, store: BlockStore, node: int, read_manifest: Callable[[Shard], Manifest]
+        self, store: BlockStore, node: int, load_holdings: Callable[[Shard], Holdings]
     ) -> None:
         self._store = store
         self._node = node
-        self._read_manifest = read_manifest
+        self._load_holdings = load_holdings
         self._shards: dict[str, _LocalShard] = {}
         self._page_copies = WeakKeyDictionary[Page, dict[str, Copy]]()
         self._listed_sequence = -1
@@ -128,15 +128,14 @@ class ReferenceTracker:
 
     def _resolve_extents(self, local: _LocalShard) -> None:
         try:
-            local.pages = self._read_manifest(local.shard).pages
+            local.holdings = self._load_holdings(local.shard)
         except DataUnavailableError:
             return
-        for page in local.pages:
+        for page in local.holdings.extents.pages:
             if page not in self._page_copies:
                 self._page_copies[page] = {
                     extent.id: Copy(extent.id, extent.stored_bytes, extent.holders)
                     for extent in page.list_extents()
-                    if self._node in extent.holders
                 }
             local.copies |= self._page_copies[page]
         local.is_resolved = True

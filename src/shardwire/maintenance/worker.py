@@ -14,7 +14,8 @@ from shardwire.maintenance.jobs import register_job
 from shardwire.maintenance.losses import worker as losses_worker
 from shardwire.maintenance.relocation import list_deficits, measure_shard, relocate_shard
 from shardwire.maintenance.restoration import Restorer, Scrubber
-from shardwire.manifest.storage import is_responsive, read_manifest, register_manifest_endpoints
+from shardwire.manifest.holdings import load_holdings, register_holdings_endpoint
+from shardwire.manifest.storage import is_responsive, register_manifest_endpoints
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Empty
 from shardwire.scan.keys import KeyRestorer, retain_key_filters
@@ -27,7 +28,7 @@ _MAX_GROWTH_SHARE = 1 / 64
 
 
 def register_worker(context: WorkerContext) -> None:
-    collector = Collector(context.store, context.config.node, partial(read_manifest, context))
+    collector = Collector(context.store, context.config.node, partial(load_holdings, context))
     copier = Copier(context)
     restorer = Restorer(context.store, copier, partial(is_responsive, context))
     key_restorer = KeyRestorer(context)
@@ -65,6 +66,7 @@ def register_worker(context: WorkerContext) -> None:
         return messages.CollectResponse(is_complete, context.missing_bytes)
 
     register_manifest_endpoints(context)
+    register_holdings_endpoint(context)
     register_compaction(context)
     context.server.register(messages.GET_STORE_STATE, lambda request, call: collector.get_state())
     context.server.register(messages.WAIT_FOR_STORE, wait_for_store)

@@ -6,6 +6,7 @@ from functools import cached_property
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from shardwire.manifest.bounds import BOUND_DTYPE, BoundRecords, select_column, summarize_bounds
 from shardwire.model import Bounds, Extent, Lineage
@@ -29,6 +30,7 @@ class _PageRecord(msgspec.Struct, frozen=True, array_like=True):
 
 _record_decoder = msgspec.msgpack.Decoder(_PageRecord)
 _lineage_decoder = msgspec.msgpack.Decoder(list[Lineage])
+_raw_decoder = msgspec.msgpack.Decoder(list[msgspec.Raw])
 _provenance_decoder = msgspec.msgpack.Decoder(list[bytes])
 
 
@@ -61,6 +63,14 @@ class Page:
         return frozenset(map(_strip_padding, self.holders.tolist()))
 
     @cached_property
+    def nodes(self) -> frozenset[int]:
+        return frozenset(self.holders.ravel().tolist()) - {NO_HOLDER}
+
+    @cached_property
+    def row_count(self) -> int:
+        return int(self.sizes[:, ROW_COUNT].sum())
+
+    @cached_property
     def lineages(self) -> list[Lineage]:
         return _lineage_decoder.decode(self._encoded_lineages)
 
@@ -71,6 +81,25 @@ class Page:
             if bounds["flags"].any():
                 self._column_bounds[column] = bounds
         return bounds
+
+    def encode_extents(self, indices: NDArray[np.intp]) -> bytes:
+        """Return the data of a page that has only the extents with the sorted `indices`."""
+        if len(indices) == len(self):
+            return self.data
+        lineages, provenances = (
+            msgspec.Raw(msgspec.msgpack.encode([items[index] for index in indices.tolist()]))
+            for items in map(
+                _raw_decoder.decode, (self._encoded_lineages, self._encoded_provenances)
+            )
+        )
+        sizes, holders, bounds = (
+            memoryview(matrix[indices].tobytes())
+            for matrix in (self.sizes, self.holders, self.bounds)
+        )
+        ids = self.ids[indices].tolist()
+        return msgspec.msgpack.encode(
+            _PageRecord(ids, sizes, holders, bounds, lineages, provenances)
+        )
 
     def list_extents(self, indices: slice = slice(None)) -> list[Extent]:
         bounds = self.bounds[indices]

@@ -9,6 +9,7 @@ import threading
 from collections.abc import Callable, Collection, Iterable, Mapping, MutableMapping, Sequence
 from functools import partial
 from itertools import accumulate, pairwise
+from typing import TypeVar
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -43,6 +44,7 @@ _MAX_CACHED_MANIFESTS = 1024
 
 # Blocks of a stored manifest by index.
 _Blocks = Mapping[int, Block]
+_Result = TypeVar("_Result")
 
 
 class ReadBlocksRequest(msgspec.Struct, frozen=True):
@@ -123,6 +125,15 @@ def read_manifest(context: WorkerContext, shard: Shard) -> Manifest:
     if shard.manifest_id is None:
         return Manifest()
     return _cache.get(shard.manifest_id) or _fetch_manifest(context, shard, shard.manifest_id)
+
+
+def load_local_manifest(context: WorkerContext, manifest_id: str) -> Manifest:
+    """Return a manifest from the cache or this node's store, or raise DataUnavailableError."""
+    # No load lock is taken: its holder may be waiting for a node that waits for this call.
+    if (manifest := _cache.get(manifest_id)) is None:
+        manifest = decode_manifest(manifest_id, partial(_read_local, context, manifest_id))
+        _cache.put(manifest_id, manifest)
+    return manifest
 
 
 def save_manifest(
@@ -278,10 +289,23 @@ def _write_blocks(
 
 
 def _fetch_manifest(context: WorkerContext, shard: Shard, manifest_id: str) -> Manifest:
+    def read_from(holder: int, timeout: float) -> Manifest:
+        if holder == context.config.node:
+            return decode_manifest(manifest_id, partial(_read_local, context, manifest_id))
+        read_blocks = partial(fetch_blocks, context, holder, timeout, manifest_id)
+        return decode_manifest(manifest_id, read_blocks)
+
+    return call_manifest_holders(context, shard, read_from)
+
+
+def call_manifest_holders(
+    context: WorkerContext, shard: Shard, call_holder: Callable[[int, float], _Result]
+) -> _Result:
+    """Return the first result of call_holder(node, timeout). This node is tried first."""
     errors: dict[int, str] = {}
-    local_node, directory = context.config.node, context.directory
+    local_node = context.config.node
     try:
-        return decode_manifest(manifest_id, partial(_read_local, context, manifest_id))
+        return call_holder(local_node, 0.0)
     except DataUnavailableError as error:
         if local_node in shard.manifest_holders:
             errors[local_node] = str(error)
@@ -289,11 +313,10 @@ def _fetch_manifest(context: WorkerContext, shard: Shard, manifest_id: str) -> M
     for timeout in _ATTEMPT_TIMEOUTS:
         for holder in sorted(holders, key=lambda node: not is_responsive(context, node)):
             try:
-                read_blocks = partial(fetch_blocks, context, holder, timeout, manifest_id)
-                return decode_manifest(manifest_id, read_blocks)
+                return call_holder(holder, timeout)
             except DataUnavailableError as error:
                 errors[holder] = str(error)
-        holders = [node for node in holders if directory.is_alive(node)]
+        holders = [node for node in holders if context.directory.is_alive(node)]
     raise DataUnavailableError(
         f"the {shard.row_count} rows in the shard of node {shard.node} are unavailable, because "
         f"no holder returned their manifest ({_format_errors(errors)})"
