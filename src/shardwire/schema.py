@@ -16,6 +16,8 @@ _MAX_UNCOMPRESSED_SCHEMA_BYTES = 16 * 1024 * 1024
 
 # The field metadata with the dictionary that a column was written with.
 DICTIONARY_METADATA_KEY = b"shardwire.dictionary"
+# Marks an append's ordered dictionary that is too large for that.
+OVERSIZE_METADATA_KEY = b"shardwire.dictionary.oversize"
 
 _STRING_TYPE_IDS = frozenset(
     data_type.id

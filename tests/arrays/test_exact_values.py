@@ -248,8 +248,12 @@ def build_ordered_table(categories):
 
 def test_ordered_dictionary_that_cannot_keep_its_order_is_refused(client):
     values = np.random.default_rng(0).integers(0, 2**63, 50_000)
+    table = build_ordered_table([f"{value:016x}" for value in values])
     with pytest.raises(shardwire.InvalidRequestError, match="order of the dictionary of column"):
-        client.write("large", build_ordered_table([f"{value:016x}" for value in values]))
+        client.write("large", table)
+    client.write("large", build_ordered_table(["low"]))
+    with pytest.raises(shardwire.InvalidRequestError, match="too large to keep its order"):
+        client.write("large", table, mode="append")
 
 
 def test_ordered_dictionary_with_another_order_is_refused(client):

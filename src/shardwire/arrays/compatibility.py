@@ -6,7 +6,7 @@ import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import suggest_name
-from shardwire.schema import get_recorded_dictionary, is_ordered_dictionary
+from shardwire.schema import OVERSIZE_METADATA_KEY, get_recorded_dictionary, is_ordered_dictionary
 
 _PLAIN_FORMS = {
     pa.large_string(): pa.string(),
@@ -25,8 +25,15 @@ def check_schemas_match(expected: pa.Schema, actual: pa.Schema, origin: str) -> 
         raise InvalidRequestError(f"schema does not match that of {origin}: {difference}")
     if not actual.equals(expected, check_metadata=True):
         for expected_field, field in zip(expected, actual, strict=True):
-            if is_ordered_dictionary(field.type):
-                check_dictionary_order(expected_field, get_recorded_dictionary(field))
+            if not is_ordered_dictionary(field.type):
+                continue
+            check_dictionary_order(expected_field, get_recorded_dictionary(field))
+            is_oversize = OVERSIZE_METADATA_KEY in (field.metadata or {})
+            if is_oversize and get_recorded_dictionary(expected_field) is not None:
+                raise InvalidRequestError(
+                    f"the ordered dictionary of column {field.name!r} is too large to keep its "
+                    "order: write it as strings or as an unordered dictionary"
+                )
 
 
 def check_dictionary_order(field: pa.Field, dictionary: pa.Array | None) -> None:

@@ -14,6 +14,7 @@ from shardwire.arrays import messages
 from shardwire.arrays.messages import ArrayRequest, MutationRequest, OpenReadRequest, WriteMode
 from shardwire.client.arguments import build_message, convert_argument, require_instance
 from shardwire.client.session import Session
+from shardwire.client.sources import open_source
 from shardwire.client.subsets import build_subset
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import validate_name
@@ -43,7 +44,8 @@ class ArrayCommands:
         """
         from shardwire.client.writing import write_array
 
-        write_array(self._session, name, data, mode, _convert_replicas(replicas))
+        source = open_source(data, is_append=mode == "append")
+        write_array(self._session, name, source, mode, _convert_replicas(replicas))
 
     def write_shards(
         self,

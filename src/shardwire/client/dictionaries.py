@@ -11,7 +11,12 @@ import pyarrow as pa
 
 from shardwire.arrays.compatibility import check_dictionary_order
 from shardwire.errors import InvalidRequestError
-from shardwire.schema import DICTIONARY_METADATA_KEY, get_recorded_dictionary, is_ordered_dictionary
+from shardwire.schema import (
+    DICTIONARY_METADATA_KEY,
+    OVERSIZE_METADATA_KEY,
+    get_recorded_dictionary,
+    is_ordered_dictionary,
+)
 from shardwire.zstd import compress_frame
 
 # Every ticket carries the schema, so its dictionaries must compress to a small total.
@@ -23,8 +28,11 @@ def list_dictionary_indices(schema: pa.Schema) -> list[int]:
     return [index for index, field in enumerate(schema) if pa.types.is_dictionary(field.type)]
 
 
-def record_dictionaries(schema: pa.Schema, batch: pa.RecordBatch) -> pa.Schema:
-    """Add the dictionaries of `batch` that fit to `schema`. The ordered ones must fit."""
+def record_dictionaries(schema: pa.Schema, batch: pa.RecordBatch, is_append: bool) -> pa.Schema:
+    """Add the dictionaries of `batch` that fit to `schema`, starting with the ordered ones.
+
+    Those must fit, unless the rows are appended to an array that has no recorded order either.
+    """
     free_bytes = _MAX_COMPRESSED_BYTES
     for index in sorted(list_dictionary_indices(schema), key=lambda i: not schema[i].type.ordered):
         field, dictionary = schema[index], batch.column(index).dictionary
@@ -37,14 +45,20 @@ def record_dictionaries(schema: pa.Schema, batch: pa.RecordBatch) -> pa.Schema:
                 entry = {DICTIONARY_METADATA_KEY: encoded.decode("latin-1")}
                 schema = schema.set(index, field.with_metadata((field.metadata or {}) | entry))
                 continue
-        if field.type.ordered:
+        if field.type.ordered and not is_append:
             raise _build_size_error(field)
+        if field.type.ordered:
+            schema = schema.set(index, field.with_metadata({OVERSIZE_METADATA_KEY: b"1"}))
     return schema
 
 
 def check_order(schema: pa.Schema, batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
     """Yield the batches whose ordered dictionaries agree with the recorded ones, or raise."""
-    previous = {i: None for i, field in enumerate(schema) if is_ordered_dictionary(field.type)}
+    previous = {
+        index: None
+        for index, field in enumerate(schema)
+        if is_ordered_dictionary(field.type) and DICTIONARY_METADATA_KEY in (field.metadata or {})
+    }
     for batch in batches:
         for index, previous_dictionary in previous.items():
             if not batch.num_rows or not is_ordered_dictionary(batch.schema[index].type):

@@ -22,22 +22,24 @@ class Source:
     batches: list[pa.RecordBatch] | Iterator[pa.RecordBatch]
     # A low estimate of a stream's logical size. It allows larger, and so fewer, first extents.
     estimated_bytes: int = 0
+    has_recorded_dictionaries: bool = False
 
 
-def open_source(data: Any) -> Source:
+def open_source(data: Any, is_append: bool = False) -> Source:
     source = data if isinstance(data, Source) else convert_data(data)
     schema, batches = source.schema, source.batches
     validate_schema(schema)
-    if not list_dictionary_indices(schema):
+    if source.has_recorded_dictionaries or not list_dictionary_indices(schema):
         return source
     first = _find_first_batch(batches)
     if first is None:
         return source
-    schema = record_dictionaries(schema, first) if first.schema == schema else schema
+    schema = record_dictionaries(schema, first, is_append) if first.schema == schema else schema
     if isinstance(batches, list):
-        return Source(schema, list(check_order(schema, batches)), source.estimated_bytes)
-    batches = chain(iter([first]), batches)
-    return Source(schema, check_order(schema, batches), source.estimated_bytes)
+        batches = list(check_order(schema, batches))
+    else:
+        batches = check_order(schema, chain([first], batches))
+    return Source(schema, batches, source.estimated_bytes, has_recorded_dictionaries=True)
 
 
 def _find_first_batch(batches: Iterable[pa.RecordBatch]) -> pa.RecordBatch | None:

@@ -9,9 +9,9 @@ from itertools import accumulate
 from shardwire.cluster.calls import PeerCaller, call_any_holder
 from shardwire.errors import (
     DataUnavailableError,
-    InvalidRequestError,
     OverloadedError,
     ShardwireError,
+    StatementTimeoutError,
 )
 from shardwire.expressions import Filter
 from shardwire.manifest.pruning import list_excluded_shards
@@ -47,7 +47,7 @@ class Scatter:
             async with asyncio.timeout(timeout):
                 yield
         except TimeoutError:
-            raise InvalidRequestError(
+            raise StatementTimeoutError(
                 f"the statement exceeded its time limit, timeout={timeout:.3g} s"
             ) from None
         finally:
