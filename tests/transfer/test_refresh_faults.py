@@ -141,3 +141,23 @@ def test_refresh_reuses_the_copies_that_repair_has_moved():
         assert status.reused_row_count > 0.95 * status.row_count
         platform.get_node("lab", 2).kill(wipe=True)
         assert_array_equal(lab, "events", table[5000:])
+
+
+@pytest.mark.parametrize("operation", ["refresh", "drop"])
+def test_pinned_version_is_replicated_after_its_retirement(clusters, operation):
+    lab, table = clusters.lab, build_events(100_000)
+    clusters.mother.write("events", table)
+    transfer = lab.pull("mother", "events", transfer_id=f"suspended.{operation}", stall_timeout=9)
+    transfer.wait(60)
+    node = choose_receiver(clusters, transfer)
+    with lab.pin_version("events") as pinned:
+        node.kill(wipe=True)
+        node.start()
+        getattr(lab, operation)("events")
+        wait_until(
+            lambda: not lab.list_arrays() or lab.describe("events").version != pinned.version
+        )
+        get_marker_path(clusters, transfer.id).touch()
+        transfer.wait(60, replicated=True)
+        clusters.get_node("lab", (node.config.node + 1) % 3).kill(wipe=True)
+        assert lab.read("events", version=pinned.version).read_all().num_rows == len(table)

@@ -1,12 +1,31 @@
 """Lists and describes the arrays that this cluster may pull from another one."""
 
+import pyarrow as pa
+from msgspec.structs import replace
+
 from shardwire.arrays import messages
 from shardwire.arrays.messages import ArrayRequest
 from shardwire.arrays.read_service import ReadService
 from shardwire.context import ControlContext
 from shardwire.maintenance.losses.control import describe_array
 from shardwire.rpc.endpoint import Caller, Empty
+from shardwire.schema import deserialize_schema, serialize_schema
 from shardwire.transfer.source_client import SourceClient
+
+
+def _remove_values(version: messages.DescribedVersion) -> messages.DescribedVersion:
+    """Remove what derives from row values: bounds, recorded dictionaries and the keys' digest."""
+    schema, fields = deserialize_schema(version.schema), []
+    for field in schema:
+        items = (field.metadata or {}).items()
+        metadata = {key: value for key, value in items if not key.startswith(b"shardwire.")}
+        fields.append(pa.field(field.name, field.type, field.nullable, metadata or None))
+    return replace(
+        version,
+        schema=serialize_schema(pa.schema(fields, schema.metadata)),
+        shards=tuple(replace(shard, bounds=()) for shard in version.shards),
+        key_digest=None,
+    )
 
 
 def register_control(context: ControlContext) -> None:
@@ -25,7 +44,9 @@ def register_control(context: ControlContext) -> None:
         if request.source_cluster == context.config.cluster:
             return await describe_array(context, ArrayRequest(request.array), caller)
         source = SourceClient(context, request.source_cluster)
-        return await source.call_any_node(messages.DESCRIBE_ARRAY, ArrayRequest(request.array))
+        version = await source.call_any_node(messages.DESCRIBE_ARRAY, ArrayRequest(request.array))
+        # The source has checked this cluster's grant. The user may have none.
+        return _remove_values(version)
 
     context.server.register(messages.LIST_SOURCE_ARRAYS, list_arrays)
     context.server.register(messages.DESCRIBE_SOURCE_ARRAY, describe_source_array)

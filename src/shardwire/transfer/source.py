@@ -8,6 +8,7 @@ import pyarrow as pa
 from msgspec import to_builtins
 from msgspec.structs import replace
 
+from shardwire.arrays.access import build_not_found_error
 from shardwire.arrays.pins import (
     PIN_PREFIX,
     Pin,
@@ -18,7 +19,7 @@ from shardwire.arrays.pins import (
     release_pin,
     save_pin,
 )
-from shardwire.arrays.records import ArrayState, load_array, require_array
+from shardwire.arrays.records import ArrayState, load_array
 from shardwire.catalog import Transaction, decode_record, encode_record
 from shardwire.checksum import compute_checksum
 from shardwire.context import ControlContext
@@ -114,10 +115,9 @@ class SourceService:
         try:
             (stored, version, is_new), limits = await self._save_pin(pin, caller)
         except ArrayNotFoundError:
-            may_list_names = await context.authorizer.is_allowed(caller, "read", "*")
-            if not pin.version_id and may_list_names:
-                # This raises the same error with the nearest name.
-                await require_array(context.catalog, pin.array)
+            # A node of this cluster may read names that the user behind its request may not.
+            if not pin.version_id and caller.kind is Access.PEER:
+                raise await build_not_found_error(context, caller, pin.array) from None
             raise
         # An earlier call may have taken the pin and failed before the checks below.
         is_new = is_new or not pin.version_id

@@ -37,7 +37,7 @@ class LoadRecord(Command, frozen=True):
 
 class StoredTransfer(Struct, frozen=True):
     record: TransferRecord | None
-    # The shards of the attempt's version, if it is the array's current one.
+    # The shards of the attempt's version, unless it has been deleted.
     shards: tuple[Shard, ...] | None
 
 

@@ -130,9 +130,9 @@ class Executor:
         )
         if record is None or not record.is_replicating:
             return events.StoredTransfer(record, None)
-        version = (await load_array(context.catalog, self._spec.name)).version
-        is_current = version is not None and version.id == record.intent_id
-        return events.StoredTransfer(record, version.shards if version and is_current else None)
+        # A retired version can be pinned, and so needs its copies, until its record is deleted.
+        loaded = await load_version(context.catalog, self._spec.name, record.intent_id)
+        return events.StoredTransfer(record, loaded[0].shards if loaded else None)
 
     async def _save_record(self, command: events.SaveRecord) -> TransferRecord:
         catalog, record, spec = self._context.catalog, command.record, self._spec

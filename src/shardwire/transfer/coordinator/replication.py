@@ -46,7 +46,7 @@ def replicate_array(attempt: Attempt) -> None:
     if attempt.ready_time is None:
         delivery.poll_parts(attempt, RENEWAL_SECONDS)
     _report_stall(attempt)
-    # A drop or a replacement of the array ends its replication.
+    # The deletion of the version ends its replication.
     if attempt.can_issue(RECORD_KEY) and attempt.has_passed(attempt.load_time + MAX_POLL_SECONDS):
         attempt.issue_command(events.LoadRecord(RECORD_KEY))
 
