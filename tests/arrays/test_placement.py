@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 from shardwire import InvalidRequestError
 from shardwire.arrays.placement import choose_holders, is_writable, resolve_replicas
 from shardwire.cluster.members import Member
+from shardwire.cluster.placement import MemoryLoads, place_copies
 from shardwire.model import NodeAddress
 
 
@@ -57,6 +58,24 @@ def test_consecutive_extents_share_a_holder_only_in_large_shards():
         return len({choose_holders(MEMBERS, 0, index, extent_count, 2) for index in range(16)})
 
     assert [count_holders(count) for count in (None, 64, 50_000)] == [16, 16, 1]
+
+
+def test_further_copies_avoid_nodes_with_little_free_memory():
+    loads = MemoryLoads()
+    for node in range(64):
+        loads.set_load(node, 95 if node % 2 else 50, 100)
+
+    holders = [choose_holders(MEMBERS, 7, index, 64, 2, (), loads, 1) for index in range(64)]
+
+    assert {first for first, _ in holders} == {7}
+    assert {second % 2 for _, second in holders} == {0}
+    assert place_copies(MEMBERS[1::2], 2, loads=loads) == [1, 3]
+
+
+def test_copies_share_a_failure_domain_only_on_request_and_last():
+    members = [build_member(node, node // 2) for node in range(4)]
+    assert place_copies(members, 3) == [0, 2]
+    assert place_copies(members, 3, may_share_domains=True) == [0, 2, 1]
 
 
 def test_existing_holders_are_kept():

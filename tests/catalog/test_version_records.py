@@ -6,7 +6,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from shardwire.arrays import records, version_records
+from shardwire.arrays import layout, records, version_records
 from shardwire.arrays.pins import acquire_pin, release_pin
 from shardwire.catalog import decode_record, encode_record
 from shardwire.catalog.restore import Replay
@@ -47,6 +47,21 @@ async def test_append_size_is_independent_of_schema_and_shard_count(catalog):
     for _ in range(3):
         version = build_version([*shards[:-1], build_shard()])
         assert sum(map(len, (await publish_version(catalog, version)).values())) < 500
+    assert await load_without_cache(catalog, version) == version
+
+
+async def test_longest_shard_list_of_1000_nodes_fits_in_one_transaction(catalog):
+    generator, bounds = random.Random(0), tuple((i, -(2**62), 2**62) for i in range(32))
+
+    def build_merged_shard():
+        holders = tuple(sorted(generator.sample(range(1000), 900)))
+        return replace(build_shard(), extent_holders=holders, bounds=bounds)
+
+    shards = [build_merged_shard() for _ in range(layout.get_max_shard_count(1000))]
+    await publish_version(catalog, build_version(shards))
+    version = build_version([build_merged_shard(), *shards[1:]])
+
+    assert sum(map(len, (await publish_version(catalog, version)).values())) < 1500
     assert await load_without_cache(catalog, version) == version
 
 

@@ -69,7 +69,7 @@ def list_row_identities(platform, lab, tmp_path):
 @pytest.mark.parametrize(("row_count", "target_bytes"), [(100, 1 << 20), (3000, MAX_EXTENT_BYTES)])
 def test_appends_reach_the_target_size_with_few_rewrites(row_count, target_bytes):
     def build_extent(rows):
-        return Extent("id", rows, 20 * rows, 10 * rows, (0,), BOUNDS)
+        return Extent("id", rows, 20 * rows, 10 * rows, (0,), BOUNDS, (("appends", 0, rows),))
 
     extents, rewritten_count = [], 0
     for _ in range(2000):
@@ -83,6 +83,42 @@ def test_appends_reach_the_target_size_with_few_rewrites(row_count, target_bytes
     assert max(extent.row_count for extent in extents) <= MAX_EXTENT_ROWS
     assert len(extents) <= 1.5 * total_count / min(target_bytes / 20, MAX_EXTENT_ROWS) + 14
     assert rewritten_count <= 8 * total_count
+
+
+def test_bulk_load_is_not_merged_unless_its_extents_are_far_too_small():
+    def count_merged(extent_bytes):
+        loaded = [Extent("id", 1000, extent_bytes, extent_bytes, (0,), BOUNDS)] * 100
+        appended = [Extent("id", 1, 8, 8, (0,), BOUNDS, (("appends", 0, 1),))] * 900
+        runs = policy.plan_runs(build_manifest(loaded + appended), MAX_EXTENT_BYTES, False)
+        return sum(map(len, runs))
+
+    assert [count_merged(MAX_EXTENT_BYTES // divisor) for divisor in (4, 16)] == [900, 1000]
+
+
+def test_large_shard_keeps_the_extents_with_few_deleted_rows():
+    few = Extent("id", MAX_EXTENT_ROWS - 50, MAX_EXTENT_BYTES, 10 << 20, (0,), BOUNDS, (), 50)
+    many = replace(few, row_count=MAX_EXTENT_ROWS - 5000, deleted_count=5000)
+
+    def plan_runs(extents):
+        return policy.plan_runs(build_manifest(extents), MAX_EXTENT_BYTES, False)
+
+    assert plan_runs([few] * 100 + [many]) == [range(100, 101)]
+    assert len(plan_runs([few] * 10 + [many])) == 11
+
+
+def test_append_does_not_rewrite_a_streamed_bulk_load(lab, array_name):
+    table = pa.table({"x": np.random.default_rng(0).integers(0, 2**62, 3_000_000)})
+    with lab.begin_write(array_name, table.schema, 12) as write:
+        readers = (table.to_reader(max_chunksize=65_536) for _ in range(12))
+        write.commit([lab.stage_shard(write.handle, *item) for item in enumerate(readers)])
+    loaded_shards = load_version(lab, array_name).shards[:-1]
+
+    for batch in table[: 2 * policy.MIN_TAIL_EXTENT_COUNT].to_batches(1):
+        lab.write(array_name, batch, mode="append")
+    # The suffix shows that a round of compaction has committed.
+    wait_until(lambda: "+" in load_version(lab, array_name).id)
+
+    assert load_version(lab, array_name).shards[: len(loaded_shards)] == loaded_shards
 
 
 def test_rewrite_applies_only_to_its_exact_extents():

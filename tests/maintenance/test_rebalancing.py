@@ -39,6 +39,26 @@ def test_rebooted_node_of_a_full_cluster_gets_its_share_back():
         assert lab.read("values").read_all().equals(TABLE)
 
 
+def test_paused_node_frees_its_replaced_copies_and_gets_a_share_on_return():
+    with shardwire.LocalPlatform({"lab": 4}) as platform:
+        lab, node = platform.connect("lab"), platform.get_node("lab", 0)
+        lab.write("values", TABLE)
+        max_total_bytes = 1.02 * sum(each.used_bytes for each in lab.get_status().nodes)
+        node.pause()
+        assert lab.get_status().under_replicated_bytes > 0
+        wait_until(lambda: lab.get_status().under_replicated_bytes == 0)
+
+        node.resume()
+
+        def has_no_garbage():
+            return sum(each.used_bytes for each in lab.get_status().nodes) < max_total_bytes
+
+        wait_until(lambda: is_even(lab) and has_no_garbage())
+        # A copy that was freed after its reuse would show as lost now.
+        platform.get_node("lab", 1).kill(wipe=True)
+        assert lab.read("values").read_all().equals(TABLE)
+
+
 def test_new_nodes_get_their_share_during_appends_and_a_pinned_read():
     with shardwire.LocalPlatform({"lab": 2}) as platform:
         lab, must_stop = platform.connect("lab"), threading.Event()

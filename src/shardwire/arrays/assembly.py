@@ -119,7 +119,7 @@ async def find_failed_holders(
 def choose_shard_limits(context: ControlContext, shards: Sequence[Shard]) -> layout.ShardLimits:
     node_count = len(context.membership.list_members())
     if not shards:
-        return layout.ShardLimits(0, layout.MAX_SHARDS_PER_NODE * node_count, False)
+        return layout.ShardLimits(0, layout.get_max_shard_count(node_count), False)
     return layout.choose_shard_limits(shards, node_count, context.config.memory_bytes)
 
 

@@ -14,6 +14,8 @@ MAX_EXTENT_BYTES = 48 << 20
 MIN_EXTENT_BYTES = 1_900_000
 MAX_SHARDS_PER_NODE = 4
 
+# With the widest bounds and 1,000 holders each, this many shards take 60% of a transaction.
+_MAX_SHARD_COUNT = 1024
 _EXTENTS_PER_SHARD = 16
 # Each extent costs a transfer about 1 ms under the GIL, so a large shard has larger ones.
 _EXTENTS_PER_LARGE_SHARD = 64
@@ -51,6 +53,10 @@ class ShardLimits:
     is_small_array: bool
 
 
+def get_max_shard_count(node_count: int) -> int:
+    return max(min(MAX_SHARDS_PER_NODE * node_count, _MAX_SHARD_COUNT), node_count + 2)
+
+
 def choose_shard_limits(shards: Sequence[Shard], node_count: int, memory_bytes: int) -> ShardLimits:
     """`memory_bytes` is the budget of one node."""
     share = sum(shard.logical_bytes for shard in shards) // node_count
@@ -60,7 +66,7 @@ def choose_shard_limits(shards: Sequence[Shard], node_count: int, memory_bytes: 
         growth_bytes = max(share + share // 20, _MIN_GROWING_SHARD_BYTES)
         return ShardLimits(growth_bytes, node_count + 2, True)
     growth_bytes = min(share // MAX_SHARDS_PER_NODE, _MAX_GROWING_SHARD_BYTES)
-    return ShardLimits(growth_bytes, MAX_SHARDS_PER_NODE * node_count, False)
+    return ShardLimits(growth_bytes, get_max_shard_count(node_count), False)
 
 
 def order_append_owners(

@@ -1,5 +1,6 @@
 """Sends the copies of new extents to their holders. Clients and workers both use it."""
 
+import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 
@@ -10,6 +11,7 @@ from shardwire.arrays.placement import choose_holders
 from shardwire.catalog.adaptive_timeout import AdaptiveTimeout
 from shardwire.checksum import compute_checksum
 from shardwire.cluster.members import Member
+from shardwire.cluster.placement import MemoryLoads
 from shardwire.encoding import Block, get_row_count
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, NodeUnreachableError
 from shardwire.model import generate_id
@@ -52,6 +54,7 @@ class Uploader:
         self._timeout = timeout
         self._failed_nodes = Suspects()
         self._base_timeout = AdaptiveTimeout(_BASE_TIMEOUT_SECONDS, _MAX_BASE_TIMEOUT_SECONDS)
+        self._loads, self._loads_lock = MemoryLoads(), threading.Lock()
         self.set_members(members)
 
     def set_members(self, members: Sequence[Member]) -> None:
@@ -68,7 +71,11 @@ class Uploader:
         skips_full_nodes: bool = False,
         preferred_nodes: Sequence[int] = (),
     ) -> StagedExtent:
-        """Seal `blocks` in `replicas` failure domains, or raise DataUnavailableError."""
+        """Seal `blocks` in `replicas` failure domains, or raise DataUnavailableError.
+
+        Another node replaces a full one. That applies to `owner` and `preferred_nodes` only with
+        `skips_full_nodes`.
+        """
         sizes = [len(block) for block in blocks]
         checksums = [compute_checksum(block) for block in blocks]
         request = PutExtentRequest(
@@ -88,6 +95,8 @@ class Uploader:
                     extent_count,
                     self._replicas,
                     list(copies),
+                    self._loads,
+                    sum(sizes),
                 )
                 if len(holders) == len(copies):
                     break
@@ -98,10 +107,14 @@ class Uploader:
                     else:
                         copies[node] = self.call_node(node, PUT_EXTENT, request, timeout, blocks)
                 except (DataUnavailableError, InsufficientMemoryError) as error:
-                    if isinstance(error, InsufficientMemoryError) and not skips_full_nodes:
+                    is_required = not skips_full_nodes and node in (owner, *preferred_nodes)
+                    if isinstance(error, InsufficientMemoryError) and is_required:
                         raise
                     errors[node] = error
                     avoided.add(node)
+                else:
+                    with self._loads_lock:
+                        self._loads.set_load(node, *copies[node].memory_load)
             else:
                 extent = replace(next(iter(copies.values())).extent, holders=tuple(copies))
                 return StagedExtent(extent, [copy.proofs[0] for copy in copies.values()])

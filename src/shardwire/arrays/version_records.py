@@ -9,11 +9,13 @@ record of a snapshot refers can be deleted, if its revision is unchanged.
 
 import hashlib
 from collections.abc import Iterable, Mapping, MutableMapping
+from functools import lru_cache
 from math import isqrt
 from typing import NamedTuple
 
+import numpy as np
 from cachetools import LRUCache
-from msgspec import Struct
+from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from shardwire.catalog import Catalog, Entry, decode_record, encode_record
@@ -24,12 +26,22 @@ PART_PREFIX = "version-parts/"
 
 _MAX_WHOLE_RECORD_BYTES = 2048
 _MAX_CACHED_PART_BYTES = 32 << 20
+_MAX_CACHED_BITMAP_COUNT = 2048
+
+# Bytes encode a shard and the bitmap of its extent holders. Releases before 0.4.0 refuse them.
+_StoredShards = tuple[Shard | bytes, ...]
 
 
-class _Part(Struct, frozen=True, omit_defaults=True):
+class _Part(Struct, frozen=True):
     schema: bytes = b""
     pull: bytes = b""
     shards: tuple[Shard, ...] = ()
+
+
+class _StoredPart(Struct, frozen=True, omit_defaults=True):
+    schema: bytes = b""
+    pull: bytes = b""
+    shards: _StoredShards = ()
 
 
 class PartKeys(NamedTuple):
@@ -44,7 +56,7 @@ class _Record(Struct, frozen=True, omit_defaults=True):
     id: str
     replicas: int
     # With `parts`, only the shards that are not in the base.
-    shards: tuple[Shard, ...]
+    shards: _StoredShards
     pending_transfer: str | None = None
     published_row_counts: tuple[int, ...] = ()
     schema: bytes = b""
@@ -59,7 +71,8 @@ class _RecordKeys(Struct, frozen=True):
     parts: PartKeys | None = None
 
 
-# Each part with its encoded size.
+_packed_shard_decoder = msgpack.Decoder(tuple[Shard, bytes])
+# Each part with its approximate size in a record without bitmaps.
 _parts: MutableMapping[str, tuple[_Part, int]] = LRUCache(
     _MAX_CACHED_PART_BYTES, lambda item: item[1]
 )
@@ -71,14 +84,15 @@ def get_part_keys(value: bytes) -> PartKeys | None:
 
 def encode_version(key: str, version: Version, existing: PartKeys | None) -> dict[str, bytes]:
     """Return the values to write. The transaction must compare a record that has `existing`."""
-    if len(value := encode_record(version)) <= _MAX_WHOLE_RECORD_BYTES:
+    is_small = _count_holders(version.shards) <= _MAX_WHOLE_RECORD_BYTES
+    if is_small and len(value := encode_record(version)) <= _MAX_WHOLE_RECORD_BYTES:
         return {key: value}
     puts = {}
 
     def add_part(part: _Part) -> str:
-        value = encode_record(part)
+        value = encode_record(_StoredPart(part.schema, part.pull, _pack_shards(part.shards)))
         part_key = PART_PREFIX + hashlib.sha256(value).hexdigest()[:32]
-        _parts[part_key] = part, len(value)
+        _parts[part_key] = part, len(value) + _count_holders(part.shards)
         if part_key not in (existing or ()):
             puts[part_key] = value
         return part_key
@@ -87,14 +101,14 @@ def encode_version(key: str, version: Version, existing: PartKeys | None) -> dic
         version.array,
         version.id,
         version.replicas,
-        version.shards,
+        (),
         version.pending_transfer,
         version.published_row_counts,
         key_digest=version.key_digest,
     )
     schema_key = add_part(_Part(schema=version.schema, pull=version.pull))
     if existing is not None and existing.shards in _parts:
-        record = _subtract_base(record, _parts[existing.shards][0].shards)
+        record = _subtract_base(record, version.shards, _parts[existing.shards][0].shards)
         record = replace(record, parts=PartKeys(schema_key, existing.shards))
     # This limit minimizes the bytes written if every commit changes another shard.
     if record.parts is None or len(record.shards) > isqrt(2 * len(version.shards)):
@@ -103,12 +117,12 @@ def encode_version(key: str, version: Version, existing: PartKeys | None) -> dic
     return puts | {key: encode_record(record)}
 
 
-def _subtract_base(record: _Record, base: Iterable[Shard]) -> _Record:
+def _subtract_base(record: _Record, all_shards: Iterable[Shard], base: Iterable[Shard]) -> _Record:
     base_indices = {shard: index for index, shard in enumerate(base)}
     shards: list[Shard] = []
     runs: list[tuple[int, int, int]] = []
     next_index = None
-    for index, shard in enumerate(record.shards):
+    for index, shard in enumerate(all_shards):
         base_index = base_indices.get(shard)
         if base_index is None:
             shards.append(shard)
@@ -117,13 +131,48 @@ def _subtract_base(record: _Record, base: Iterable[Shard]) -> _Record:
         else:
             runs.append((index, base_index, base_index + 1))
         next_index = None if base_index is None else base_index + 1
-    return replace(record, shards=tuple(shards), base_runs=tuple(runs))
+    return replace(record, shards=_pack_shards(shards), base_runs=tuple(runs))
+
+
+def _count_holders(shards: Iterable[Shard]) -> int:
+    return sum(len(shard.extent_holders) for shard in shards)
+
+
+def _pack_shards(shards: Iterable[Shard]) -> _StoredShards:
+    """A merged shard of an appended array has extents on most nodes."""
+    return tuple(
+        msgpack.encode((replace(shard, extent_holders=()), bitmap))
+        if (bitmap := _encode_bitmap(shard.extent_holders))
+        else shard
+        for shard in shards
+    )
+
+
+def _unpack_shards(stored: _StoredShards) -> list[Shard]:
+    def unpack_shard(value: bytes) -> Shard:
+        shard, bitmap = _packed_shard_decoder.decode(value)
+        return replace(shard, extent_holders=_decode_bitmap(bitmap))
+
+    return [unpack_shard(item) if isinstance(item, bytes) else item for item in stored]
+
+
+@lru_cache(_MAX_CACHED_BITMAP_COUNT)
+def _encode_bitmap(nodes: tuple[int, ...]) -> bytes | None:
+    """Return None unless the bitmap is much shorter than the sorted `nodes`."""
+    if not nodes or len(nodes) < max(nodes) // 8 + 32:
+        return None
+    return np.packbits(np.bincount(nodes)).tobytes()
+
+
+@lru_cache(_MAX_CACHED_BITMAP_COUNT)
+def _decode_bitmap(bitmap: bytes) -> tuple[int, ...]:
+    return tuple(np.flatnonzero(np.unpackbits(np.frombuffer(bitmap, np.uint8))).tolist())
 
 
 async def decode_version(catalog: Catalog, entry: Entry) -> Version | None:
     """Return None if the record has changed since it was read, and its parts were deleted."""
     record = decode_record(entry.value, _Record)
-    schema, pull, shards = record.schema, record.pull, list(record.shards)
+    schema, pull, shards = record.schema, record.pull, _unpack_shards(record.shards)
     if record.parts is not None:
         parts = await _load_parts(catalog, record.parts)
         if len(parts) < len(record.parts):
@@ -150,6 +199,8 @@ async def _load_parts(catalog: Catalog, keys: PartKeys) -> Mapping[str, _Part]:
     parts = {key: _parts[key][0] for key in keys if key in _parts}
     if missing_keys := [key for key in keys if key not in parts]:
         for entry in filter(None, await catalog.get_many(missing_keys)):
-            parts[entry.key] = decode_record(entry.value, _Part)
-            _parts[entry.key] = parts[entry.key], len(entry.value)
+            stored = decode_record(entry.value, _StoredPart)
+            part = _Part(stored.schema, stored.pull, tuple(_unpack_shards(stored.shards)))
+            parts[entry.key] = part
+            _parts[entry.key] = part, len(entry.value) + _count_holders(part.shards)
     return parts

@@ -174,7 +174,9 @@ def _store_extent(
     holders = (context.config.node,)
     extent = Extent(extent_id, request.row_count, logical_bytes, sum(sizes), holders, bounds)
     proof = ExtentProof(ticket.intent_id, extent, context.store.incarnation, request.is_temporary)
-    return StagedExtent(extent, [context.signer.sign(proof)])
+    usage = context.store.get_usage()
+    load = usage.used_bytes + usage.reserved_bytes, usage.budget_bytes - usage.headroom_bytes
+    return StagedExtent(extent, [context.signer.sign(proof)], load)
 
 
 def _check_background_share(context: WorkerContext, ticket: WriteTicket) -> None:

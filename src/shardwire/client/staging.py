@@ -36,6 +36,8 @@ _THREAD_COUNT = 16
 _MAX_PENDING_SHARD_BYTES = 256 << 20
 # Shards of a stream of unknown length are cut between extents, so those start small.
 _MIN_STREAM_EXTENT_BYTES = 128 << 10
+# A streamed shard is assumed to be this many times its rows so far, so few extents are small.
+_STREAM_SIZE_FACTOR = 16
 # Long enough for the memory of an array that was just dropped or replaced to be freed.
 _MEMORY_WAIT_SECONDS = 5.0
 # A small write must be answered promptly, so it polls only once.
@@ -125,8 +127,9 @@ class Stager:
         known_bytes = measure_batches(batches) if isinstance(batches, list) else 0
         cursor = BatchCursor(batches)
         for extent_index in count(self._first_extent_index):
+            shard_bytes = known_bytes or _STREAM_SIZE_FACTOR * cursor.taken_bytes
             extent_bytes = layout.choose_extent_bytes(
-                known_bytes or cursor.taken_bytes, len(self._schema), layout.MIN_EXTENT_BYTES
+                shard_bytes, len(self._schema), layout.MIN_EXTENT_BYTES
             )
             if not (rows := cursor.take_rows(extent_bytes, layout.MAX_EXTENT_ROWS)):
                 return

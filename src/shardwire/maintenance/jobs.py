@@ -2,17 +2,17 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable
 from functools import cache
 from typing import Generic, TypeVar
 
+from shardwire.cluster.tasks import map_concurrently as map_concurrently
 from shardwire.context import ControlContext, WorkerContext
 from shardwire.errors import NodeUnreachableError, OverloadedError
 from shardwire.maintenance.messages import JOB_POLL_SECONDS, JOB_POLL_TIMEOUT_SECONDS, JobResponse
 from shardwire.rpc.endpoint import Endpoint
 from shardwire.threads import create_bulk_pool
 
-Item = TypeVar("Item")
 Request = TypeVar("Request", bound=Hashable)
 Result = TypeVar("Result")
 
@@ -118,21 +118,3 @@ async def run_job(
         except NodeUnreachableError as error:
             last_error = error
     raise last_error
-
-
-async def map_concurrently(
-    function: Callable[[Item], Awaitable[Result]], items: Iterable[Item], max_count: int
-) -> list[Result]:
-    """Run `max_count` calls at a time. The first error cancels the other calls."""
-    slots = asyncio.Semaphore(max_count)
-
-    async def call_function(item: Item) -> Result:
-        async with slots:
-            return await function(item)
-
-    tasks = [asyncio.create_task(call_function(item)) for item in items]
-    try:
-        return await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()

@@ -14,11 +14,12 @@ from shardwire.arrays.layout import MIN_EXTENT_BYTES
 from shardwire.cluster.members import Member
 from shardwire.cluster.messages import GET_WORKER_USAGE
 from shardwire.cluster.placement import MemoryLoads, is_writable, place_copies
+from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance import messages
 from shardwire.maintenance.health import get_holders, needs_manifest_copy, needs_repair
-from shardwire.maintenance.jobs import map_concurrently, run_job
+from shardwire.maintenance.jobs import run_job
 from shardwire.maintenance.messages import (
     JOB_POLL_SECONDS,
     JOB_POLL_TIMEOUT_SECONDS,

@@ -9,17 +9,18 @@ import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
-from shardwire.arrays.placement import is_writable
 from shardwire.catalog import Transaction, decode_record, encode_record
 from shardwire.cluster.members import Member
+from shardwire.cluster.placement import is_writable
+from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, OverloadedError, ShardwireError
 from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority, get_copy_intent_id
 from shardwire.maintenance.health import needs_repair
-from shardwire.maintenance.jobs import map_concurrently, run_job
+from shardwire.maintenance.jobs import run_job
 from shardwire.maintenance.messages import (
     JOB_POLL_SECONDS,
     MEASURE_SHARD,
@@ -50,8 +51,8 @@ _STABLE_MEMBERSHIP_SECONDS = 10.0
 
 class _State(Struct, frozen=True):
     # The nodes that have accepted copies ever since rebalancing last ended.
-    settled_nodes: frozenset[int] = frozenset()
-    # The revision at which a settled node failed or began to drain.
+    balanced_nodes: frozenset[int] = field(default=frozenset(), name="settled_nodes")
+    # The revision at which a balanced node failed or began to drain.
     absence_revisions: dict[int, int] = {}
     is_running: bool = False
 
@@ -90,15 +91,17 @@ class Rebalancer:
         members = self._context.membership.list_members()
         writable_nodes = frozenset(member.node for member in members if is_writable(member))
         state = await self._record_absences(members)
-        arrivals = writable_nodes - state.settled_nodes
-        if not (arrivals or state.is_running):
+        joined_nodes = writable_nodes - state.balanced_nodes
+        if not (joined_nodes or state.is_running):
             return True
         snapshot = await get_snapshot_reader(self._context.catalog).read_snapshot()
         current_keys = sorted(snapshot.records.keys() - snapshot.retired_keys)
         versions = [snapshot.records[key].version for key in current_keys]
         change_revision = max((snapshot.records[key].revision for key in current_keys), default=0)
         # A node still has its share if no array was written or repaired in its absence.
-        candidates = {n for n in arrivals if state.absence_revisions.get(n, 0) < change_revision}
+        candidates = {
+            n for n in joined_nodes if state.absence_revisions.get(n, 0) < change_revision
+        }
         if candidates or state.is_running:
             nodes, _ = await asyncio.gather(self._load_capacities(), self._measure_shards(versions))
             groups = (group for each in self._groups.values() for group in each)
@@ -108,19 +111,21 @@ class Rebalancer:
                 state = await self._save_state(replace(state, is_running=True))
             if state.is_running and not await self._move_copies(versions, nodes):
                 return False
-        absences = {n: value for n, value in state.absence_revisions.items() if n not in arrivals}
+        absences = {
+            n: value for n, value in state.absence_revisions.items() if n not in joined_nodes
+        }
         await self._save_state(_State(writable_nodes, absences))
         return True
 
     async def _record_absences(self, members: Sequence[Member]) -> _State:
         entry = await self._context.catalog.get(_STATE_KEY)
         state = decode_record(entry.value, _State) if entry else _State()
-        settled = state.settled_nodes.intersection(m.node for m in members if is_writable(m))
-        if not (absent_nodes := state.settled_nodes - settled):
+        present_nodes = state.balanced_nodes.intersection(m.node for m in members if is_writable(m))
+        if not (absent_nodes := state.balanced_nodes - present_nodes):
             return state
         revisions = {m.node: m.revision for m in members if m.node in absent_nodes}
         return await self._save_state(
-            _State(settled, state.absence_revisions | revisions, state.is_running)
+            _State(present_nodes, state.absence_revisions | revisions, state.is_running)
         )
 
     async def _save_state(self, state: _State) -> _State:

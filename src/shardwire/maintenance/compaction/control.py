@@ -27,9 +27,6 @@ logger = logging.getLogger(__name__)
 
 ROUND_INTERVAL_SECONDS = 1.0
 AUDIT_INTERVAL_SECONDS = 30.0
-# Limits on a shard's extent count, relative to the least. The second spares a pulled array.
-_CHANGED_EXTENT_RATIO = 1.1
-_AUDITED_EXTENT_RATIO = 8.0
 _MAX_ROUND_SHARD_COUNT = 64
 _MAX_CONCURRENT_ARRAYS = 4
 # A pin keeps the extents that compaction replaces, so those may total this share of the array.
@@ -77,7 +74,8 @@ class _Compactor:
         compactor = self._arrays.setdefault(array, _ArrayCompactor(self._context, array))
         try:
             while self._requests[array]:
-                await asyncio.sleep(ROUND_INTERVAL_SECONDS)
+                if not compactor.has_backlog:
+                    await asyncio.sleep(ROUND_INTERVAL_SECONDS)
                 self._requests[array] = False
                 async with self._slots:
                     if await compactor.run_round():
@@ -95,6 +93,8 @@ class _ArrayCompactor:
         self._context = context
         self._array = array
         self.lacks_memory = False
+        # Whether the last round made progress, and ended before it had rewritten all its runs.
+        self.has_backlog = False
         # The plan requests that found no run, by shard.
         self._empty_plans: dict[Shard, PlanRequest] = {}
         # The stored bytes that were rewritten since each pin was first seen.
@@ -104,6 +104,7 @@ class _ArrayCompactor:
         """Return whether another round may make progress."""
         context = self._context
         lacked_memory, self.lacks_memory = self.lacks_memory, False
+        self.has_backlog = False
         version = (await records.load_array(context.catalog, self._array)).version
         if version is None or version.pending_transfer is not None:
             return False
@@ -125,6 +126,7 @@ class _ArrayCompactor:
         compaction = CompactionRound(context, version, runs)
         await compaction.compact_runs(frees_memory and not pin_ids, is_sequential=lacked_memory)
         self.lacks_memory = compaction.lacks_memory
+        self.has_backlog = 0 < len(compaction.rewrites) < sum(map(len, runs.values()))
         rewritten_bytes = sum(each.extent.stored_bytes for each in compaction.rewrites.values())
         for pin_id in pin_ids:
             self._pinned_bytes[pin_id] += rewritten_bytes
@@ -141,10 +143,10 @@ class _ArrayCompactor:
             for shard in version.shards
             if (request := self._empty_plans.get(shard))
             and request.is_growing == (shard is version.shards[-1])
-            and target_bytes < _CHANGED_EXTENT_RATIO * request.target_bytes
+            and target_bytes < policy.APPENDED_EXTENT_RATIO * request.target_bytes
         }
         requests = [
-            PlanRequest(shard, target_bytes, is_growing=shard is version.shards[-1])
+            PlanRequest(shard, target_bytes, shard is version.shards[-1], bool(version.pull))
             for shard in version.shards
             if shard not in self._empty_plans
             and policy.needs_compaction(shard, target_bytes, _choose_extent_ratio(version))
@@ -172,7 +174,8 @@ class _ArrayCompactor:
 
 def _choose_extent_ratio(version: Version, is_changed: bool = True) -> float:
     """The small extents of a refresh must not cause a rewrite of the array's other shards."""
-    return _CHANGED_EXTENT_RATIO if is_changed and not version.pull else _AUDITED_EXTENT_RATIO
+    is_appended = is_changed and not version.pull
+    return policy.APPENDED_EXTENT_RATIO if is_appended else policy.LOADED_EXTENT_RATIO
 
 
 def _choose_target_bytes(context: ControlContext, version: Version) -> int:

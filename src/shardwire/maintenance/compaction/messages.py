@@ -16,6 +16,7 @@ class PlanRequest(Struct, frozen=True):
     target_bytes: int
     # Whether appends continue after the shard's last extent.
     is_growing: bool
+    is_pulled: bool
 
 
 class CompactionPlan(Struct, frozen=True):
@@ -25,6 +26,7 @@ class CompactionPlan(Struct, frozen=True):
 class RewriteRequest(Struct, frozen=True):
     ticket: WriteTicket
     runs: tuple[Run, ...]
+    is_sequential: bool
 
 
 class RewrittenRun(Struct, frozen=True):

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from shardwire.arrays import layout
 from shardwire.arrays.layout import MAX_EXTENT_BYTES, MAX_EXTENT_ROWS
@@ -20,6 +21,12 @@ MAX_PLANNED_EXTENT_COUNT = 1024
 MIN_TAIL_EXTENT_COUNT = 8
 # An extent above this share of the target size or of the row limit is not merged.
 _SMALL_SHARE = 2 / 3
+# Limits on an extent count, relative to the least. The second applies to loaded and pulled rows.
+APPENDED_EXTENT_RATIO = 1.1
+LOADED_EXTENT_RATIO = 8.0
+# Extents with a smaller share of deleted rows keep them, unless a shard has little to rewrite.
+_MIN_DELETED_SHARE = 1 / 128
+_MAX_OPTIONAL_REWRITE_BYTES = 256 << 20
 
 
 class _Pull(Struct, frozen=True):
@@ -41,16 +48,42 @@ def choose_target_bytes(version: Version, node_count: int) -> int:
 
 def needs_compaction(shard: Shard, target_bytes: int, max_extent_ratio: float) -> bool:
     """`max_extent_ratio` is relative to the number of extents of the target size."""
-    least_count = max(1, shard.logical_bytes / target_bytes, shard.row_count / MAX_EXTENT_ROWS)
+    least_count = _count_least_extents(shard.logical_bytes, shard.row_count, target_bytes)
     is_fragmented = shard.extent_count > max_extent_ratio * least_count
     return shard.row_count > 0 and (is_fragmented or not shard.is_clean)
 
 
-def plan_runs(manifest: Manifest, target_bytes: int, is_growing: bool) -> list[range]:
+def _count_least_extents(logical_bytes: int, row_count: int, target_bytes: int) -> float:
+    return max(1, logical_bytes / target_bytes, row_count / MAX_EXTENT_ROWS)
+
+
+def _select_loaded(manifest: Manifest, target_bytes: int) -> NDArray[np.bool_]:
+    """Select the unchanged extents of a bulk load, unless they are far too small."""
+    is_loaded = np.array([not lineage for lineage in manifest.lineages], np.bool_)
+    is_loaded &= manifest.logical_bytes >= layout.MIN_EXTENT_BYTES / LOADED_EXTENT_RATIO
+    logical_bytes, row_counts = manifest.logical_bytes[is_loaded], manifest.row_counts[is_loaded]
+    least_count = _count_least_extents(
+        int(logical_bytes.sum()), int(row_counts.sum()), target_bytes
+    )
+    return is_loaded & bool(is_loaded.sum() <= LOADED_EXTENT_RATIO * least_count)
+
+
+def _select_few_deletions(manifest: Manifest) -> NDArray[np.bool_]:
+    """Select the extents whose rewrite would cost much and free little."""
+    counts = manifest.deleted_counts
+    has_few = (counts > 0) & (counts < _MIN_DELETED_SHARE * manifest.row_counts)
+    return has_few & bool(manifest.stored_bytes[has_few].sum() > _MAX_OPTIONAL_REWRITE_BYTES)
+
+
+def plan_runs(
+    manifest: Manifest, target_bytes: int, is_growing: bool, is_pulled: bool = False
+) -> list[range]:
     """Return disjoint ranges of extents to rewrite as one extent each. Their total is bounded."""
     is_small = (manifest.logical_bytes < _SMALL_SHARE * target_bytes) & (
         manifest.row_counts < _SMALL_SHARE * MAX_EXTENT_ROWS
     )
+    if not is_pulled:
+        is_small &= ~_select_loaded(manifest, target_bytes)
     groups: list[range] = []
     group_bytes = group_rows = 0
     for index, size, row_count in zip(
@@ -75,7 +108,7 @@ def plan_runs(manifest: Manifest, target_bytes: int, is_growing: bool) -> list[r
     if is_growing and groups and groups[-1].stop == len(manifest) and group_bytes < target_bytes:
         groups[-1] = _select_tail(manifest, groups[-1])
     runs = [group for group in groups if len(group) > 1]
-    is_pending = ~manifest.is_clean
+    is_pending = ~manifest.is_clean & ~_select_few_deletions(manifest)
     for run in runs:
         is_pending[run.start : run.stop] = False
     # The extents that free the most memory come first.

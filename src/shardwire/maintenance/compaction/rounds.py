@@ -76,7 +76,9 @@ class CompactionRound:
         async def run_job(node: int, runs: list[Run]) -> None:
             async with slots:
                 with suppress(DataUnavailableError):
-                    await self._rewrite_runs(node, RewriteRequest(ticket, tuple(runs)))
+                    await self._rewrite_runs(
+                        node, RewriteRequest(ticket, tuple(runs), is_sequential)
+                    )
 
         is_committed = False
         try:

@@ -46,6 +46,7 @@ from shardwire.scan.holders import try_holders
 from shardwire.scan.receiving import fetch_chunk
 from shardwire.scan.scheduler import COMPACTION_TENANT
 from shardwire.schema import deserialize_schema, is_string_type
+from shardwire.threads import create_bulk_pool
 
 logger = logging.getLogger(__name__)
 
@@ -60,7 +61,9 @@ def register_compaction(context: WorkerContext) -> None:
 
     def plan_runs(request: messages.PlanRequest, call: DataCall) -> messages.CompactionPlan:
         manifest = load_manifest(context, request.shard)
-        ranges = policy.plan_runs(manifest, request.target_bytes, request.is_growing)
+        ranges = policy.plan_runs(
+            manifest, request.target_bytes, request.is_growing, request.is_pulled
+        )
         runs = (manifest[each.start : each.stop] for each in ranges)
         return messages.CompactionPlan(
             [tuple(replace(extent, bounds=b"") for extent in run) for run in runs]
@@ -81,6 +84,7 @@ class _Rewriter:
     def __init__(self, context: WorkerContext, request: RewriteRequest) -> None:
         self._context = context
         self._runs = request.runs
+        self._thread_count = 1 if request.is_sequential else context.config.core_count
         self._types = deserialize_schema(request.ticket.schema).types
         self._job = context.scheduler.get_job(COMPACTION_TENANT, "compaction")
         self._uploader = create_uploader(context, request.ticket, 3 * JOB_POLL_TIMEOUT_SECONDS)
@@ -88,18 +92,20 @@ class _Rewriter:
 
     def rewrite_runs(self, lease: Lease) -> RewriteResult:
         deadline, result = time.monotonic() + _MAX_JOB_SECONDS, self._result
-        for run in self._runs:
-            lease.require_valid()
+
+        def rewrite_run(run: Run) -> None:
+            if result.lacks_memory or lease.is_expired() or time.monotonic() > deadline:
+                return
             try:
-                result.rewrites.append(
-                    RewrittenRun([each.id for each in run], self._rewrite_run(run))
-                )
+                extent = self._rewrite_run(run)
+                result.rewrites.append(RewrittenRun([each.id for each in run], extent))
             except InsufficientMemoryError:
                 result.lacks_memory = True
             except DataUnavailableError as error:
                 logger.info("cannot compact extent %s: %s", run[0].id, error)
-            if result.lacks_memory or time.monotonic() > deadline:
-                break
+
+        with create_bulk_pool(min(self._thread_count, len(self._runs))) as pool:
+            list(pool.map(rewrite_run, self._runs))
         return result
 
     def _rewrite_run(self, run: Run) -> Extent:

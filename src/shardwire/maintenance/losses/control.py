@@ -18,10 +18,11 @@ from shardwire.arrays.messages import DESCRIBE_ARRAY, ArrayRequest, DescribedVer
 from shardwire.arrays.mutations import register_mutation
 from shardwire.catalog import Transaction
 from shardwire.cluster.membership import INCOMPLETE_PREFIX
+from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.collection import get_missing_bytes
-from shardwire.maintenance.jobs import map_concurrently, run_job
+from shardwire.maintenance.jobs import run_job
 from shardwire.maintenance.losses import messages
 from shardwire.maintenance.losses.messages import DeleteLostRequest, Losses, StoreHints, count_rows
 from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS, ObjectIds
