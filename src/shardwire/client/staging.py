@@ -19,6 +19,7 @@ from shardwire.checksum import compute_checksum
 from shardwire.client.parallel import map_parallel
 from shardwire.client.session import Session
 from shardwire.client.splitting import BatchCursor, measure_batches
+from shardwire.cluster.members import Member
 from shardwire.encoding import Block, encode_batch, gather_blocks
 from shardwire.errors import (
     DataUnavailableError,
@@ -69,7 +70,10 @@ class Stager:
 
     def renew_intent(self) -> None:
         response = self._session.control.call(messages.RENEW_INTENT, self._plan.intent)
-        self._uploader.set_members(response.members)
+        self.set_members(response.members)
+
+    def set_members(self, members: list[Member]) -> None:
+        self._uploader.set_members(members)
 
     def choose_owners(self, total_bytes: float) -> list[int]:
         """Return the nodes over which to spread `total_bytes` of new rows."""
