@@ -16,8 +16,6 @@ _MAX_UNCOMPRESSED_SCHEMA_BYTES = 16 * 1024 * 1024
 
 # The field metadata with the dictionary that a column was written with.
 DICTIONARY_METADATA_KEY = b"shardwire.dictionary"
-# Marks an append's ordered dictionary that is too large for that.
-OVERSIZE_METADATA_KEY = b"shardwire.dictionary.oversize"
 
 _STRING_TYPE_IDS = frozenset(
     data_type.id
@@ -118,10 +116,6 @@ def get_recorded_dictionary(field: pa.Field) -> pa.Array | None:
         return None
     values = msgspec.msgpack.decode(text.decode().encode("latin-1"), type=list[bytes])
     return pa.array(values, pa.large_binary())
-
-
-def is_ordered_dictionary(data_type: pa.DataType) -> bool:
-    return bool(pa.types.is_dictionary(data_type) and data_type.ordered)
 
 
 def serialize_schema(schema: pa.Schema) -> bytes:

@@ -251,24 +251,9 @@ def test_ordered_dictionary_that_cannot_keep_its_order_is_refused(client):
     table = build_ordered_table([f"{value:016x}" for value in values])
     with pytest.raises(shardwire.InvalidRequestError, match="order of the dictionary of column"):
         client.write("large", table)
-    client.write("large", build_ordered_table(["low"]))
-    with pytest.raises(shardwire.InvalidRequestError, match="too large to keep its order"):
-        client.write("large", table, mode="append")
-
-
-def test_ordered_dictionary_with_another_order_is_refused(client):
-    first, second = map(build_ordered_table, (["low", "high"], ["low", "medium", "high"]))
-    for data in ([first, second], pa.concat_tables([first, second])):
-        with pytest.raises(shardwire.InvalidRequestError, match="b'medium' before b'high'"):
-            client.write("levels", data)
-    client.write("levels", first)
-    with pytest.raises(shardwire.InvalidRequestError, match="b'medium' before b'high'"):
-        client.write("levels", second, mode="append")
-
-    client.write("levels", build_ordered_table(["low", "high", "extreme"]), mode="append")
-
-    categories = client.read("levels").read_pandas()["x"].cat.categories
-    assert list(categories) == ["low", "high", "extreme"]
+    client.write("large", build_ordered_table(["low", "high"]))
+    client.write("large", table, mode="append")
+    assert list(client.read("large").read_pandas()["x"].cat.categories[:2]) == ["low", "high"]
 
 
 @pytest.mark.parametrize("earlier_row_count", [0, 1_200_000])

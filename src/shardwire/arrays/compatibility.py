@@ -1,12 +1,9 @@
 """Decides whether rows with one schema can be stored in an array with another."""
 
-from itertools import pairwise
-
 import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import suggest_name
-from shardwire.schema import OVERSIZE_METADATA_KEY, get_recorded_dictionary, is_ordered_dictionary
 
 _PLAIN_FORMS = {
     pa.large_string(): pa.string(),
@@ -23,31 +20,6 @@ def check_schemas_match(expected: pa.Schema, actual: pa.Schema, origin: str) -> 
     """
     if not actual.equals(expected) and (difference := _find_difference(expected, actual)):
         raise InvalidRequestError(f"schema does not match that of {origin}: {difference}")
-    if not actual.equals(expected, check_metadata=True):
-        for expected_field, field in zip(expected, actual, strict=True):
-            if not is_ordered_dictionary(field.type):
-                continue
-            check_dictionary_order(expected_field, get_recorded_dictionary(field))
-            is_oversize = OVERSIZE_METADATA_KEY in (field.metadata or {})
-            if is_oversize and get_recorded_dictionary(expected_field) is not None:
-                raise InvalidRequestError(
-                    f"the ordered dictionary of column {field.name!r} is too large to keep its "
-                    "order: write it as strings or as an unordered dictionary"
-                )
-
-
-def check_dictionary_order(field: pa.Field, dictionary: pa.Array | None) -> None:
-    """Refuse an order that reads would change: they put new values after the recorded ones."""
-    recorded = get_recorded_dictionary(field)
-    if dictionary is None or recorded is None or not is_ordered_dictionary(field.type):
-        return
-    indices = {value: index for index, value in enumerate(recorded.to_pylist())}
-    for value, successor in pairwise(dictionary.cast(pa.large_binary()).drop_null().to_pylist()):
-        if indices.get(value, len(indices)) > indices.get(successor, len(indices)):
-            raise InvalidRequestError(
-                f"the ordered dictionary of column {field.name!r} has {value!r} before "
-                f"{successor!r}, unlike that of the first rows: give those rows all values"
-            )
 
 
 def _find_difference(expected: pa.Schema, actual: pa.Schema) -> str | None:

@@ -14,7 +14,6 @@ from shardwire.arrays import messages
 from shardwire.arrays.messages import ArrayRequest, MutationRequest, OpenReadRequest, WriteMode
 from shardwire.client.arguments import build_message, convert_argument, require_instance
 from shardwire.client.session import Session
-from shardwire.client.sources import open_source
 from shardwire.client.subsets import build_subset
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import validate_name
@@ -42,6 +41,7 @@ class ArrayCommands:
             mode: "create" needs a new name, "append" an existing one; "replace" takes either.
             replicas: The number of copies. The default is two, or the array's own for an append.
         """
+        from shardwire.client.sources import open_source
         from shardwire.client.writing import write_array
 
         source = open_source(data, is_append=mode == "append")

@@ -4,18 +4,13 @@ Blocks store only row values. The written dictionary is kept in the field's meta
 follows the column through transfers, and is hidden from the schemas that users see.
 """
 
-from collections.abc import Iterable, Iterator
-
 import msgspec
 import pyarrow as pa
 
-from shardwire.arrays.compatibility import check_dictionary_order
 from shardwire.errors import InvalidRequestError
 from shardwire.schema import (
     DICTIONARY_METADATA_KEY,
-    OVERSIZE_METADATA_KEY,
     get_recorded_dictionary,
-    is_ordered_dictionary,
 )
 from shardwire.zstd import compress_frame
 
@@ -31,7 +26,7 @@ def list_dictionary_indices(schema: pa.Schema) -> list[int]:
 def record_dictionaries(schema: pa.Schema, batch: pa.RecordBatch, is_append: bool) -> pa.Schema:
     """Add the dictionaries of `batch` that fit to `schema`, starting with the ordered ones.
 
-    Those must fit, unless the rows are appended to an array that has no recorded order either.
+    Those must fit, except in an append, which keeps the array's dictionaries.
     """
     free_bytes = _MAX_COMPRESSED_BYTES
     for index in sorted(list_dictionary_indices(schema), key=lambda i: not schema[i].type.ordered):
@@ -46,38 +41,12 @@ def record_dictionaries(schema: pa.Schema, batch: pa.RecordBatch, is_append: boo
                 schema = schema.set(index, field.with_metadata((field.metadata or {}) | entry))
                 continue
         if field.type.ordered and not is_append:
-            raise _build_size_error(field)
-        if field.type.ordered:
-            schema = schema.set(index, field.with_metadata({OVERSIZE_METADATA_KEY: b"1"}))
+            raise InvalidRequestError(
+                f"cannot keep the order of the dictionary of column {field.name!r}: the limits are "
+                f"{_MAX_DICTIONARY_BYTES} bytes for one, and {_MAX_COMPRESSED_BYTES} compressed "
+                "bytes for all. Write it as strings or as an unordered dictionary"
+            )
     return schema
-
-
-def check_order(schema: pa.Schema, batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
-    """Yield the batches whose ordered dictionaries agree with the recorded ones, or raise."""
-    previous = {
-        index: None
-        for index, field in enumerate(schema)
-        if is_ordered_dictionary(field.type) and DICTIONARY_METADATA_KEY in (field.metadata or {})
-    }
-    for batch in batches:
-        for index, previous_dictionary in previous.items():
-            if not batch.num_rows or not is_ordered_dictionary(batch.schema[index].type):
-                continue
-            dictionary = batch.column(index).dictionary
-            if previous_dictionary is None or not dictionary.equals(previous_dictionary):
-                if dictionary.nbytes > _MAX_DICTIONARY_BYTES:
-                    raise _build_size_error(schema[index])
-                check_dictionary_order(schema[index], dictionary)
-                previous[index] = dictionary
-        yield batch
-
-
-def _build_size_error(field: pa.Field) -> InvalidRequestError:
-    return InvalidRequestError(
-        f"cannot keep the order of the dictionary of column {field.name!r}: the limits are "
-        f"{_MAX_DICTIONARY_BYTES} bytes for one, and {_MAX_COMPRESSED_BYTES} compressed bytes for "
-        "all. Write it as strings or as an unordered dictionary"
-    )
 
 
 def hide_dictionaries(schema: pa.Schema) -> pa.Schema:

@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from shardwire.arrays.compatibility import check_schemas_match
 from shardwire.client.columns import CONVERSION_ERRORS, convert_column, is_time_column
-from shardwire.client.dictionaries import check_order, list_dictionary_indices, record_dictionaries
+from shardwire.client.dictionaries import list_dictionary_indices, record_dictionaries
 from shardwire.errors import InvalidRequestError
 from shardwire.schema import infer_vector_type, validate_schema
 
@@ -35,10 +35,7 @@ def open_source(data: Any, is_append: bool = False) -> Source:
     if first is None:
         return source
     schema = record_dictionaries(schema, first, is_append) if first.schema == schema else schema
-    if isinstance(batches, list):
-        batches = list(check_order(schema, batches))
-    else:
-        batches = check_order(schema, chain([first], batches))
+    batches = batches if isinstance(batches, list) else chain(iter([first]), batches)
     return Source(schema, batches, source.estimated_bytes, has_recorded_dictionaries=True)
 
 
