@@ -8,17 +8,27 @@ from shardwire.arrays.messages import LEASE_RENEWAL_SECONDS, LEASE_TTL_SECONDS
 from shardwire.arrays.pins import acquire_pin, release_pin
 from shardwire.backup import messages
 from shardwire.backup.directory import describe_backup
-from shardwire.backup.inventory import load_inventory, run_on_nodes
-from shardwire.backup.messages import Backup, BackupRecord, CreateRequest
-from shardwire.backup.retries import retry_step
+from shardwire.backup.inventory import (
+    build_set_newest_id,
+    load_inventory,
+    load_newest_id,
+    run_on_nodes,
+)
+from shardwire.backup.messages import Backup, BackupRecord, CreateRequest, KeyObject
+from shardwire.backup.operations import retry_step
 from shardwire.cluster.periodic import run_periodically
+from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
-from shardwire.errors import DataUnavailableError, OverloadedError, ShardwireError
-from shardwire.maintenance.jobs import map_concurrently, run_job
+from shardwire.errors import ConflictError, DataUnavailableError, ShardwireError
+from shardwire.maintenance.jobs import run_job
 from shardwire.model import Shard, Version, generate_id, get_original_id
+from shardwire.rpc.endpoint import Caller
+from shardwire.scan.keys import get_key_object_id
 
 
-async def create_backup(context: ControlContext, request: CreateRequest) -> list[Backup]:
+async def create_backup(
+    context: ControlContext, request: CreateRequest, caller: Caller
+) -> list[Backup]:
     return [await _Creation(context, request).run()]
 
 
@@ -36,6 +46,8 @@ class _Creation:
         renewal = context.start_task(run_periodically(self._pin_version, LEASE_RENEWAL_SECONDS))
         try:
             earlier_ids = (await load_inventory(context, request.array)).backup_ids
+            if newest_id := await load_newest_id(context, request.array):
+                earlier_ids.add(newest_id)
             # The newest backup must sort last even if this node's clock is behind.
             times = [time.time_ns() // 1000, *(int(key.split("-")[0]) + 1 for key in earlier_ids)]
             backup_id = f"{max(times):017}-{get_original_id(version.id)}"
@@ -83,9 +95,25 @@ class _Creation:
             await map_concurrently(save_shard, shards, MAX_SHARDS_PER_NODE * len(nodes))
 
         members = tuple(m.node for m in context.membership.list_members() if not m.is_draining)
-        record = BackupRecord(version, members, self._written_bytes)
+        keys = await self._save_keys(backup_id, version.key_digest, nodes)
+        record = BackupRecord(version, members, self._written_bytes, keys)
         commit = messages.WriteRecordRequest(array, backup_id, record)
         confirmed = await run_on_nodes(context, messages.WRITE_RECORD, commit, nodes)
         if silent_nodes := sorted(nodes - confirmed.keys()):
-            raise OverloadedError(f"nodes {silent_nodes} did not store the backup's record")
+            raise ConflictError(f"nodes {silent_nodes} did not store the backup's record")
+        await context.catalog.commit(build_set_newest_id(array, backup_id))
         return describe_backup(array, backup_id, record)
+
+    async def _save_keys(
+        self, backup_id: str, digest: str | None, nodes: frozenset[int]
+    ) -> KeyObject | None:
+        """Only a refresh needs the keys, so their loss does not prevent a backup of the rows."""
+        if digest is None:
+            return None
+        request, object_id, holders = self._request, get_key_object_id(digest), []
+        job = messages.SaveObjectsRequest(request.array, backup_id, (object_id,), request.verify)
+        for node in sorted(nodes):
+            results = await run_job(self._context, [node], messages.SAVE_OBJECTS, job)
+            self._written_bytes += results.written_bytes
+            holders += [node] * (not results.failures)
+        return KeyObject(object_id, tuple(holders)) if holders else None

@@ -1,6 +1,8 @@
 """The backups of one array in a directory, which other nodes may share.
 
-ARRAY/objects/X/HASH    an extent or a manifest; backups share these files
+=cluster-NAME/          names the cluster that owns the directory
+ARRAY/objects/X/HASH    an extent, a manifest or keys; backups share these files
+  and HASH.damaged      marks a file that failed a verification
 ARRAY/BACKUP/HASH.list  the names of some object files that the backup needs
 ARRAY/BACKUP/record     the BackupRecord
 ARRAY/trash-ID/         the files that a deletion is removing
@@ -10,6 +12,7 @@ backup writes a list, removes all trash directories, and only then reuses a file
 was paused for any time either has seen the list or can no longer move the file.
 """
 
+import errno
 import hashlib
 import os
 import re
@@ -17,20 +20,29 @@ import shutil
 from collections.abc import Collection, Iterable
 from contextlib import suppress
 from datetime import UTC, datetime
-from itertools import chain
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from shardwire.backup.file_format import encode_header, read_header, sync_directory, write_file
+from shardwire.backup.file_format import (
+    MissingFileError,
+    encode_header,
+    list_directory,
+    read_header,
+    sync_directory,
+    write_file,
+)
 from shardwire.backup.messages import BACKUP_ID_PATTERN, Backup, BackupRecord, DirectoryEntry
 from shardwire.config import NodeConfig
-from shardwire.errors import DataUnavailableError, InvalidRequestError
+from shardwire.errors import CorruptDataError, DataUnavailableError, InvalidRequestError
 from shardwire.limits import validate_name
 from shardwire.model import generate_id
 from shardwire.private_files import ensure_private_directory
 
 _MAX_FILE_NAME_BYTES = 255
+# No array name contains "=".
+_OWNER_PREFIX = "=cluster-"
+DAMAGE_SUFFIX = ".damaged"
 
 
 def get_backup_root(config: NodeConfig) -> Path:
@@ -39,6 +51,30 @@ def get_backup_root(config: NodeConfig) -> Path:
             f"the configuration of node {config.node} has no backup_directory"
         )
     return Path(config.backup_directory)
+
+
+def require_ownership(config: NodeConfig, *, claims: bool = False) -> None:
+    """Refuse another cluster's directory. With `claims`, mark one that has no owner."""
+    root, marker = get_backup_root(config), _OWNER_PREFIX + config.cluster
+    markers = {name for name in list_directory(root) if name.startswith(_OWNER_PREFIX)}
+    if other := min(markers - {marker}, default=None):
+        raise InvalidRequestError(
+            f"backup_directory {root} of node {config.node} belongs to cluster "
+            f"{other.removeprefix(_OWNER_PREFIX)!r}: give each cluster its own, or hand this one "
+            f"over by removing {root / other}"
+        )
+    if claims and not markers:
+        _create_directories(root / marker)
+        # Another cluster may have claimed it at the same time.
+        require_ownership(config)
+
+
+def _create_directories(*paths: Path) -> None:
+    new_paths = [p for p in (*reversed(paths[0].parents), *paths) if not os.path.isdir(p)]
+    for path in new_paths:
+        path.mkdir(mode=0o700, exist_ok=True)
+    for path in {path.parent for path in new_paths}:
+        sync_directory(path)
 
 
 def describe_backup(array: str, backup_id: str, record: BackupRecord | None) -> Backup:
@@ -67,21 +103,22 @@ class ArrayDirectory:
 
     def begin_backup(self, backup_id: str) -> None:
         """Nothing else creates directories, so a backup cannot continue after its deletion."""
-        paths = [self._path, self._path / "objects", *self._object_directories]
-        paths = [*reversed(self._path.parents), *paths, self._path / backup_id]
-        new_paths = [path for path in paths if not path.is_dir()]
-        for path in new_paths:
-            path.mkdir(mode=0o700, exist_ok=True)
+        objects = self._path / "objects"
+        _create_directories(self._path, objects, *self._object_directories, self._path / backup_id)
         ensure_private_directory(self._path)
         # An interrupted call may have created directories without syncing them.
-        own_paths = {self._path.parent, self._path, self._path / "objects"}
-        for path in own_paths.union(path.parent for path in new_paths):
+        for path in (self._path.parent, self._path, objects):
             sync_directory(path)
 
     def retain_objects(self, backup_id: str, object_ids: Iterable[str]) -> None:
         """Protect the objects' files, present or future, until the backup is deleted."""
         names = list(map(_hash_text, object_ids))
-        self._write_header(self._path / backup_id / f"{_hash_text(''.join(names))}.list", names)
+        path = self._path / backup_id / f"{_hash_text(''.join(names))}.list"
+        try:
+            # A deletion repeats a backup's calls, and must not need free space for that.
+            read_header(path, list[str])
+        except (MissingFileError, CorruptDataError):
+            self._write_header(path, names)
         self._remove_trash()
 
     def write_record(self, backup_id: str, record: BackupRecord) -> None:
@@ -104,39 +141,51 @@ class ArrayDirectory:
         if not removed_ids:
             return
         trash = self._path / f"trash-{generate_id()}"
-        trash.mkdir(mode=0o700)
-        retained_names: set[str] = set()
-        for backup_id in self._list_backup_ids() - removed_ids:
-            for path in (self._path / backup_id).iterdir():
-                if path.suffix == ".list":
-                    retained_names.update(read_header(path, list[str]))
-        unlisted_paths = (
-            directory / name
-            for directory in filter(Path.is_dir, self._object_directories)
-            for name in set(os.listdir(directory)) - retained_names
-        )
-        for path in chain(unlisted_paths, map(self._path.joinpath, removed_ids)):
-            # Another node that shares the directory has moved the file, or removed `trash`.
+        try:
+            trash.mkdir(mode=0o700)
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            # This needs no free block, but an interrupted deletion then leaves no ID to repeat.
+            (self._path / removed_ids.pop()).rename(trash)
+        retained_names = self._read_lists(self._list_backup_ids() - removed_ids)
+        for directory in self._object_directories:
+            for name in list_directory(directory):
+                if name.removesuffix(DAMAGE_SUFFIX) not in retained_names:
+                    # Another node that shares the directory has moved the file or removed `trash`.
+                    with suppress(FileNotFoundError):
+                        (directory / name).rename(trash / name).unlink()
+        for backup_id in removed_ids:
             with suppress(FileNotFoundError):
-                path.rename(trash / path.name)
+                (self._path / backup_id).rename(trash / backup_id)
         self._remove_trash()
 
+    def _read_lists(self, backup_ids: Iterable[str]) -> set[str]:
+        names: set[str] = set()
+        for directory in map(self._path.joinpath, backup_ids):
+            for name in list_directory(directory):
+                # The deletion has written lists in place of those that its backups need.
+                with suppress(CorruptDataError):
+                    if name.endswith(".list"):
+                        names.update(read_header(directory / name, list[str]))
+        return names
+
     def _remove_trash(self) -> None:
-        for trash in self._path.glob("trash-*"):
+        for name in list_directory(self._path):
             # The new name stops the deletion's moves. Another thread may get there first.
             with suppress(FileNotFoundError):
-                renamed = trash.rename(self._path / f"trash-{generate_id()}")
-                shutil.rmtree(renamed, ignore_errors=True)
+                if name.startswith("trash-"):
+                    renamed = (self._path / name).rename(self._path / f"trash-{generate_id()}")
+                    shutil.rmtree(renamed, ignore_errors=True)
 
     def _list_backup_ids(self) -> set[str]:
-        names = os.listdir(self._path) if self._path.is_dir() else ()
-        return {name for name in names if re.match(BACKUP_ID_PATTERN, name)}
+        return {name for name in list_directory(self._path) if re.match(BACKUP_ID_PATTERN, name)}
 
     def _describe_backup(self, backup_id: str) -> Backup | None:
-        if not (self._path / backup_id / "record").exists():
-            return None
         try:
             return describe_backup(self._path.name, backup_id, self.read_record(backup_id))
+        except MissingFileError:
+            return None
         except DataUnavailableError as error:
             return replace(describe_backup(self._path.name, backup_id, None), error=str(error))
 
@@ -153,7 +202,7 @@ def get_array_directory(config: NodeConfig, array: str) -> ArrayDirectory:
 
 def list_array_directories(config: NodeConfig) -> list[ArrayDirectory]:
     root = get_backup_root(config)
-    paths = root.iterdir() if root.exists() else ()
+    paths = map(root.joinpath, list_directory(root))
     # The root may have other entries that this user cannot read, such as lost+found.
     return [ArrayDirectory(path) for path in paths if os.path.isdir(path / "objects")]
 

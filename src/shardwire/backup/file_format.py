@@ -19,6 +19,10 @@ class FileAccessError(DataUnavailableError):
     """The operating system refused or failed an operation on a backup file."""
 
 
+class MissingFileError(FileAccessError):
+    """The file is known to be absent."""
+
+
 def encode_header(header: object) -> bytes:
     content = encode_record(header)
     return _PREFIX.pack(len(content), compute_checksum(content)) + content
@@ -64,6 +68,14 @@ def read_header(path: Path, header_type: type[Record]) -> Record:
         return header
 
 
+def list_directory(path: Path) -> list[str]:
+    """Return no names for an absent directory. Path.exists and Path.glob hide other errors too."""
+    try:
+        return os.listdir(path)
+    except FileNotFoundError:
+        return []
+
+
 def sync_directory(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
     try:
@@ -77,7 +89,8 @@ def convert_os_errors(path: Path) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        raise FileAccessError(
+        error_type = MissingFileError if isinstance(error, FileNotFoundError) else FileAccessError
+        raise error_type(
             f"cannot access backup file {error.filename or path}: {error.strerror}"
         ) from None
 

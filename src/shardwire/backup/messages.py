@@ -1,6 +1,7 @@
 """Messages that create, list, restore and delete backups. None of them contains a path."""
 
 from datetime import datetime
+from enum import Enum
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -26,8 +27,15 @@ class Backup(Struct, frozen=True, kw_only=True):
     stored_bytes: int = 0
     # The size of the files that this backup added, on all nodes.
     written_bytes: int = 0
-    # Set if every copy of the backup's record is damaged. The counts are then 0.
+    # Why the backup cannot be restored now. Without an intact record, the counts are 0.
     error: str | None = None
+
+
+class KeyObject(Struct, frozen=True):
+    """The keys of the pull that created an array, and the nodes that saved them."""
+
+    id: str
+    holders: tuple[int, ...]
 
 
 class BackupRecord(Struct, frozen=True):
@@ -37,6 +45,7 @@ class BackupRecord(Struct, frozen=True):
     # The cluster's members, without the draining ones.
     nodes: tuple[int, ...]
     written_bytes: int
+    keys: KeyObject | None = None
 
 
 class OperationRequest(Struct, frozen=True):
@@ -56,6 +65,12 @@ class CreateRequest(OperationRequest, frozen=True):
 class RestoreRequest(OperationRequest, frozen=True):
     version: Identifier | None
     replace: bool
+    # The array to publish. `operation_id` is an intent on it.
+    new_name: str
+
+
+class VerifyRequest(OperationRequest, frozen=True):
+    version: Identifier | None
 
 
 class DeleteRequest(OperationRequest, frozen=True):
@@ -102,9 +117,48 @@ class SaveObjectsRequest(BackupRequest, frozen=True):
     verify: bool
 
 
+class Check(Enum):
+    # Each file exists, has an intact header, and has the size that the header states.
+    HEADER = "header"
+    CONTENT = "content"
+    # HEADER, after making sure that a list of the backup protects the files from deletions.
+    RETAIN = "retain"
+
+
+class CheckGroupRequest(BackupRequest, frozen=True):
+    """Names the files of one shard, or else that of the keys."""
+
+    shard: Shard | None
+    keys: KeyObject | None
+    check: Check
+    # The reachable nodes, and those of them that have the backup's record.
+    nodes: frozenset[int]
+    record_nodes: frozenset[int]
+    nonce: str
+    # If set, the files that this node has are copied to the other nodes.
+    draining_node: int | None = None
+
+
+class CheckObjectsRequest(BackupRequest, frozen=True):
+    check: Check
+    nonce: str
+    # If set, this node supplies the files that fail the check.
+    source_node: int | None
+    object_ids: tuple[str, ...]
+
+
+class RestoreTarget(Struct, frozen=True):
+    operation_id: str
+    intent_id: str
+    # Not empty if the objects get other IDs, because the array gets another name.
+    id_salt: str
+
+
 class LoadObjectsRequest(Struct, frozen=True):
     array: str
-    intent_id: str
+    target: RestoreTarget
+    # If set, an object is stored only if it shares memory with one that the store has.
+    requires_base: bool
     object_ids: tuple[str, ...]
 
 
@@ -125,16 +179,16 @@ class ShardSection(Struct, frozen=True):
 
 class LoadShardRequest(Struct, frozen=True):
     array: str
-    intent_id: str
+    target: RestoreTarget
     owner: int
     replicas: int
     sections: tuple[ShardSection, ...]
     keeps_holders: bool
 
 
-class ManifestRequest(Struct, frozen=True):
+class ObjectRequest(Struct, frozen=True):
     array: str
-    manifest_id: str
+    object_id: str
 
 
 class BlockSizes(Struct, frozen=True):
@@ -154,6 +208,7 @@ _Objects = JobResponse[ObjectResults]
 CREATE_BACKUP = Endpoint("backups.create", CreateRequest, _Backups, Access.USER)
 LIST_BACKUPS = Endpoint("backups.list", ListRequest, _Backups, Access.USER)
 RESTORE_BACKUP = Endpoint("backups.restore", RestoreRequest, _Backups, Access.USER)
+VERIFY_BACKUP = Endpoint("backups.verify", VerifyRequest, _Backups, Access.USER)
 DELETE_BACKUPS = Endpoint("backups.delete", DeleteRequest, _Backups, Access.USER)
 
 LIST_DIRECTORY = Endpoint(
@@ -164,7 +219,9 @@ SAVE_SHARD = Endpoint("backups.save_shard", ShardBackupRequest, JobResponse[int]
 SAVE_OBJECTS = Endpoint("backups.save_objects", SaveObjectsRequest, _Objects, Access.NODE)
 WRITE_RECORD = Endpoint("backups.write_record", WriteRecordRequest, _Done, Access.NODE)
 READ_RECORD = Endpoint("backups.read_record", BackupRequest, JobResponse[BackupRecord], Access.NODE)
-READ_MANIFEST = Endpoint("backups.read_manifest", ManifestRequest, BlockSizes, Access.NODE)
+CHECK_GROUP = Endpoint("backups.check_group", CheckGroupRequest, _Done, Access.NODE)
+CHECK_OBJECTS = Endpoint("backups.check_objects", CheckObjectsRequest, _Objects, Access.NODE)
+READ_OBJECT = Endpoint("backups.read_object", ObjectRequest, BlockSizes, Access.NODE)
 LOAD_SHARD = Endpoint("backups.load_shard", LoadShardRequest, JobResponse[StagedShard], Access.NODE)
 LOAD_OBJECTS = Endpoint("backups.load_objects", LoadObjectsRequest, _Objects, Access.NODE)
 REMOVE_BACKUPS = Endpoint("backups.remove", RemoveRequest, _Done, Access.NODE)

@@ -1,5 +1,8 @@
 """Moves objects between this node's store and their backup files."""
 
+import hashlib
+import os
+from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from io import BufferedReader
 from pathlib import Path
@@ -7,17 +10,31 @@ from pathlib import Path
 import numpy as np
 from msgspec import Struct
 
-from shardwire.backup.directory import get_array_directory
+from shardwire.arrays.messages import LEASE_TTL_SECONDS
+from shardwire.arrays.received_blocks import split_payload, verify_checksums
+from shardwire.backup.base_index import BaseIndex
+from shardwire.backup.directory import DAMAGE_SUFFIX, get_array_directory
 from shardwire.backup.file_format import (
     FileAccessError,
+    MissingFileError,
     encode_header,
     open_file,
     sync_directory,
     write_file,
 )
-from shardwire.backup.messages import LoadObjectsRequest, ObjectResults, SaveObjectsRequest
+from shardwire.backup.messages import (
+    READ_OBJECT,
+    Check,
+    CheckObjectsRequest,
+    LoadObjectsRequest,
+    ObjectRequest,
+    ObjectResults,
+    SaveObjectsRequest,
+)
+from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
-from shardwire.encoding.tables import CHECKSUM, SIZE, BlockTable, list_blocks, verify_blocks
+from shardwire.encoding import Block
+from shardwire.encoding.tables import CHECKSUM, BlockTable, list_blocks, verify_blocks
 from shardwire.errors import CorruptDataError, DataUnavailableError
 from shardwire.maintenance.jobs import Lease
 from shardwire.store.objects import compute_layout
@@ -37,6 +54,7 @@ class ObjectFiles:
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
         self._pool = create_bulk_pool(_THREAD_COUNT)
+        self._bases = BaseIndex(context.store)
 
     def save_objects(self, request: SaveObjectsRequest, lease: Lease) -> ObjectResults:
         """Report the objects that the store lacks as failures. Raise for an error of the disk."""
@@ -62,28 +80,115 @@ class ObjectFiles:
             sync_directory(parent)
         return ObjectResults(failures, written_bytes)
 
+    def check_objects(self, request: CheckObjectsRequest, lease: Lease) -> ObjectResults:
+        directory, failures = get_array_directory(self._context.config, request.array), {}
+        if request.check is Check.RETAIN:
+            try:
+                directory.retain_objects(request.backup_id, request.object_ids)
+            except MissingFileError as error:
+                # This node took no part in the backup.
+                return ObjectResults(dict.fromkeys(request.object_ids, str(error)))
+
+        def check_object(object_id: str, path: Path) -> None:
+            lease.require_valid()
+            try:
+                (_check_content if request.check is Check.CONTENT else _check_header)(
+                    path, object_id
+                )
+            except DataUnavailableError as error:
+                if request.source_node is None:
+                    failures[object_id] = str(error)
+                    return
+                with suppress(CorruptDataError):
+                    blocks = fetch_object(
+                        self._context, request.source_node, request.array, object_id
+                    )
+                    checksums = np.array(list(map(compute_checksum, blocks)), np.uint64)
+                    _write_blocks(path, object_id, blocks, checksums.view(np.int64).tolist())
+                    sync_directory(path.parent)
+
+        paths = map(directory.get_object_path, request.object_ids)
+        list(self._pool.map(check_object, request.object_ids, paths))
+        return ObjectResults(failures)
+
     def load_objects(self, request: LoadObjectsRequest, lease: Lease) -> ObjectResults:
-        store, failures = self._context.store, {}
-        directory = get_array_directory(self._context.config, request.array)
+        directory, failures = get_array_directory(self._context.config, request.array), {}
+        self._bases.update_index(request.target.operation_id)
 
         def load_object(object_id: str) -> None:
             lease.require_valid()
-            if store.retag(object_id, request.intent_id):
-                return
-            path = directory.get_object_path(object_id)
             try:
-                with ExitStack() as resources:
-                    with open_file(path, _ObjectHeader) as (header, file):
-                        allocation = resources.enter_context(
-                            store.allocate(request.intent_id, header.block_sizes)
-                        )
-                        _read_blocks(file, header, object_id, allocation.table)
-                    store.seal_extents(allocation, {object_id: b""})
+                self._load_object(request, directory.get_object_path(object_id), object_id)
             except DataUnavailableError as error:
                 failures[object_id] = str(error)
 
         list(self._pool.map(load_object, request.object_ids))
-        return ObjectResults(failures, incarnation=store.incarnation)
+        return ObjectResults(failures, incarnation=self._context.store.incarnation)
+
+    def _load_object(self, request: LoadObjectsRequest, path: Path, object_id: str) -> None:
+        store, intent_id = self._context.store, request.target.intent_id
+        new_id = derive_object_id(object_id, request.target.id_salt)
+        if store.retag(new_id, intent_id):
+            return
+        header = _read_header(path, object_id)
+        if (base_id := self._bases.find_base(header.checksums)) is not None:
+            blocks = list_blocks(read_object(path, object_id), 0)
+            # The base may have been freed, or be corrupt.
+            with suppress(DataUnavailableError):
+                return self._bases.derive_object(intent_id, new_id, base_id, blocks)
+        if request.requires_base:
+            raise DataUnavailableError(f"no object in memory shares a block with {object_id}")
+        with ExitStack() as resources:
+            with open_file(path, _ObjectHeader) as (header, file):
+                allocation = resources.enter_context(store.allocate(intent_id, header.block_sizes))
+                _read_blocks(file, header, object_id, allocation.table)
+            store.seal_extents(allocation, {new_id: b""})
+
+
+def derive_object_id(object_id: str, id_salt: str) -> str:
+    """An object has one intent tag, and each array its own intents, so arrays share no IDs."""
+    return hashlib.sha256((object_id + id_salt).encode()).hexdigest()[:32] if id_salt else object_id
+
+
+def fetch_object(context: WorkerContext, node: int, array: str, object_id: str) -> list[Block]:
+    """Return the verified blocks of a file in the directory of `node`."""
+    address, request = context.directory.get_address(node), ObjectRequest(array, object_id)
+    response, payload = context.rpc.call(address, READ_OBJECT, request, timeout=LEASE_TTL_SECONDS)
+    blocks = split_payload(payload, response.sizes)
+    verify_checksums(blocks, response.checksums)
+    return blocks
+
+
+def _read_header(path: Path, object_id: str) -> _ObjectHeader:
+    with open_file(path, _ObjectHeader) as (header, file):
+        _check_identity(header, object_id)
+        if file.seek(sum(header.block_sizes), os.SEEK_CUR) > os.fstat(file.fileno()).st_size:
+            raise CorruptDataError("it is truncated")
+    return header
+
+
+def _check_identity(header: _ObjectHeader, object_id: str) -> None:
+    if header.object_id != object_id:
+        raise CorruptDataError(f"it has object {header.object_id}, not {object_id}")
+
+
+def _check_header(path: Path, object_id: str) -> _ObjectHeader:
+    if os.path.lexists(path.with_suffix(DAMAGE_SUFFIX)):
+        raise CorruptDataError(f"backup file {path} is damaged: it failed a verification")
+    return _read_header(path, object_id)
+
+
+def _check_content(path: Path, object_id: str) -> None:
+    """Record the outcome for listings, which read only headers."""
+    marker = path.with_suffix(DAMAGE_SUFFIX)
+    try:
+        read_object(path, object_id)
+    except CorruptDataError:
+        with suppress(OSError):
+            marker.touch(0o600)
+        raise
+    with suppress(OSError):
+        marker.unlink()
 
 
 def read_object(path: Path, object_id: str) -> BlockTable:
@@ -98,8 +203,7 @@ def read_object(path: Path, object_id: str) -> BlockTable:
 def _read_blocks(
     file: BufferedReader, header: _ObjectHeader, object_id: str, table: BlockTable
 ) -> None:
-    if header.object_id != object_id:
-        raise CorruptDataError(f"it has object {header.object_id}, not {object_id}")
+    _check_identity(header, object_id)
     if [file.readinto(block.data) for block in list_blocks(table, 0)] != header.block_sizes:
         raise CorruptDataError("it is truncated")
     table.entries[0, :, CHECKSUM] = header.checksums
@@ -108,14 +212,25 @@ def _read_blocks(
 
 def _write_object(path: Path, object_id: str, table: BlockTable, verify: bool) -> int:
     """Return the number of bytes written, which is 0 if the file exists."""
-    sizes, checksums = (table.entries[0, :, field].tolist() for field in (SIZE, CHECKSUM))
-    header = encode_header(_ObjectHeader(object_id, sizes, checksums))
-    file_bytes: int = len(header) + sum(sizes)
-    with suppress(OSError, DataUnavailableError):
-        if path.stat().st_size == file_bytes:
-            if verify:
-                read_object(path, object_id)
+    checksums = table.entries[0, :, CHECKSUM].tolist()
+    with suppress(DataUnavailableError):
+        if verify:
+            _check_content(path, object_id)
+        if _check_header(path, object_id).checksums == checksums:
             return 0
-    verify_blocks(table)
-    write_file(path, [header, *(block.data for block in list_blocks(table, 0))])
-    return file_bytes
+    blocks = list_blocks(table, 0)
+    byte_count = _write_blocks(path, object_id, blocks, checksums)
+    try:
+        # Verifying afterwards also detects a bit that flipped during the write.
+        verify_blocks(table)
+    except CorruptDataError:
+        path.unlink()
+        raise
+    return byte_count
+
+
+def _write_blocks(path: Path, object_id: str, blocks: Sequence[Block], checksums: list[int]) -> int:
+    header = encode_header(_ObjectHeader(object_id, list(map(len, blocks)), checksums))
+    write_file(path, [header, *(block.data for block in blocks)])
+    path.with_suffix(DAMAGE_SUFFIX).unlink(missing_ok=True)
+    return len(header) + sum(map(len, blocks))

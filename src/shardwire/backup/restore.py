@@ -1,7 +1,7 @@
 """Coordinates a restore: load the shards, add the missing copies, and publish a new version.
 
-Extents keep their IDs. So the copies that are still in memory are neither read nor stored twice,
-and the next backup is incremental.
+Under the same name, extents keep their IDs. So the copies that are still in memory are neither read
+nor stored twice, and the next backup is incremental.
 """
 
 from collections.abc import Sequence
@@ -17,31 +17,42 @@ from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
 from shardwire.arrays.messages import MutationRequest, Receipt, StagedShard
 from shardwire.arrays.mutations import build_node_ticket
 from shardwire.backup import messages
-from shardwire.backup.inventory import find_backup, load_inventory
-from shardwire.backup.messages import Backup, BackupRecord, RestoreRequest, ShardSection
-from shardwire.backup.retries import retry_step
+from shardwire.backup.inventory import find_backup, load_inventory, read_record, run_on_nodes
+from shardwire.backup.messages import (
+    Backup,
+    BackupRecord,
+    RestoreRequest,
+    RestoreTarget,
+    ShardSection,
+)
+from shardwire.backup.operations import retry_step
+from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
-from shardwire.errors import ArrayExistsError, DataUnavailableError, OverloadedError
+from shardwire.errors import ArrayExistsError, ConflictError, DataUnavailableError
 from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority, get_copy_intent_id
-from shardwire.maintenance.jobs import map_concurrently, run_job
+from shardwire.maintenance.jobs import run_job
 from shardwire.maintenance.repair import repair_all_shards
 from shardwire.model import Shard, Version, generate_id
+from shardwire.rpc.endpoint import Caller
+from shardwire.security.principals import Permission
 
 _PlannedShard = tuple[int, tuple[ShardSection, ...]]
 
 
-async def restore_backup(context: ControlContext, request: RestoreRequest) -> list[Backup]:
-    array, catalog = request.array, context.catalog
-    inventory = await load_inventory(context, array)
-    location = find_backup(inventory.locations, array, request.version)
-    read = messages.BackupRequest(array, location.backup_id)
-    record = await run_job(context, [location.node], messages.READ_RECORD, read)
+async def restore_backup(
+    context: ControlContext, request: RestoreRequest, caller: Caller
+) -> list[Backup]:
+    array, catalog = request.new_name, context.catalog
+    grants: list[tuple[Permission, str]] = [("admin", request.array), ("admin", array)]
+    inventory = await load_inventory(context, request.array)
+    location = await find_backup(context, inventory, request.array, request.version)
+    record = await read_record(context, location)
     intent = ExclusiveIntent(catalog, get_copy_intent_id(array), array, Priority.OPERATOR)
 
     async def load_and_publish() -> None:
         if await _load_commit_base(context, request) is None:
             return
-        version = await _load_version(context, array, record, intent.id)
+        version = await _load_version(context, request, record, intent.id)
         receipt = Receipt(version.id, location.backup.row_count)
         while base := await _load_commit_base(context, request):
             state, revision = base
@@ -49,6 +60,7 @@ async def restore_backup(context: ControlContext, request: RestoreRequest) -> li
                 records.build_publish(state, version)
                 | intents.build_commit_intent(array, request.operation_id, revision, receipt)
                 | await intent.load_fence()
+                | await context.authorizer.fence_grants(caller.name, caller.user_id, grants)
             )
 
     await intent.open()
@@ -63,7 +75,7 @@ async def _load_commit_base(
     context: ControlContext, request: RestoreRequest
 ) -> tuple[records.ArrayState, int] | None:
     """Return the array's state and the revision of the client's intent, or None once committed."""
-    array, intent_id = request.array, request.operation_id
+    array, intent_id = request.new_name, request.operation_id
     state, states = await load_commit_state(context.catalog, array, [intent_id])
     if states.get_outcome(MutationRequest(array, intent_id)):
         return None
@@ -73,8 +85,12 @@ async def _load_commit_base(
 
 
 async def _load_version(
-    context: ControlContext, array: str, record: BackupRecord, intent_id: str
+    context: ControlContext, request: RestoreRequest, record: BackupRecord, intent_id: str
 ) -> Version:
+    array, operation_id = request.array, request.operation_id
+    target = RestoreTarget(
+        operation_id, intent_id, "" if request.new_name == array else operation_id
+    )
     await context.membership.refresh()
     members = [member for member in context.membership.list_members() if not member.is_draining]
     nodes = list_writable_nodes(context)
@@ -92,13 +108,24 @@ async def _load_version(
         sections = tuple(section for section in plan[1] if section.start_row < section.stop_row)
         if not sections:
             return StagedShard(owner)
-        job = messages.LoadShardRequest(array, intent_id, owner, replicas, sections, keeps_layout)
+        job = messages.LoadShardRequest(array, target, owner, replicas, sections, keeps_layout)
         node = owner if owner in nodes else nodes[owner % len(nodes)]
         return await run_job(context, [node], messages.LOAD_SHARD, job)
 
     staged = await map_concurrently(load_shard, planned, MAX_SHARDS_PER_NODE * len(nodes))
+    if record.keys is not None:
+        # Their ID is their digest. The nodes that will hold them fetch them from any other.
+        job = messages.LoadObjectsRequest(
+            array, replace(target, id_salt=""), False, (record.keys.id,)
+        )
+        await run_on_nodes(context, messages.LOAD_OBJECTS, job)
     version = replace(
-        record.version, array=array, id=generate_id(), replicas=replicas, pending_transfer=None
+        record.version,
+        array=request.new_name,
+        id=generate_id(),
+        replicas=replicas,
+        pending_transfer=None,
+        published_row_counts=record.version.published_row_counts if keeps_layout else (),
     )
     try:
         ticket = build_node_ticket(context, version, intent_id)
@@ -106,7 +133,7 @@ async def _load_version(
         shards = await repair_all_shards(context, version, intent_id, frozenset(nodes))
     except DataUnavailableError as error:
         # A node has failed since it loaded its files, so the next attempt reads them again.
-        raise OverloadedError(str(error)) from None
+        raise ConflictError(str(error)) from None
     return replace(version, shards=shards)
 
 

@@ -1,146 +1,107 @@
-"""Directs the nodes that save or load the objects of one shard."""
+"""Directs the nodes that save, check or load the objects of one shard."""
 
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterable, Sequence
 from functools import partial
-from typing import Generic
 
 import numpy as np
 from msgspec.structs import replace
 
-from shardwire.arrays.messages import LEASE_TTL_SECONDS, ShardProof, StagedShard
-from shardwire.arrays.placement import SCATTER_WIDTH, choose_holders, is_writable
-from shardwire.arrays.received_blocks import split_payload, verify_checksums
+from shardwire.arrays.messages import ShardProof, StagedShard
+from shardwire.arrays.placement import choose_holders, is_writable
 from shardwire.backup import messages
-from shardwire.backup.messages import LoadShardRequest, ObjectResults, ShardBackupRequest
+from shardwire.backup.messages import Check, CheckGroupRequest, LoadShardRequest, ShardBackupRequest
+from shardwire.backup.object_jobs import ObjectJobs, combine_errors
+from shardwire.backup.objects import derive_object_id, fetch_object
 from shardwire.context import WorkerContext
 from shardwire.errors import (
+    ConflictError,
     CorruptDataError,
     DataUnavailableError,
-    InsufficientMemoryError,
-    NodeUnreachableError,
-    OverloadedError,
     ShardwireError,
 )
-from shardwire.maintenance.jobs import Lease, Request, run_nested_job
-from shardwire.maintenance.messages import OBJECTS_PER_JOB, JobResponse
+from shardwire.maintenance.jobs import Lease
+from shardwire.manifest.lineage import get_lineage
+from shardwire.manifest.provenance import encode_provenance, list_spans
 from shardwire.manifest.storage import decode_manifest, read_manifest, save_manifest
 from shardwire.manifest.table import Manifest
 from shardwire.model import Extent, Shard
-from shardwire.rpc.endpoint import Endpoint
-
-
-class _ObjectJobs(Generic[Request]):
-    """Sends batches of object IDs to nodes, and records the outcome for each object and node."""
-
-    def __init__(
-        self,
-        context: WorkerContext,
-        endpoint: Endpoint[Request, JobResponse[ObjectResults]],
-        build_request: Callable[[tuple[str, ...]], Request],
-        lease: Lease,
-    ) -> None:
-        self._context = context
-        self._endpoint = endpoint
-        self._build_request = build_request
-        self._lease = lease
-        self.confirmed_nodes = defaultdict[str, list[int]](list)
-        self.failures = defaultdict[str, dict[int, str]](dict)
-        # These nodes get no further requests.
-        self.node_errors: dict[int, ShardwireError] = {}
-        self.incarnations: set[tuple[int, str]] = set()
-        self.written_bytes = 0
-
-    def run_round(self, assignments: Iterable[tuple[int, str]]) -> None:
-        ids_by_node = defaultdict(list)
-        for node, object_id in assignments:
-            ids_by_node[node].append(object_id)
-        with ThreadPoolExecutor(SCATTER_WIDTH + 1, "backup") as pool:
-            outcomes = list(pool.map(self._run_batches, ids_by_node, ids_by_node.values()))
-        for node, batches in zip(ids_by_node, outcomes, strict=True):
-            for object_ids, results in batches.items():
-                self.written_bytes += results.written_bytes
-                for object_id in object_ids:
-                    if object_id in results.failures:
-                        self.failures[object_id][node] = results.failures[object_id]
-                    else:
-                        self.confirmed_nodes[object_id].append(node)
-                        self.incarnations.add((node, results.incarnation))
-
-    def require_confirmation(
-        self, object_id: str, nodes: Iterable[int], error_type: type[ShardwireError], subject: str
-    ) -> None:
-        """Raise unless a node has succeeded. `nodes` are the ones that could have, best first."""
-        if not self.confirmed_nodes[object_id]:
-            failures = self.failures[object_id]
-            errors = self.node_errors | {node: error_type(text) for node, text in failures.items()}
-            raise _combine_errors({n: errors[n] for n in nodes if n in errors}, error_type, subject)
-
-    def _run_batches(self, node: int, ids: list[str]) -> dict[tuple[str, ...], ObjectResults]:
-        batches = {}
-        for start in range(0, len(ids), OBJECTS_PER_JOB):
-            if node in self.node_errors:
-                break
-            batch = tuple(ids[start : start + OBJECTS_PER_JOB])
-            try:
-                batches[batch] = run_nested_job(
-                    self._context, node, self._endpoint, self._build_request(batch), self._lease
-                )
-            except (NodeUnreachableError, InsufficientMemoryError) as error:
-                self.node_errors[node] = error
-            except DataUnavailableError as error:
-                raise type(error)(f"node {node}: {error}") from None
-        return batches
-
-
-def _combine_errors(
-    errors: dict[int, ShardwireError], error_type: type[ShardwireError], subject: str
-) -> ShardwireError:
-    """Return OverloadedError if an unreachable node might still supply the object."""
-    for cause_type, combined_type in (
-        (InsufficientMemoryError, InsufficientMemoryError),
-        (NodeUnreachableError, OverloadedError),
-        (ShardwireError, error_type),
-    ):
-        if nodes := [node for node, error in errors.items() if isinstance(error, cause_type)]:
-            named_nodes = dict.fromkeys([*list(errors)[:2], nodes[0]])
-            causes = "; ".join(f"node {node}: {errors[node]}" for node in named_nodes)
-            return combined_type(f"{subject}: {causes}")
-    return OverloadedError(f"{subject}: no node is available")
+from shardwire.rpc.endpoint import Empty
 
 
 def save_shard(context: WorkerContext, request: ShardBackupRequest, lease: Lease) -> int:
     """Give every reachable holder's directory the shard's files. Return the bytes written."""
     shard = request.shard
     try:
-        holders = {extent.id: extent.holders for extent in read_manifest(context, shard)}
+        holders = _list_holders(shard, read_manifest(context, shard))
     except DataUnavailableError as error:
         if all(map(context.directory.is_alive, shard.manifest_holders)):
             raise
-        raise OverloadedError(str(error)) from None
-    holders[shard.manifest_id or ""] = shard.manifest_holders
+        raise ConflictError(str(error)) from None
     build_request = partial(
         messages.SaveObjectsRequest, request.array, request.backup_id, verify=request.verify
     )
-    jobs = _ObjectJobs(context, messages.SAVE_OBJECTS, build_request, lease)
-    for node in {*shard.extent_holders, *shard.manifest_holders} - request.nodes:
-        jobs.node_errors[node] = NodeUnreachableError("it is unreachable")
-    # An object's holders take turns, so those that share a directory write the file only once.
-    for turn in range(max(map(len, holders.values()))):
-        jobs.run_round(
-            (nodes[(index + turn) % len(nodes)], object_id)
-            for index, (object_id, nodes) in enumerate(sorted(holders.items()))
-            if turn < len(nodes)
-        )
+    jobs = ObjectJobs(context, messages.SAVE_OBJECTS, build_request, lease)
+    jobs.exclude_nodes({*shard.extent_holders, *shard.manifest_holders} - request.nodes)
+    jobs.run_on_holders(holders)
     subject = f"cannot back up array {request.array!r}, because some rows have no reachable copy"
     for object_id, nodes in holders.items():
         jobs.require_confirmation(object_id, nodes, DataUnavailableError, subject)
     return jobs.written_bytes
 
 
+def _list_holders(shard: Shard, manifest: Manifest) -> dict[str, tuple[int, ...]]:
+    holders = {extent.id: extent.holders for extent in manifest}
+    return holders | {shard.manifest_id or "": shard.manifest_holders}
+
+
+def check_group(context: WorkerContext, request: CheckGroupRequest, lease: Lease) -> Empty:
+    """Raise unless the reachable nodes have a file for each object of the shard or the keys."""
+    holders = {request.keys.id: request.keys.holders} if request.keys else {}
+    if request.shard is not None:
+        manifest = _fetch_saved_manifest(context, request.array, request.shard)
+        holders |= _list_holders(request.shard, manifest)
+    subject = f"a backup of array {request.array!r} is incomplete"
+
+    def create_jobs(source_node: int | None = None) -> ObjectJobs[messages.CheckObjectsRequest]:
+        arguments = request.array, request.backup_id, request.check, request.nonce, source_node
+        build_request = partial(messages.CheckObjectsRequest, *arguments)
+        return ObjectJobs(context, messages.CHECK_OBJECTS, build_request, lease)
+
+    jobs = create_jobs()
+    if (source_node := request.draining_node) is not None:
+        jobs.run_round((source_node, object_id) for object_id in holders)
+        if jobs.node_errors:
+            raise jobs.node_errors[source_node]
+        targets, copies = {}, create_jobs(source_node)
+        for index, (object_id, nodes) in enumerate(holders.items()):
+            if jobs.confirmed_nodes[object_id]:
+                candidates = sorted(request.nodes.difference(nodes) or request.nodes)
+                targets[object_id] = candidates[index % len(candidates)]
+        copies.run_round((node, object_id) for object_id, node in targets.items())
+        for object_id, node in targets.items():
+            # A file that the source cannot supply intact was of no use there either.
+            if node in copies.node_errors:
+                copies.require_confirmation(object_id, [node], DataUnavailableError, subject)
+        return Empty()
+    jobs.exclude_nodes({node for nodes in holders.values() for node in nodes} - request.nodes)
+    jobs.run_on_holders(holders)
+    for causes in jobs.failures.values() if request.check is Check.CONTENT else ():
+        for node in request.record_nodes.intersection(causes):
+            raise CorruptDataError(f"node {node}: {causes[node]}")
+    # A drain may have copied the files, or the directories may have moved to other nodes.
+    missing = {object_id for object_id in holders if not jobs.confirmed_nodes[object_id]}
+    for node in sorted(request.nodes):
+        jobs.run_round((node, key) for key in sorted(missing) if node not in holders[key])
+        missing = {object_id for object_id in missing if not jobs.confirmed_nodes[object_id]}
+    for object_id in sorted(missing):
+        nodes = (*holders[object_id], *request.nodes)
+        jobs.require_confirmation(object_id, nodes, CorruptDataError, subject)
+    return Empty()
+
+
 def load_shard(context: WorkerContext, request: LoadShardRequest, lease: Lease) -> StagedShard:
     """Store at least one copy of each extent. Repair adds the copies that have no file."""
+    intent_id, id_salt = request.target.intent_id, request.target.id_salt
     extents = [
         extent
         for section in request.sections
@@ -156,11 +117,21 @@ def load_shard(context: WorkerContext, request: LoadShardRequest, lease: Lease) 
             members, request.owner, index, len(extents), request.replicas, existing
         )
         candidates[extent.id] = [*chosen, *saved]
-    build_request = partial(messages.LoadObjectsRequest, request.array, request.intent_id)
-    jobs = _ObjectJobs(context, messages.LOAD_OBJECTS, build_request, lease)
-    for member in members:
-        if not member.is_alive:
-            jobs.node_errors[member.node] = NodeUnreachableError("it is unreachable")
+
+    def create_jobs(requires_base: bool) -> ObjectJobs[messages.LoadObjectsRequest]:
+        arguments = request.array, request.target, requires_base
+        build_request = partial(messages.LoadObjectsRequest, *arguments)
+        jobs = ObjectJobs(context, messages.LOAD_OBJECTS, build_request, lease)
+        jobs.exclude_nodes(member.node for member in members if not member.is_alive)
+        return jobs
+
+    if not request.keeps_holders:
+        # The copies that are still in memory stay there, because a full cluster cannot move them.
+        shared = create_jobs(requires_base=True)
+        shared.run_round((n, each.id) for each in extents for n in each.holders if n in domains)
+        for extent_id, nodes in shared.confirmed_nodes.items():
+            candidates[extent_id][:0] = nodes
+    jobs = create_jobs(requires_base=False)
 
     def choose_next_nodes(extent_id: str) -> Iterable[int]:
         confirmed = jobs.confirmed_nodes[extent_id]
@@ -181,10 +152,18 @@ def load_shard(context: WorkerContext, request: LoadShardRequest, lease: Lease) 
         order = [*candidates[extent.id], *domains]
         jobs.require_confirmation(extent.id, [*extent.holders, *order], CorruptDataError, subject)
         holders = sorted(jobs.confirmed_nodes[extent.id], key=order.index)
-        loaded.append(replace(extent, holders=tuple(holders)))
-    shard = save_manifest(context, request.intent_id, request.owner, loaded, request.replicas)
-    proof = ShardProof(request.intent_id, shard, sorted(jobs.incarnations))
+        loaded.append(_rename_extent(replace(extent, holders=tuple(holders)), id_salt))
+    shard = save_manifest(context, intent_id, request.owner, loaded, request.replicas)
+    proof = ShardProof(intent_id, shard, sorted(jobs.incarnations))
     return StagedShard(request.owner, context.signer.sign(proof))
+
+
+def _rename_extent(extent: Extent, id_salt: str) -> Extent:
+    if not id_salt:
+        return extent
+    extent_id = derive_object_id(extent.id, id_salt)
+    provenance = encode_provenance(extent_id, list_spans(extent))
+    return replace(extent, id=extent_id, lineage=get_lineage(extent), provenance=provenance)
 
 
 def _list_section(
@@ -197,7 +176,7 @@ def _list_section(
 
 
 def _fetch_saved_manifest(context: WorkerContext, array: str, shard: Shard) -> Manifest:
-    request = messages.ManifestRequest(array, shard.manifest_id or "")
+    manifest_id = shard.manifest_id or ""
     errors: dict[int, ShardwireError] = {}
     for member in sorted(
         context.directory.list_members(),
@@ -206,14 +185,10 @@ def _fetch_saved_manifest(context: WorkerContext, array: str, shard: Shard) -> M
         if not member.is_alive and member.node not in shard.manifest_holders:
             continue
         try:
-            response, payload = context.rpc.call(
-                member.address, messages.READ_MANIFEST, request, timeout=LEASE_TTL_SECONDS
-            )
-            blocks = split_payload(payload, response.sizes)
-            verify_checksums(blocks, response.checksums)
+            blocks = fetch_object(context, member.node, array, manifest_id)
             break
         except DataUnavailableError as error:
             errors[member.node] = error
     else:
-        raise _combine_errors(errors, CorruptDataError, f"cannot restore array {array!r}")
-    return decode_manifest(request.manifest_id, lambda _: dict(enumerate(blocks)))
+        raise combine_errors(errors, CorruptDataError, f"cannot read a backup of array {array!r}")
+    return decode_manifest(manifest_id, lambda _: dict(enumerate(blocks)))

@@ -4,11 +4,16 @@ from collections.abc import Callable
 from functools import partial
 
 from shardwire.backup import messages
-from shardwire.backup.directory import get_array_directory, get_backup_root, list_array_directories
+from shardwire.backup.directory import (
+    get_array_directory,
+    get_backup_root,
+    list_array_directories,
+    require_ownership,
+)
 from shardwire.backup.file_format import convert_os_errors
 from shardwire.backup.messages import BackupRequest, DirectoryEntry
 from shardwire.backup.objects import ObjectFiles, read_object
-from shardwire.backup.shards import load_shard, save_shard
+from shardwire.backup.shards import check_group, load_shard, save_shard
 from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
 from shardwire.encoding.tables import list_blocks
@@ -32,12 +37,15 @@ def register_worker(context: WorkerContext) -> None:
         register_job(context, endpoint, run_file_job)
 
     def list_directory(request: messages.DirectoryRequest, _: Lease) -> list[DirectoryEntry]:
+        # Every operation starts with this call.
+        require_ownership(context.config)
         if request.array is not None:
             return get_directory(request.array).list_entries()
         directories = list_array_directories(context.config)
         return [entry for directory in directories for entry in directory.list_entries()]
 
     def begin_backup(request: BackupRequest, _: Lease) -> Empty:
+        require_ownership(context.config, claims=True)
         get_directory(request.array).begin_backup(request.backup_id)
         return Empty()
 
@@ -56,9 +64,9 @@ def register_worker(context: WorkerContext) -> None:
         get_directory(request.array).remove_backups(request.backup_ids)
         return Empty()
 
-    def read_manifest(request: messages.ManifestRequest, call: DataCall) -> messages.BlockSizes:
-        path = get_directory(request.array).get_object_path(request.manifest_id)
-        blocks = list_blocks(read_object(path, request.manifest_id), 0)
+    def send_object(request: messages.ObjectRequest, call: DataCall) -> messages.BlockSizes:
+        path = get_directory(request.array).get_object_path(request.object_id)
+        blocks = list_blocks(read_object(path, request.object_id), 0)
         call.reply_payload = list(blocks)
         return messages.BlockSizes(list(map(len, blocks)), list(map(compute_checksum, blocks)))
 
@@ -69,8 +77,10 @@ def register_worker(context: WorkerContext) -> None:
     register(messages.SAVE_OBJECTS, files.save_objects)
     register(messages.WRITE_RECORD, write_record)
     register(messages.READ_RECORD, read_record)
+    register(messages.CHECK_GROUP, partial(check_group, context))
+    register(messages.CHECK_OBJECTS, files.check_objects)
     register(messages.LOAD_SHARD, partial(load_shard, context))
     register(messages.LOAD_OBJECTS, files.load_objects)
     register(messages.REMOVE_RECORDS, remove_records)
     register(messages.REMOVE_BACKUPS, remove_backups)
-    context.server.register(messages.READ_MANIFEST, read_manifest)
+    context.server.register(messages.READ_OBJECT, send_object)

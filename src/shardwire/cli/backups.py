@@ -13,16 +13,22 @@ def register_commands(commands: Commands) -> None:
     add_command(group, "list", list_backups, "list backups, oldest first")
     create = add_command(group, "create", create_backup, "back up an array's current version")
     create.add_argument(
-        "--verify", action="store_true", help="read reused files and replace the damaged ones"
+        "--verify",
+        action=argparse.BooleanOptionalAction,
+        default=True,
+        help="read reused files and replace the damaged ones",
     )
     restore = add_command(group, "restore", restore_backup, "restore an array from a backup")
-    restore.add_argument("--version", help="the backup's version (default: the newest)")
+    verify = add_command(group, "verify", verify_backup, "read and check every file of a backup")
+    for parser in (restore, verify):
+        parser.add_argument("--version", help="the backup's version (default: the newest)")
+    restore.add_argument("--new-name", help="restore under this name")
     restore.add_argument("--replace", action="store_true", help="replace an existing array")
     delete = add_command(group, "delete", delete_backups, "delete backups of an array")
     selection = delete.add_mutually_exclusive_group(required=True)
     selection.add_argument("--version", help="delete the backup of this version")
     selection.add_argument("--keep", type=int, help="delete all but this many newest backups")
-    for parser in (create, restore, delete):
+    for parser in (create, restore, verify, delete):
         parser.add_argument("name", help="array name")
 
 
@@ -42,9 +48,18 @@ def create_backup(arguments: argparse.Namespace) -> None:
 def restore_backup(arguments: argparse.Namespace) -> None:
     with open_client(arguments) as client:
         backup = client.restore_backup(
-            arguments.name, version=arguments.version, replace=arguments.replace
+            arguments.name,
+            version=arguments.version,
+            replace=arguments.replace,
+            new_name=arguments.new_name,
         )
     print_result(arguments, backup, f"Restored {_format_backup(backup)}")
+
+
+def verify_backup(arguments: argparse.Namespace) -> None:
+    with open_client(arguments) as client:
+        backup = client.verify_backup(arguments.name, version=arguments.version)
+    print_result(arguments, backup, f"Verified {_format_backup(backup)}")
 
 
 def delete_backups(arguments: argparse.Namespace) -> None:

@@ -20,11 +20,12 @@ from shardwire.rpc.endpoint import Endpoint, Request
 class BackupCommands:
     _session: Session
 
-    def create_backup(self, name: str, *, verify: bool = False) -> Backup:
+    def create_backup(self, name: str, *, verify: bool = True) -> Backup:
         """Save the array's current version in the nodes' backup directories.
 
         Args:
-            verify: Also read the files that earlier backups wrote, and replace the damaged ones.
+            verify: Read the files that earlier backups wrote, and replace the damaged ones.
+                With False, only their headers and sizes are checked.
         """
         validate_name("array", name)
         verify = convert_argument("verify", verify, bool)
@@ -35,20 +36,41 @@ class BackupCommands:
         """Return the backups of the arrays that the user may read, oldest first."""
         return self._run_operation(messages.LIST_BACKUPS, messages.ListRequest(generate_id()))
 
+    def verify_backup(self, name: str, *, version: str | None = None) -> Backup:
+        """Read and check every file of a backup, by default the newest, and return the backup.
+
+        Raises:
+            CorruptDataError: A file is damaged or missing. The message names it.
+        """
+        validate_name("array", name)
+        version = convert_argument("version", version, Identifier | None)
+        request = messages.VerifyRequest(name, generate_id(), self._session.timeout, version)
+        return self._run_operation(messages.VERIFY_BACKUP, request)[0]
+
     def restore_backup(
-        self, name: str, *, version: str | None = None, replace: bool = False
+        self,
+        name: str,
+        *,
+        version: str | None = None,
+        replace: bool = False,
+        new_name: str | None = None,
     ) -> Backup:
         """Publish a backup's rows atomically as a new version of the array, and return the backup.
 
         Args:
             version: A `Backup.version`. The default is the newest backup.
             replace: Replace the array if it exists, instead of raising ArrayExistsError.
+            new_name: Publish the rows under this name instead.
         """
         session = self._session
         version = convert_argument("version", version, Identifier | None)
         replace = convert_argument("replace", replace, bool)
-        intent = MutationRequest(name, session.open_intent(name))
-        request = messages.RestoreRequest(name, intent.intent_id, session.timeout, version, replace)
+        validate_name("array", name)
+        new_name = name if new_name is None else new_name
+        intent = MutationRequest(new_name, session.open_intent(new_name))
+        request = messages.RestoreRequest(
+            name, intent.intent_id, session.timeout, version, replace, new_name
+        )
         stop_event = start_renewal(lambda: session.control.call(RENEW_INTENT, intent))
         try:
             return self._run_operation(messages.RESTORE_BACKUP, request)[0]
@@ -58,7 +80,7 @@ class BackupCommands:
                     return self._run_operation(messages.RESTORE_BACKUP, request)[0]
             except ShardwireError:
                 raise OutcomeUnknownError(
-                    f"array {name!r} may or may not have been restored: {error}"
+                    f"array {new_name!r} may or may not have been restored: {error}"
                 ) from error
             raise
         finally:

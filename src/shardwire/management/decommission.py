@@ -1,6 +1,10 @@
 """Draining and removing nodes. Repair moves the data; this module marks nodes and reports."""
 
+from functools import cache, partial
+
 from shardwire.arrays.records import list_versions
+from shardwire.backup.draining import copy_backups
+from shardwire.backup.operations import OperationTable
 from shardwire.cluster.messages import DrainProgress, DrainRequest, NodeRequest
 from shardwire.context import ControlContext
 from shardwire.errors import InvalidRequestError
@@ -22,7 +26,20 @@ async def drain_node(
     # A transfer records its rows in a version before it ends, so the versions are read last.
     transfers = await load_active_records(context.catalog)
     arrays = {record.status.request.name for record in transfers if record.writes_to(request.node)}
-    return DrainProgress(sorted(arrays.union(await _list_arrays_on_node(context, request.node))))
+    arrays.update(await _list_arrays_on_node(context, request.node))
+    if arrays or not request.is_draining or not context.membership.is_alive(request.node):
+        return DrainProgress(sorted(arrays))
+    # Until now, a new backup could have put files on the node.
+    operations, copy = _get_operations(context), partial(copy_backups, context, request.node)
+    if (await operations.poll_operation(request.node, copy)).result is None:
+        return DrainProgress(["(backups)"])
+    operations.remove_operation(request.node)
+    return DrainProgress([])
+
+
+@cache
+def _get_operations(context: ControlContext) -> OperationTable:
+    return OperationTable()
 
 
 async def remove_node(context: ControlContext, request: NodeRequest, caller: Caller) -> Empty:

@@ -1,0 +1,75 @@
+"""Finds the objects in memory with which a restored object can share blocks.
+
+An update or a delete gives an extent a new ID, but keeps its other blocks. Undoing one therefore
+needs memory only for the blocks that it changed.
+"""
+
+import threading
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import suppress
+
+import numpy as np
+
+from shardwire.encoding import Block
+from shardwire.encoding.tables import CHECKSUM
+from shardwire.errors import DataUnavailableError
+from shardwire.store import BlockStore
+
+# This bounds the index of a wide table. One unchanged column among these identifies the base.
+_INDEXED_BLOCK_COUNT = 16
+
+
+class BaseIndex:
+    def __init__(self, store: BlockStore) -> None:
+        self._store = store
+        self._lock = threading.Lock()
+        self._operation_id = ""
+        # The checksums in sorted order, the object of each, and the objects' IDs.
+        self._index = np.empty(0, np.int64), np.empty(0, np.int32), list[str]()
+
+    def update_index(self, operation_id: str) -> None:
+        """Index the store once for each restore, which `operation_id` identifies."""
+        with self._lock:
+            if operation_id == self._operation_id:
+                return
+            object_ids, rows = [], [np.empty(0, np.int64)]
+            for object_id in self._store.list_object_ids():
+                with suppress(DataUnavailableError), self._store.open(object_id) as stored:
+                    rows.append(
+                        stored.get_table().entries[0, :_INDEXED_BLOCK_COUNT, CHECKSUM].copy()
+                    )
+                    object_ids.append(object_id)
+            checksums = np.concatenate(rows)
+            owners = np.arange(len(object_ids), dtype=np.int32).repeat(list(map(len, rows[1:])))
+            order = checksums.argsort()
+            self._index, self._operation_id = (
+                (checksums[order], owners[order], object_ids),
+                operation_id,
+            )
+
+    def find_base(self, checksums: list[int]) -> str | None:
+        """Return the object with the most of these blocks. A rare block counts most."""
+        indexed, owners, object_ids = self._index
+        keys = np.array(checksums[:_INDEXED_BLOCK_COUNT], np.int64)
+        scores = Counter[int]()
+        for start, stop in zip(
+            indexed.searchsorted(keys), indexed.searchsorted(keys, "right"), strict=True
+        ):
+            # A constant column has the same block in thousands of extents.
+            for owner in owners[start : min(stop, start + _INDEXED_BLOCK_COUNT)].tolist():
+                scores[owner] += len(indexed) // int(stop - start)
+        return object_ids[scores.most_common(1)[0][0]] if scores else None
+
+    def derive_object(
+        self, intent_id: str, object_id: str, base_id: str, blocks: Sequence[Block]
+    ) -> None:
+        """Store `blocks`, sharing those that equal the base's block with the same index."""
+        with self._store.open(base_id) as base:
+            is_shared = [
+                index < base.block_count and np.array_equal(block, base.get_block(index))
+                for index, block in enumerate(blocks)
+            ]
+        replacements = {index: block for index, block in enumerate(blocks) if not is_shared[index]}
+        base_indices = [index * is_shared[index] for index in range(len(blocks))]
+        self._store.derive(intent_id, object_id, base_id, replacements, base_indices)
