@@ -1,7 +1,5 @@
 """Gathering chunks from block tables: the rows, the size bound and the detection of corruption."""
 
-import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import pairwise
 
@@ -46,7 +44,7 @@ def gather_and_validate(table, selections, ranges=None):
     chunk, row_counts = encoding.gather_chunk(table, selections, ranges)
     encoding.verify_blocks(chunk)
     assert chunk.entries[..., encoding.SIZE].sum() == len(chunk.memory)
-    return chunk, encoding.validate_chunk(chunk, row_counts).sum()
+    return chunk, encoding.validate_chunk(chunk, row_counts)[0].sum()
 
 
 @pytest.mark.parametrize("data_type", ENCODED_TYPES, ids=str)
@@ -210,19 +208,3 @@ def test_chunk_of_several_extents_survives_the_wire(name, effort):
 
     assert np.array_equal(received.memory, chunk.memory)
     assert np.array_equal(received.entries, chunk.entries)
-
-
-def test_value_that_changes_while_an_extent_is_gathered_is_not_returned():
-    rng = np.random.default_rng(0)
-    block = encoding.encode_column(pa.array(rng.integers(-(2**63), 2**63, 1 << 20)))
-    table, selections = encoding.build_table([[block]]), build_selections([np.arange(1 << 20) > 0])
-    start_time = time.monotonic()
-    expected = encoding.gather_extent(table, selections).memory
-    with ThreadPoolExecutor(1) as pool:
-        for delay_seconds in np.linspace(0, time.monotonic() - start_time, 40):
-            future = pool.submit(encoding.gather_extent, table, selections)
-            time.sleep(delay_seconds)
-            table.memory[-100] ^= 1
-            with suppress(encoding.CorruptBlockError):
-                assert np.array_equal(future.result().memory, expected)
-            table.memory[-100] ^= 1

@@ -1,6 +1,11 @@
+import errno
+import fcntl
+import os
 import resource
 import subprocess
 import sys
+
+import pytest
 
 from shardwire import encoding
 from shardwire.encoding import jit
@@ -19,6 +24,27 @@ print(encoding.count_selected_rows(encoding.select_all_rows([7]))[0])
 def test_second_process_compiles_nothing():
     encoding.warm_up()
     assert int(subprocess.check_output([sys.executable, "-c", COUNT_COMPILATIONS])) == 0
+
+
+def test_cache_of_another_processor_type_is_cold():
+    encoding.warm_up()
+    script = "from shardwire.encoding import jit; print(jit._KERNELS[-1].list_cache_files())"
+    outputs = [
+        subprocess.check_output([sys.executable, "-c", script], env=os.environ | variables).strip()
+        for variables in ({}, {"NUMBA_CPU_NAME": "generic"})
+    ]
+    assert outputs[0] != b"[]"
+    assert outputs[1] == b"[]"
+
+
+@pytest.mark.parametrize("error_number", [errno.ENOLCK, errno.ENOSYS], ids=errno.errorcode.get)
+def test_kernels_load_on_a_file_system_without_flock(monkeypatch, error_number):
+    def fail_flock(file, operation):
+        raise OSError(error_number, os.strerror(error_number))
+
+    monkeypatch.setattr(fcntl, "flock", fail_flock)
+    jit.warm_up()
+    assert all(entry._entry_point for entry in jit._KERNELS)
 
 
 def test_cache_falls_back_when_a_directory_is_not_writable(tmp_path, monkeypatch):

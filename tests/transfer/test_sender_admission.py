@@ -2,13 +2,14 @@ import math
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from itertools import accumulate
 from types import SimpleNamespace
 
 import pytest
 
 from shardwire.rpc.sockets import has_queued_packets
 from shardwire.scan import admission
-from shardwire.scan.admission import FairGate, SenderBusyError, Slot
+from shardwire.scan.admission import MAX_SILENCE_SECONDS, FairGate, SenderBusyError, Slot
 from shardwire.scan.bandwidth import BandwidthLimiter, ThrottledError
 from tests.polling import wait_until
 
@@ -74,14 +75,40 @@ def test_the_destination_with_the_fewest_bytes_goes_first(link, monkeypatch):
     assert order == ["new", "bulk"]
 
 
-def test_a_long_wait_for_the_bandwidth_cap_is_deferred_without_a_charge():
+def list_send_times(payload_seconds, charged_share=1.0):
+    """Send payloads one after another, and return when each was sent."""
+    limiter, now, send_times = BandwidthLimiter(), 0.0, []
+    for seconds in payload_seconds:
+        while True:
+            try:
+                now = limiter.schedule_payload("a", seconds / charged_share, now)
+                break
+            except ThrottledError as error:
+                now += error.retry_seconds
+        limiter.correct_charge("a", seconds - seconds / charged_share)
+        send_times.append(now)
+    return send_times
+
+
+@pytest.mark.parametrize("charged_share", [1.0, 0.5])
+@pytest.mark.parametrize("payload_seconds", [[0.001, 5, 5, 0.001, 20], [0.01] * 500, [1, 0.1] * 20])
+def test_a_capped_destination_is_never_ahead_of_its_rate_and_reaches_it(
+    payload_seconds, charged_share
+):
+    send_times = list_send_times(payload_seconds, charged_share)
+
+    for send_time, total in zip(send_times, accumulate(payload_seconds), strict=True):
+        assert total <= send_time + MAX_SILENCE_SECONDS + 1e-9
+    overestimate = max(payload_seconds) * (1 / charged_share - 1)
+    assert send_times[-1] <= 1.02 * sum(payload_seconds) + overestimate
+
+
+def test_idle_time_and_other_destinations_do_not_change_the_credit():
     limiter = BandwidthLimiter()
-    assert limiter.schedule_payload("a", 0.1, now=0) == 0
-    limiter.correct_charge("a", 0.9)
-    with pytest.raises(ThrottledError):
-        limiter.schedule_payload("a", 1, now=0)
-    assert limiter.schedule_payload("a", 1, now=0.9) == 1
-    assert limiter.schedule_payload("b", 1, now=0) == 0
+    for now in (0, 100):
+        with pytest.raises(ThrottledError):
+            limiter.schedule_payload("a", 1, now)
+    assert limiter.schedule_payload("b", 0.1, now=100) == 100
 
 
 def test_an_idle_connection_has_no_queue():

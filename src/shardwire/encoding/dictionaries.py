@@ -44,23 +44,23 @@ def _renumber_codes(codes: Words, new_codes: Words) -> None:
 
 @expanded_subroutine
 def merge_dictionaries(
-    table: BlockTable, first_extent: int, column: int, bounds: Words, codes: Words
+    table: BlockTable, column: int, bounds: Words, codes: Words
 ) -> tuple[Words, Bytes, int, int]:
-    """Renumber codes, of which extent first_extent + p has those from bounds[p] to bounds[p + 1].
+    """Renumber codes, of which extent p has those from bounds[p] to bounds[p + 1].
 
     Returns the new dictionary's offsets and text, the block's flags and the bytes of all prefixes.
     """
     piece_count, flags = len(bounds) - 1, KEEPS_DICTIONARY
     for piece in range(piece_count):
-        flags &= get_block(table, first_extent + piece, column)[FLAGS]
+        flags &= get_block(table, piece, column)[FLAGS]
     offsets, text_words = codes[:0], codes[:0]
     count = position = prefix_bytes = run_count = stop = 0
     while stop < piece_count:
         # A run of pieces with equal dictionaries adds its entries once.
-        block, start = get_block(table, first_extent + stop, column), stop
+        block, start = get_block(table, stop, column), stop
         stop += 1
         while stop < piece_count and _have_equal_dictionaries(
-            block, get_block(table, first_extent + stop, column)
+            block, get_block(table, stop, column)
         ):
             stop += 1
         run_codes = codes[bounds[start] : bounds[stop]]

@@ -1,7 +1,8 @@
 """The kernel that verifies blocks and concatenates their selected rows without decoding them.
 
 A group is a run of pieces that become one extent. A block is appended to the first size words of
-output, which is replaced by a longer copy if it is too short.
+output, which is replaced by a longer copy if it is too short. Each stored block is read once, into
+a private copy that is verified and then stays in the cache.
 """
 
 import math
@@ -53,6 +54,7 @@ from shardwire.encoding.layout import (
     MAX_LIMB_COUNT,
     MAX_ROW_COUNT,
     NULL_COUNT,
+    PREFIX_TEXT,
     ROW_COUNT,
     SCALED_FLOAT,
     STRING,
@@ -66,10 +68,9 @@ from shardwire.encoding.layout import (
     write_header,
 )
 from shardwire.encoding.measure import (
-    FIXED_BYTES,
-    SELECTED_ROWS,
+    MAX_MERGED_BYTES,
+    MAX_MERGED_ROWS,
     STORED_BYTES,
-    TRENDING_VALUES,
     measure_selections,
 )
 from shardwire.encoding.nulls import get_validity, locate_values
@@ -87,6 +88,7 @@ from shardwire.encoding.streams import (
     STEP,
     STREAM_HEADER_WORDS,
     clear_padding,
+    count_stream_words,
     get_data,
     take_values,
 )
@@ -100,18 +102,15 @@ from shardwire.encoding.tables import (
     Selections,
     borrow_argument,
     check_block_index,
+    count_block_words,
     get_block,
-    is_intact,
+    load_block,
 )
 
-# Larger groups would save little more, and their scratch arrays would not stay in the cache.
-_MAX_MERGED_ROWS = 1 << 17
 _CACHE_BYTES = 512 << 10
 # Below one selected row in this many, locating each row is faster than compacting bitmaps.
 _MAX_COMPACTED_STRIDE = 16
-# A failed merge doubles the work, so a large piece must save this share of its bytes to try one.
-_MIN_MERGE_SAVING = 0.01
-_LARGE_PIECE_BYTES = 512 << 10
+_NO_LIMITS = np.empty(0, np.int64)
 
 
 class _Group(NamedTuple):
@@ -221,18 +220,18 @@ def _take_piece(
 
 
 @expanded_subroutine
-def _merge_floats(table: BlockTable, group: _Group, index: int, column: _Column) -> Words:
+def _merge_floats(copies: BlockTable, group: _Group, index: int, column: _Column) -> Words:
     """Give the pieces' values one exponent, and return their common list of exceptions."""
     header, bounds, is_common = column.header, column.value_bounds, True
     for piece in range(len(bounds) - 1):
-        block = get_block(table, group.first_extent + piece, index)
+        block = get_block(copies, piece, index)
         if bounds[piece] == 0:
             header[KIND], header[EXPONENT] = block[KIND], block[EXPONENT]
         elif bounds[piece] < bounds[piece + 1]:
             is_common &= header[KIND] == block[KIND] and header[EXPONENT] == block[EXPONENT]
     exceptions, count = column.values[len(group.rows) :], 0
     for piece in range(len(bounds) - 1):
-        block = get_block(table, group.first_extent + piece, index)
+        block = get_block(copies, piece, index)
         if block[KIND] != SCALED_FLOAT or (is_common and not get_stream(block, EXCEPTIONS)[COUNT]):
             continue
         values, source = column.values[bounds[piece] : bounds[piece + 1]], read_exceptions(block)
@@ -253,7 +252,7 @@ def _merge_floats(table: BlockTable, group: _Group, index: int, column: _Column)
 
 @expanded_subroutine
 def _write_strings(
-    table: BlockTable,
+    copies: BlockTable,
     group: _Group,
     index: int,
     column: _Column,
@@ -267,7 +266,7 @@ def _write_strings(
     copied_bytes, position = offsets[bounds[last]], offsets[len(codes)]
     offsets = offsets[: len(codes) + 1 if position else 1]
     prefix_offsets, prefix_text, header[FLAGS], prefix_bytes = merge_dictionaries(
-        table, group.first_extent, index, bounds, codes
+        copies, index, bounds, codes
     )
     header[TEXT_BYTES] = prefix_bytes + position
     grown, end = build_string_block(
@@ -283,31 +282,50 @@ def _write_strings(
     )
     stream = get_stream(grown[size:], SUFFIX_TEXT)
     copy_elements(text[: (copied_bytes + 7) >> 3], stream[STREAM_HEADER_WORDS:])
-    block = get_block(table, group.first_extent + last, index)
+    block = get_block(copies, last, index)
     _copy_suffixes(block, column, last, stream[STREAM_HEADER_WORDS:])
     clear_padding(stream)
     return grown, end
 
 
 @expanded_subroutine
-def _verify_small_blocks(table: BlockTable, group: _Group, first_column: int) -> tuple[int, int]:
-    """Verify the next columns that fit in the cache, in the order of their addresses.
+def _load_small_blocks(
+    table: BlockTable, group: _Group, first_column: int, copies: BlockTable
+) -> tuple[int, int]:
+    """Copy the next columns that fit in the cache, in the order of their addresses.
 
     Returns the first other column, and the index of a corrupt block or -1.
     """
-    first, stop = group.first_extent, group.first_extent + len(group.row_bounds) - 1
-    column_count, stop_column, byte_count = table.entries.shape[1], first_column, 0
+    first, piece_count = group.first_extent, len(copies.entries)
+    column_count, stop_column, size = table.entries.shape[1], first_column, 0
     while stop_column < column_count:
-        for extent in range(first, stop):
-            byte_count += table.entries[extent, stop_column, SIZE]
-        if byte_count > _CACHE_BYTES:
+        for piece in range(piece_count):
+            copies.entries[piece, stop_column, OFFSET] = 8 * size
+            size += count_block_words(table, first + piece, stop_column)
+        if 8 * size > _CACHE_BYTES:
             break
         stop_column += 1
-    for extent in range(first, stop):
+    words = borrow_as(copies.memory, np.int64)
+    for piece in range(piece_count):
         for column in range(first_column, stop_column):
-            if not is_intact(table, extent, column):
-                return stop_column, extent * column_count + column
+            target = words[copies.entries[piece, column, OFFSET] >> 3 :]
+            if not load_block(table, first + piece, column, target):
+                return stop_column, (first + piece) * column_count + column
     return stop_column, -1
+
+
+@expanded_subroutine
+def _discard_rows(block: Words) -> int:
+    """Keep only the header and any dictionary or exceptions. Return the new size."""
+    start = stop = size = HEADER_WORDS
+    if block[KIND] == STRING or block[KIND] == SCALED_FLOAT:
+        for stream_index in range((PREFIX_TEXT if block[KIND] == STRING else EXCEPTIONS) + 1):
+            stop += len(get_stream(block, stream_index))
+            start = stop if stream_index == VALUES else start
+        size += (VALUES + 1) * count_stream_words(0, 0)
+        fill_elements(block[HEADER_WORDS:size], 0)
+        copy_elements(block[start:stop], block[size:])
+    return size + stop - start
 
 
 @subroutine
@@ -316,7 +334,7 @@ def _gather_group(
     selections: Selections,
     first_extent: int,
     ranges: Words2D,
-    verification_count: int,
+    verifies: bool,
     buffer: Words,
     output: Words,
     size: int,
@@ -359,21 +377,31 @@ def _gather_group(
     )
 
     text = allocate_words(max_size - size if max_size < INT64_MAX else 0)
-    verified_count = 0 if verification_count else len(entries)
+    copy_words = allocate_words(_CACHE_BYTES >> 3 if verifies else 0)
+    locations = table.entries[first_extent : first_extent + piece_count].copy()
+    copies = BlockTable(view_bytes(copy_words) if verifies else table.memory, locations)
+    loaded_count = 0 if verifies else len(entries)
     for index in range(len(entries)):
-        if index == verified_count:
-            verified_count, corrupt_index = _verify_small_blocks(table, group, index)
+        if index == loaded_count:
+            loaded_count, corrupt_index = _load_small_blocks(table, group, index, copies)
             if corrupt_index >= 0:
                 return output, size, corrupt_index
-        is_pending = index == verified_count
-        verified_count += is_pending
+        is_large, copied_size = index == loaded_count, 0
+        loaded_count += is_large
         values[2 * (row_count + 1)] = 0
         fill_elements(validity, -1)
         fill_elements(steps, 0)
         for piece in range(piece_count):
             extent = first_extent + piece
-            block = get_block(table, extent, index)
-            if len(block) < HEADER_WORDS or (is_pending and not is_intact(table, extent, index)):
+            if is_large:
+                word_count = count_block_words(table, extent, index)
+                copy_words = reserve_words(copy_words, copied_size, word_count)
+                copies = BlockTable(view_bytes(copy_words), locations)
+                locations[piece, index, OFFSET] = 8 * copied_size
+                if not load_block(table, extent, index, copy_words[copied_size:]):
+                    return output, size, extent * len(entries) + index
+            block = get_block(copies, piece, index)
+            if len(block) < HEADER_WORDS:
                 return output, size, extent * len(entries) + index
             kind = FLOAT if block[KIND] == SCALED_FLOAT else block[KIND]
             if piece == 0:
@@ -386,30 +414,27 @@ def _gather_group(
                 return output, size, extent * len(entries) + index
             _take_piece(block, selections, group, piece, column, scratch)
             if kind == STRING and piece < piece_count - 1:
-                # The block will have left the cache when the position of the text is known.
+                # The copy will be gone when the position of the text is known.
                 offsets = _get_spans(column, piece)[1]
                 added_words = (offsets[-1] - offsets[0] + 7 + PADDING_BYTES) >> 3
                 text = reserve_words(text, (offsets[0] + 7) >> 3, added_words)
                 _copy_suffixes(block, column, piece, text)
+            if is_large and piece < piece_count - 1:
+                copied_size += _discard_rows(block)
         header[NULL_COUNT], start = row_count - value_bounds[-1], size
         if header[KIND] == STRING:
-            output, size = _write_strings(table, group, index, column, text, output, size)
+            output, size = _write_strings(copies, group, index, column, text, output, size)
         else:
             exceptions = values[:0]
             if header[KIND] == FLOAT:
-                exceptions = _merge_floats(table, group, index, column)
+                exceptions = _merge_floats(copies, group, index, column)
             output, size = build_number_block(
                 output, size, header, validity, values, row_count + 1, steps, exceptions
             )
         if size > max_size:
             break
-        for extent in range(first_extent, first_extent + piece_count * (verification_count > 1)):
-            if not is_intact(table, extent, index):
-                return output, size, extent * len(entries) + index
         entries[index, OFFSET], entries[index, SIZE] = 8 * start, 8 * (size - start)
-        entries[index, CHECKSUM] = (
-            hash_bytes(view_bytes(output[start:size])) if verification_count else 0
-        )
+        entries[index, CHECKSUM] = hash_bytes(view_bytes(output[start:size])) if verifies else 0
     return output, size, -1
 
 
@@ -420,35 +445,37 @@ def _copy_extent(
     """Like _gather_group, for all rows of one extent."""
     grown, end = output, size
     for index in range(len(entries)):
-        block = get_block(table, extent, index)
-        grown = reserve_words(grown, end, len(block))
-        copy = grown[end : end + len(block)]
-        copy_elements(block, copy)
-        entries[index, OFFSET], entries[index, SIZE] = 8 * end, 8 * len(block)
-        entries[index, CHECKSUM] = hash_bytes(view_bytes(copy))
-        if entries[index, CHECKSUM] != table.entries[extent, index, CHECKSUM]:
+        word_count = count_block_words(table, extent, index)
+        grown = reserve_words(grown, end, word_count)
+        if not load_block(table, extent, index, grown[end:]):
             return grown, end, extent * len(entries) + index
-        end += len(block)
+        entries[index, OFFSET], entries[index, SIZE] = 8 * end, 8 * word_count
+        entries[index, CHECKSUM] = table.entries[extent, index, CHECKSUM]
+        end += word_count
     return grown, end, -1
 
 
+@subroutine
+def _measure_share(ranges: Words2D, max_bytes: Words, piece: int) -> float:
+    """Return the fraction of a full extent that a piece fills."""
+    row_count: int = ranges[piece, 1] - ranges[piece, 0]
+    return max(row_count / MAX_MERGED_ROWS, float(max_bytes[piece]) / MAX_MERGED_BYTES)
+
+
 @expanded_subroutine
-def _count_mergeable(sizes: Words2D) -> int:
-    """Return how many leading pieces are expected to stay within their bounds when merged."""
-    best_count, row_count, trending_count, saved_bytes = 1, 0, 0, 0
-    for piece in range(len(sizes)):
-        stored_bytes, fixed_bytes = sizes[piece, STORED_BYTES], sizes[piece, FIXED_BYTES]
-        row_count += sizes[piece, SELECTED_ROWS]
-        if row_count > _MAX_MERGED_ROWS or stored_bytes > max(
-            _LARGE_PIECE_BYTES, fixed_bytes / _MIN_MERGE_SAVING
-        ):
+def _count_mergeable(ranges: Words2D, max_bytes: Words) -> int:
+    """Return how many pieces form the first of the fewest extents, which have similar sizes."""
+    total = 0.0
+    for piece in range(len(ranges)):
+        total += _measure_share(ranges, max_bytes, piece)
+    target, total, count = total / math.ceil(total), _measure_share(ranges, max_bytes, 0), 1
+    while count < len(ranges):
+        share = _measure_share(ranges, max_bytes, count)
+        if total + share > 1 or total + share / 2 > target:
             break
-        trending_count += sizes[piece, TRENDING_VALUES]
-        saved_bytes += fixed_bytes if piece else 0
-        # Each doubling adds a bit to a trending value, and its bound has half a bit to spare.
-        if trending_count * (math.log2(piece + 1) - 0.5) <= 8 * saved_bytes:
-            best_count = piece + 1
-    return best_count
+        total += share
+        count += 1
+    return count
 
 
 @kernel
@@ -456,13 +483,13 @@ def _gather_pieces(
     table: BlockTable,
     selections: Selections,
     ranges: Words2D,
-    sizes: Words2D,
+    max_bytes: Words,
     max_piece_count: int,
-    verification_count: int,
+    verifies: bool,
     target: BlockTable,
     row_counts: Words,
 ) -> tuple[Bytes, int, int]:
-    """Fill target and row_counts. Without sizes, all pieces form one group.
+    """Fill target and row_counts. Without max_bytes, each group has max_piece_count pieces.
 
     Returns the memory of the blocks, the number of extents, and the index of a corrupt block or -1.
     """
@@ -470,19 +497,17 @@ def _gather_pieces(
     bitmap_words = count_bitmap_words(find_range(selections.row_counts, 0)[1]) + 2
     size = extent_count = first = 0
     while first < len(ranges):
-        stop = (
-            first + _count_mergeable(sizes[first : first + max_piece_count])
-            if len(sizes)
-            else len(ranges)
-        )
+        stop = min(first + max_piece_count, len(ranges))
+        if len(max_bytes):
+            stop = min(stop, first + _count_mergeable(ranges[first:], max_bytes[first:]))
         row_count, max_size = 0, size
         for piece in range(first, stop):
             row_count += ranges[piece, 1] - ranges[piece, 0]
-            max_size += sizes[piece, STORED_BYTES] >> 3 if len(sizes) else 0
+            max_size += max_bytes[piece] >> 3 if len(max_bytes) else 0
         is_single, entries = stop == first + 1, target.entries[extent_count]
-        if is_single or len(sizes) == 0:
+        if is_single or len(max_bytes) == 0:
             max_size = INT64_MAX
-        if is_single and verification_count and row_count == selections.row_counts[first]:
+        if is_single and verifies and row_count == selections.row_counts[first]:
             output, end, corrupt_index = _copy_extent(table, first, output, size, entries)
         else:
             fixed_words = SCRATCH_WORDS + HEADER_WORDS + 2 * (stop - first + bitmap_words)
@@ -492,7 +517,7 @@ def _gather_pieces(
                 selections,
                 first,
                 ranges[first:stop],
-                verification_count,
+                verifies,
                 buffer,
                 output,
                 size,
@@ -502,7 +527,7 @@ def _gather_pieces(
         if corrupt_index >= 0:
             return target.memory, 0, corrupt_index
         if end > max_size:
-            # Merging widened the fields by more than it saved.
+            # Merging widened the fields by more than max_bytes allows.
             max_piece_count = max((stop - first) // 4, 1)
         else:
             row_counts[extent_count], size, first = row_count, end, stop
@@ -515,29 +540,35 @@ def _run_gather(
     table: BlockTable,
     selections: Selections,
     ranges: Words2D,
-    sizes: Words2D,
+    max_bytes: Words,
     max_piece_count: int,
-    verification_count: int,
-    buffer: Bytes,
+    verifies: bool,
+    buffer: Bytes | None,
 ) -> tuple[BlockTable, Words]:
+    if buffer is None:
+        buffer = np.empty(estimate_gathered_bytes(table, selections, ranges), np.uint8)
     extents = np.flatnonzero(ranges[:, 0] < ranges[:, 1])
     source, column_count = table, table.entries.shape[1]
-    if len(extents) < len(ranges):
-        # An extent without rows still needs a block of each column for its type.
-        extents = extents if len(extents) or len(sizes) else np.zeros(1, np.int64)
+    if 0 < len(extents) < len(ranges):
         source, ranges = BlockTable(table.memory, table.entries[extents]), ranges[extents]
         words, offsets, extent_rows = selections
         selections = Selections(words, offsets[extents], extent_rows[extents])
-        sizes = sizes[extents[: len(sizes)]]
-    row_counts = np.empty(max(len(sizes), 1), np.int64)
-    target = BlockTable(buffer, np.empty((len(row_counts), column_count, ENTRY_WORDS), np.int64))
+        max_bytes = max_bytes[extents[: len(max_bytes)]]
+    row_counts = np.empty(len(ranges), np.int64)
+    target = BlockTable(buffer, np.empty((len(ranges), column_count, ENTRY_WORDS), np.int64))
     memory, count, index = _gather_pieces(
-        source, selections, ranges, sizes, max_piece_count, verification_count, target, row_counts
+        source, selections, ranges, max_bytes, max_piece_count, verifies, target, row_counts
     )
     if index >= 0:
         piece, column = divmod(index, column_count)
-        check_block_index(table, int(extents[piece]) * column_count + column)
+        check_block_index(table, int(extents[piece] if len(extents) else 0) * column_count + column)
     return BlockTable(memory, target.entries[:count]), row_counts[:count]
+
+
+def estimate_gathered_bytes(table: BlockTable, selections: Selections, ranges: Words2D) -> int:
+    """Return a buffer size that usually suffices, without reading a block."""
+    shares = (ranges[:, 1] - ranges[:, 0]) / np.maximum(selections.row_counts, 1)
+    return int(table.entries[..., SIZE].sum(axis=1) @ np.minimum(1.5 * shares, 1))
 
 
 def gather_chunk(
@@ -545,46 +576,44 @@ def gather_chunk(
     selections: Selections,
     ranges: Words2D | None = None,
     buffer: Bytes | None = None,
-    sizes: Words2D | None = None,
+    max_bytes: Words | None = None,
     *,
     merges_pieces: bool = True,
 ) -> tuple[BlockTable, Words]:
     """Return extents with the rows of the pieces, and their row counts.
 
     The blocks have checksums and fill the result's memory, which is the start of buffer if that is
-    large enough. Pieces are merged where that takes at most the sum of their STORED_BYTES in sizes,
-    which defaults to measure_selections. Raises CorruptBlockError.
+    large enough. Pieces are merged where that takes at most the sum of their max_bytes, which
+    defaults to the STORED_BYTES of measure_selections. Raises CorruptBlockError.
     """
     ranges = resolve_ranges(table, selections, ranges)
-    if sizes is None:
-        sizes = measure_selections(table, selections, ranges)
-    if sizes.shape != (len(ranges), TRENDING_VALUES + 1):
-        raise ValueError(f"{sizes.shape=} is not that of measure_selections for these ranges")
-    max_bytes = sizes[:, STORED_BYTES].sum()
-    if buffer is None or len(buffer) < max_bytes:
-        buffer = np.empty(max_bytes, np.uint8)
-    max_piece_count = len(ranges) if merges_pieces else 1
-    return _run_gather(table, selections, ranges, sizes, max_piece_count, 1, buffer)
+    if (ranges[:, 0] == ranges[:, 1]).all():
+        return BlockTable(np.empty(0, np.uint8), table.entries[:0]), np.empty(0, np.int64)
+    if not merges_pieces or len(ranges) == 1:
+        return _run_gather(table, selections, ranges, _NO_LIMITS, 1, True, buffer)
+    if max_bytes is None:
+        max_bytes = measure_selections(table, selections, ranges)[:, STORED_BYTES]
+    if max_bytes.shape != (len(ranges),):
+        raise ValueError(f"{max_bytes.shape=} does not match {len(ranges)} ranges")
+    if buffer is None:
+        buffer = np.empty(max_bytes.sum(), np.uint8)
+    max_bytes = np.ascontiguousarray(max_bytes, np.int64)
+    return _run_gather(table, selections, ranges, max_bytes, len(ranges), True, buffer)
 
 
 def gather_extent(
-    table: BlockTable,
-    selections: Selections,
-    ranges: Words2D | None = None,
-    verification_count: int = 2,
+    table: BlockTable, selections: Selections, ranges: Words2D | None = None, verifies: bool = True
 ) -> BlockTable:
     """Like gather_chunk, but return one extent whatever its size.
 
-    The result may replace its source, so each block is verified both before and after it is read.
-    With a verification_count of 0, checksums are neither read nor written.
+    Unless verifies, checksums are neither read nor written, and the blocks must be private.
     """
     ranges = resolve_ranges(table, selections, ranges)
-    counts = ranges[:, 1] - ranges[:, 0]
-    if not len(counts) or counts.sum() > MAX_ROW_COUNT:
+    row_count = (ranges[:, 1] - ranges[:, 0]).sum()
+    if not len(ranges) or row_count > MAX_ROW_COUNT:
         raise ValueError(f"expected at least one extent and at most {MAX_ROW_COUNT} selected rows")
-    source_bytes = table.entries[..., SIZE].sum(axis=1)
-    estimate = source_bytes @ (counts / np.maximum(selections.row_counts, 1))
-    buffer = np.empty(int(1.5 * estimate), np.uint8)
-    return _run_gather(
-        table, selections, ranges, ranges[:0], len(ranges), verification_count, buffer
-    )[0]
+    if not row_count:
+        # An extent without rows still needs a block of each column for its type.
+        table, ranges = BlockTable(table.memory, table.entries[:1]), ranges[:1]
+        selections = Selections(selections.words, selections.offsets[:1], selections.row_counts[:1])
+    return _run_gather(table, selections, ranges, _NO_LIMITS, len(ranges), verifies, None)[0]

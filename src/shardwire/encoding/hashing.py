@@ -6,6 +6,7 @@ from shardwire.encoding.bits import (
     add_wrapping,
     allocate_words,
     borrow_unaligned,
+    copy_elements,
     shift_right,
     signed,
     unsigned,
@@ -137,12 +138,17 @@ def _get_slot(round_index: int) -> int:
 
 
 @expanded_subroutine
-def _sum_round(words: Words, round_index: int, state: Words, lane_count: int) -> None:
+def _sum_round(
+    words: Words, copy: Words, is_copied: bool, round_index: int, state: Words, lane_count: int
+) -> None:
+    """is_copied is a constant."""
     slot, lane = _get_slot(round_index), 0
     while lane < lane_count:
         product_sum = word_sum = start = 0
         while start < _ROUND_WORDS:
             word = words[unsigned(round_index * _ROUND_WORDS + start + lane)]
+            if is_copied:
+                copy[unsigned(round_index * _ROUND_WORDS + start + lane)] = word
             key = _ROUND_KEYS[unsigned(start + lane)]
             product_sum = add_wrapping(product_sum, _multiply_halves(word ^ key))
             word_sum = add_wrapping(word_sum, word)
@@ -163,23 +169,38 @@ def _add_pair(state: Words, lane: int, even: int, even_key: int, odd: int, odd_k
 @subroutine
 def hash_bytes(data: Bytes) -> int:
     """Return the digest as an int64."""
-    data, size = borrow_array(data), len(data)
+    data = borrow_array(data)
+    return copy_and_hash(data[:0], data)
+
+
+@subroutine
+def copy_and_hash(original: Bytes, data: Bytes) -> int:
+    """Copy original, unless it is empty, to data of the same size. Return the digest of data.
+
+    Each word is read once, so the digest describes the copy even if original changes.
+    """
+    original, data, size = borrow_array(original), borrow_array(data), len(data)
+    words, original_words = borrow_as(data, np.int64), borrow_as(original, np.int64)
+    striped_count = max(size - 1, 0) >> 3 & -_LANE_COUNT
+    round_count = striped_count // _ROUND_WORDS
+    copy_elements(original_words[round_count * _ROUND_WORDS :], words[round_count * _ROUND_WORDS :])
+    copy_elements(original[size & -8 :], data[size & -8 :])
     if size <= 16:
         return _hash_up_to_16_bytes(data)
     if size <= 240:
         return _hash_up_to_240_bytes(data)
-    words, source = borrow_as(data, np.int64), borrow_unaligned(data)
+    source = borrow_unaligned(data)
     # The accumulators, then a ring of each round's sums of products and sums of words.
     state = allocate_words(_LANE_COUNT + 4 * _DELAY * _LANE_COUNT)
     for lane in range(_LANE_COUNT):
         state[lane] = _INITIAL_STATE[lane]
-    striped_count = (size - 1) >> 3 & -_LANE_COUNT
-    round_count = striped_count // _ROUND_WORDS
     # A trip count that LLVM cannot see makes it vectorize the loop over lanes, not unroll it.
     lane_count = _LANE_COUNT + (size >> 48)  # No buffer has 2**48 bytes.
     for round_index in range(round_count + _DELAY):
-        if round_index < round_count:
-            _sum_round(words, round_index, state, lane_count)
+        if round_index < round_count and len(original):
+            _sum_round(original_words, words, True, round_index, state, lane_count)
+        elif round_index < round_count:
+            _sum_round(words, words, False, round_index, state, lane_count)
         if round_index >= _DELAY:
             slot = _get_slot(round_index - _DELAY)
             for lane in range(_LANE_COUNT):

@@ -22,9 +22,11 @@ from itertools import islice
 from pathlib import Path
 from typing import Annotated, Any, TypeVar, cast
 
+import llvmlite.binding  # type: ignore[import-untyped]
 import numba
 import numpy as np
 import numpy.typing as npt
+from numba.core.codegen import get_host_cpu_features
 from numba.extending import register_jitable
 from numba.typed import List
 
@@ -103,14 +105,25 @@ def _read_source(module_name: str) -> str:
 
 
 @functools.cache
+def _describe_target() -> str:
+    """Return the compiler and the processor. Hosts of several types may share one cache."""
+    name = numba.config.CPU_NAME or llvmlite.binding.get_host_cpu_name()
+    features = numba.config.CPU_FEATURES
+    if features is None:
+        features = get_host_cpu_features()
+    return f"{sys.version} {numba.__version__} {name} {features}"
+
+
+@functools.cache
 def _name_cache_directory(module_name: str) -> str:
     """Return a name that changes with a module, and with the compiled code that it imports.
 
     Numba's own invalidation ignores changes to a callee in another file. It does reject files with
-    a new path or modification time, so those need an empty directory too, which warm_up detects.
+    a new path, modification time or target, so those need an empty directory too, which warm_up
+    detects.
     """
     path = Path(inspect.getfile(sys.modules[module_name]))
-    sources, pending = {"": f"{path!r}{path.stat().st_mtime}{sys.version}"}, [module_name]
+    sources, pending = {"": f"{path!r}{path.stat().st_mtime}{_describe_target()}"}, [module_name]
     while pending:
         name = pending.pop()
         if name in sources or name not in sys.modules:
@@ -174,15 +187,15 @@ class _Kernel:
 
 @contextmanager
 def _lock_file(path: Path, lock_operation: int) -> Iterator[None]:
-    """Hold a lock that only prevents duplicate work, unless path cannot be created."""
+    """Hold a lock that only prevents duplicate work, unless the file system cannot provide it."""
     with ExitStack() as stack:
         try:
             path.parent.mkdir(exist_ok=True)
-            lock_file = stack.enter_context(open(path, "w"))
+            fcntl.flock(stack.enter_context(open(path, "w")), lock_operation)
+        except BlockingIOError:
+            raise
         except OSError:
             pass
-        else:
-            fcntl.flock(lock_file, lock_operation)
         yield
 
 

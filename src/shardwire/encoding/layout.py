@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 from shardwire.encoding.bits import fill_elements
 from shardwire.encoding.jit import Bytes, Words, inline_subroutine, subroutine
-from shardwire.encoding.streams import COUNT, WIDTH, count_stream_words
+from shardwire.encoding.streams import COUNT, STREAM_HEADER_WORDS, WIDTH, count_stream_words
 from shardwire.errors import CorruptDataError, VersionMismatchError
 
 Block = Bytes
@@ -53,7 +53,7 @@ def write_header(block: Words, kind: int, value_bits: int, row_count: int, null_
 @subroutine
 def count_limbs(value_bits: int) -> int:
     """Return the number of 64-bit parts of a value. Each has its own stream."""
-    return (value_bits + 63) >> 6
+    return min((value_bits + 63) >> 6, MAX_LIMB_COUNT)
 
 
 @subroutine
@@ -74,9 +74,13 @@ def is_text_stream(block: Words, stream_index: int) -> bool:
 
 @inline_subroutine
 def get_stream(block: Words, stream_index: int) -> Words:
+    """Return an empty view at the start of a corrupt block that has no such stream."""
     start = stop = HEADER_WORDS
     for _ in range(stream_index + 1):
         start = stop
+        if not 0 <= start <= len(block) - STREAM_HEADER_WORDS:
+            start = stop = 0
+            break
         stop += count_stream_words(block[start + COUNT], block[start + WIDTH])
     return block[start:stop]
 

@@ -1,7 +1,8 @@
 """The kernel that sizes pieces without gathering them.
 
 The stored size is an upper bound, mostly from headers. Values are read only until they show that
-reading the rest could lower it little. Blocks are not verified, so every access is checked.
+reading the rest could lower it little. Blocks are not verified and may change meanwhile, so every
+access is checked.
 """
 
 import math
@@ -99,6 +100,8 @@ from shardwire.encoding.validation import find_structural_defect
 SELECTED_ROWS, LOGICAL_BYTES, STORED_BYTES, FIXED_BYTES = range(4)
 # The number of values that follow a trend, and so widen as pieces are merged.
 TRENDING_VALUES = 4
+# The size of an extent that is merged from pieces.
+MAX_MERGED_ROWS, MAX_MERGED_BYTES = 1 << 19, 12 << 20
 # A column's range is measured if that can save this share of a row.
 _MIN_RANGE_SAVING = 0.02
 # The same for dictionaries and exceptions in bits per value, since many columns may have them.
@@ -261,7 +264,10 @@ def _measure_prefixes(
     block_mean = min(block_bytes / max(block[ROW_COUNT] - block[NULL_COUNT], 1), entry_bytes)
     if len(bitmap) == 0 or entry_count <= 1:
         return round(block_mean * count), entry_count, entry_bytes
-    offsets, is_unused = read_stream(stream), allocate_padded(entry_count)
+    offsets = read_stream(stream)
+    if len(offsets) != entry_count + 1:
+        return -1, 0, 0
+    is_unused = allocate_padded(entry_count)
     fill_elements(is_unused, 1)
     used_count = used_bytes = sample_size = total = square_sum = start = 0
     while True:
@@ -425,3 +431,18 @@ def measure_selections(
     sizes = np.zeros((len(ranges), TRENDING_VALUES + 1), np.int64)
     check_block_index(table, _measure_pieces(table, selections, ranges, sizes))
     return sizes
+
+
+def compute_merge_allowance(sizes: Words2D) -> Words:
+    """Return the bytes that each piece needs beyond STORED_BYTES to be part of a full extent.
+
+    Each doubling of an extent can add a bit to a trending value. It also saves fixed bytes.
+    """
+    shares = np.maximum(
+        sizes[:, SELECTED_ROWS] / MAX_MERGED_ROWS, sizes[:, STORED_BYTES] / MAX_MERGED_BYTES
+    )
+    piece_counts = np.maximum(1 // np.maximum(shares, 1 / MAX_MERGED_ROWS), 1)
+    added_bytes = sizes[:, TRENDING_VALUES] * np.log2(piece_counts) / 8
+    saved_bytes = sizes[:, FIXED_BYTES] * (1 - 1 / piece_counts)
+    allowance: Words = np.maximum(added_bytes - saved_bytes, 0).astype(np.int64)
+    return allowance

@@ -51,7 +51,7 @@ def gather_blocks(pieces: Sequence[Piece]) -> list[Block]:
     if not first_blocks or (len(pieces) == 1 and first_indices is None):
         return list(first_blocks)
     table = borrow_table([blocks for blocks, _ in pieces])
-    return list_blocks(gather_extent(table, _build_selections(pieces), verification_count=0), 0)
+    return list_blocks(gather_extent(table, _build_selections(pieces), verifies=False), 0)
 
 
 @kernel

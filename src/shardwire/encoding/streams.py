@@ -1,7 +1,7 @@
 """Streams: the row-addressable, bit-packed integer sequences that make up a block.
 
 Value i is BASE + STEP * i + (the i-th field of WIDTH bits). Unused bits are zero, so a stream's
-header and values determine its bytes.
+header and values determine its bytes. The readers stay within a stream whatever it contains.
 """
 
 import numpy as np
@@ -17,11 +17,13 @@ from shardwire.encoding.bits import (
     reserve_words,
     view_bytes,
 )
-from shardwire.encoding.jit import Bytes, Indices, Words, borrow_as, subroutine
+from shardwire.encoding.jit import Bytes, Indices, Words, borrow_as, inline_subroutine, subroutine
 from shardwire.encoding.packing import pack_values, unpack_selected, unpack_values
 
 COUNT, WIDTH, BASE, STEP = range(4)
 STREAM_HEADER_WORDS = 4
+# Above any stream's count, and low enough that its size cannot overflow.
+_MAX_COUNT = 1 << 40
 
 
 @subroutine
@@ -100,11 +102,20 @@ def append_stream(
     return output, size + len(stream), minimum, maximum
 
 
+@inline_subroutine
+def read_shape(stream: Words) -> tuple[int, int]:
+    """Return the count and the width, or zeros if the stream is too short for them."""
+    if len(stream) <= STREAM_HEADER_WORDS:
+        return 0, 0
+    count, width = stream[COUNT], stream[WIDTH]
+    is_valid = 0 <= count <= _MAX_COUNT and is_valid_width(width)
+    is_valid = is_valid and count_stream_words(count, width) <= len(stream)
+    return (count, width) if is_valid else (0, 0)
+
+
 @subroutine
 def read_stream(stream: Words) -> Words:
-    values = allocate_words(stream[COUNT])
-    unpack_values(_borrow_data(stream), stream[WIDTH], stream[BASE], stream[STEP], values)
-    return values
+    return read_tiles(stream, 0, allocate_words(read_shape(stream)[0]))
 
 
 @subroutine
@@ -113,21 +124,28 @@ def read_tiles(stream: Words, start: int, buffer: Words) -> Words:
 
     start is a multiple of TILE_SIZE. So is the length of buffer, unless it holds all other values.
     """
-    width, step = stream[WIDTH], stream[STEP]
-    values, base = buffer[: stream[COUNT] - start], stream[BASE] + step * start
-    unpack_values(_borrow_data(stream)[start * width >> 3 :], width, base, step, values)
+    count, width = read_shape(stream)
+    values = buffer[: max(count - start, 0)]
+    if len(values):
+        base, step = stream[BASE] + stream[STEP] * start, stream[STEP]
+        unpack_values(_borrow_data(stream)[start * width >> 3 :], width, base, step, values)
     return values
 
 
 @subroutine
 def read_tile_start(stream: Words, start: int) -> int:
     """Return the value at index start, a multiple of TILE_SIZE."""
-    field = stream[STREAM_HEADER_WORDS + (start * stream[WIDTH] >> 6)] & make_mask(stream[WIDTH])
+    count, width = read_shape(stream)
+    if start >= count:
+        return 0
+    field = stream[STREAM_HEADER_WORDS + (start * width >> 6)] & make_mask(width)
     return int(field + stream[BASE] + stream[STEP] * start)
 
 
 @subroutine
 def take_values(stream: Words, indices: Indices, values: Words, scratch: Words) -> None:
     """Set values[i] to the stream's value at indices[i]. indices are sorted."""
-    count, width, base, step = stream[COUNT], stream[WIDTH], stream[BASE], stream[STEP]
-    unpack_selected(_borrow_data(stream), count, width, base, step, indices, values, scratch)
+    count, width = read_shape(stream)
+    if len(indices) and indices[-1] < count:
+        base, step = stream[BASE], stream[STEP]
+        unpack_selected(_borrow_data(stream), count, width, base, step, indices, values, scratch)

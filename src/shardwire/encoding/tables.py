@@ -8,7 +8,7 @@ from numpy.lib.stride_tricks import as_strided
 
 from shardwire.encoding.bitmaps import count_bitmap_bits
 from shardwire.encoding.bits import INT64_MAX, allocate_words, signed
-from shardwire.encoding.hashing import hash_bytes
+from shardwire.encoding.hashing import copy_and_hash, hash_bytes
 from shardwire.encoding.jit import (
     BufferList,
     Bytes,
@@ -81,16 +81,48 @@ def get_block_bytes(table: BlockTable, extent: int, column: int) -> Bytes:
 
 @subroutine
 def get_block(table: BlockTable, extent: int, column: int) -> Words:
-    """Like get_block_bytes. Other subroutines trust the result, so check is_intact first."""
+    """Like get_block_bytes. Other subroutines trust the result, so table must be a private copy."""
     block: Words = borrow_as(get_block_bytes(table, extent, column), np.int64)
     return block
 
 
 @subroutine
-def is_intact(table: BlockTable, extent: int, column: int) -> bool:
-    """Return whether a block has its checksum. This also loads the block into the cache."""
-    checksum = hash_bytes(get_block_bytes(table, extent, column))
+def load_block(table: BlockTable, extent: int, column: int, target: Words) -> bool:
+    """Copy a block to the start of target, and return whether the copy has its checksum.
+
+    Kernels read such copies, because a stored block can change after its verification.
+    """
+    original = get_block_bytes(table, extent, column)
+    checksum = copy_and_hash(original, borrow_as(target, np.uint8)[: len(original)])
     return bool(checksum == table.entries[extent, column, CHECKSUM])
+
+
+@subroutine
+def count_block_words(table: BlockTable, extent: int, column: int) -> int:
+    return int(table.entries[extent, column, SIZE] + 7) >> 3
+
+
+@kernel
+def _load_blocks(table: BlockTable, target: BlockTable) -> int:
+    extent_count, column_count, _ = table.entries.shape
+    words, size = borrow_as(target.memory, np.int64), 0
+    for extent in range(extent_count):
+        for column in range(column_count):
+            if not load_block(table, extent, column, words[size:]):
+                return int(extent * column_count + column)
+            target.entries[extent, column, OFFSET] = 8 * size
+            size += count_block_words(table, extent, column)
+    return -1
+
+
+def copy_verified_blocks(table: BlockTable, buffer: Bytes | None = None) -> BlockTable:
+    """Return a private copy, in buffer if that is large enough. Raises CorruptBlockError."""
+    byte_count = int(((table.entries[..., SIZE] + 7) & -8).sum())
+    if buffer is None or len(buffer) < byte_count:
+        buffer = np.empty(byte_count, np.uint8)
+    copy = BlockTable(buffer[:byte_count], table.entries.copy())
+    check_block_index(table, _load_blocks(table, copy))
+    return copy
 
 
 @kernel
@@ -107,7 +139,10 @@ def _hash_blocks(table: BlockTable, is_verification: bool) -> int:
 
 
 def verify_blocks(table: BlockTable) -> None:
-    """Raise CorruptBlockError for the first block that does not have its entry's checksum."""
+    """Raise CorruptBlockError for the first block that does not have its entry's checksum.
+
+    A stored block can change afterwards, so whoever reads it must verify it again.
+    """
     check_block_index(table, _hash_blocks(table, True))
 
 

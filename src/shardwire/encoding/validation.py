@@ -8,13 +8,16 @@ import pyarrow as pa
 from shardwire.encoding.arrow import validate_type
 from shardwire.encoding.bits import (
     allocate_words,
+    copy_elements,
     count_set_bits,
-    view_words,
+    reserve_words,
+    view_bytes,
 )
 from shardwire.encoding.floats import MAX_EXPONENT
-from shardwire.encoding.hashing import hash_bytes
+from shardwire.encoding.hashing import copy_and_hash
 from shardwire.encoding.jit import (
     Words,
+    Words3D,
     expanded_subroutine,
     kernel,
     subroutine,
@@ -59,6 +62,7 @@ from shardwire.encoding.streams import (
     WIDTH,
     count_stream_words,
     is_valid_width,
+    read_shape,
     read_stream,
     read_tiles,
 )
@@ -67,6 +71,7 @@ from shardwire.encoding.tables import (
     CHECKSUM,
     BlockTable,
     borrow_table,
+    build_entries,
     get_block_bytes,
     list_blocks,
 )
@@ -123,7 +128,7 @@ def _has_valid_streams(block: Words) -> bool:
     for stream_index in range(count_streams(block)):
         if not starts_with_stream(block[start:], is_text_stream(block, stream_index)):
             return False
-        count, width = block[start + COUNT], block[start + WIDTH]
+        count, width = read_shape(block[start:])
         last = start + STREAM_HEADER_WORDS + ((count * width) >> 6)
         start += count_stream_words(count, width)
         # Wire compression drops padding, so nonzero padding would fail every later checksum.
@@ -224,14 +229,16 @@ def _find_content_defect(block: Words) -> int:
 
 @kernel
 def _find_first_defect(
-    table: BlockTable, row_counts: Words, writes_checksums: bool, logical_bytes: Words
+    table: BlockTable, row_counts: Words, logical_bytes: Words, headers: Words3D
 ) -> tuple[int, int, int]:
+    """Examine a copy of each block, since table may be in the store and change meanwhile."""
+    buffer = allocate_words(0)
     for extent in range(len(row_counts)):
         for column in range(table.entries.shape[1]):
             data = get_block_bytes(table, extent, column)
-            if writes_checksums:
-                table.entries[extent, column, CHECKSUM] = hash_bytes(data)
-            block = view_words(data)
+            buffer = reserve_words(buffer, 0, (len(data) + 7) >> 3)
+            checksum = copy_and_hash(data, view_bytes(buffer)[: len(data)])
+            table.entries[extent, column, CHECKSUM], block = checksum, buffer[: len(data) >> 3]
             defect = (
                 _BAD_STREAMS if len(data) & 7 else find_structural_defect(block, row_counts[extent])
             )
@@ -240,6 +247,7 @@ def _find_first_defect(
             if defect != _NO_DEFECT:
                 return extent, column, defect
             logical_bytes[extent] += count_fixed_bytes(block, block[ROW_COUNT]) + block[TEXT_BYTES]
+            copy_elements(block[:HEADER_WORDS], headers[extent, column])
     return 0, 0, _NO_DEFECT
 
 
@@ -256,25 +264,29 @@ def _raise_defect(block: Block, column: int, row_count: int, defect: int) -> Non
     raise CorruptDataError(f"block {column} of {len(block)} bytes is malformed: {_DEFECTS[defect]}")
 
 
-def validate_chunk(table: BlockTable, row_counts: Sequence[int] | Words) -> Words:
-    """Set the checksum of each entry, and return the logical bytes of each extent.
+def validate_chunk(
+    table: BlockTable, row_counts: Sequence[int] | Words
+) -> tuple[Words, BlockTable]:
+    """Set the checksum of each entry. Return each extent's logical bytes, and the blocks' headers.
 
     Raises CorruptDataError unless every block is well-formed and has its extent's row count, and
     VersionMismatchError for a block in another format version.
     """
-    counts = _convert_row_counts(table, row_counts)
-    logical_bytes = np.zeros_like(counts)
-    extent, column, defect = _find_first_defect(table, counts, True, logical_bytes)
+    counts, shape = _convert_row_counts(table, row_counts), table.entries.shape[:2]
+    logical_bytes, headers = np.zeros_like(counts), np.empty((*shape, HEADER_WORDS), np.int64)
+    extent, column, defect = _find_first_defect(table, counts, logical_bytes, headers)
     if defect != _NO_DEFECT:
         _raise_defect(list_blocks(table, extent)[column], column, counts[extent], defect)
-    return logical_bytes
+    entries = build_entries(np.full(shape, 8 * HEADER_WORDS))
+    return logical_bytes, BlockTable(headers.reshape(-1).view(np.uint8), entries)
 
 
 def validate_blocks(blocks: Sequence[Block], row_count: int, schema: pa.Schema) -> None:
     """Like validate_chunk for one extent, and check that each block decodes as its field."""
     table = borrow_table([blocks])
     counts = _convert_row_counts(table, [row_count])
-    _, defective_column, defect = _find_first_defect(table, counts, False, np.zeros_like(counts))
+    headers = np.empty((1, len(blocks), HEADER_WORDS), np.int64)
+    _, defective_column, defect = _find_first_defect(table, counts, np.zeros_like(counts), headers)
     for column, (block, field) in enumerate(zip(blocks, schema, strict=True)):
         try:
             if defect != _NO_DEFECT and column == defective_column:

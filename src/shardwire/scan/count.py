@@ -2,31 +2,42 @@
 
 import asyncio
 import time
+import weakref
+from collections.abc import Callable
 from functools import partial
 from itertools import starmap
 
 import numpy as np
 from cachetools import LRUCache
 
+from shardwire.cluster.tasks import discard_task
 from shardwire.encoding import SELECTED_ROWS
 from shardwire.encoding.jit import Words2D
-from shardwire.manifest.pages import NO_HOLDER
 from shardwire.manifest.pruning import select_extents
 from shardwire.manifest.storage import load_manifest
 from shardwire.manifest.table import Manifest
 from shardwire.scan import messages
 from shardwire.scan.dispatcher import BatchResult, Indices
 from shardwire.scan.engine import Scan, ScanEngine, ShardScan, build_batch, uses_arrow
-from shardwire.scan.failover import discard_task
 from shardwire.scan.group_sizer import GroupSizer
-from shardwire.scan.messages import CountRequest, CountResponse, ExtentBatch, Piece, RowRange, Size
-from shardwire.scan.pieces import merge_runs, select_pieces
+from shardwire.scan.listing import SelectedExtents
+from shardwire.scan.messages import (
+    CountRequest,
+    CountResponse,
+    ExtentBatch,
+    PiecePage,
+    SignedShard,
+    Size,
+)
+from shardwire.scan.pieces import merge_runs
 from shardwire.scan.selection import SIZE_FIELD_COUNT, Selection
-from shardwire.scan.tickets import compute_object_tag
+from shardwire.scan.tickets import get_first_row
 
 _RUNS_PER_SPLIT_EXTENT = 8
 # A count pauses if nobody has polled it for this long.
 _ABANDONMENT_SECONDS = 5 * messages.COUNT_POLL_SECONDS
+# The memory of a counter apart from its arrays, and that of a run or a piece as an object.
+_COUNTER_BYTES, _OBJECT_BYTES = 4096, 400
 
 
 async def count_extents(
@@ -46,23 +57,27 @@ async def count_extents(
 class ShardCounter:
     """One shard's count under one ticket. A failed or paused count resumes on the next request."""
 
-    def __init__(self, engine: ScanEngine, selection: Selection, start_row: int) -> None:
+    def __init__(self, engine: ScanEngine, selection: Selection, signed: SignedShard) -> None:
         self._engine = engine
         self._selection = selection
-        self._start_row = start_row
+        self._shard = signed.shard
+        self.first_row = get_first_row(signed)
         self._task: asyncio.Task[tuple[Size, ...]] | None = None
         self._pause_timer: asyncio.TimerHandle | None = None
-        self._manifest = Manifest()
-        self._is_loading_manifest = False
+        # Only the manifest cache, which is bounded, keeps a manifest alive between requests.
+        self._get_manifest: Callable[[], Manifest | None] = lambda: None
+        self._manifest_load_count = 0
         # The start time of the running call to each other holder.
         self._call_times: dict[int, float] = {}
         # By the requested rows.
         self._sizers: LRUCache[tuple[int, int | None], GroupSizer] = LRUCache(
             messages.MAX_RUN_COUNT
         )
-        # These have a row for each extent.
-        self._sizes: Words2D = np.zeros((0, SIZE_FIELD_COUNT), np.int64)
-        self._is_counted = np.zeros(0, np.bool_)
+        # Until the count is complete: the counted extents' indices, each followed by its sizes.
+        self._batches: list[Words2D] = []
+        self.selected = SelectedExtents(np.zeros(0, np.int64), np.zeros((0, SIZE_FIELD_COUNT), int))
+        # A bound on the memory of this object.
+        self.byte_count = _COUNTER_BYTES
 
     async def poll_count(self, request: CountRequest) -> CountResponse:
         task = self._task = self._task or asyncio.create_task(self._count_shard(request))
@@ -76,22 +91,64 @@ class ShardCounter:
         if task.exception() and self._task is task:
             self._task = None
         runs = task.result()
-        if request.max_grouped_bytes is None:
-            return CountResponse(True, runs, self._list_pieces(request))
-        if (rows := (request.start, request.stop)) not in self._sizers:
-            pieces = self._list_pieces(request)
-            self._sizers[rows] = GroupSizer(self._engine, self._selection, request.ticket, pieces)
-        return await self._sizers[rows].poll_size(request.max_grouped_bytes)
+        if request.max_grouped_bytes is not None:
+            return await self._poll_grouped_size(request, request.max_grouped_bytes)
+        positions = self.selected.find_positions(request.start, request.stop)
+        limit = request.max_piece_count
+        if not positions or (limit is not None and len(self.selected.indices) > limit):
+            return CountResponse(True, runs)
+        listed = self.selected.limit_to_page(positions)
+        next_start = None if listed == positions else int(self.selected.offsets[listed.stop])
+        page = await self._poll_page(request.start, next_start or request.stop)
+        if page is None:
+            return CountResponse(False, is_progressing=self._is_progressing())
+        # Only the coordinator's first request needs the runs.
+        return CountResponse(True, () if request.start else runs, page, next_start)
 
-    def get_result(self) -> tuple[Manifest, int, Indices]:
-        """Return the manifest, its first row in the version, and each extent's selected rows."""
-        return self._manifest, self._start_row, self._sizes[:, SELECTED_ROWS]
+    async def load_manifest(self) -> Manifest:
+        if (manifest := self._get_manifest()) is None:
+            self._manifest_load_count += 1
+            try:
+                manifest = await asyncio.to_thread(load_manifest, self._engine.context, self._shard)
+            finally:
+                self._manifest_load_count -= 1
+            self._get_manifest = weakref.ref(manifest)
+        return manifest
+
+    async def _poll_page(self, start: int, stop: int | None) -> PiecePage | None:
+        """Return None if the node is too busy to build the page within one poll."""
+        context, ticket = self._engine.context, self._selection.ticket
+        # A job of its own does not wait behind the ticket's chunks.
+        job = context.scheduler.get_job(ticket.holder, f"{ticket.id} listing")
+        try:
+            async with asyncio.timeout(messages.COUNT_POLL_SECONDS):
+                arguments = (await self.load_manifest(), self.first_row, context.signer, ticket.id)
+                build_page = partial(self.selected.build_page, *arguments, start, stop)
+                return await asyncio.wrap_future(job.submit_task(build_page))
+        except TimeoutError:
+            return None
+
+    async def _poll_grouped_size(self, request: CountRequest, max_bytes: int) -> CountResponse:
+        rows = request.start, request.stop
+        if not self.selected.find_positions(*rows):
+            return CountResponse(True)
+        if rows not in self._sizers:
+            context, ticket_id = self._engine.context, self._selection.ticket.id
+            arguments = (await self.load_manifest(), self.first_row, context.signer, ticket_id)
+
+            def list_pieces() -> tuple[messages.Piece, ...]:
+                return self.selected.build_page(*arguments, *rows).list_pieces()
+
+            sizer = GroupSizer(self._engine, self._selection, request.ticket, list_pieces)
+            self._sizers.setdefault(rows, sizer)
+            self.byte_count += _OBJECT_BYTES * len(self.selected.find_positions(*rows))
+        return await self._sizers[rows].poll_size(max_bytes)
 
     def _is_progressing(self) -> bool:
         calls, peers = self._call_times.items(), self._engine.peers
         if self._selection.job.is_busy or any(starmap(peers.has_answered_probe, calls)):
             return True
-        return not (calls or self._is_loading_manifest)
+        return not (calls or self._manifest_load_count)
 
     def _pause_count(self) -> None:
         if self._task is not None and (not self._task.done() or self._task.exception()):
@@ -99,28 +156,27 @@ class ShardCounter:
             self._task = None
 
     async def _count_shard(self, request: CountRequest) -> tuple[Size, ...]:
-        selection, context = self._selection, self._engine.context
-        row_filter = await selection.wait_for_filter()
-        if not self._manifest:
-            self._is_loading_manifest, shard = True, request.shard.shard
-            self._manifest = await asyncio.to_thread(load_manifest, context, shard)
-            self._is_loading_manifest = False
-            self._sizes = np.zeros((len(self._manifest), SIZE_FIELD_COUNT), np.int64)
-            self._is_counted = np.zeros(len(self._manifest), np.bool_)
-        indices = select_extents(self._manifest, row_filter)
-        if (rows := selection.ticket.subset.rows) is not None:
-            offsets = self._start_row + self._manifest.row_offsets
-            indices = indices[(offsets[indices] < rows[1]) & (offsets[indices + 1] > rows[0])]
+        selection, first_row = self._selection, self.first_row
+        row_filter, manifest = await selection.wait_for_filter(), await self.load_manifest()
         scan = self._engine.get_scan(selection.job, uses_arrow(row_filter))
-        await ShardScan(
-            scan,
-            self._manifest,
-            indices[~self._is_counted[indices]],
-            self._start_row,
-            partial(self._count_batch, request.ticket),
-            request.suspects,
-        ).run(selection.ticket.array)
-        return merge_runs(await self._list_runs(scan, request.max_run_count), request.max_run_count)
+        indices = select_extents(manifest, row_filter)
+        if (rows := selection.ticket.subset.rows) is not None:
+            offsets = first_row + manifest.row_offsets
+            indices = indices[(offsets[indices] < rows[1]) & (offsets[indices + 1] > rows[0])]
+        if self._batches:
+            indices = np.setdiff1d(indices, np.concatenate(self._batches)[:, 0])
+        count_batch = partial(self._count_batch, request.ticket)
+        shard_scan = ShardScan(scan, manifest, indices, first_row, count_batch, request.suspects)
+        await shard_scan.run(selection.ticket.array)
+        if self._batches:
+            counted = np.concatenate(self._batches)
+            counted = counted[counted[:, 1 + SELECTED_ROWS] > 0]
+            indices, positions = np.unique(counted[:, 0], return_index=True)
+            self.selected = SelectedExtents(indices, counted[positions, 1:])
+        sizes = await self._list_runs(scan, manifest, request.max_run_count)
+        runs, self._batches = merge_runs(sizes, request.max_run_count), []
+        self.byte_count = _COUNTER_BYTES + self.selected.byte_count + _OBJECT_BYTES * len(runs)
+        return runs
 
     async def _count_batch(
         self, ticket: bytes, node: int, batch: ExtentBatch, indices: Indices
@@ -136,42 +192,17 @@ class ShardCounter:
                 self._call_times.pop(node, None)
 
         async def accept_sizes() -> None:
-            self._sizes[indices] = np.frombuffer(response.sizes, np.int64).reshape(len(indices), -1)
-            self._is_counted[np.delete(indices, response.report.missing)] = True
+            sizes = np.frombuffer(response.sizes, np.int64).reshape(len(indices), -1)
+            counted = np.delete(np.column_stack([indices, sizes]), response.report.missing, 0)
+            self._batches.append(counted)
+            self.byte_count += counted.nbytes
 
         return BatchResult(response.report, accept_sizes)
 
-    async def _list_runs(self, scan: Scan, max_run_count: int) -> Words2D:
-        indices = np.flatnonzero(self._sizes[:, SELECTED_ROWS])
+    async def _list_runs(self, scan: Scan, manifest: Manifest, max_run_count: int) -> Words2D:
+        indices, sizes = self.selected.indices, self.selected.sizes
         if not 0 < len(indices) <= max_run_count // _RUNS_PER_SPLIT_EXTENT:
-            return self._sizes[indices]
+            return sizes
         # With few extents, skew inside one of them would unbalance the receivers.
-        batch = build_batch(self._manifest, indices, self._start_row)
-        return await scan.run_task(partial(self._selection.split_runs, batch, self._sizes[indices]))
-
-    def _list_pieces(self, request: CountRequest) -> tuple[Piece, ...]:
-        row_counts = self._sizes[:, SELECTED_ROWS]
-        limit = request.max_piece_count
-        if limit is not None and np.count_nonzero(row_counts) > limit:
-            return ()
-        stops = row_counts.cumsum()
-        stop = int(stops[-1]) if request.stop is None else request.stop
-        is_listed = (row_counts > 0) & (stops > request.start) & (stops - row_counts < stop)
-        if not len(indices := np.flatnonzero(is_listed)):
-            return ()
-        batch, pieces = build_batch(self._manifest, indices, self._start_row), []
-        sign = partial(compute_object_tag, self._engine.context.signer, self._selection.ticket.id)
-        for extent_id, index, tag, (row_count, logical_bytes, stored_bytes, fixed), nodes in zip(
-            batch.ids,
-            indices.tolist(),
-            map(sign, batch.ids, batch.first_rows, batch.row_counts),
-            self._sizes[indices].tolist(),
-            self._manifest.holders[indices].tolist(),
-            strict=True,
-        ):
-            rows = RowRange(extent_id, tag, 0, row_count)
-            holders = tuple(node for node in nodes if node != NO_HOLDER)
-            lineage = self._manifest.lineages[index]
-            pieces.append(Piece(rows, logical_bytes, stored_bytes, holders, fixed, lineage))
-        offset = int(stops[indices[0]] - row_counts[indices[0]])
-        return select_pieces(pieces, request.start - offset, stop - offset)
+        batch = build_batch(manifest, indices, self.first_row)
+        return await scan.run_task(partial(self._selection.split_runs, batch, sizes))

@@ -42,12 +42,18 @@ def list_pieces(
     unreachable = set() if suspects is None else suspects
     timeout = get_count_timeout(failure_count)
 
+    pieces: list[Piece] = []
+
     def list_on_holder(node: int) -> tuple[Piece, ...]:
-        request = CountRequest(ticket, shard, start, stop, tuple(unreachable.copy()))
+        nonlocal start
         while True:
+            request = CountRequest(ticket, shard, start, stop, tuple(unreachable.copy()))
             response, _ = client.call(addresses[node], COUNT_SHARD, request, timeout=timeout)
             if response.is_complete:
-                return response.pieces
+                pieces.extend(response.pieces)
+                if response.next_start is None:
+                    return tuple(pieces)
+                start = response.next_start
             record_progress(response.is_progressing)
 
     holders = [node for node in shard.shard.manifest_holders if node in addresses]

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import groupby
 
@@ -29,12 +29,18 @@ class GroupSizer:
     """Only a poll starts work, so an abandoned sizer stops, and a failed one resumes."""
 
     def __init__(
-        self, engine: ScanEngine, selection: Selection, ticket: bytes, pieces: Sequence[Piece]
+        self,
+        engine: ScanEngine,
+        selection: Selection,
+        ticket: bytes,
+        list_pieces: Callable[[], Sequence[Piece]],
     ) -> None:
         self._engine = engine
         self._selection = selection
         self._ticket = ticket
-        self._pending = deque(list_groups(pieces))
+        self._pending = asyncio.wrap_future(
+            selection.job.submit_task(lambda: deque(list_groups(list_pieces())))
+        )
         self._tasks: set[asyncio.Task[None]] = set()
         self._error: Exception | None = None
         self._stored_bytes = 0
@@ -46,15 +52,18 @@ class GroupSizer:
         """The response is complete once all groups are sized, or exceed `max_stored_bytes`."""
         loop, job = asyncio.get_running_loop(), self._selection.job
         deadline = loop.time() + COUNT_POLL_SECONDS
-        while (self._pending or self._tasks) and self._stored_bytes <= max_stored_bytes:
+        if not (await asyncio.wait([self._pending], timeout=COUNT_POLL_SECONDS))[0]:
+            return CountResponse(False)
+        pending = self._pending.result()
+        while (pending or self._tasks) and self._stored_bytes <= max_stored_bytes:
             if (error := self._error) is not None:
                 self._error = None
                 raise error
             if (timeout := deadline - loop.time()) <= 0:
                 has_progressed, self._has_progressed = self._has_progressed, False
                 return CountResponse(False, is_progressing=has_progressed or job.is_busy)
-            while self._pending and len(self._tasks) < job.scheduler.thread_count:
-                task = loop.create_task(self._add_group(self._pending.popleft()))
+            while pending and len(self._tasks) < job.scheduler.thread_count:
+                task = loop.create_task(self._add_group(pending.popleft()))
                 task.add_done_callback(self._tasks.remove)
                 self._tasks.add(task)
             await asyncio.wait(self._tasks, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
@@ -72,7 +81,7 @@ class GroupSizer:
             measure_group = partial(self._measure_group, pieces, remote)
             stored_bytes = await asyncio.wrap_future(self._selection.job.submit_task(measure_group))
         except Exception as error:
-            self._pending.append(pieces)
+            self._pending.result().append(pieces)
             self._error = error
         else:
             self._stored_bytes += stored_bytes

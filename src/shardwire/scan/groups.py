@@ -48,8 +48,10 @@ def _cut_pieces(pieces: Iterable[Piece]) -> Iterator[Piece]:
             yield slice_piece(piece, start, stop)
 
 
-def merge_group(chunks: Sequence[Extents]) -> tuple[BlockTable, Words]:
-    """Return the extents to store for a group. `chunks` have one extent for each of its pieces."""
+def merge_group(
+    chunks: Sequence[Extents], max_bytes: Words | None = None
+) -> tuple[BlockTable, Words]:
+    """Return the extents to store for a group. `max_bytes` is as in gather_chunk."""
     entries, offset = [], 0
     for table, _ in chunks:
         entries.append(table.entries.copy())
@@ -57,4 +59,6 @@ def merge_group(chunks: Sequence[Extents]) -> tuple[BlockTable, Words]:
         offset += len(table.memory)
     memory = np.concatenate([table.memory for table, _ in chunks])
     selections = select_all_rows(np.concatenate([row_counts for _, row_counts in chunks]))
-    return gather_chunk(BlockTable(memory, np.concatenate(entries)), selections)
+    return gather_chunk(
+        BlockTable(memory, np.concatenate(entries)), selections, max_bytes=max_bytes
+    )

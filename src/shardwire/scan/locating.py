@@ -33,7 +33,9 @@ async def locate_spans(
     engine: ScanEngine, selection: Selection, counter: ShardCounter, request: LocateRequest
 ) -> list[int | None]:
     """Return each span's position among the shard's selected rows. `counter` must be complete."""
-    manifest, start_row, selected_counts = counter.get_result()
+    manifest, start_row = await counter.load_manifest(), counter.first_row
+    selected_counts = np.zeros(len(manifest), np.int64)
+    selected_counts[counter.selected.indices] = np.diff(counter.selected.offsets)
     intervals = await asyncio.to_thread(_find_intervals, manifest, request.spans)
     offsets = selected_counts.cumsum() - selected_counts
     positions: list[int | None] = [None] * len(request.spans)

@@ -1,5 +1,6 @@
 """Data-port messages that count and fetch the selected rows of one version."""
 
+import struct
 from collections.abc import Sequence
 from typing import Annotated
 
@@ -10,6 +11,8 @@ from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.subset import Subset
 
 MIN_RUN_COUNT, MAX_RUN_COUNT = 64, 4096
+# RowRange.tag: the fields of tickets.TAG_DTYPE, of which these are the sizes of the whole piece.
+_TAG_SIZES = struct.Struct("<16x4q16x")
 
 
 class ScanTicket(Struct, frozen=True, kw_only=True):
@@ -65,6 +68,49 @@ class Piece(Struct, frozen=True, array_like=True, gc=False):
     # That of the whole extent.
     lineage: Lineage = ()
 
+    def slice_rows(self, start: int, stop: int) -> "Piece":
+        """Return rows [start, stop) of the piece, with proportional byte estimates."""
+        rows, row_count = self.rows, self.rows.stop - self.rows.start
+        return Piece(
+            RowRange(rows.extent_id, rows.tag, rows.start + start, rows.start + stop),
+            self.logical_bytes * (stop - start) // row_count,
+            self.stored_bytes * (stop - start) // row_count,
+            self.holders,
+            self.fixed_bytes,
+            self.lineage,
+        )
+
+
+class PiecePage(Struct, frozen=True, array_like=True):
+    """Consecutive pieces, by column. The first begins at rank `start`, the last ends at `stop`."""
+
+    extent_ids: Sequence[str] = ()
+    tags: bytes = b""
+    # An int32 matrix whose rows are padded with negative numbers.
+    holders: bytes = b""
+    lineages: Sequence[Lineage] = ()
+    start: int = 0
+    stop: int = 0
+
+    def list_pieces(self) -> tuple[Piece, ...]:
+        if not self.extent_ids:
+            return ()
+        pieces, tag_size = [], _TAG_SIZES.size
+        holder_rows = list(
+            struct.iter_unpack(f"<{len(self.holders) // 4 // len(self.extent_ids)}i", self.holders)
+        )
+        holders = {row: tuple(node for node in row if node >= 0) for row in set(holder_rows)}
+        for index, (row_count, logical_bytes, stored_bytes, fixed_bytes) in enumerate(
+            _TAG_SIZES.iter_unpack(self.tags)
+        ):
+            tag = self.tags[index * tag_size : (index + 1) * tag_size]
+            rows = RowRange(self.extent_ids[index], tag, 0, row_count)
+            nodes, lineage = holders[holder_rows[index]], self.lineages[index]
+            pieces.append(Piece(rows, logical_bytes, stored_bytes, nodes, fixed_bytes, lineage))
+        pieces[-1] = pieces[-1].slice_rows(0, self.stop)
+        pieces[0] = pieces[0].slice_rows(self.start, pieces[0].rows.stop)
+        return tuple(pieces)
+
 
 class CountRequest(Struct, frozen=True):
     ticket: bytes
@@ -88,11 +134,18 @@ class CountResponse(Struct, frozen=True):
     is_complete: bool
     # A bounded number of consecutive runs that sum to the shard's selection.
     runs: tuple[Size, ...] = ()
-    pieces: tuple[Piece, ...] = ()
+    # The first requested pieces. A page is at least as long as a run.
+    page: PiecePage = PiecePage()
+    # The shard's first requested row that the page lacks.
+    next_start: int | None = None
     # False if an incomplete count waits only for nodes that do not answer.
     is_progressing: bool = True
     # What a receiver stores for the pieces' groups. The sum stops once it exceeds the maximum.
     grouped_bytes: int = 0
+
+    @property
+    def pieces(self) -> tuple[Piece, ...]:
+        return self.page.list_pieces()
 
 
 class ExtentBatch(Struct, frozen=True, array_like=True):
@@ -138,7 +191,6 @@ class RevokeRequest(Struct, frozen=True):
 _READERS = Access.USER | Access.NODE | Access.PEER
 COUNT_SHARD = Endpoint("count_shard", CountRequest, CountResponse, _READERS)
 COUNT_EXTENTS = Endpoint("count_extents", CountExtentsRequest, CountExtentsResponse, Access.NODE)
-PROBE_WORKER = Endpoint("probe_worker", Empty, Empty, Access.NODE)
 REVOKE_TICKET = Endpoint("revoke_ticket", RevokeRequest, Empty, Access.NODE)
 
 # A node answers COUNT_SHARD within this time, so a longer silence indicates a fault.

@@ -19,17 +19,7 @@ def count_rows(ranges: Sequence[RowRange]) -> int:
     return sum([rows.stop - rows.start for rows in ranges])
 
 
-def slice_piece(piece: Piece, start: int, stop: int) -> Piece:
-    """Return rows [start, stop) of piece, with proportional byte estimates."""
-    rows, row_count = piece.rows, get_piece_row_count(piece)
-    return Piece(
-        RowRange(rows.extent_id, rows.tag, rows.start + start, rows.start + stop),
-        piece.logical_bytes * (stop - start) // row_count,
-        piece.stored_bytes * (stop - start) // row_count,
-        piece.holders,
-        piece.fixed_bytes,
-        piece.lineage,
-    )
+slice_piece = Piece.slice_rows
 
 
 def select_pieces(pieces: Sequence[Piece], start: int, stop: int | None) -> tuple[Piece, ...]:

@@ -18,6 +18,7 @@ from shardwire.encoding.tables import (
 )
 from shardwire.errors import CorruptDataError, VersionMismatchError
 from shardwire.limits import MAX_BUFFERED_PAYLOAD_BYTES
+from shardwire.manifest.bounds import measure_bounds
 from shardwire.model import NodeAddress
 from shardwire.rpc.buffers import borrow_buffer
 from shardwire.rpc.data_client import CallHandle, DataClient, OpenCall
@@ -45,8 +46,9 @@ class Chunk:
     table: BlockTable
     header: ChunkHeader
     sample: ChunkSample
-    # For each extent. Empty for an object.
+    # For each extent, from verified copies of its blocks. Empty for an object.
     logical_bytes: list[int] = field(default_factory=list)
+    bounds: list[bytes] = field(default_factory=list)
 
 
 def allocate_table(block_sizes: Words2D) -> BlockTable:
@@ -135,7 +137,8 @@ def _verify_chunk(request: ChunkRequest | ObjectRequest, chunk: Chunk, sender: s
             raise CorruptDataError(f"{sender} sent {sum(counts)} rows; {expected_count=}")
         row_counts: Words = np.array(counts, np.int64)
         try:
-            chunk.logical_bytes = validate_chunk(table, row_counts).tolist()
+            logical_bytes, headers = validate_chunk(table, row_counts)
+            chunk.logical_bytes, chunk.bounds = logical_bytes.tolist(), measure_bounds(headers)
         except VersionMismatchError:
             # The version may have been corrupted in transit, and then a retry succeeds.
             write_checksums(table)

@@ -10,6 +10,7 @@ import numpy as np
 
 from shardwire.context import WorkerContext
 from shardwire.encoding import (
+    ALL_ROWS,
     FIXED_BYTES,
     LOGICAL_BYTES,
     NO_ROWS,
@@ -21,6 +22,7 @@ from shardwire.encoding import (
 )
 from shardwire.encoding.intervals import compact_selections
 from shardwire.encoding.jit import Words, Words2D
+from shardwire.encoding.measure import compute_merge_allowance
 from shardwire.encoding.tables import count_selected_rows
 from shardwire.errors import DataUnavailableError, InvalidRequestError
 from shardwire.expressions import Filter
@@ -29,7 +31,7 @@ from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.bitmap_cache import BitmapCache, join_bitmaps
 from shardwire.scan.keys import load_filter
 from shardwire.scan.messages import ExtentBatch, RowRange, ScanTicket
-from shardwire.scan.tickets import get_tagged_rows
+from shardwire.scan.tickets import read_tags
 from shardwire.schema import deserialize_schema
 from shardwire.store import BlockStore
 from shardwire.store.segment import PAGE_BYTES
@@ -132,8 +134,8 @@ class Selection:
 
         The caller must have verified the tags of `ranges`.
         """
-        first_rows, row_counts = zip(*(get_tagged_rows(rows.tag) for rows in ranges), strict=True)
-        extent_ids = [rows.extent_id for rows in ranges]
+        extent_ids, tags = [rows.extent_id for rows in ranges], read_tags(ranges)
+        row_counts, first_rows = tags["row_count"].tolist(), tags["first_row"].tolist()
         with self._open_extents(ExtentBatch(extent_ids, row_counts, first_rows)) as opened:
             for rows, count in zip(ranges, count_selected_rows(opened[1]).tolist(), strict=True):
                 if not 0 <= rows.start < rows.stop <= count:
@@ -177,6 +179,7 @@ class Selection:
 def _measure_pieces(
     table: BlockTable, selections: Selections, ranges: Words2D | None = None
 ) -> Words2D:
-    sizes = measure_selections(table, selections, ranges)[:, :SIZE_FIELD_COUNT]
+    sizes = measure_selections(table, selections, ranges)
     sizes[:, [STORED_BYTES, FIXED_BYTES]] += PAGE_BYTES
-    return sizes
+    sizes[:, STORED_BYTES] += compute_merge_allowance(sizes) * (selections.offsets != ALL_ROWS)
+    return sizes[:, :SIZE_FIELD_COUNT]

@@ -13,11 +13,15 @@ from shardwire.context import WorkerContext
 from shardwire.encoding import (
     LOGICAL_BYTES,
     MAX_EFFORT,
+    SELECTED_ROWS,
     STORED_BYTES,
     compress_chunk,
+    copy_verified_blocks,
     gather_chunk,
     measure_selections,
 )
+from shardwire.encoding.gather import estimate_gathered_bytes
+from shardwire.encoding.jit import Bytes
 from shardwire.encoding.tables import ALL_ROWS, OFFSET, SIZE, BlockTable, Selections, verify_blocks
 from shardwire.limits import check_limit
 from shardwire.rpc.buffers import borrow_buffer
@@ -37,8 +41,9 @@ from shardwire.scan.chunks import (
 from shardwire.scan.scheduler import REPAIR_TENANT, Job
 from shardwire.scan.selection import Selection
 from shardwire.scan.spans import describe_spans
-from shardwire.scan.tuning import PROBE_CHUNK_BYTES
+from shardwire.scan.tickets import read_tags
 from shardwire.store.objects import list_block_runs
+from shardwire.store.segment import PAGE_BYTES
 from shardwire.traffic import CLIENTS_PEER
 
 # Compression would only delay a smaller chunk.
@@ -47,7 +52,8 @@ _MIN_COMPRESSED_BYTES = 8 << 10
 _MIN_UNMERGED_BYTES = 256 << 10
 _MAX_UNMERGED_BYTES = MAX_CHUNK_LOGICAL_BYTES // MAX_CHUNK_RANGE_COUNT
 
-# Returns verified blocks, which stay valid until the stack closes.
+# Returns verified blocks, which stay valid until the stack closes. They are private if the request
+# asks for compression. Otherwise the receiver detects a later change by the stored checksums.
 _LoadBlocks = Callable[[ExitStack], tuple[BlockTable, ChunkContent]]
 
 
@@ -56,8 +62,6 @@ class Sender:
         self._context = context
         self._gate = FairGate(context.config.core_count)
         self._limiter = BandwidthLimiter()
-        # The size of each capped destination's last payload predicts that of its next one.
-        self._payload_sizes: dict[str, int] = {}
 
     def send_rows(self, selection: Selection, request: ChunkRequest, call: DataCall) -> ChunkHeader:
         """The caller has checked that the selection's ticket covers the ranges."""
@@ -70,7 +74,7 @@ class Sender:
         destination, rate = selection.ticket.holder, selection.ticket.bytes_per_second
         if rate is None:
             return send_blocks()
-        expected_bytes = self._payload_sizes.get(destination, PROBE_CHUNK_BYTES)
+        expected_bytes = _estimate_stored_bytes(request)
         try:
             now = time.monotonic()
             send_time = self._limiter.schedule_payload(destination, expected_bytes / rate, now)
@@ -83,16 +87,20 @@ class Sender:
             self._limiter.correct_charge(destination, (wire_bytes - expected_bytes) / rate)
         delay_seconds = 0.0
         if wire_bytes:
-            self._payload_sizes[destination] = wire_bytes
             time.sleep(delay_seconds := max(0.0, send_time - time.monotonic()))
         return replace(header, bytes_per_second=rate, throttle_seconds=delay_seconds)
 
     def send_object(self, request: ObjectRequest, call: DataCall) -> ChunkHeader:
         def load_object(resources: ExitStack) -> tuple[BlockTable, ChunkContent]:
-            stored = resources.enter_context(self._context.store.open(request.object_id))
-            stored.verify_blocks()
+            store = self._context.store
+            stored = resources.enter_context(store.open(request.object_id))
             table = stored.get_table()
             discarded_indices = tuple(np.flatnonzero(table.entries[0, :, OFFSET] < 0).tolist())
+            if discarded_indices or request.options.effort <= 0:
+                stored.verify_blocks()
+            else:
+                with store.open_table([request.object_id], range(stored.block_count)) as table:
+                    table = _copy_blocks(table, resources)
             return table, ChunkContent((), discarded_indices, stored.record.exclusions)
 
         job = self._context.scheduler.get_job(REPAIR_TENANT, REPAIR_TENANT)
@@ -171,15 +179,44 @@ def _gather_rows(
     if is_whole and (selections.offsets == ALL_ROWS).all():
         mean_bytes = table.entries[..., SIZE].sum() // len(ranges)
         if len(ranges) == 1 or _MIN_UNMERGED_BYTES <= mean_bytes <= _MAX_UNMERGED_BYTES:
+            if request.options.effort > 0:
+                return _copy_blocks(table, resources), ChunkContent(tuple(row_counts))
             verify_blocks(table)
             return table, ChunkContent(tuple(row_counts))
     bounds = np.array([(rows.start, rows.stop) for rows in ranges], np.int64)
-    sizes = measure_selections(table, selections, bounds)
-    logical_bytes, stored_bytes = sizes.sum(axis=0)[[LOGICAL_BYTES, STORED_BYTES]].tolist()
-    if len(ranges) > 1:
-        check_limit("chunk size in bytes", logical_bytes, MAX_CHUNK_LOGICAL_BYTES)
-    buffer = np.frombuffer(resources.enter_context(borrow_buffer(stored_bytes)), np.uint8)
+    if len(ranges) == 1:
+        buffer = _borrow_bytes(estimate_gathered_bytes(table, selections, bounds), resources)
+        return gather_chunk(table, selections, bounds, buffer)[0], ChunkContent(tuple(row_counts))
+    sizes = read_tags(ranges)["sizes"].copy()
+    # The count added a page to each piece. A merged extent has at least two, and needs one.
+    sizes[:, STORED_BYTES] -= PAGE_BYTES // 2
+    if (is_cut := sizes[:, SELECTED_ROWS] != row_counts).any():
+        measured = measure_selections(table, selections, bounds * is_cut[:, None])
+        sizes[is_cut] = measured[is_cut, : sizes.shape[1]]
+    check_limit("chunk size in bytes", int(sizes[:, LOGICAL_BYTES].sum()), MAX_CHUNK_LOGICAL_BYTES)
     chunk, chunk_row_counts = gather_chunk(
-        table, selections, bounds, buffer, sizes, merges_pieces=request.options.merges_pieces
+        table,
+        selections,
+        bounds,
+        _borrow_bytes(int(sizes[:, STORED_BYTES].sum()), resources),
+        sizes[:, STORED_BYTES],
+        merges_pieces=request.options.merges_pieces,
     )
     return chunk, ChunkContent(tuple(chunk_row_counts.tolist()))
+
+
+def _estimate_stored_bytes(request: ChunkRequest) -> int:
+    sizes = read_tags(request.ranges)["sizes"].tolist()
+    return sum(
+        int(size[STORED_BYTES] * min(max((rows.stop - rows.start) / size[SELECTED_ROWS], 0), 1))
+        for rows, size in zip(request.ranges, sizes, strict=True)
+    )
+
+
+def _borrow_bytes(byte_count: int, resources: ExitStack) -> Bytes:
+    return np.frombuffer(resources.enter_context(borrow_buffer(byte_count)), np.uint8)
+
+
+def _copy_blocks(table: BlockTable, resources: ExitStack) -> BlockTable:
+    buffer = _borrow_bytes(int(table.entries[..., SIZE].sum()), resources)
+    return copy_verified_blocks(table, buffer)

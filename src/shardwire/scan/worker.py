@@ -5,6 +5,7 @@ from collections.abc import Awaitable, MutableMapping
 
 from cachetools import LRUCache, TTLCache
 
+from shardwire.cluster.calls import PROBE_WORKER
 from shardwire.context import WorkerContext
 from shardwire.errors import InvalidRequestError, PermissionDeniedError
 from shardwire.rpc.data_server import DataCall
@@ -31,7 +32,11 @@ from shardwire.scan.locating_messages import (
 )
 from shardwire.scan.selection import Selection
 from shardwire.scan.sender import Sender
-from shardwire.scan.tickets import get_tagged_rows, verify_object_tag
+from shardwire.scan.tickets import verify_ranges, verify_shard
+
+# The count of a shard with 50,000 selected extents takes 2.4 MB.
+_MIN_COUNTER_BUDGET_BYTES = 32 << 20
+_COUNTER_MEMORY_SHARE = 1 / 1024
 
 
 class ScanService:
@@ -43,25 +48,32 @@ class ScanService:
         self._lock = threading.Lock()
         self._selections: MutableMapping[bytes, Selection] = LRUCache(512)
         # Receivers list their pieces shortly after the coordinator's count.
-        self._counters: MutableMapping[tuple[str, str], ShardCounter] = TTLCache(16384, ttl=60)
+        budget_bytes = max(
+            _MIN_COUNTER_BUDGET_BYTES, context.config.memory_bytes * _COUNTER_MEMORY_SHARE
+        )
+        self._counters: MutableMapping[tuple[str, str | None], ShardCounter] = TTLCache(
+            budget_bytes,
+            ttl=60,
+            getsizeof=lambda counter: min(counter.byte_count, budget_bytes / 2),
+        )
         self._revoked_tickets: MutableMapping[str, bool] = LRUCache(4096)
 
     def count_shard(
         self, request: messages.CountRequest, call: DataCall
     ) -> Awaitable[messages.CountResponse]:
         selection = self._get_selection(request.ticket, call.caller)
-        self._verify_shard(selection, request.shard)
+        verify_shard(self._context.signer, selection.ticket.id, request.shard)
         return self._poll_count(selection, request)
 
     def locate_spans(self, request: LocateRequest, call: DataCall) -> Awaitable[LocateResponse]:
         selection = self._get_selection(request.ticket, call.caller)
-        self._verify_shard(selection, request.shard)
+        verify_shard(self._context.signer, selection.ticket.id, request.shard)
 
         async def locate_after_count() -> LocateResponse:
             if (counter := self._get_counter(selection, request.shard)) is None:
                 return LocateResponse([None] * len(request.spans))
             count = messages.CountRequest(request.ticket, request.shard, 0, 0, request.suspects)
-            response = await counter.poll_count(count)
+            response = await self._poll_count(selection, count)
             if response.is_complete:
                 return LocateResponse(await locate_spans(self._engine, selection, counter, request))
             return LocateResponse([], response.is_progressing)
@@ -81,20 +93,21 @@ class ScanService:
     async def _poll_count(
         self, selection: Selection, request: messages.CountRequest
     ) -> messages.CountResponse:
-        counter = self._get_counter(selection, request.shard)
-        return await counter.poll_count(request) if counter else messages.CountResponse(True)
-
-    def _verify_shard(self, selection: Selection, signed: messages.SignedShard) -> None:
-        if (manifest_id := signed.shard.manifest_id) is not None:
-            verify_object_tag(self._context.signer, selection.ticket.id, manifest_id, signed.tag)
+        if (counter := self._get_counter(selection, request.shard)) is None:
+            return messages.CountResponse(True)
+        try:
+            return await counter.poll_count(request)
+        finally:
+            # The cache measures a counter only when it is inserted.
+            self._counters[selection.ticket.id, request.shard.shard.manifest_id] = counter
 
     def _get_counter(
         self, selection: Selection, signed: messages.SignedShard
     ) -> ShardCounter | None:
         if (manifest_id := signed.shard.manifest_id) is None:
             return None
-        key, (start_row, _) = (selection.ticket.id, manifest_id), get_tagged_rows(signed.tag)
-        counter = self._counters.get(key) or ShardCounter(self._engine, selection, start_row)
+        key = selection.ticket.id, manifest_id
+        counter = self._counters.get(key) or ShardCounter(self._engine, selection, signed)
         self._counters[key] = counter
         return counter
 
@@ -104,8 +117,7 @@ class ScanService:
             raise InvalidRequestError(
                 f"a chunk needs 1 to {MAX_CHUNK_RANGE_COUNT} ranges, got {len(request.ranges)}"
             )
-        for rows in request.ranges:
-            verify_object_tag(self._context.signer, selection.ticket.id, rows.extent_id, rows.tag)
+        verify_ranges(self._context.signer, selection.ticket.id, request.ranges)
         return self.sender.send_rows(selection, request, call)
 
     def revoke_ticket(self, request: messages.RevokeRequest, call: DataCall) -> Empty:
@@ -139,4 +151,4 @@ def register_worker(context: WorkerContext) -> None:
     context.server.register_stream(FETCH_CHUNK, service.send_chunk)
     context.server.register_stream(FETCH_OBJECT, service.sender.send_object)
     context.server.register(messages.REVOKE_TICKET, service.revoke_ticket)
-    context.server.register(messages.PROBE_WORKER, lambda request, call: Empty())
+    context.server.register(PROBE_WORKER, lambda request, call: Empty())

@@ -17,7 +17,7 @@ from shardwire.encoding.bitmaps import (
     count_bitmap_words,
     expand_bits,
 )
-from shardwire.encoding.bits import allocate_words, copy_elements, fill_elements
+from shardwire.encoding.bits import allocate_words, copy_elements, fill_elements, view_bytes
 from shardwire.encoding.filtering.bitmaps import keep_table_members
 from shardwire.encoding.filtering.key_sets import keep_key_rows
 from shardwire.encoding.filtering.ranges import keep_values_in_ranges, may_overlap
@@ -34,12 +34,16 @@ from shardwire.encoding.nulls import get_validity
 from shardwire.encoding.packing import TILE_SIZE
 from shardwire.encoding.tables import (
     ALL_ROWS,
+    ENTRY_WORDS,
     NO_ROWS,
+    OFFSET,
+    SIZE,
     BlockTable,
     Selections,
     check_block_index,
+    count_block_words,
     get_block,
-    is_intact,
+    load_block,
 )
 
 
@@ -144,6 +148,18 @@ def _test_column(operation: int, operand: Words, block: Words, rows: Words, tile
             expand_bits(padded, validity, rows)
 
 
+@expanded_subroutine
+def _count_extent_words(table: BlockTable) -> int:
+    """Return the size of the largest extent."""
+    max_count = 0
+    for extent in range(table.entries.shape[0]):
+        count = 0
+        for column in range(table.entries.shape[1]):
+            count += count_block_words(table, extent, column)
+        max_count = max(max_count, count)
+    return max_count
+
+
 @kernel
 def _run_program(
     program: Program, table: BlockTable, live_rows: Selections, first_rows: Words
@@ -159,7 +175,9 @@ def _run_program(
         max_word_count = max(max_word_count, count_bitmap_words(row_count))
     # The stack of each extent starts where its result belongs.
     words = allocate_words(total_word_count + max_depth * max_word_count)
-    tile, is_verified = allocate_words(TILE_SIZE), allocate_words(column_count)
+    tile, copy_words = allocate_words(TILE_SIZE), allocate_words(_count_extent_words(table))
+    # The verified copies of one extent's blocks. One that no test has needed yet is empty.
+    copies = BlockTable(view_bytes(copy_words), np.empty((1, column_count, ENTRY_WORDS), np.int64))
     # Threads share the program, and would contend for its reference count.
     operands = borrow_array(program.operands)
 
@@ -170,7 +188,9 @@ def _run_program(
         fill_elements(words[top : top + word_count], -int(live_rows.offsets[extent] == ALL_ROWS))
         copy_elements(live_bitmap, words[top:])
         keep_row_range(0, row_count, words[top : top + word_count])
-        fill_elements(is_verified, 0)
+        copied_size = 0
+        for column in range(column_count):
+            copies.entries[0, column, OFFSET] = copies.entries[0, column, SIZE] = 0
         for index in range(len(program.operations)):
             operation, operand = program.operations[index], get_section(operands, index)
             rows = words[top : top + word_count]
@@ -187,25 +207,29 @@ def _run_program(
             elif operation in (Operation.ROWS.value, Operation.SAMPLE.value):
                 _test_row_index(operation, operand, first_row, live_bitmap, rows)
             elif operation == Operation.KEY_SET:
-                keep_key_rows(table, extent, program.positions, operand, rows)
+                keep_key_rows(copies, 0, program.positions, operand, rows)
             else:
                 column = program.positions[program.columns[index]]
-                block = get_block(table, extent, column)
-                if len(block) < HEADER_WORDS or block[ROW_COUNT] != row_count:
-                    return words, offsets, counts, extent * column_count + column
                 is_pruning = operation == Operation.PRUNE
-                is_excluded = (is_pruning or operation == Operation.RANGES) and not may_overlap(
+                if not copies.entries[0, column, SIZE]:
+                    stored = get_block(table, extent, column)
+                    if len(stored) < HEADER_WORDS:
+                        return words, offsets, counts, extent * column_count + column
+                    if is_pruning and may_overlap(stored, operand):
+                        # The header has decided nothing, so the block needs no verification yet.
+                        continue
+                    copy = copy_words[copied_size:]
+                    if not load_block(table, extent, column, copy) or copy[ROW_COUNT] != row_count:
+                        return words, offsets, counts, extent * column_count + column
+                    copies.entries[0, column, OFFSET] = 8 * copied_size
+                    copies.entries[0, column, SIZE] = 8 * len(stored)
+                    copied_size += len(stored)
+                block = get_block(copies, 0, column)
+                if (is_pruning or operation == Operation.RANGES) and not may_overlap(
                     block, operand
-                )
-                if is_pruning and not is_excluded:
-                    # The header has decided nothing, so the block needs no verification yet.
-                    continue
-                if not is_verified[column] and not is_intact(table, extent, column):
-                    return words, offsets, counts, extent * column_count + column
-                is_verified[column] = True
-                if is_excluded:
+                ):
                     fill_elements(rows, 0)
-                else:
+                elif not is_pruning:
                     _test_column(operation, operand, block, rows, tile)
         counts[extent] = count = count_bitmap_bits(words[size : size + word_count])
         offsets[extent] = NO_ROWS if count == 0 else ALL_ROWS if count == row_count else size

@@ -2,22 +2,16 @@
 
 from collections import deque
 from collections.abc import Collection, Mapping, Sequence
-from copy import copy
 from dataclasses import dataclass, field
 from itertools import chain, zip_longest
 
-from msgspec.structs import replace
-
-from shardwire.encoding import validate_chunk
-from shardwire.encoding.tables import CHECKSUM, SIZE
-from shardwire.errors import CorruptDataError
 from shardwire.manifest.provenance import Span
-from shardwire.scan.chunks import ChunkContent
-from shardwire.scan.groups import list_groups, merge_group
+from shardwire.scan.groups import list_groups
 from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count
 from shardwire.scan.receiving import Chunk
 from shardwire.store.lazy_allocation import LazyAllocation
+from shardwire.transfer.receiver.merging import merge_chunks
 from shardwire.transfer.receiver.scheduler import ChunkScheduler, Fetch, Task, build_tasks
 
 
@@ -30,16 +24,7 @@ class Group:
     def merge_chunks(self, target: LazyAllocation) -> tuple[Chunk, list[Span]]:
         """Write the group's extents to `target`, and describe them as one chunk."""
         chunks, spans = zip(*(self.chunks[start] for start in sorted(self.chunks)), strict=True)
-        merged, row_counts = merge_group([(c.table, c.header.content.row_counts) for c in chunks])
-        table = target.allocate_table(merged.entries[..., SIZE])
-        table.memory[:] = merged.memory
-        logical_bytes = validate_chunk(table, row_counts).tolist()
-        if (table.entries[..., CHECKSUM] != merged.entries[..., CHECKSUM]).any():
-            raise CorruptDataError("a merged block failed its checksum")
-        header = replace(chunks[0].header, content=ChunkContent(tuple(row_counts.tolist())))
-        sample = copy(chunks[0].sample)
-        sample.wire_bytes = sum(chunk.sample.wire_bytes for chunk in chunks)
-        return Chunk(table, header, sample, logical_bytes), list(chain.from_iterable(spans))
+        return merge_chunks(chunks, target), list(chain.from_iterable(spans))
 
 
 def build_groups(

@@ -1,0 +1,140 @@
+"""Merges small chunks into full extents. It does no I/O, and the caller serializes its calls.
+
+A sender merges the pieces of one chunk. A chunk stays small if its filter is very sparse, or if
+consecutive pieces have different holders, as in an array that was built by appends.
+"""
+
+from collections.abc import Sequence
+from copy import copy
+from dataclasses import dataclass, field
+from itertools import chain
+
+import numpy as np
+from msgspec.structs import replace
+
+from shardwire.encoding import validate_chunk
+from shardwire.encoding.jit import Words, Words2D
+from shardwire.encoding.measure import MAX_MERGED_ROWS
+from shardwire.encoding.tables import CHECKSUM, SIZE
+from shardwire.errors import CorruptDataError
+from shardwire.manifest.bounds import measure_bounds
+from shardwire.manifest.provenance import Span
+from shardwire.scan.chunks import MAX_CHUNK_LOGICAL_BYTES, ChunkContent
+from shardwire.scan.groups import merge_group
+from shardwire.scan.messages import Piece
+from shardwire.scan.pieces import count_rows
+from shardwire.scan.receiving import Chunk
+from shardwire.scan.tuning import COALESCED_BYTES
+from shardwire.store.lazy_allocation import LazyAllocation
+from shardwire.store.segment import PAGE_BYTES
+
+# A chunk below this share of a full one costs more as an extent of its own than its merge does.
+_SMALL_SHARE = 1 / 6
+# The private memory of one part, in full chunks. A restart loses it.
+_BUFFERED_CHUNK_COUNT = 8
+
+
+def merge_chunks(
+    chunks: Sequence[Chunk], target: LazyAllocation, max_bytes: Words | None = None
+) -> Chunk:
+    """Write the rows of consecutive chunks to `target`, and describe them as one chunk."""
+    extents = [(chunk.table, chunk.header.content.row_counts) for chunk in chunks]
+    merged, row_counts = merge_group(extents, max_bytes)
+    table = target.allocate_table(merged.entries[..., SIZE])
+    table.memory[:] = merged.memory
+    logical_bytes, headers = validate_chunk(table, row_counts)
+    if (table.entries[..., CHECKSUM] != merged.entries[..., CHECKSUM]).any():
+        raise CorruptDataError("a merged block failed its checksum")
+    header = replace(chunks[0].header, content=ChunkContent(tuple(row_counts.tolist())))
+    sample = copy(chunks[0].sample)
+    sample.wire_bytes = sum(chunk.sample.wire_bytes for chunk in chunks)
+    return Chunk(table, header, sample, logical_bytes.tolist(), measure_bounds(headers))
+
+
+def is_small(block_sizes: Words2D, pieces: Sequence[Piece], chunk_bytes: int) -> bool:
+    """Return whether a chunk should wait in private memory. `chunk_bytes` is the tuner's."""
+    sizes = int(block_sizes.sum()), sum(piece.logical_bytes for piece in pieces)
+    row_count = count_rows([piece.rows for piece in pieces])
+    return _measure_share(row_count, *sizes, chunk_bytes) < _SMALL_SHARE
+
+
+def _measure_share(
+    row_count: int, stored_bytes: int, logical_bytes: int, chunk_bytes: int
+) -> float:
+    """Return the fraction of a full extent, which is smaller on a slow link."""
+    return max(
+        row_count / MAX_MERGED_ROWS,
+        stored_bytes / min(chunk_bytes, COALESCED_BYTES),
+        logical_bytes / (MAX_CHUNK_LOGICAL_BYTES // 4),
+    )
+
+
+@dataclass(eq=False)
+class ChunkRun:
+    """Verified chunks with slice rows [start, stop)."""
+
+    start: int
+    stop: int
+    stored_bytes: int = 0
+    logical_bytes: int = 0
+    # Each with its spans and the reserved bytes of its pieces.
+    chunks: list[tuple[Chunk, list[Span], int]] = field(default_factory=list)
+
+    def merge_chunks(self, target: LazyAllocation) -> tuple[Chunk, list[Span]]:
+        """Write extents to `target` that need no more than the pieces' reservation."""
+        chunks, spans, reserved_sizes = zip(*self.chunks, strict=True)
+        max_sizes = []
+        for chunk, reserved_bytes in zip(chunks, reserved_sizes, strict=True):
+            sizes = chunk.table.entries[..., SIZE].sum(axis=1)
+            # A merged extent has at least two of these, and needs one page.
+            spare_bytes = reserved_bytes - sizes.sum() - len(sizes) * PAGE_BYTES // 2
+            max_sizes.append(sizes + max(spare_bytes, 0) // len(sizes))
+        merged = merge_chunks(chunks, target, np.concatenate(max_sizes))
+        return merged, list(chain.from_iterable(spans))
+
+    def append_run(self, other: "ChunkRun") -> None:
+        self.stop = other.stop
+        self.stored_bytes += other.stored_bytes
+        self.logical_bytes += other.logical_bytes
+        self.chunks += other.chunks
+
+
+class ChunkMerger:
+    """Holds one part's small chunks. The caller seals each run that a method returns."""
+
+    def __init__(self) -> None:
+        self._by_start: dict[int, ChunkRun] = {}
+        self._by_stop: dict[int, ChunkRun] = {}
+        self._stored_bytes = 0
+
+    def add_chunk(
+        self, start: int, pieces: Sequence[Piece], chunk: Chunk, spans: list[Span], chunk_bytes: int
+    ) -> list[ChunkRun]:
+        """Return the runs that are full, or for which there is no more memory."""
+        stop = start + sum(chunk.header.content.row_counts)
+        entry = chunk, spans, sum(piece.stored_bytes for piece in pieces)
+        run = ChunkRun(start, stop, len(chunk.table.memory), sum(chunk.logical_bytes), [entry])
+        if following := self._by_start.get(stop):
+            run.append_run(self._remove_run(following))
+        if preceding := self._by_stop.get(start):
+            self._remove_run(preceding).append_run(run)
+            run = preceding
+        sizes = run.stop - run.start, run.stored_bytes, run.logical_bytes
+        if _measure_share(*sizes, chunk_bytes) > 1 - _SMALL_SHARE:
+            return [run]
+        self._by_start[run.start] = self._by_stop[run.stop] = run
+        self._stored_bytes += run.stored_bytes
+        runs = []
+        while self._stored_bytes > _BUFFERED_CHUNK_COUNT * min(chunk_bytes, COALESCED_BYTES):
+            largest = max(self._by_start.values(), key=lambda each: each.stored_bytes)
+            runs.append(self._remove_run(largest))
+        return runs
+
+    def pop_runs(self) -> list[ChunkRun]:
+        """Return all runs. Call this when no further chunk can extend them."""
+        return list(map(self._remove_run, list(self._by_start.values())))
+
+    def _remove_run(self, run: ChunkRun) -> ChunkRun:
+        del self._by_start[run.start], self._by_stop[run.stop]
+        self._stored_bytes -= run.stored_bytes
+        return run
