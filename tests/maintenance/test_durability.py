@@ -1,7 +1,9 @@
 """Faults where repair meets rebalancing, pins, full nodes and failure domains."""
 
+import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
@@ -12,8 +14,10 @@ import shardwire
 from shardwire.arrays.messages import DESCRIBE_ARRAY, ArrayRequest
 from shardwire.cluster.placement import MemoryLoads
 from shardwire.maintenance.messages import Copy, DeficitRequest
+from shardwire.maintenance.rebasing import rebase_manifest
 from shardwire.maintenance.repair_planning import MAX_EXCESS_UTILIZATION, TargetChooser
-from shardwire.model import Shard
+from shardwire.manifest.table import build_manifest
+from shardwire.model import Extent, Shard
 from tests.arrays.test_placement import build_member
 from tests.polling import wait_until
 
@@ -138,6 +142,47 @@ def test_repair_of_several_arrays_fills_no_node_far_beyond_the_mean():
         utilization = np.delete(list_used_bytes(client), 4) / (48 * MIB)
         assert utilization.max() < utilization.mean() + 0.1
         assert list_used_bytes(client)[1] < initial_bytes[1] + 2 * MIB
+
+
+def test_rebased_manifest_has_the_new_holders_of_exactly_the_unchanged_extents():
+    extents = [Extent(str(index), 1, 8, 8, (0, 1 + index % 3)) for index in range(1000)]
+    old = build_manifest(extents)
+
+    def relocate_extent(extent):
+        return replace(extent, holders=(9, *extent.holders[1:]))
+
+    new = old.replace_extents({i: [relocate_extent(extents[i])] for i in range(900)})
+    written = {5: [Extent("updated", 1, 8, 8, (2, 3))], 6: [replace(extents[6], holders=(0, 7))]}
+    current = build_manifest(old.replace_extents(written | {7: []}), written[5])
+
+    rebased = rebase_manifest(current, old, new)
+
+    assert list(rebased) == [*new[:5], *written[5], *written[6], *new[8:], *written[5]]
+    assert rebase_manifest(rebased, old, new) is rebased
+
+
+def test_drain_ends_while_a_writer_keeps_replacing_the_shard():
+    table = generate_table(3_000_000)
+    with shardwire.LocalPlatform({"mother": 4}) as platform, ThreadPoolExecutor(1) as pool:
+        client, stop_event = platform.connect("mother"), threading.Event()
+        client.write_shards("events", [table[:0], table, table[:0], table[:0]])
+
+        def update_row():
+            count = 0
+            while not stop_event.wait(0.05):
+                count += client.update("events", {"y": "y + 1"}, where="id = 0")
+            return count
+
+        updates = pool.submit(update_row)
+        try:
+            client.drain_node(2, timeout=60)
+        finally:
+            stop_event.set()
+        values = table["y"].to_numpy().copy()
+        values[0] += updates.result()
+        for index in (1, 2):
+            platform.get_node("mother", index).kill(wipe=True)
+        assert client.read("events").read_all().equals(table.set_column(2, "y", [values]))
 
 
 def test_targets_follow_free_memory_failure_domains_and_shared_blocks():

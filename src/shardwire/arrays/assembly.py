@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 from contextlib import suppress
 
 from cachetools import LRUCache
@@ -15,25 +15,24 @@ from shardwire.arrays.messages import (
     StagedShard,
     WriteTicket,
 )
+from shardwire.cluster.calls import call_any_holder
+from shardwire.cluster.tasks import run_until_first
 from shardwire.context import ControlContext
 from shardwire.errors import (
     DataUnavailableError,
     InvalidRequestError,
+    NodeUnreachableError,
     PermissionDeniedError,
 )
+from shardwire.maintenance.jobs import get_peer_caller
 from shardwire.maintenance.repair import repair_all_shards
 from shardwire.model import Shard, Version, generate_id
 
-# The first check bypasses a paused holder quickly. Later ones wait for a holder that is busy.
-_CHECK_TIMEOUTS = (0.5, 1.0, 2.0, 4.0, 8.0)
-# Each holder can need a TLS handshake, and the handshakes queue on one event loop.
-_CHECK_SECONDS_PER_HOLDER = 0.05
-# Replacing the copies of a large write costs more than waiting.
-_BULK_CHECK_TIMEOUTS = (4.0, 4.0, 8.0, 16.0)
+_CHECK_POLL_SECONDS = 0.25
+# A holder that is restarting returns within these delays.
+_CHECK_RETRY_DELAYS = (0.125, 0.25, 0.5, 1.0, 1.0)
+# Replacing the copies of a larger write costs more than waiting for a silent holder.
 _BULK_WRITE_BYTES = 32 << 20
-_MAX_CHECK_DELAY_SECONDS = 1.0
-# A paused node delays a merge by the first timeout. Large manifests need the later ones.
-_MERGE_TIMEOUTS = (1.0, 4.0, 16.0)
 
 # The origin and the next row index of this process's appends, by array name. Consecutive appends
 # therefore merge into one lineage run.
@@ -55,19 +54,18 @@ async def verify_staged_shards(
     if not checks_holders:
         return tuple(proof.shard for proof in proofs)
     is_bulk = sum(proof.shard.stored_bytes for proof in proofs) >= _BULK_WRITE_BYTES
-    timeouts = _BULK_CHECK_TIMEOUTS if is_bulk else _CHECK_TIMEOUTS
-    for timeout in timeouts[:-1]:
+    for index, delay in enumerate(_CHECK_RETRY_DELAYS):
         with suppress(DataUnavailableError):
-            return await _replace_lost_copies(context, ticket, proofs, timeout)
-        await asyncio.sleep(min(timeout / 4, _MAX_CHECK_DELAY_SECONDS))
-    return await _replace_lost_copies(context, ticket, proofs, timeouts[-1])
+            return await _replace_lost_copies(context, ticket, proofs, not (is_bulk or index))
+        await asyncio.sleep(delay)
+    return await _replace_lost_copies(context, ticket, proofs, skips_suspects=False)
 
 
 async def _replace_lost_copies(
-    context: ControlContext, ticket: WriteTicket, proofs: Sequence[ShardProof], timeout: float
+    context: ControlContext, ticket: WriteTicket, proofs: Sequence[ShardProof], skips_suspects: bool
 ) -> tuple[Shard, ...]:
     shards = tuple(proof.shard for proof in proofs)
-    if not (failed_nodes := await find_failed_holders(context, proofs, timeout)):
+    if not (failed_nodes := await find_failed_holders(context, proofs, skips_suspects)):
         return shards
     version = Version(
         array=ticket.array,
@@ -93,21 +91,27 @@ def _verify_proof(context: ControlContext, ticket: WriteTicket, staged: StagedSh
 
 
 async def find_failed_holders(
-    context: ControlContext, proofs: Sequence[ShardProof], timeout: float
+    context: ControlContext, proofs: Sequence[ShardProof], skips_suspects: bool = False
 ) -> set[int]:
-    """Return the holders that are unreachable or have lost their memory."""
+    """Return the holders that are unreachable or have lost their memory. A busy one is awaited."""
     requests = defaultdict[int, CheckStoreRequest](lambda: CheckStoreRequest([], []))
     for proof in proofs:
         for node, incarnation in proof.incarnations:
             requests[node].incarnations.append(incarnation)
         for node in proof.shard.manifest_holders:
             requests[node].manifest_ids.append(proof.shard.manifest_id or "")
-    timeout += _CHECK_SECONDS_PER_HOLDER * len(requests)
+    peers = get_peer_caller(context)
+
+    async def wait_for_suspicion(node: int) -> None:
+        while True:
+            await asyncio.sleep(_CHECK_POLL_SECONDS)
+            if peers.is_suspect(node):
+                raise NodeUnreachableError(f"node {node} answers no probe")
 
     async def check_holder(node: int, request: CheckStoreRequest) -> bool:
+        call: Awaitable[object] = peers.call_node(node, messages.CHECK_STORE, request)
         try:
-            address = context.membership.get_address(node)
-            await context.rpc.call_data(address, messages.CHECK_STORE, request, timeout=timeout)
+            await (run_until_first(call, wait_for_suspicion(node)) if skips_suspects else call)
         except DataUnavailableError:
             return False
         return True
@@ -188,29 +192,27 @@ async def _merge_shards(
     appended_run: tuple[str, int, int] | None = None,
     moves_rows: bool = False,
 ) -> Shard:
-    membership, suspects = context.membership, context.rpc.suspects
+    peers = get_peer_caller(context)
     # The holders of the newest shard are the most likely to have its extents too.
     holders = [node for shard in reversed(shards) for node in shard.manifest_holders]
     nodes = list(dict.fromkeys([owner, *holders[:2], context.config.node]))
-    errors = {}
-    for timeout in _MERGE_TIMEOUTS:
-        live_nodes = [node for node in nodes if membership.is_alive(node)] or nodes
-        for node in sorted(live_nodes, key=lambda n: not membership.is_responsive(n, suspects)):
-            request = messages.MergeShardsRequest(
-                context.signer.sign(ticket),
-                owner,
-                shards,
-                rows,
-                appended_run,
-                moves_rows,
-                suspects=suspects.list_keys(),
-            )
-            try:
-                address = membership.get_address(node)
-                return await context.rpc.call_data(
-                    address, messages.MERGE_SHARDS, request, timeout=timeout
-                )
-            except DataUnavailableError as error:
-                errors[node] = str(error)
-    causes = "; ".join(dict.fromkeys(errors.values()))
-    raise DataUnavailableError(f"cannot store a shard of array {ticket.array!r}: {causes}")
+
+    async def call_holder(node: int) -> Shard:
+        request = messages.MergeShardsRequest(
+            context.signer.sign(ticket),
+            owner,
+            shards,
+            rows,
+            appended_run,
+            moves_rows,
+            suspects=context.rpc.suspects.list_keys(),
+        )
+        return await peers.call_node(node, messages.MERGE_SHARDS, request)
+
+    live_nodes = list(filter(context.membership.is_alive, nodes)) or nodes
+    try:
+        return await call_any_holder(live_nodes, call_holder, peers.is_suspect)
+    except DataUnavailableError as error:
+        raise DataUnavailableError(
+            f"cannot store a shard of array {ticket.array!r}: {error}"
+        ) from None

@@ -38,7 +38,8 @@ from shardwire.schema import deserialize_schema
 
 _TEMPORARY_METADATA = b"temporary"
 _MOVE_TIMEOUT_SECONDS = 30.0
-_INLINE_TIMEOUT_SECONDS = 1.0
+# The array's other writers wait for an inline upload.
+_INLINE_TIMEOUT_SECONDS = 4.0
 
 
 class ExtentWriter:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Hashable, Iterable
 from functools import cache
 from typing import Generic, TypeVar
 
-from shardwire.cluster.tasks import map_concurrently as map_concurrently
+from shardwire.cluster.calls import PeerCaller
 from shardwire.context import ControlContext, WorkerContext
 from shardwire.errors import NodeUnreachableError, OverloadedError
 from shardwire.maintenance.messages import JOB_POLL_SECONDS, JOB_POLL_TIMEOUT_SECONDS, JobResponse
@@ -96,6 +96,11 @@ def run_nested_job(
             return response.result
 
 
+@cache
+def get_peer_caller(context: ControlContext) -> PeerCaller:
+    return PeerCaller(context.rpc, context.membership)
+
+
 async def run_job(
     context: ControlContext,
     nodes: Iterable[int],
@@ -107,12 +112,7 @@ async def run_job(
     for node in sorted(nodes, key=lambda node: not membership.is_alive(node)):
         try:
             while True:
-                response = await context.rpc.call_data(
-                    membership.get_address(node),
-                    endpoint,
-                    request,
-                    timeout=JOB_POLL_TIMEOUT_SECONDS,
-                )
+                response = await get_peer_caller(context).call_node(node, endpoint, request)
                 if response.result is not None:
                     return response.result
         except NodeUnreachableError as error:

@@ -140,6 +140,17 @@ class RelocateRequest(Struct, frozen=True):
     may_share: bool = False
 
 
+class RebaseRequest(Struct, frozen=True):
+    """Applies finished relocations to a shard that a writer has made of the relocated ones."""
+
+    intent_id: str
+    shard: Shard
+    replicas: int
+    # Each shard before and after its relocation.
+    relocations: tuple[tuple[Shard, Shard], ...]
+    is_in_place: bool
+
+
 WAIT_FOR_STORE = Endpoint("maintenance.wait_for_store", StoreWaitRequest, Empty, Access.NODE)
 GET_STORE_STATE = Endpoint("maintenance.get_state", Empty, StoreState, Access.NODE)
 COLLECT = Endpoint("maintenance.collect", CollectRequest, CollectResponse, Access.NODE)
@@ -156,6 +167,7 @@ LIST_DEFICITS = Endpoint(
     "maintenance.list_deficits", DeficitRequest, JobResponse[list[Copy]], Access.NODE
 )
 RELOCATE_SHARD = Endpoint("maintenance.relocate", RelocateRequest, JobResponse[Shard], Access.NODE)
+REBASE_SHARD = Endpoint("maintenance.rebase", RebaseRequest, JobResponse[Shard], Access.NODE)
 MEASURE_SHARD = Endpoint(
     "maintenance.measure_shard", ShardRequest, JobResponse[list[HolderGroup]], Access.NODE
 )

@@ -40,13 +40,8 @@ def list_deficits(context: WorkerContext, request: DeficitRequest, lease: Lease)
     # At random, so that extents which cannot be repaired do not block the others.
     indices = sorted(random.sample(indices, min(len(indices), _MAX_DEFICIT_COUNT)))
     return [
-        Copy(object_id, stored_bytes, tuple(node for node in holders if node != NO_HOLDER))
-        for object_id, stored_bytes, holders in zip(
-            manifest.ids[indices].tolist(),
-            manifest.stored_bytes[indices].tolist(),
-            manifest.holders[indices].tolist(),
-            strict=True,
-        )
+        Copy(manifest.ids[index], int(manifest.stored_bytes[index]), manifest.get_holders(index))
+        for index in indices
     ]
 
 

@@ -3,29 +3,24 @@
 import asyncio
 import logging
 import time
-from collections.abc import Mapping
 
-from msgspec.structs import replace
-
-from shardwire.arrays.commit import derive_version
-from shardwire.arrays.placement import is_writable
 from shardwire.arrays.records import (
-    ANNOUNCE_GARBAGE,
-    build_publish,
     build_relocate,
-    get_retired_key,
-    load_array,
+    get_version_key,
 )
-from shardwire.catalog import Catalog, Transaction
-from shardwire.catalog.backend import ABSENT
+from shardwire.cluster.placement import is_writable
 from shardwire.context import ControlContext
 from shardwire.errors import OverloadedError, ShardwireError
 from shardwire.maintenance.collection import MAX_REVISION_AGE_SECONDS
 from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority, get_copy_intent_id
+from shardwire.maintenance.publication import (
+    commit_replacements,
+    replace_shards,
+    select_replacements,
+)
 from shardwire.maintenance.repair import run_relocations
 from shardwire.maintenance.repair_planning import RepairPlanner
 from shardwire.maintenance.snapshot import CatalogSnapshot, VersionRecord, get_snapshot_reader
-from shardwire.model import Shard, Version
 
 logger = logging.getLogger(__name__)
 
@@ -147,7 +142,8 @@ class RepairLoop:
     ) -> bool:
         """Repair each version of the array once. Return whether any shard was relocated."""
         catalog = self._context.catalog
-        repairable = self._list_repairable(await self._reader.read_snapshot(), usable_nodes)
+        snapshot = await self._reader.read_snapshot()
+        repairable = self._list_repairable(snapshot, usable_nodes)
         records = [record for record in repairable if record.version.array == array]
         if not records:
             return False
@@ -156,55 +152,16 @@ class RepairLoop:
             results = await run_relocations(self._context, requests)
         if not (replacements := select_replacements(array, results)):
             return False
-        await commit_replacements(catalog, array, replacements, intent, is_in_place=True)
+        for record in records:
+            if get_version_key(array, record.version.id) not in snapshot.retired_keys:
+                await commit_replacements(
+                    self._context, record.version, replacements, intent, is_in_place=True
+                )
         for record in records:
             if not replacements.keys().isdisjoint(record.version.shards):
                 # If the version is still current, this fails on its revision.
-                relocated = _replace_shards(record.version, replacements)
+                relocated = replace_shards(record.version, replacements)
                 await catalog.commit(
                     build_relocate(relocated, record.revision) | await intent.load_fence()
                 )
         return True
-
-
-def select_replacements(
-    array: str, results: Mapping[Shard, Shard | BaseException]
-) -> dict[Shard, Shard]:
-    if errors := [error for error in results.values() if isinstance(error, BaseException)]:
-        logger.warning("cannot relocate %d shards of array %r: %s", len(errors), array, errors[0])
-    return {old: new for old, new in results.items() if isinstance(new, Shard) and new != old}
-
-
-async def commit_replacements(
-    catalog: Catalog,
-    array: str,
-    replacements: dict[Shard, Shard],
-    intent: ExclusiveIntent,
-    *,
-    is_in_place: bool,
-) -> bool:
-    """Apply the replacements to whichever version is current, so writers never wait.
-
-    Unless `is_in_place`, the version gets a new record, and its pins keep the previous copies.
-    Returns False if writers have replaced all of the shards.
-    """
-    while True:
-        state, fence = await asyncio.gather(load_array(catalog, array), intent.load_fence())
-        if state.version is None or replacements.keys().isdisjoint(state.version.shards):
-            return False
-        relocated = _replace_shards(state.version, replacements)
-        if is_in_place:
-            transaction = build_relocate(relocated, state.version_revision)
-            transaction |= Transaction({get_retired_key(array, relocated.id): ABSENT})
-        else:
-            successor = derive_version(state.version, relocated.shards, changes_rows=False)
-            transaction = build_publish(state, successor) | ANNOUNCE_GARBAGE
-        if await catalog.commit(transaction | fence):
-            logger.info("relocated %d shards of array %r", len(replacements), array)
-            return True
-
-
-def _replace_shards(version: Version, replacements: dict[Shard, Shard]) -> Version:
-    return replace(
-        version, shards=tuple(replacements.get(shard, shard) for shard in version.shards)
-    )

@@ -12,6 +12,7 @@ from shardwire.maintenance.compaction.worker import register_compaction
 from shardwire.maintenance.copying import Copier
 from shardwire.maintenance.jobs import register_job
 from shardwire.maintenance.losses import worker as losses_worker
+from shardwire.maintenance.rebasing import rebase_shard
 from shardwire.maintenance.relocation import list_deficits, measure_shard, relocate_shard
 from shardwire.maintenance.restoration import Restorer, Scrubber
 from shardwire.manifest.holdings import load_holdings, register_holdings_endpoint
@@ -75,6 +76,7 @@ def register_worker(context: WorkerContext) -> None:
     register_job(context, messages.COPY_OBJECTS, copier.copy_objects, get_queue)
     register_job(context, messages.RELOCATE_SHARD, partial(relocate_shard, context), get_queue)
     register_job(context, messages.MEASURE_SHARD, partial(measure_shard, context))
+    register_job(context, messages.REBASE_SHARD, partial(rebase_shard, context))
     register_job(context, messages.LIST_DEFICITS, partial(list_deficits, context))
     context.server.register(
         messages.DESCRIBE_SHARING, lambda request, _: context.store.describe_sharing(request.ids)

@@ -14,7 +14,7 @@ START_TOLERANCE = 0.08
 STOP_TOLERANCE = 0.02
 # Connections and manifests cost more than a smaller deviation does.
 _MIN_DEVIATION_BYTES = 256 << 10
-# A writer that replaces a shard discards the round's moves in it, so rounds take only seconds.
+# An interrupted round loses its copies, so rounds take only seconds.
 MAX_ROUND_BYTES = 4 << 30
 _MIN_MOVES_PER_ROUND = 64
 

@@ -29,12 +29,11 @@ from shardwire.maintenance.messages import (
     RelocateRequest,
     ShardRequest,
 )
+from shardwire.maintenance.publication import commit_replacements, select_replacements
 from shardwire.maintenance.repair import MAX_CONCURRENT_SHARDS, run_relocations
 from shardwire.maintenance.repair_loop import (
     MAX_CONCURRENT_ARRAYS,
     MAX_RETRY_SECONDS,
-    commit_replacements,
-    select_replacements,
 )
 from shardwire.maintenance.snapshot import get_snapshot_reader
 from shardwire.management import balance
@@ -208,7 +207,7 @@ class Rebalancer:
             await context.membership.refresh()
             check_members()
             replacements = select_replacements(array, results)
-            commit = commit_replacements(catalog, array, replacements, intent, is_in_place=False)
+            commit = commit_replacements(context, version, replacements, intent, is_in_place=False)
             if await intent.renew_during(commit, check_members):
                 self._retry_seconds = 0.0
         except ShardwireError as error:

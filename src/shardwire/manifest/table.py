@@ -106,6 +106,9 @@ class Manifest(Sequence[Extent]):
                 return index, row + start - run_start
         return None
 
+    def get_holders(self, index: int) -> tuple[int, ...]:
+        return tuple(node for node in self.holders[index].tolist() if node != NO_HOLDER)
+
     def get_bounds(self, column: int) -> BoundRecords:
         # NumPy concatenates structured arrays field by field, which is far slower.
         data = b"".join([page.get_bounds(column).tobytes() for page in self.pages])

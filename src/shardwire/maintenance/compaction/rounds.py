@@ -107,7 +107,7 @@ class CompactionRound:
         context = self._context
         result = await jobs.run_job(context, [node], messages.REWRITE_RUNS, request)
         proof = ShardProof(request.ticket.intent_id, Shard(node), sorted(result.incarnations))
-        failed_nodes = await find_failed_holders(context, [proof], JOB_POLL_TIMEOUT_SECONDS)
+        failed_nodes = await find_failed_holders(context, [proof])
         self.lacks_memory |= result.lacks_memory
         for rewrite in result.rewrites:
             if failed_nodes.isdisjoint(rewrite.extent.holders):
