@@ -157,6 +157,7 @@ ANY_USER = [
     "/status.css",
     "/status.js",
     "arrays.list",
+    "arrays.renew_lease",
     "authenticate",
     "backups.list",
     "cluster.get_status",

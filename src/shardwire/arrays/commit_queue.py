@@ -61,6 +61,8 @@ class _Entry:
     result: asyncio.Future[Receipt]
     # Set after a batch was invalid, so that only the invalid request fails.
     is_isolated: bool = False
+    # An entry whose callers have all gone is dropped, unless its group has started.
+    caller_count: int = 0
 
 
 class CommitQueue:
@@ -75,14 +77,15 @@ class CommitQueue:
         self,
         request: Mutation,
         build_change: BuildChange[Mutation],
-        prepare_change: Callable[[Version], Awaitable[None]] | None = None,
+        prepare_change: Callable[[Version], Awaitable[bool]] | None = None,
     ) -> Receipt:
         """Commit a change that shares blocks with the current version, exactly once.
 
         Args:
             build_change: Blocks the array's other changes. It takes a version, which may include
                 uncommitted changes of the group, and all requests queued with an equal function.
-            prepare_change: Runs before each attempt, concurrently with other changes.
+            prepare_change: Runs before each attempt, concurrently with other changes. If it
+                returns False, it is called again with the latest version.
         """
         array, intent_id = request.array, request.intent_id
         transfer_deadline = time.monotonic() + _TRANSFER_WAIT_SECONDS
@@ -94,19 +97,24 @@ class CommitQueue:
             if version.pending_transfer is not None:
                 await _wait_for_transfer(version, transfer_deadline)
                 continue
-            if prepare_change is not None:
-                await prepare_change(version)
+            if prepare_change is not None and not await prepare_change(version):
+                continue
             if array not in self._queues:
                 self._queues[array] = {}
                 self._context.start_task(self._drain_queue(array))
             revision = states.open_revisions[intent_id]
             entry = _Entry(request, build_change, state, revision, asyncio.Future())
-            with suppress(CommitConflictError):
-                return await await_shielded(self._queues[array].setdefault(intent_id, entry).result)
+            entry = self._queues[array].setdefault(intent_id, entry)
+            entry.caller_count += 1
+            try:
+                with suppress(CommitConflictError):
+                    return await await_shielded(entry.result)
+            finally:
+                entry.caller_count -= 1
 
     async def _drain_queue(self, array: str) -> None:
         queue = self._queues[array]
-        while group := list(islice(queue.values(), MAX_GROUP_SIZE)):
+        while group := _select_group(queue):
             states = [records.get_known_state(self._context.catalog, array)]
             states += [entry.state for entry in group]
             state = max(states, key=lambda state: state.version_revision)
@@ -129,12 +137,8 @@ class CommitQueue:
     ) -> dict[str, Receipt]:
         catalog = self._context.catalog
         revisions = {entry.request.intent_id: entry.intent_revision for entry in group}
-        while not (receipts := await commit_successor(catalog, state, revisions, successor)):
-            current, states = await load_commit_state(catalog, state.name, list(revisions))
-            # The renewal of an intent also fails the comparison, but needs no new build.
-            if current != state or len(states.open_revisions) < len(revisions):
-                raise CommitConflictError
-            revisions = states.open_revisions
+        if not (receipts := await commit_successor(catalog, state, revisions, successor)):
+            raise CommitConflictError
         if any(successor.row_counts.values()):
             for observe_change in self.observers:
                 observe_change(state.name)
@@ -144,6 +148,12 @@ class CommitQueue:
 @cache
 def get_commit_queue(context: ControlContext) -> CommitQueue:
     return CommitQueue(context)
+
+
+def _select_group(queue: dict[str, _Entry]) -> list[_Entry]:
+    for intent_id in [key for key, entry in queue.items() if not entry.caller_count]:
+        del queue[intent_id]
+    return list(islice(queue.values(), MAX_GROUP_SIZE))
 
 
 async def _wait_for_transfer(version: Version, deadline: float) -> None:

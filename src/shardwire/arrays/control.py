@@ -1,12 +1,18 @@
 """Registers the control endpoints of arrays."""
 
 from shardwire.arrays import messages
+from shardwire.arrays.commit_queue import MAX_GROUP_SIZE
 from shardwire.arrays.intents import ReceiptExpiry
-from shardwire.arrays.mutations import register_mutation
+from shardwire.arrays.mutations import Admission, register_mutation
 from shardwire.arrays.read_service import ReadService
 from shardwire.arrays.write_service import WriteService
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
+
+
+def _classify_append(request: messages.AppendRowsRequest) -> Admission:
+    # A lower limit would shrink the commit groups, and so lower the throughput.
+    return Admission("", MAX_GROUP_SIZE)
 
 
 def register_control(context: ControlContext) -> None:
@@ -18,10 +24,11 @@ def register_control(context: ControlContext) -> None:
     server.register(messages.OPEN_INTENT, writes.open_intent, may_speculate=True)
     server.register(messages.OPEN_WRITE, writes.open_write)
     server.register(messages.RENEW_INTENT, writes.renew_intent)
+    server.register(messages.RENEW_LEASE, writes.renew_lease)
     server.register(messages.ABORT_INTENT, writes.abort_intent)
     server.register(messages.SUMMARIZE_PINS, writes.summarize_pins)
     register_mutation(context, messages.COMMIT_WRITE, writes.commit_write)
-    register_mutation(context, messages.APPEND_ROWS, writes.append_rows)
+    register_mutation(context, messages.APPEND_ROWS, writes.append_rows, _classify_append)
     register_mutation(context, messages.DROP_ARRAY, writes.drop_array)
 
     expiry = ReceiptExpiry(context.catalog)

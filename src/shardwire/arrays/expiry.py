@@ -1,8 +1,8 @@
 """Expiry of pins, intents, retired versions, their parts and tombstones.
 
 Records hold no timestamps. A record's age is the time for which this node has seen it at one
-revision, so clock skew and a change of the expiring node can only postpone expiry. Each deletion
-compares that revision, so it is safe for several nodes to expire records at once.
+revision, or since a lease last listed it. So clock skew and a change of the expiring node can
+only postpone expiry. Each deletion compares that revision, so several nodes may expire records.
 """
 
 import time
@@ -10,6 +10,8 @@ from collections.abc import Callable, Iterator, Sequence
 from functools import reduce
 from operator import or_
 
+from shardwire.arrays.leases import LEASE_PREFIX, hash_key
+from shardwire.arrays.messages import LEASE_TTL_SECONDS
 from shardwire.arrays.pins import PIN_PREFIX, TOMBSTONE_PREFIX, Pin, build_release_pin
 from shardwire.arrays.records import (
     ANNOUNCE_GARBAGE,
@@ -55,14 +57,25 @@ class RecordExpiry:
         """Delete the pins and intents past their ttl, and the retired versions without a pin."""
         start_time = self._get_time()
         try:
-            entries = await self._catalog.list_prefixes([PIN_PREFIX, INTENT_PREFIX, RETIRED_PREFIX])
+            entries = await self._catalog.list_prefixes(
+                [PIN_PREFIX, INTENT_PREFIX, RETIRED_PREFIX, LEASE_PREFIX]
+            )
         except ShardwireError:
             # Holders cannot renew during an outage, so it must not count against them.
             self.reset_ages()
             raise
         now = self._get_time()
+        renewed_hashes = {
+            key_hash
+            for entry in entries
+            if entry.key.startswith(LEASE_PREFIX) and entry not in self._first_seen_times
+            for key_hash in decode_record(entry.value, list[int])
+        }
         self._first_seen_times = {
-            entry: self._first_seen_times.get(entry, now) for entry in entries
+            entry: now
+            if hash_key(entry.key) in renewed_hashes
+            else self._first_seen_times.get(entry, now)
+            for entry in entries
         }
         ages = {entry: start_time - seen for entry, seen in self._first_seen_times.items()}
         await self._commit_batches(list(_plan_deletions(ages)))
@@ -103,7 +116,7 @@ class RecordExpiry:
 
 
 def _plan_deletions(ages: dict[Entry, float]) -> Iterator[Transaction]:
-    """`ages` holds every pin, intent and retirement marker of one snapshot."""
+    """`ages` holds every pin, intent, lease and retirement marker of one snapshot."""
     pins = {
         entry.key: decode_record(entry.value, Pin)
         for entry in ages
@@ -115,6 +128,9 @@ def _plan_deletions(ages: dict[Entry, float]) -> Iterator[Transaction]:
         if pin := pins.get(entry.key):
             if _is_expired(age, pin.ttl):
                 yield deletion | build_release_pin(pin.id)
+        elif entry.key.startswith(LEASE_PREFIX):
+            if _is_expired(age, LEASE_TTL_SECONDS):
+                yield deletion
         elif entry.key.startswith(INTENT_PREFIX):
             if _is_expired(age, decode_record(entry.value, Intent).ttl):
                 yield deletion | ANNOUNCE_GARBAGE

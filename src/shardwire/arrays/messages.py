@@ -238,6 +238,18 @@ class ReadPinRequest(Struct, frozen=True):
     read_id: Identifier
     keys: KeySet | None = None
 
+    def get_pin_id(self, user: str) -> str:
+        """The ID contains the user's name, so one user cannot release another's pin."""
+        return f"read:{user}:{self.read_id}"
+
+
+class RenewLeaseRequest(Struct, frozen=True):
+    """Everything that one client holds. It replaces that client's previous request."""
+
+    lease_id: Identifier
+    intents: list[MutationRequest]
+    pins: list[ReadPinRequest]
+
 
 # A node forwards mutations to the array's commit node.
 MUTATION_ACCESS = Access.USER | Access.NODE
@@ -256,6 +268,7 @@ CLOSE_READ = Endpoint("arrays.close_read", ReadPinRequest, Empty, Access.USER)
 OPEN_INTENT = Endpoint("arrays.open_intent", ArrayRequest, MutationRequest, Access.USER)
 OPEN_WRITE = Endpoint("arrays.open_write", OpenWriteRequest, WritePlan, Access.USER)
 RENEW_INTENT = Endpoint("arrays.renew_intent", MutationRequest, MemberList, Access.USER)
+RENEW_LEASE = Endpoint("arrays.renew_lease", RenewLeaseRequest, MemberList, Access.USER)
 ABORT_INTENT = Endpoint("arrays.abort_intent", MutationRequest, AbortResponse, Access.USER)
 SUMMARIZE_PINS = Endpoint("arrays.summarize_pins", ArrayRequest, PinSummary, Access.USER)
 COMMIT_WRITE = Endpoint("arrays.write", CommitWriteRequest, Receipt, MUTATION_ACCESS)

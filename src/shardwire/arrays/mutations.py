@@ -1,61 +1,69 @@
-"""Routes all mutations of an array to one commit node, where they queue instead of conflicting.
-
-The choice is only a hint. Any node runs the mutation itself if the commit node does not answer.
-"""
+"""Authorizes, admits and audits mutations, and runs them on their array's commit node."""
 
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from functools import partial
+from typing import NamedTuple
 
 from shardwire.arrays import intents
 from shardwire.arrays.access import build_not_found_error
-from shardwire.arrays.messages import (
-    LEASE_RENEWAL_SECONDS,
-    MutationRequest,
-    Receipt,
-    WriteTicket,
-)
+from shardwire.arrays.commit_routing import Mutation, get_commit_router
+from shardwire.arrays.commit_routing import choose_commit_node as choose_commit_node
+from shardwire.arrays.leases import get_lease
+from shardwire.arrays.messages import Receipt, WriteTicket
 from shardwire.arrays.pins import list_pins
-from shardwire.checksum import compute_checksum
-from shardwire.cluster.messages import PING
-from shardwire.cluster.periodic import run_periodically, wait_with_checks
+from shardwire.arrays.records import get_intent_key
 from shardwire.context import ControlContext
-from shardwire.errors import (
-    RETRYABLE_ERRORS,
-    ArrayNotFoundError,
-    CatalogUnavailableError,
-    InsufficientMemoryError,
-    NodeUnreachableError,
-    OutcomeUnknownError,
-    ShardwireError,
-)
+from shardwire.errors import RETRYABLE_ERRORS, ArrayNotFoundError, InsufficientMemoryError
 from shardwire.limits import validate_name
-from shardwire.model import NodeAddress, Version
-from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
+from shardwire.model import Version
+from shardwire.rpc.control_server import current_call
+from shardwire.rpc.endpoint import Access, Caller, Endpoint
 
-Mutation = TypeVar("Mutation", bound=MutationRequest)
-
-_FORWARD_TIMEOUT_SECONDS = 3600.0
-_PROBE_INTERVAL_SECONDS = 0.15
-_PROBE_TIMEOUT_SECONDS = 0.5
 _MAX_LISTED_PIN_COUNT = 10
+
+
+class Admission(NamedTuple):
+    """The class of a request among those of its endpoint and array, and that class's limit."""
+
+    shape: str
+    min_limit: int
 
 
 def register_mutation(
     context: ControlContext,
     endpoint: Endpoint[Mutation, Receipt],
     handler: Callable[[Mutation], Awaitable[Receipt]],
+    classify_request: Callable[[Mutation], Admission] | None = None,
 ) -> None:
-    """Authorize and audit a mutation, and run `handler` on the array's commit node."""
+    """With `classify_request`, requests wait for admission, and `handler` can be cancelled."""
+    run_locally = partial(_run_mutation, context, handler)
+
+    async def admit_mutation(request: Mutation, caller: Caller) -> Receipt:
+        call, router = current_call.get(), get_commit_router(context)
+        route = partial(router.route_mutation, endpoint, request, run_locally, call.deadline)
+        if classify_request is None:
+            return await route()
+        shape, min_limit = classify_request(request)
+        async with context.server.gates.admit_command(
+            caller.name,
+            (endpoint.name, request.array, shape),
+            min_limit,
+            call.get_remaining_seconds(),
+        ):
+            return await route()
 
     async def handle_mutation(request: Mutation, caller: Caller) -> Receipt:
         validate_name("array", request.array)
-        if caller.kind is not Access.NODE:
-            await context.authorizer.require(caller, "write", request.array)
-        context.rpc.suspects.add_reported(request.suspects, context.membership.iterate_addresses())
         if caller.kind is Access.NODE:
-            return await _run_mutation(context, request, handler)
+            return await run_locally(request)
+        await context.authorizer.require(caller, "write", request.array)
+        lease, intent_key = get_lease(context), get_intent_key(request.intent_id)
         try:
-            receipt = await _route_mutation(context, endpoint, request, handler)
+            with lease.hold_record(intent_key):
+                receipt = await admit_mutation(request, caller)
+        except RETRYABLE_ERRORS:
+            lease.renew_record(intent_key)
+            raise
         except InsufficientMemoryError as error:
             summary = await summarize_pins(context, caller)
             raise InsufficientMemoryError(f"{error}{summary}") from None
@@ -66,16 +74,13 @@ def register_mutation(
         context.audit.record(caller, action, request.array, **details)
         return receipt
 
-    context.server.register(endpoint, handle_mutation)
+    context.server.register(endpoint, handle_mutation, is_cancellable=classify_request is not None)
 
 
 async def _run_mutation(
-    context: ControlContext, request: Mutation, handler: Callable[[Mutation], Awaitable[Receipt]]
+    context: ControlContext, handler: Callable[[Mutation], Awaitable[Receipt]], request: Mutation
 ) -> Receipt:
-    async def renew_intent() -> None:
-        await intents.renew_open_intent(context.catalog, request)
-
-    renewal = context.start_task(run_periodically(renew_intent, LEASE_RENEWAL_SECONDS))
+    context.rpc.suspects.add_reported(request.suspects, context.membership.iterate_addresses())
     try:
         return await handler(request)
     except RETRYABLE_ERRORS:
@@ -86,59 +91,6 @@ async def _run_mutation(
         if receipt := await intents.abort_intent(context.catalog, request):
             return receipt
         raise
-    finally:
-        renewal.cancel()
-
-
-def choose_commit_node(context: ControlContext, array: str) -> NodeAddress:
-    return max(
-        (member.address for member in context.membership.list_members() if member.is_alive),
-        key=lambda address: compute_checksum(f"{array}/{address.node}".encode()),
-        default=context.config.address,
-    )
-
-
-async def _route_mutation(
-    context: ControlContext,
-    endpoint: Endpoint[Mutation, Receipt],
-    request: Mutation,
-    handler: Callable[[Mutation], Awaitable[Receipt]],
-) -> Receipt:
-    commit_node = choose_commit_node(context, request.array)
-    may_have_executed = False
-    is_reported = (commit_node.host, commit_node.control_port) in request.suspects
-    if commit_node.node != context.config.node and not is_reported:
-        try:
-            return await _forward_mutation(context, commit_node, endpoint, request)
-        except (NodeUnreachableError, CatalogUnavailableError) as error:
-            may_have_executed = isinstance(error, NodeUnreachableError)
-    try:
-        return await _run_mutation(context, request, handler)
-    except RETRYABLE_ERRORS as error:
-        if may_have_executed:
-            raise OutcomeUnknownError(f"node {commit_node.node} did not answer; {error}") from error
-        raise
-
-
-async def _forward_mutation(
-    context: ControlContext,
-    address: NodeAddress,
-    endpoint: Endpoint[Mutation, Receipt],
-    request: Mutation,
-) -> Receipt:
-    """Wait for the result for as long as the node answers probes."""
-
-    async def probe_node() -> None:
-        try:
-            await context.rpc.call_control(address, PING, Empty(), timeout=_PROBE_TIMEOUT_SECONDS)
-        except ShardwireError as error:
-            # Whatever refused the probe, the mutation may still be running.
-            raise NodeUnreachableError(str(error)) from error
-
-    call = context.rpc.call_control(
-        address, endpoint, request, timeout=_FORWARD_TIMEOUT_SECONDS, is_mutation=True
-    )
-    return await wait_with_checks(call, probe_node, _PROBE_INTERVAL_SECONDS)
 
 
 def build_node_ticket(context: ControlContext, version: Version, intent_id: str) -> WriteTicket:

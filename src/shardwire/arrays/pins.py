@@ -5,6 +5,7 @@ create the pin again.
 """
 
 import asyncio
+from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -21,7 +22,7 @@ from shardwire.arrays.records import (
 )
 from shardwire.arrays.version_records import decode_version
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
-from shardwire.catalog.backend import ABSENT
+from shardwire.catalog.backend import ABSENT, KeyRange
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError, PinReleasedError
 from shardwire.model import Version, get_original_id
 from shardwire.subset import KeySet, Subset
@@ -30,6 +31,8 @@ PIN_PREFIX = "pins/"
 TOMBSTONE_PREFIX = "pin-tombstones/"
 # key-sets/DIGEST/TRANSFER keeps a running transfer's keys in its destination.
 KEY_SET_PREFIX = "key-sets/"
+# Each pin takes three of a transaction's comparisons.
+MAX_PIN_BATCH_SIZE = 32
 
 # What a transfer uses its pin for. "planning" is a dry run.
 PinPhase = Literal["planning", "queued", "sending", "committing", "committed"]
@@ -169,6 +172,27 @@ async def _pin_version(catalog: Catalog, pin: Pin) -> SavedPin:
                 transaction |= await _load_pruning_fence(catalog, pin)
         if await catalog.commit(transaction):
             return SavedPin(record, version, existing is None)
+
+
+async def replace_pins(catalog: Catalog, pins: Sequence[Pin], released_ids: Sequence[str]) -> None:
+    """Take the `pins` whose versions still exist, and delete others, in one transaction.
+
+    It leaves no tombstones, so no request may ever create these pins again.
+    """
+    while True:
+        transaction = Transaction(deletes=[PIN_PREFIX + pin_id for pin_id in released_ids])
+        keys = [
+            KeyRange(get_key(pin.array, pin.version_id), keys_only=True)
+            for pin in pins
+            for get_key in (get_version_key, get_retired_key)
+        ]
+        ranges = (await catalog.read(keys)).ranges if pins else []
+        for pin, versions, markers in zip(pins, ranges[::2], ranges[1::2], strict=True):
+            if versions:
+                transaction |= _build_write(pin, ABSENT, versions[0].revision)
+                transaction |= _build_deletion_fence(pin, is_retired=bool(markers))
+        if await catalog.commit(transaction):
+            return
 
 
 async def _load_pruning_fence(catalog: Catalog, pin: Pin) -> Transaction:

@@ -14,8 +14,10 @@ from shardwire.arrays.appends import (
 from shardwire.arrays.assembly import assemble_shards, choose_shard_limits, verify_staged_shards
 from shardwire.arrays.commit import Successor, publish_successor, require_version
 from shardwire.arrays.commit_queue import get_commit_queue
+from shardwire.arrays.leases import get_lease
 from shardwire.arrays.messages import ArrayRequest, MutationRequest, Receipt, WriteTicket
 from shardwire.arrays.mutations import summarize_pins
+from shardwire.arrays.pins import PIN_PREFIX
 from shardwire.arrays.placement import resolve_replicas
 from shardwire.context import ControlContext
 from shardwire.errors import (
@@ -24,6 +26,7 @@ from shardwire.errors import (
 )
 from shardwire.limits import check_limit
 from shardwire.model import Version, generate_id
+from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Caller
 from shardwire.schema import deserialize_schema, validate_schema
 
@@ -87,8 +90,32 @@ class WriteService:
 
     async def renew_intent(self, request: MutationRequest, caller: Caller) -> messages.MemberList:
         await authorize_array(self._context, caller, "write", request.array)
-        if not await intents.renew_open_intent(self._context.catalog, request):
+        states = await intents.load_intents(
+            self._context.catalog, request.array, [request.intent_id]
+        )
+        if not states.open_revisions:
             raise intents.build_aborted_error(request.array)
+        get_lease(self._context).renew_record(records.get_intent_key(request.intent_id))
+        return messages.MemberList(self._context.membership.list_members())
+
+    async def renew_lease(
+        self, request: messages.RenewLeaseRequest, caller: Caller
+    ) -> messages.MemberList:
+        """Skip the records whose grant was revoked, so that they expire and the others do not."""
+        is_allowed = partial(self._context.authorizer.is_allowed, caller)
+        keys = [
+            records.get_intent_key(intent.intent_id)
+            for intent in request.intents
+            if await is_allowed("write", intent.array)
+        ] + [
+            PIN_PREFIX + pin.get_pin_id(caller.name)
+            for pin in request.pins
+            if await is_allowed("read", pin.array)
+        ]
+        connection = current_call.get().connection
+        get_lease(self._context).renew_client_lease(
+            caller.name, request.lease_id, keys, lambda: connection.is_open
+        )
         return messages.MemberList(self._context.membership.list_members())
 
     async def abort_intent(

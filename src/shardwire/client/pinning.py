@@ -2,12 +2,10 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from functools import partial
 from time import monotonic
 
 from shardwire.arrays import messages
 from shardwire.client.description import ArrayDescription, describe_version
-from shardwire.client.lease import start_renewal
 from shardwire.client.session import RELEASE_TIMEOUT_SECONDS, Session
 from shardwire.errors import ArrayNotFoundError, DataUnavailableError, ShardwireError
 from shardwire.model import generate_id
@@ -26,10 +24,11 @@ def pin_version(session: Session, name: str) -> Iterator[ArrayDescription]:
             # A writer replaced the version, and its grace period has ended.
             if monotonic() >= deadline:
                 raise DataUnavailableError(f"cannot pin {name!r}: {error}") from error
-    stop_event = start_renewal(partial(control.call, messages.PIN_READ, request))
+    stop_renewal = session.lease.hold_record(request)
     try:
+        session.lease.renew()
         yield describe_version(version)
     finally:
-        stop_event.set()
+        stop_renewal()
         with suppress(ShardwireError):
             control.call(messages.CLOSE_READ, request, timeout=RELEASE_TIMEOUT_SECONDS)

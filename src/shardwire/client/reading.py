@@ -3,7 +3,7 @@
 import threading
 import time
 import weakref
-from collections.abc import Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import accumulate
 
@@ -15,7 +15,6 @@ from shardwire.arrays.layout import MAX_EXTENT_ROWS
 from shardwire.arrays.messages import OpenReadRequest, ReadPinRequest, ReadPlan
 from shardwire.client.batch_reader import ClosingReader
 from shardwire.client.dictionaries import DictionaryRestorer, hide_dictionaries
-from shardwire.client.lease import start_renewal
 from shardwire.client.parallel import map_parallel
 from shardwire.client.session import RELEASE_TIMEOUT_SECONDS, Session
 from shardwire.encoding import decode_batches
@@ -40,9 +39,8 @@ from shardwire.subset import Subset
 _FETCH_THREAD_COUNT = 12
 _COUNT_THREAD_COUNT = 8
 _CHUNK_BYTES = 2 << 20
-# A read up to this size completes inside `open_reader`, and usually before it would take a pin.
+# A read up to this size completes inside `open_reader`. Its first attempt takes no pin.
 EAGER_READ_BYTES = 4 << 20
-_PIN_DELAY_SECONDS = 0.5
 # Without progress, a read fails after this many attempts. The delays between them sum to 3.1 s.
 _MAX_ATTEMPT_COUNT = 6
 _RETRY_DELAY_SECONDS = 0.05
@@ -53,18 +51,21 @@ class _VersionLostError(DataUnavailableError):
 
 
 def open_reader(session: Session, request: OpenReadRequest) -> pa.RecordBatchReader:
-    deadline = time.monotonic() + session.timeout
+    deadline, is_retry = time.monotonic() + session.timeout, False
     while True:
         plan = session.control.call(messages.OPEN_READ, request)
         try:
-            return _start_reader(session, request, plan)
+            return _start_reader(session, request, plan, is_retry)
         except (ArrayNotFoundError, _VersionLostError) as error:
             # The grace period ended before the pin was taken. No row was returned, so start again.
             if time.monotonic() >= deadline:
                 raise DataUnavailableError(f"cannot pin {request.array!r}: {error}") from error
+            is_retry = True
 
 
-def _start_reader(session: Session, request: OpenReadRequest, plan: ReadPlan) -> ClosingReader:
+def _start_reader(
+    session: Session, request: OpenReadRequest, plan: ReadPlan, is_retry: bool
+) -> ClosingReader:
     scan = _Scan(session, replace(request, version_id=plan.version_id), plan)
     pin = _ReadPin(
         session, ReadPinRequest(request.array, plan.version_id, generate_id(), request.subset.keys)
@@ -73,11 +74,14 @@ def _start_reader(session: Session, request: OpenReadRequest, plan: ReadPlan) ->
     if request.subset.limit is not None:
         batches = _limit_rows(batches, request.subset.limit)
     try:
-        if sum(signed.shard.logical_bytes for signed in plan.shards) <= EAGER_READ_BYTES:
+        is_eager = sum(signed.shard.logical_bytes for signed in plan.shards) <= EAGER_READ_BYTES
+        if is_retry or not is_eager:
+            pin.acquire()
+        if is_eager:
             batches = iter(list(batches))
             pin.release()
         else:
-            pin.acquire()
+            session.lease.renew()
     except BaseException:
         pin.release()
         raise
@@ -93,36 +97,29 @@ def _limit_rows(batches: Iterator[pa.RecordBatch], limit: int) -> Iterator[pa.Re
 
 
 class _ReadPin:
-    """Pins the version once a read outlasts a fraction of the retirement grace period."""
-
     def __init__(self, session: Session, request: ReadPinRequest) -> None:
-        self._control = session.control
+        self._session = session
         self._request = request
-        self._lock = threading.Lock()
-        self._may_exist = False
-        self._stop_event = start_renewal(self.acquire, _PIN_DELAY_SECONDS)
+        self._stop_renewal: Callable[[], bool] = lambda: False
 
     def acquire(self) -> None:
-        with self._lock:
-            if self._stop_event.is_set():
-                return
-            self._may_exist = True
-        self._control.call(messages.PIN_READ, self._request)
+        self._stop_renewal = self._session.lease.hold_record(self._request)
+        self._session.control.call(messages.PIN_READ, self._request)
 
     def release(self) -> None:
-        with self._lock:
-            self._stop_event.set()
-            may_exist, self._may_exist = self._may_exist, False
-        if may_exist:
-            with suppress(ShardwireError):
-                self._control.call(
-                    messages.CLOSE_READ, self._request, timeout=RELEASE_TIMEOUT_SECONDS
-                )
+        if self._stop_renewal():
+            self._close_read()
 
     def release_in_background(self) -> None:
         """For finalizers, which can run while their thread holds a connection pool's lock."""
-        if not self._stop_event.is_set():
-            threading.Thread(target=self.release, name="shardwire-unpin", daemon=True).start()
+        if self._stop_renewal():
+            threading.Thread(target=self._close_read, name="shardwire-unpin", daemon=True).start()
+
+    def _close_read(self) -> None:
+        with suppress(ShardwireError):
+            self._session.control.call(
+                messages.CLOSE_READ, self._request, timeout=RELEASE_TIMEOUT_SECONDS
+            )
 
 
 class _BatchStream(Iterator[pa.RecordBatch]):

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from shardwire.arrays import messages
 from shardwire.arrays.messages import ArrayRequest, MutationRequest, Receipt
+from shardwire.client.lease import ClientLease
 from shardwire.errors import DataUnavailableError, OutcomeUnknownError, ShardwireError
 from shardwire.limits import validate_name
 from shardwire.model import NodeAddress
@@ -30,7 +31,7 @@ class Session:
         self.timeout = timeout
         self._addresses = addresses
         self._credentials = credentials
-        self._clients_by_pid: dict[int, tuple[ControlClient, DataClient]] = {}
+        self._clients_by_pid: dict[int, tuple[ControlClient, DataClient, ClientLease]] = {}
         self._get_clients()
 
     @property
@@ -41,7 +42,11 @@ class Session:
     def data(self) -> DataClient:
         return self._get_clients()[1]
 
-    def _get_clients(self) -> tuple[ControlClient, DataClient]:
+    @property
+    def lease(self) -> ClientLease:
+        return self._get_clients()[2]
+
+    def _get_clients(self) -> tuple[ControlClient, DataClient, ClientLease]:
         """A forked process must not use the TLS connections that it shares with its parent."""
         pid = os.getpid()
         if pid not in self._clients_by_pid:
@@ -54,7 +59,7 @@ class Session:
                 discovers_members=True,
                 suspects=data.suspects,
             )
-            self._clients_by_pid.setdefault(pid, (control, data))
+            self._clients_by_pid.setdefault(pid, (control, data, ClientLease(control)))
         return self._clients_by_pid[pid]
 
     def close(self) -> None:

@@ -10,7 +10,6 @@ from msgspec import Struct
 from shardwire.arrays.compatibility import check_schemas_match
 from shardwire.arrays.messages import MAX_STAGED_SHARD_COUNT, StagedShard, WriteMode, WritePlan
 from shardwire.client.arguments import require_instance
-from shardwire.client.lease import start_renewal
 from shardwire.client.session import Session
 from shardwire.client.sources import open_source
 from shardwire.client.staging import Stager
@@ -51,6 +50,7 @@ class StagedWrite:
         self._write = OpenWrite(session, name, schema, mode, replicas)
         self.handle = WriteHandle(self._write.plan, shard_count)
         weakref.finalize(self, self._write.stop_renewal)
+        session.lease.renew()
 
     def commit(self, results: Iterable[ShardResult]) -> None:
         """Publish the shards in index order. Of several results for an index, the last is used."""
@@ -86,9 +86,9 @@ def stage_shard(session: Session, handle: WriteHandle, index: int, data: Any) ->
     stager = Stager(session, plan, schema)
     # Fails early if the write has ended, and updates the handle's list of members.
     stager.renew_intent()
-    stop_event = start_renewal(stager.renew_intent)
+    stop_renewal = session.lease.hold_record(plan.intent, stager.set_members)
     try:
         owner = plan.owners[index * len(plan.owners) // shard_count]
         return ShardResult(index, stager.stage_shards([owner], [source.batches])[0])
     finally:
-        stop_event.set()
+        stop_renewal()

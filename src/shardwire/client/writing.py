@@ -10,7 +10,6 @@ import pyarrow as pa
 from shardwire.arrays import messages
 from shardwire.arrays.compatibility import check_schemas_match
 from shardwire.arrays.messages import StagedShard, WriteMode
-from shardwire.client.lease import start_renewal
 from shardwire.client.session import Session
 from shardwire.client.sources import Source, is_duckdb_result, open_source
 from shardwire.client.splitting import measure_batches, split_batches
@@ -37,7 +36,8 @@ class OpenWrite:
         self._session = session
         self.plan = session.control.call(messages.OPEN_WRITE, request)
         self.stager = Stager(session, self.plan, deserialize_schema(self.plan.schema))
-        self._closed_event = start_renewal(self.stager.renew_intent)
+        self._stop_renewal = session.lease.hold_record(self.plan.intent, self.stager.set_members)
+        self._is_open = True
 
     def commit(self, shards: list[StagedShard]) -> None:
         intent = self.plan.intent
@@ -48,10 +48,11 @@ class OpenWrite:
         self.stop_renewal()
 
     def stop_renewal(self) -> None:
-        self._closed_event.set()
+        self._is_open = False
+        self._stop_renewal()
 
     def abort(self) -> None:
-        if not self._closed_event.is_set():
+        if self._is_open:
             self.stop_renewal()
             with suppress(ShardwireError):
                 self._session.abort_intent(self.plan.intent)

@@ -23,18 +23,19 @@ from shardwire.management.failure_detector import PROBE_INTERVAL_SECONDS, Failur
 from shardwire.management.rebalancing import Rebalancer
 from shardwire.management.recovery import GET_BACKUP, RESTORE_CATALOG, CatalogRecovery
 from shardwire.management.status import collect_status, refresh_node, report_usage
+from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.rpc.protocol import LIST_ADDRESSES, AddressList
 
 _REFRESH_INTERVAL_SECONDS = 1.0
 _MAX_LISTED_ADDRESS_COUNT = 32
+# Each status request calls every worker.
+_STATUS_LIMIT = 4
 
 
 def register_control(context: ControlContext) -> None:
     server = context.server
-    server.register(
-        messages.GET_STATUS, lambda request, _: collect_status(context), may_speculate=True
-    )
+    server.register(messages.GET_STATUS, partial(_get_status, context), may_speculate=True)
     server.register(messages.COLLECT_USAGE, lambda request, _: report_usage(context, request))
     server.register(messages.REFRESH_NODE, lambda request, _: refresh_node(context, request))
     server.register(messages.DRAIN_NODE, partial(drain_node, context))
@@ -51,6 +52,14 @@ def register_control(context: ControlContext) -> None:
     server.register(messages.RECOVER_CATALOG, recovery.recover_catalog, needs_catalog=False)
     server.register(GET_BACKUP, recovery.get_backup)
     server.register(RESTORE_CATALOG, recovery.restore_catalog)
+
+
+async def _get_status(
+    context: ControlContext, request: Empty, caller: Caller
+) -> messages.ClusterStatus:
+    timeout = current_call.get().get_remaining_seconds()
+    async with context.server.gates.admit_command(caller.name, "status", _STATUS_LIMIT, timeout):
+        return await collect_status(context)
 
 
 async def _list_addresses(context: ControlContext) -> AddressList:

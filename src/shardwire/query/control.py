@@ -1,6 +1,7 @@
 """Control endpoints that authorize a statement, choose its version and hand it to the worker."""
 
 import time
+from contextlib import closing
 from functools import partial
 
 from msgspec.structs import replace
@@ -8,17 +9,47 @@ from msgspec.structs import replace
 from shardwire.arrays.access import authorize_array, load_current_version
 from shardwire.arrays.commit_queue import get_commit_queue
 from shardwire.arrays.messages import Receipt
-from shardwire.arrays.mutations import register_mutation
+from shardwire.arrays.mutations import Admission, register_mutation
 from shardwire.context import ControlContext
 from shardwire.errors import (
     InvalidRequestError,
+    OverloadedError,
+    StatementTimeoutError,
 )
 from shardwire.query import messages
-from shardwire.query.dispatch import pin_if_slow, run_parser, scan_version
+from shardwire.query.dispatch import run_parser, scan_version
 from shardwire.query.mutation_change import MutationChange
 from shardwire.query.statement import get_array_name, parse_select
+from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Caller
+from shardwire.rpc.gates import get_statement_shape
 from shardwire.statement_time import bind_time
+
+# A class of statements may run two for each core at a time, within these bounds.
+_MIN_LIMIT, _MAX_LIMIT = 4, 16
+# A shorter wait for admission does not explain a timeout.
+_MIN_WAIT_FRACTION = 0.05
+
+
+async def _admit_query(
+    context: ControlContext, request: messages.QueryRequest, caller: Caller
+) -> messages.ResultReference:
+    limit = min(max(2 * context.config.core_count, _MIN_LIMIT), _MAX_LIMIT)
+    timeout = min(request.timeout, current_call.get().get_remaining_seconds())
+    async with context.server.gates.admit_command(
+        caller.name, get_statement_shape(request.sql), limit, timeout
+    ) as wait_seconds:
+        if wait_seconds < _MIN_WAIT_FRACTION * timeout:
+            return await _run_query(context, request, caller)
+        try:
+            return await _run_query(
+                context, replace(request, timeout=max(timeout - wait_seconds, 1e-3)), caller
+            )
+        except StatementTimeoutError:
+            raise OverloadedError(
+                f"the statement exceeded its time limit, timeout={request.timeout:.3g} s, "
+                f"after waiting {wait_seconds:.3g} s for admission"
+            ) from None
 
 
 async def _run_query(
@@ -30,8 +61,9 @@ async def _run_query(
     await authorize_array(context, caller, "read", array)
     version = await load_current_version(context, caller, array)
     message = messages.RunQueryRequest(request, caller.name, version)
-    with pin_if_slow(context, version, holder=caller.name):
-        return await scan_version(context, version, messages.RUN_QUERY, message, request.timeout)
+    return await scan_version(
+        context, version, messages.RUN_QUERY, message, request.timeout, caller.name
+    )
 
 
 async def _run_mutation(
@@ -41,10 +73,14 @@ async def _run_mutation(
         raise InvalidRequestError("an update needs assignments, and a delete takes none")
 
     request = replace(request, mutation=_bind_mutation(request.mutation, time.time()))
-    change = MutationChange(context, request)
-    return await get_commit_queue(context).commit_change(
-        request, change.build_change, change.prepare_change
-    )
+    with closing(MutationChange(context, request)) as change:
+        return await get_commit_queue(context).commit_change(
+            request, change.build_change, change.prepare_change
+        )
+
+
+def _classify_mutation(request: messages.MutateRequest) -> Admission:
+    return Admission(get_statement_shape(request.mutation.where or ""), _MIN_LIMIT)
 
 
 def _bind_mutation(mutation: messages.Mutation, unix_seconds: float) -> messages.Mutation:
@@ -55,6 +91,10 @@ def _bind_mutation(mutation: messages.Mutation, unix_seconds: float) -> messages
 
 
 def register_control(context: ControlContext) -> None:
-    context.server.register(messages.QUERY, partial(_run_query, context), may_speculate=True)
-    register_mutation(context, messages.UPDATE, partial(_run_mutation, context, False))
-    register_mutation(context, messages.DELETE, partial(_run_mutation, context, True))
+    context.server.register(messages.QUERY, partial(_admit_query, context), may_speculate=True)
+    register_mutation(
+        context, messages.UPDATE, partial(_run_mutation, context, False), _classify_mutation
+    )
+    register_mutation(
+        context, messages.DELETE, partial(_run_mutation, context, True), _classify_mutation
+    )

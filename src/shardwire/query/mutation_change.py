@@ -8,13 +8,18 @@ from functools import partial
 from shardwire.arrays.assembly import verify_staged_shards
 from shardwire.arrays.commit_queue import Change, CommitConflictError
 from shardwire.arrays.mutations import build_node_ticket
+from shardwire.cluster.tasks import discard_task
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
+from shardwire.expressions import Filter
+from shardwire.manifest.pruning import list_excluded_shards
 from shardwire.model import Version
 from shardwire.query import messages
-from shardwire.query.dispatch import pin_if_slow, run_parser, scan_version
+from shardwire.query.dispatch import run_parser, scan_version
+from shardwire.query.mutation_queue import QueuedMutation, get_mutation_queue
 from shardwire.query.rebase import rebase_shards
 from shardwire.query.rewrite import compile_mutation
+from shardwire.rpc.gates import get_statement_shape
 
 # How long the array's other writers wait for the scan of the extents that they have changed. The
 # limit doubles after each failure, so that a loaded cluster does not starve the mutation.
@@ -33,8 +38,25 @@ class MutationChange:
         self._latest_scan: tuple[Version, Change] | None = None
         self._rescan: asyncio.Task[Change] | None = None
         self._queue_seconds = _FIRST_QUEUE_SECONDS
+        self._queued: QueuedMutation | None = None
 
-    async def prepare_change(self, version: Version) -> None:
+    def close(self) -> None:
+        if self._queued is not None:
+            get_mutation_queue(self._context).leave(self._queued)
+        if self._rescan is not None:
+            discard_task(self._rescan)
+
+    async def prepare_change(self, version: Version) -> bool:
+        """Return False after waiting for other mutations, which have made `version` stale."""
+        if self._queued is None:
+            excluded = list_excluded_shards(version.shards, await self._compile_filter(version))
+            self._queued = QueuedMutation(
+                version.array,
+                get_statement_shape(self._request.mutation.where or ""),
+                frozenset(range(len(version.shards))) - excluded,
+            )
+            if await get_mutation_queue(self._context).enter(self._queued):
+                return False
         if rescan := self._rescan:
             self._rescan = None
             try:
@@ -44,6 +66,7 @@ class MutationChange:
                 self._latest_scan = None
         if self._latest_scan is None:
             await self._scan_for_change(version)
+        return True
 
     async def build_change(self, version: Version, _: Sequence[messages.MutateRequest]) -> Change:
         if self._rescan is not None:
@@ -66,23 +89,26 @@ class MutationChange:
             return None
         if scanned.shards == version.shards:
             return change
+        row_filter = await self._compile_filter(version)
+        shards = rebase_shards(scanned.shards, change.shards, version.shards, row_filter)
+        return None if shards is None else Change(shards, change.row_counts)
+
+    async def _compile_filter(self, version: Version) -> Filter | None:
         mutation = self._request.mutation
         text_length = len(mutation.where or "") + sum(
             len(text) for _, text in mutation.assignments or ()
         )
         plan = await run_parser(partial(compile_mutation, mutation, version.schema), text_length)
-        shards = rebase_shards(scanned.shards, change.shards, version.shards, plan.filter)
-        return None if shards is None else Change(shards, change.row_counts)
+        return plan.filter
 
     async def _scan_for_change(self, version: Version) -> Change:
         context, request, start_time = self._context, self._request, time.monotonic()
         ticket = build_node_ticket(context, version, request.intent_id)
         job = messages.MutationJob(ticket, request.mutation)
         message = messages.RunMutationRequest(job, request.timeout, version)
-        with pin_if_slow(context, version, holder=ticket.holder):
-            response = await scan_version(
-                context, version, messages.RUN_MUTATION, message, request.timeout
-            )
+        response = await scan_version(
+            context, version, messages.RUN_MUTATION, message, request.timeout, ticket.holder
+        )
         seconds = time.monotonic() - start_time
         staged = response.changed_shards
         is_recent = seconds + response.reused_age_seconds < _MAX_UNCHECKED_AGE_SECONDS

@@ -47,7 +47,8 @@ class AsyncClient:
         """A mutation is sent at most once, so an error in the reply describes its only delivery."""
         deadline = asyncio.get_running_loop().time() + timeout
         path = protocol.get_endpoint_path(endpoint.name)
-        content = http.encode_request(path, protocol.encode_json(request), {})
+        headers = {protocol.TIMEOUT_HEADER: f"{timeout:.3f}"}
+        content = http.encode_request(path, protocol.encode_json(request), headers)
         try:
             status, body = await self._call_port(
                 address,

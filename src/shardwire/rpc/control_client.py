@@ -1,6 +1,5 @@
 """Blocking control-port calls that fail over between the nodes of one cluster."""
 
-import http.client
 import math
 import random
 import ssl
@@ -8,6 +7,7 @@ import time
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from http import HTTPStatus
 
 from shardwire.errors import (
     RETRYABLE_ERRORS,
@@ -34,6 +34,8 @@ _INITIAL_INACTIVITY_TIMEOUT_SECONDS = 1.0
 _INACTIVITY_TIMEOUT_FACTOR = 1.5
 _INITIAL_RETRY_DELAY_SECONDS = 0.01
 _MAX_RETRY_DELAY_SECONDS = 0.5
+# The retry budget: all threads of a client share one delayed retry in each such interval.
+_RETRY_INTERVAL_SECONDS = 0.02
 # One node may be partitioned from the catalog. If this many are, the catalog has no quorum.
 _MAX_CATALOG_FAILURES = 3
 _DISCOVERY_INTERVAL_SECONDS = 30.0
@@ -80,6 +82,7 @@ class ControlClient:
         self._address = random.choice(self._addresses)
         self._credentials = credentials
         self._timeout = timeout
+        self._next_retry_time = 0.0
         self._pool = ConnectionPool[ControlConnection](ControlConnection.close)
         self._headers = {"Content-Type": "application/json", protocol.HEARTBEAT_HEADER: "1"}
         if credentials.token:
@@ -144,6 +147,7 @@ class ControlClient:
         failed: set[NodeAddress] = set()
         untrusted: set[NodeAddress] = set()
         retry_delay = _INITIAL_RETRY_DELAY_SECONDS
+        refusal: OverloadedError | None = None
         while True:
             address = self._address
             try:
@@ -153,10 +157,14 @@ class ControlClient:
                     untrusted.add(address)
                     if untrusted.issuperset(self._addresses):
                         raise PermissionDeniedError(str(error)) from error
+                if refusal is not None and time.monotonic() >= call.deadline:
+                    # The overload used up the time that this attempt lacked.
+                    raise refusal from error
+                refusal = error if isinstance(error, OverloadedError) else None
                 failed.add(address)
                 if failed.issuperset(self._addresses) or isinstance(error, OverloadedError):
                     failed = {address}
-                    time.sleep(max(0, min(retry_delay, call.deadline - time.monotonic())))
+                    self._wait_for_retry(retry_delay, call.deadline)
                     retry_delay = min(2 * retry_delay, _MAX_RETRY_DELAY_SECONDS)
                 self._fail_over(failed)
                 call.catalog_failure_count += isinstance(error, CatalogUnavailableError)
@@ -165,6 +173,14 @@ class ControlClient:
                 is_final = has_no_quorum and not (call.is_mutation and call.may_have_executed)
                 if is_final or time.monotonic() >= call.deadline:
                     raise
+
+    def _wait_for_retry(self, delay: float, deadline: float) -> None:
+        now = time.monotonic()
+        slot_time = max(now, self._next_retry_time)
+        if slot_time < deadline:
+            self._next_retry_time = slot_time + _RETRY_INTERVAL_SECONDS
+        retry_time = max(slot_time, now + delay * random.uniform(0.5, 1.5))
+        time.sleep(max(0, min(retry_time, deadline) - now))
 
     def _fail_over(self, failed: set[NodeAddress]) -> None:
         candidates = [address for address in self._addresses if address not in failed]
@@ -176,14 +192,14 @@ class ControlClient:
     def _attempt_call(self, address: NodeAddress, call: _Call) -> bytes:
         try:
             status, body = self._exchange(address, call)
-        except (OSError, http.client.HTTPException) as cause:
+        except OSError as cause:
             if isinstance(cause, TimeoutError):
                 call.inactivity_timeout *= _INACTIVITY_TIMEOUT_FACTOR
                 self._suspects.add(address)
             raise protocol.build_unreachable_error(
                 address, address.control_port, call.endpoint_name, cause
             ) from cause
-        if status == http.HTTPStatus.OK:
+        if status == HTTPStatus.OK:
             return body
         error = protocol.decode_json(body, protocol.ErrorMessage).to_exception()
         # A node that forwards a request reports the loss of its reply as NodeUnreachableError.
@@ -191,10 +207,11 @@ class ControlClient:
         raise error
 
     def _exchange(self, address: NodeAddress, call: _Call) -> tuple[int, bytes]:
-        headers = self._headers
-        if call.catalog_failure_count:
-            headers = headers | {protocol.CATALOG_FAILURE_HEADER: "1"}
         connection = self._acquire_connection(address, call)
+        remaining_seconds = call.deadline - time.monotonic()
+        headers = self._headers | {protocol.TIMEOUT_HEADER: f"{remaining_seconds:.3f}"}
+        if call.catalog_failure_count:
+            headers[protocol.CATALOG_FAILURE_HEADER] = "1"
         try:
             result = connection.post(
                 protocol.get_endpoint_path(call.endpoint_name),

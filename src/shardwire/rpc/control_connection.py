@@ -1,14 +1,15 @@
 """One blocking HTTPS connection to a control port."""
 
-import http.client
 import select
 from collections.abc import Callable, Mapping
+from http import HTTPStatus
 
 from shardwire.model import NodeAddress
 from shardwire.rpc.credentials import Credentials, get_server_name
-from shardwire.rpc.http import encode_request
-from shardwire.rpc.protocol import HEARTBEAT_RESPONSE
+from shardwire.rpc.http import HEAD_END, encode_request, parse_head
 from shardwire.rpc.sockets import create_socket
+
+_TLS_RECORD_BYTES = 16 << 10
 
 
 class ControlConnection:
@@ -40,13 +41,22 @@ class ControlConnection:
         """Return the status and body. Calls `get_timeout` again after each heartbeat."""
         self._stream.settimeout(get_timeout())
         self._stream.sendall(encode_request(path, body, headers))
-        with http.client.HTTPResponse(self._stream, method="POST") as response:
-            # A heartbeat is one TLS record, so peek returns all of it or none of it.
-            while response.fp.peek().startswith(HEARTBEAT_RESPONSE):
-                response.fp.read(len(HEARTBEAT_RESPONSE))
-                self._stream.settimeout(get_timeout())
-            response.begin()
-            content = response.read()
-        if response.will_close:
+        received, status = bytearray(), HTTPStatus.PROCESSING.value
+        while status == HTTPStatus.PROCESSING:
+            self._stream.settimeout(get_timeout())
+            while HEAD_END not in received:
+                received += self._receive_record()
+            head, _, received = received.partition(HEAD_END)
+            status, length = parse_head(head + HEAD_END)
+        if length is None:
+            raise ConnectionError("the HTTP response has no Content-Length")
+        while len(received) < length:
+            received += self._receive_record()
+        if b"\r\nconnection: close" in head.lower():
             self.close()
-        return response.status, content
+        return status, bytes(received)
+
+    def _receive_record(self) -> bytes:
+        if not (record := self._stream.recv(_TLS_RECORD_BYTES)):
+            raise ConnectionResetError("connection closed")
+        return record

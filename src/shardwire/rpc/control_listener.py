@@ -23,10 +23,8 @@ _http_logger.disabled = True
 # With one accept in each iteration of a busy event loop, clients would time out in the backlog.
 _ACCEPT_BATCH_SIZE = 16
 
-HttpHandler = Callable[[web.BaseRequest, socket.socket], Awaitable[web.StreamResponse]]
 
-
-class _HttpConnection(web.RequestHandler):
+class HttpConnection(web.RequestHandler):
     def __init__(self, server: web.Server, stream: socket.socket, table: ConnectionTable) -> None:
         super().__init__(
             server,
@@ -38,10 +36,19 @@ class _HttpConnection(web.RequestHandler):
         )
         self.stream = stream
         self._table = table
+        self.is_open = True
+        # Of the running request. It expires when the caller disconnects.
+        self.timeout: asyncio.Timeout | None = None
 
     def connection_lost(self, exc: BaseException | None) -> None:
         self._table.remove(self.stream)
+        self.is_open = False
+        if self.timeout is not None and not self.timeout.expired():
+            self.timeout.reschedule(0)
         super().connection_lost(exc)
+
+
+HttpHandler = Callable[[web.BaseRequest, HttpConnection], Awaitable[web.StreamResponse]]
 
 
 class ControlListener:
@@ -89,7 +96,7 @@ class ControlListener:
     async def _start_tls(self, stream: socket.socket) -> None:
         try:
             await asyncio.get_running_loop().connect_accepted_socket(
-                lambda: _HttpConnection(self._server, stream, self._table),
+                lambda: HttpConnection(self._server, stream, self._table),
                 stream,
                 ssl=self._get_context(),
             )
@@ -98,8 +105,8 @@ class ControlListener:
             self._table.remove(stream)
 
     async def _dispatch_request(self, request: web.BaseRequest) -> web.StreamResponse:
-        assert isinstance(request.protocol, _HttpConnection)
-        return await self._handle_request(request, request.protocol.stream)
+        assert isinstance(request.protocol, HttpConnection)
+        return await self._handle_request(request, request.protocol)
 
     async def _expire_connections(self) -> None:
         while True:

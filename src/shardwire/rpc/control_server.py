@@ -2,10 +2,12 @@
 
 import asyncio
 import base64
+import math
 import socket
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
@@ -13,12 +15,18 @@ import msgspec
 from aiohttp import web
 
 from shardwire import errors
-from shardwire.errors import InvalidRequestError, OverloadedError, PermissionDeniedError
+from shardwire.errors import (
+    InvalidRequestError,
+    NodeUnreachableError,
+    OverloadedError,
+    PermissionDeniedError,
+)
 from shardwire.limits import MAX_REQUEST_BYTES, check_limit, suggest_name
 from shardwire.rpc import protocol
 from shardwire.rpc.admission import ConnectionTable, RateLimiter
-from shardwire.rpc.control_listener import ControlListener
+from shardwire.rpc.control_listener import ControlListener, HttpConnection
 from shardwire.rpc.endpoint import Access, Caller, Endpoint, Request, Response
+from shardwire.rpc.gates import CommandGates
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.rpc.sockets import create_listener
 
@@ -32,6 +40,21 @@ _HTTP_STATUSES = (
     (errors.InsufficientMemoryError, 507),
     (Exception, 500),
 )
+
+# For a caller that sends no timeout, and the most that one can ask for.
+_MAX_TIMEOUT_SECONDS = 86_400.0
+
+
+class ControlCall(NamedTuple):
+    deadline: float
+    connection: HttpConnection
+
+    def get_remaining_seconds(self) -> float:
+        return self.deadline - time.monotonic()
+
+
+# The call that the running handler serves.
+current_call = ContextVar[ControlCall]("current_call")
 
 
 class TokenAuthenticator(Protocol):
@@ -55,6 +78,7 @@ class HttpRoute:
     content_type: str
     respond: Callable[[bytes, Caller], Awaitable[bytes]]
     may_speculate: bool = False
+    is_cancellable: bool = False
 
 
 class ControlServer:
@@ -68,6 +92,7 @@ class ControlServer:
         # Called after each request with the endpoint name, the seconds and the error's name.
         self.observers: list[Callable[[str, float, str | None], None]] = []
         self.routes: dict[str, HttpRoute] = {}
+        self.gates = CommandGates()
         self._credentials = credentials
         self._authenticate_token = authenticate_token
         self._check_catalog = check_catalog
@@ -82,6 +107,7 @@ class ControlServer:
         *,
         needs_catalog: bool = True,
         may_speculate: bool = False,
+        is_cancellable: bool = False,
     ) -> None:
         """Serve `endpoint`.
 
@@ -89,7 +115,8 @@ class ControlServer:
             needs_catalog: If False, a node without a catalog accepts its last known tokens.
             may_speculate: The handler changes no array, so it may start while the node reloads
                 the user's record. Both then wait for the catalog at the same time. Its result is
-                discarded unless the record is unchanged.
+                discarded unless the record is unchanged. This implies `is_cancellable`.
+            is_cancellable: The handler is cancelled once its caller has timed out or disconnected.
         """
 
         async def respond(body: bytes, caller: Caller) -> bytes:
@@ -104,6 +131,7 @@ class ControlServer:
             "application/json",
             respond,
             may_speculate,
+            is_cancellable or may_speculate,
         )
         self._add_route(protocol.get_endpoint_path(endpoint.name), route)
 
@@ -131,13 +159,19 @@ class ControlServer:
         self.routes[path] = route
 
     async def _handle_request(
-        self, request: web.BaseRequest, stream: socket.socket
+        self, request: web.BaseRequest, connection: HttpConnection
     ) -> web.Response:
         start_time, error_name = time.monotonic(), None
         route = self.routes.get(request.path)
         try:
+            call = ControlCall(start_time + _get_timeout(request), connection)
+            current_call.set(call)
             with _send_heartbeats(request):
-                response = await self._route_request(request, stream, route)
+                routing = self._route_request(request, connection.stream, route)
+                is_cancellable = route is not None and route.is_cancellable
+                response = await (
+                    _cancel_if_abandoned(routing, call) if is_cancellable else routing
+                )
         except Exception as error:
             error_name = type(error).__name__
             response = _build_error_response(request, error)
@@ -206,6 +240,29 @@ class ControlServer:
                     request.transport.abort()
                 raise PermissionDeniedError(str(error)) from None
         raise PermissionDeniedError("the request has neither a token nor a node certificate")
+
+
+async def _cancel_if_abandoned(routing: Awaitable[web.Response], call: ControlCall) -> web.Response:
+    connection = call.connection
+    timeout = asyncio.timeout(call.get_remaining_seconds() if connection.is_open else 0)
+    try:
+        async with timeout as connection.timeout:
+            return await routing
+    except TimeoutError:
+        if not timeout.expired():
+            raise
+        # A commit that has begun continues, so this error must not promise that nothing happened.
+        raise NodeUnreachableError("the request timed out, or its caller disconnected") from None
+    finally:
+        connection.timeout = None
+
+
+def _get_timeout(request: web.BaseRequest) -> float:
+    text = request.headers.get(protocol.TIMEOUT_HEADER, "inf")
+    with suppress(ValueError):
+        if not math.isnan(seconds := float(text)):
+            return min(max(seconds, 0), _MAX_TIMEOUT_SECONDS)
+    raise InvalidRequestError(f"{protocol.TIMEOUT_HEADER} must be in seconds, not {text[:32]!r}")
 
 
 def _get_token(request: web.BaseRequest) -> str:

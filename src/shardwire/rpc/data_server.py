@@ -142,6 +142,9 @@ class DataServer:
                 reader.discard()
                 connection.send_frame(FAILURE, describe_error(frame.name, error))
                 return connection.caller is not None
+            if call.is_abandoned():
+                # The caller timed out while the request waited for a thread.
+                return False
             run_handler = partial(self._handlers[frame.name], request, call)
             if frame.name in self._stream_names:
                 self._stream_connections.add(connection)

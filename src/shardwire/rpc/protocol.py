@@ -32,6 +32,8 @@ PROTOCOL_VERSION = 2
 HEARTBEAT_HEADER = "Shardwire-Heartbeat"
 HEARTBEAT_RESPONSE = b"HTTP/1.1 102 Processing\r\n\r\n"
 HEARTBEAT_INTERVAL_SECONDS = 0.25
+# The seconds after which the caller no longer waits for the response.
+TIMEOUT_HEADER = "Shardwire-Timeout"
 # Sent after another node has reported the catalog as unavailable. A node whose own catalog
 # requests are overdue then confirms that at once, so the client waits for only one timeout.
 CATALOG_FAILURE_HEADER = "Shardwire-Catalog-Failure"

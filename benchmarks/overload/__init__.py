@@ -1,0 +1,1 @@
+"""Overload and recovery of one cluster: python -m benchmarks.overload --help."""

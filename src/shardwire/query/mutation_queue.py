@@ -1,0 +1,59 @@
+"""Orders the updates and deletes that may change the same shard, before they scan.
+
+Concurrent ones would each rewrite and send their blocks, and all but one would then do so again.
+Like the commit queue, this only prevents wasted work.
+"""
+
+import asyncio
+import time
+from dataclasses import dataclass, field
+from functools import cache
+
+from shardwire.context import ControlContext
+
+# How long a running mutation delays one that may be much shorter.
+_MAX_DELAY_SECONDS = 0.5
+
+
+@dataclass(eq=False)
+class QueuedMutation:
+    array: str
+    filter_shape: str
+    shard_indices: frozenset[int]
+    start_time: float | None = None
+    ended: asyncio.Future[None] = field(default_factory=asyncio.Future)
+
+
+class MutationQueue:
+    def __init__(self) -> None:
+        self._mutations: dict[QueuedMutation, None] = {}
+
+    async def enter(self, mutation: QueuedMutation) -> bool:
+        """Return whether the mutation waited. Call `leave` also after a cancellation."""
+        earlier = [
+            other
+            for other in self._mutations
+            if other.array == mutation.array and other.shard_indices & mutation.shard_indices
+        ]
+        self._mutations[mutation] = None
+        has_waited = False
+        for other in reversed(earlier):
+            is_similar = other.filter_shape == mutation.filter_shape
+            if is_similar and other.shard_indices <= mutation.shard_indices:
+                timeout = None
+            else:
+                timeout = (other.start_time or 0.0) + _MAX_DELAY_SECONDS - time.monotonic()
+            if not other.ended.done() and (timeout is None or timeout > 0):
+                await asyncio.wait([other.ended], timeout=timeout)
+                has_waited = True
+        mutation.start_time = time.monotonic()
+        return has_waited
+
+    def leave(self, mutation: QueuedMutation) -> None:
+        del self._mutations[mutation]
+        mutation.ended.set_result(None)
+
+
+@cache
+def get_mutation_queue(context: ControlContext) -> MutationQueue:
+    return MutationQueue()
