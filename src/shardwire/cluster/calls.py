@@ -63,6 +63,9 @@ class PeerCaller:
         """Suspicion only changes the order in which holders are asked."""
         return not self._members.is_responsive(node, self._rpc.suspects)
 
+    def is_dead(self, node: int) -> bool:
+        return not self._members.is_alive(node)
+
     def list_suspects(self) -> set[int]:
         return self._members.list_unresponsive_nodes(self._rpc.suspects)
 

@@ -82,6 +82,7 @@ class ShardAssignment(Struct, frozen=True):
 
 class QueryJob(Struct, frozen=True):
     scan_id: str
+    array: str
     sql: str
     schema: bytes
     timeout: float
@@ -92,10 +93,33 @@ class QueryShardRequest(Struct, frozen=True):
     assignment: ShardAssignment
 
 
+class ShardReference(Struct, frozen=True, array_like=True, gc=False):
+    owner: int
+    row_count: int
+    manifest_id: str | None
+    manifest_holders: tuple[int, ...]
+    start_row: int
+
+
+class NodeShare(Struct, frozen=True):
+    """The extents of `shards` whose holders, without `excluded_nodes`, begin with `nodes`."""
+
+    shards: list[ShardReference]
+    excluded_nodes: tuple[int, ...]
+    nodes: tuple[int, ...]
+
+
+class QueryShareRequest(Struct, frozen=True):
+    job: QueryJob
+    share: NodeShare
+
+
 class QueryShardResponse(Struct, frozen=True):
     # Of the state, which is None if no row matched.
     row_count: int
     state: ResultReference | None
+    # All rows of a NodeShare, whether they match or not.
+    share_row_count: int = 0
 
 
 class QueryExtentsRequest(Struct, frozen=True):
@@ -175,6 +199,7 @@ DELETE = Endpoint("query.delete", MutateRequest, Receipt, MUTATION_ACCESS)
 RUN_QUERY = Endpoint("query.run_query", RunQueryRequest, ResultReference, Access.NODE)
 RUN_MUTATION = Endpoint("query.run_mutation", RunMutationRequest, RunMutationResponse, Access.NODE)
 QUERY_SHARD = Endpoint("query.query_shard", QueryShardRequest, QueryShardResponse, Access.NODE)
+QUERY_SHARE = Endpoint("query.query_share", QueryShareRequest, QueryShardResponse, Access.NODE)
 QUERY_EXTENTS = Endpoint(
     "query.query_extents", QueryExtentsRequest, QueryExtentsResponse, Access.NODE
 )

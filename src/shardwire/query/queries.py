@@ -10,10 +10,13 @@ from contextlib import closing, contextmanager
 from functools import partial
 from typing import TypeVar
 
+import numpy as np
 import pyarrow as pa
 
+from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
 from shardwire.cluster.tasks import discard_task, run_all
 from shardwire.context import WorkerContext
+from shardwire.errors import DataUnavailableError, OverloadedError
 from shardwire.expressions.expression import report_evaluation_errors
 from shardwire.manifest.pruning import select_extents
 from shardwire.manifest.storage import load_manifest
@@ -21,6 +24,7 @@ from shardwire.manifest.table import Manifest
 from shardwire.query import messages
 from shardwire.query.fetch import fetch_table
 from shardwire.query.messages import QueryJob, ResultReference, ShardAssignment
+from shardwire.query.node_scatter import NodeScatter, load_share
 from shardwire.query.plan import compile_query
 from shardwire.query.results import QueryMemory, ResultStore, StateAccumulator
 from shardwire.query.scatter import Scatter
@@ -33,6 +37,7 @@ from shardwire.scan.scheduler import LOCAL_TENANT
 from shardwire.scan.selection import select_rows
 
 Result = TypeVar("Result")
+_AcceptResponse = Callable[[messages.QueryShardResponse], Awaitable[None]]
 
 _RESULT_TTL_SECONDS = 15.0
 # Nobody fetches or cancels the state of a batch that another holder finished first.
@@ -55,7 +60,10 @@ class QueryService:
     ) -> Awaitable[ResultReference]:
         sql, version = request.query.sql, request.version
         scatter = Scatter(self.engine.peers, version, compile_query(sql, version.schema).filter)
-        query = _Query(self, QueryJob(scatter.scan_id, sql, version.schema, request.query.timeout))
+        query = _Query(
+            self,
+            QueryJob(scatter.scan_id, version.array, sql, version.schema, request.query.timeout),
+        )
         return query.coordinate_shards(scatter, Caller(Access.USER, request.user))
 
     def query_shard(
@@ -64,7 +72,16 @@ class QueryService:
         query = _Query(self, request.job)
         manifest = load_manifest(self.context, request.assignment.shard)
         indices = select_extents(manifest, query.plan.filter)
-        return query.lead_shard(request.assignment, manifest, indices, call.caller)
+        return query.lead_scan(manifest, indices, request.assignment.start_row, call.caller)
+
+    def query_share(
+        self, request: messages.QueryShareRequest, call: DataCall
+    ) -> Awaitable[messages.QueryShardResponse]:
+        query = _Query(self, request.job)
+        manifest, row_shifts, indices = load_share(self.context, request.share)
+        row_count = int(manifest.row_counts[indices].sum())
+        indices = np.intersect1d(indices, select_extents(manifest, query.plan.filter), True)
+        return query.lead_scan(manifest, indices, row_shifts, call.caller, row_count)
 
     def query_extents(
         self, request: messages.QueryExtentsRequest, call: DataCall
@@ -90,6 +107,26 @@ class _Query:
         self._job = job
 
     async def coordinate_shards(self, scatter: Scatter, reader: Caller) -> ResultReference:
+        async with scatter.limit_time(self._job.timeout):
+            # A leader prunes its shard before it calls other holders, so few shards need few calls.
+            if (
+                self.plan.prefix_row_count is None
+                and len(scatter.assignments) > MAX_SHARDS_PER_NODE
+            ):
+                try:
+                    return await self._compute_result(self._call_nodes, scatter, reader)
+                except OverloadedError:
+                    raise
+                except DataUnavailableError:
+                    pass  # Leaders try every holder of each extent, and name the missing rows.
+            return await self._compute_result(self._call_leaders, scatter, reader)
+
+    async def _compute_result(
+        self,
+        collect_states: Callable[[Scatter, _AcceptResponse], Awaitable[None]],
+        scatter: Scatter,
+        reader: Caller,
+    ) -> ResultReference:
         # Large states are fetched one at a time, which bounds this node's memory.
         merge_lock = asyncio.Lock()
 
@@ -97,6 +134,26 @@ class _Query:
             async with merge_lock:
                 await self._add_reference(states, response.state)
 
+        with self._open_states() as states:
+            await collect_states(scatter, accept_response)
+            return await self._publish_table(
+                states, states.compute_result, reader, _RESULT_TTL_SECONDS, None
+            )
+
+    async def _call_nodes(self, scatter: Scatter, accept_response: _AcceptResponse) -> None:
+        def call_node(
+            node: int, share: messages.NodeShare
+        ) -> Awaitable[messages.QueryShardResponse]:
+            request = messages.QueryShareRequest(self._job, share)
+            return scatter.call_node(node, messages.QUERY_SHARE, request)
+
+        async def accept_share(node: int, response: messages.QueryShardResponse) -> None:
+            await accept_response(response)
+            scatter.finish_call(node)
+
+        await NodeScatter(scatter, call_node, accept_share).run()
+
+    async def _call_leaders(self, scatter: Scatter, accept_response: _AcceptResponse) -> None:
         async def scan_shard(assignment: ShardAssignment) -> int:
             request = messages.QueryShardRequest(self._job, assignment)
             call = scatter.call_leader(assignment, messages.QUERY_SHARD, request, accept_response)
@@ -105,30 +162,31 @@ class _Query:
         assignments, row_count = list(scatter.assignments.values()), self.plan.prefix_row_count
         if row_count is not None and self.plan.filter is None:
             assignments = [each for each in assignments if each.start_row < row_count]
-        with self._open_states() as states:
-            async with scatter.limit_time(self._job.timeout):
-                if row_count is None:
-                    await run_all(map(scan_shard, assignments))
-                elif assignments:
-                    await _scan_prefix(scan_shard, assignments, row_count)
-                return await self._publish_table(
-                    states, states.compute_result, reader, _RESULT_TTL_SECONDS, None
-                )
+        if row_count is None:
+            await run_all(map(scan_shard, assignments))
+        elif assignments:
+            await _scan_prefix(scan_shard, assignments, row_count)
 
-    async def lead_shard(
-        self, assignment: ShardAssignment, manifest: Manifest, indices: Indices, reader: Caller
+    async def lead_scan(
+        self,
+        manifest: Manifest,
+        indices: Indices,
+        row_shifts: int | Indices,
+        reader: Caller,
+        share_row_count: int = 0,
     ) -> messages.QueryShardResponse:
         row_count, scan = self.plan.prefix_row_count, self._get_scan()
         size = len(indices) if row_count is None else 1
+        # In a scan by shares, and in a LIMIT's later shards, the other holders have their own work.
+        has_idle_holders = not share_row_count and row_count is None
         with self._open_states() as states:
             run_batch = partial(self._run_batch, states)
             while len(indices) and (row_count is None or states.row_count < row_count):
-                shard = ShardScan(scan, manifest, indices[:size], assignment.start_row, run_batch)
-                await shard.run(assignment.array)
+                shard = ShardScan(scan, manifest, indices[:size], row_shifts, run_batch)
+                await shard.run(self._job.array, has_idle_holders)
                 indices, size = indices[size:], size * _LIMIT_GROWTH
-            return messages.QueryShardResponse(
-                states.row_count, await self._publish_state(states, reader, self._job.timeout)
-            )
+            state = await self._publish_state(states, reader, self._job.timeout)
+            return messages.QueryShardResponse(states.row_count, state, share_row_count)
 
     async def serve_batch(
         self, batch: ExtentBatch, reader: Caller

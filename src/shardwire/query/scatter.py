@@ -28,7 +28,7 @@ class Scatter:
 
     def __init__(self, peers: PeerCaller, version: Version, row_filter: Filter | None) -> None:
         self.scan_id = generate_id()
-        self._peers = peers
+        self.peers = peers
         self._unfinished_call_counts = Counter[int]()
         shards = version.shards
         start_rows = accumulate((shard.row_count for shard in shards), initial=0)
@@ -55,6 +55,16 @@ class Scatter:
                 _cancellations.add(task := asyncio.create_task(self._cancel_scan(node)))
                 task.add_done_callback(_cancellations.discard)
 
+    async def call_node(
+        self, node: int, endpoint: Endpoint[Request, Response], request: Request
+    ) -> Response:
+        """Unless `finish_call` follows, the node is told to drop its work and its results."""
+        self._unfinished_call_counts[node] += 1
+        return await self.peers.call_node(node, endpoint, request)
+
+    def finish_call(self, node: int) -> None:
+        self._unfinished_call_counts[node] -= 1
+
     async def call_leader(
         self,
         assignment: ShardAssignment,
@@ -65,20 +75,17 @@ class Scatter:
         shard, start_row = assignment.shard, assignment.start_row
 
         async def call_holder(node: int) -> tuple[int, Response]:
-            self._unfinished_call_counts[node] += 1
-            return node, await self._peers.call_node(node, endpoint, request)
+            return node, await self.call_node(node, endpoint, request)
 
         async def accept_result(result: tuple[int, Response]) -> None:
             if accept_response is not None:
                 await accept_response(result[1])
-            self._unfinished_call_counts[result[0]] -= 1
+            self.finish_call(result[0])
 
         owners = [shard.node] if shard.node in shard.extent_holders else []
         nodes = dict.fromkeys([*owners, *shard.manifest_holders])
         try:
-            result = await call_any_holder(
-                nodes, call_holder, self._peers.is_suspect, accept_result
-            )
+            result = await call_any_holder(nodes, call_holder, self.peers.is_suspect, accept_result)
         except OverloadedError:
             raise
         except DataUnavailableError as error:
@@ -91,4 +98,4 @@ class Scatter:
     async def _cancel_scan(self, node: int) -> None:
         # Best effort: the node also stops when the call's connection closes.
         with suppress(ShardwireError):
-            await self._peers.call_node(node, CANCEL_SCAN, CancelScanRequest(self.scan_id))
+            await self.peers.call_node(node, CANCEL_SCAN, CancelScanRequest(self.scan_id))

@@ -13,6 +13,7 @@ def register_worker(context: WorkerContext) -> None:
     queries, mutations, server = QueryService(context), MutationService(context), context.server
     server.register_async(messages.RUN_QUERY, queries.run_query)
     server.register_async(messages.QUERY_SHARD, queries.query_shard)
+    server.register_async(messages.QUERY_SHARE, queries.query_share)
     server.register_async(messages.QUERY_EXTENTS, queries.query_extents)
     server.register(messages.FETCH_RESULT, queries.fetch_result)
     server.register(messages.CANCEL_SCAN, queries.cancel_scan)

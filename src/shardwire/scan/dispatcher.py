@@ -107,8 +107,17 @@ class Dispatcher:
         self._decline_counts = Counter[int]()
         self._helpers: set[int] = set()
 
-    async def run(self, run_batch: RunBatch) -> None:
-        """Return once a result has been accepted for each extent that is not in `is_done`."""
+    async def run(self, run_batch: RunBatch, has_idle_holders: bool = False) -> None:
+        """Return once a result has been accepted for each extent that is not in `is_done`.
+
+        With `has_idle_holders`, the batches beyond the local ones are offered at once.
+        """
+        if has_idle_holders:
+            batch_count = min(
+                int(self._costs.sum() / self._workload.get_batch_cost()),
+                len(self._costs) // self._workload.get_min_batch_size(),
+            )
+            self._offer_balance = max(0, batch_count - 2 * _LOCAL_BATCH_COUNT)
         try:
             while not self.is_done.all():
                 if self._workload.is_admitted():
@@ -146,7 +155,7 @@ class Dispatcher:
         if now >= self._next_poll_time:
             self._poll_count += 1
             self._next_poll_time += self._get_poll_seconds(self._next_poll_time)
-        if not self._poll_count and is_local.all():
+        if not self._poll_count and self._offer_balance <= 0 and is_local.all():
             return
 
         suspects = self._list_suspects()

@@ -109,7 +109,8 @@ class Scan:
         """
         if batch.is_offer and self in self.engine.led_shard_counts:
             raise OverloadedError("the node is still scanning its own shards")
-        if batch.is_offer and self.job.scheduler.has_queued_tasks():
+        # The tasks of a short scan go before the queued ones.
+        if batch.is_offer and self._is_long() and self.job.scheduler.has_queued_tasks():
             raise OverloadedError("the node's scheduler has queued tasks")
         costs = np.array(batch.row_counts, np.int64) + _EXTENT_OVERHEAD_ROWS
         task_count = max(1, round(int(costs.sum()) * self.seconds_per_row / _TASK_SECONDS))
@@ -149,12 +150,14 @@ class Scan:
 
 
 def build_batch(
-    manifest: Manifest, indices: Indices, start_row: int, is_offer: bool = False
+    manifest: Manifest, indices: Indices, start_row: int | Indices, is_offer: bool = False
 ) -> ExtentBatch:
+    """`start_row` is added to the manifest's row offsets. It may have a value for each extent."""
+    start_rows = np.broadcast_to(start_row, len(manifest))[indices]
     return ExtentBatch(
         manifest.ids[indices].tolist(),
         (manifest.row_counts[indices] + manifest.deleted_counts[indices]).tolist(),
-        (manifest.row_offsets[indices] + start_row).tolist(),
+        (manifest.row_offsets[indices] + start_rows).tolist(),
         is_offer,
     )
 
@@ -167,7 +170,7 @@ class ShardScan:
         scan: Scan,
         manifest: Manifest,
         indices: Indices,
-        start_row: int,
+        start_row: int | Indices,
         run_batch: Callable[[int, ExtentBatch, Indices], Coroutine[Any, Any, BatchResult]],
         suspects: Collection[int] = (),
     ) -> None:
@@ -186,11 +189,11 @@ class ShardScan:
             lambda: scan.engine.peers.list_suspects().union(suspects),
         )
 
-    async def run(self, array: str) -> None:
+    async def run(self, array: str, has_idle_holders: bool = False) -> None:
         counts = self._scan.engine.led_shard_counts
         counts[self._scan] += 1
         try:
-            await self._dispatcher.run(self._send_batch)
+            await self._dispatcher.run(self._send_batch, has_idle_holders)
         except ExtentsUnavailableError as error:
             raise self._describe_unavailable_rows(array, error) from None
         finally:
@@ -212,9 +215,13 @@ class ShardScan:
         indices = set(self._indices[error.indices].tolist())
         start = stop = min(indices)
         holders = self._manifest[start].holders
-        while stop in indices and self._manifest[stop].holders == holders:
+        shifts = np.broadcast_to(self._start_row, len(self._manifest))
+        while stop in indices and (self._manifest[stop].holders, shifts[stop]) == (
+            holders,
+            shifts[start],
+        ):
             stop += 1
-        start_row, stop_row = self._manifest.row_offsets[[start, stop]] + self._start_row
+        start_row, stop_row = self._manifest.row_offsets[[start, stop]] + shifts[start]
         state = "lost" if error.node_errors.keys().isdisjoint(holders) else "unreachable"
         causes = (error.node_errors.get(n, f"node {n} has no intact copy") for n in holders)
         return DataUnavailableError(
