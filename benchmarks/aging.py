@@ -239,6 +239,24 @@ def measure_full_cluster(deployment: Deployment, options: argparse.Namespace) ->
         }
 
 
+def measure_compaction(deployment: Deployment, options: argparse.Namespace) -> Iterator[Result]:
+    """Time the rewrite of an array after a delete of 2% of the rows of every extent."""
+    source, name = deployment.source, deployment.reserve_name("compacted")
+    payloads = np.random.default_rng(0).integers(0, 2**63, options.rows)
+    source.write(name, {"id": np.arange(options.rows), "payload": payloads})
+    stored_bytes = source.describe(name).stored_bytes
+    deleted_count = source.delete(name, where="payload % 50 = 0")
+    change_time = start_time = time.monotonic()
+    size = source.describe(name).stored_bytes
+    while time.monotonic() - change_time < SETTLED_SECONDS:
+        if size != (size := source.describe(name).stored_bytes):
+            change_time = time.monotonic()
+        time.sleep(0.1)
+    assert deleted_count == np.count_nonzero(payloads % 50 == 0)
+    assert size < 0.985 * stored_bytes, (size, stored_bytes)
+    yield {"stored_bytes": stored_bytes, "seconds": round(change_time - start_time, 1)}
+
+
 def main(argv: list[str] | None = None) -> None:
     scenarios = {
         "aged": (measure_aged_array, {"appends": 30_000, "rows": 200, "repeats": 9}),
@@ -247,6 +265,7 @@ def main(argv: list[str] | None = None) -> None:
             measure_steady_appends,
             {"rate": 200, "seconds": 1800, "rows": 100, "clients": 4},
         ),
+        "compaction": (measure_compaction, {"rows": 200_000_000}),
         "full": (measure_full_cluster, {"node-memory-bytes": 200_000_000}),
     }
     parser = argparse.ArgumentParser(description=__doc__)
