@@ -121,5 +121,5 @@ def test_control_request_is_refused_by_its_declared_size(servers):
 
 def test_control_version_mismatch_names_both_versions(servers, close_after_test):
     connection = close_after_test(ControlConnection(servers.address, servers.credentials, TIMEOUT))
-    _, body = connection.post("/v1/echo", b"{}", {}, lambda: TIMEOUT)
+    _, body = connection.post("/v1/echo", b"{}", {}, lambda is_queued: TIMEOUT)
     assert b"received protocol version 1, but only 2 is supported" in body

@@ -64,7 +64,7 @@ def test_slow_request_receives_heartbeats(servers, close_after_test):
             await asyncio.sleep(0.01)
         return request
 
-    def get_timeout():
+    def get_timeout(is_queued):
         timeouts.append(TIMEOUT)
         return TIMEOUT
 

@@ -44,12 +44,8 @@ def register_mutation(
         if classify_request is None:
             return await route()
         shape, min_limit = classify_request(request)
-        async with context.server.gates.admit_command(
-            caller.name,
-            (endpoint.name, request.array, shape),
-            min_limit,
-            call.get_remaining_seconds(),
-        ):
+        command_class = endpoint.name, request.array, shape
+        async with context.server.admit_command(caller, command_class, min_limit):
             return await route()
 
     async def handle_mutation(request: Mutation, caller: Caller) -> Receipt:

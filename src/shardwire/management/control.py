@@ -23,7 +23,6 @@ from shardwire.management.failure_detector import PROBE_INTERVAL_SECONDS, Failur
 from shardwire.management.rebalancing import Rebalancer
 from shardwire.management.recovery import GET_BACKUP, RESTORE_CATALOG, CatalogRecovery
 from shardwire.management.status import collect_status, refresh_node, report_usage
-from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.rpc.protocol import LIST_ADDRESSES, AddressList
 
@@ -57,8 +56,7 @@ def register_control(context: ControlContext) -> None:
 async def _get_status(
     context: ControlContext, request: Empty, caller: Caller
 ) -> messages.ClusterStatus:
-    timeout = current_call.get().get_remaining_seconds()
-    async with context.server.gates.admit_command(caller.name, "status", _STATUS_LIMIT, timeout):
+    async with context.server.admit_command(caller, "status", _STATUS_LIMIT):
         return await collect_status(context)
 
 

@@ -36,8 +36,8 @@ async def _admit_query(
 ) -> messages.ResultReference:
     limit = min(max(2 * context.config.core_count, _MIN_LIMIT), _MAX_LIMIT)
     timeout = min(request.timeout, current_call.get().get_remaining_seconds())
-    async with context.server.gates.admit_command(
-        caller.name, get_statement_shape(request.sql), limit, timeout
+    async with context.server.admit_command(
+        caller, get_statement_shape(request.sql), limit, timeout
     ) as wait_seconds:
         if wait_seconds < _MIN_WAIT_FRACTION * timeout:
             return await _run_query(context, request, caller)

@@ -1,6 +1,7 @@
 """Blocking control-port calls that fail over between the nodes of one cluster."""
 
 import math
+import os
 import random
 import ssl
 import time
@@ -20,7 +21,7 @@ from shardwire.errors import (
     PermissionDeniedError,
     ShardwireError,
 )
-from shardwire.limits import MAX_REQUEST_BYTES, check_limit
+from shardwire.limits import MAX_QUEUED_CALLS_PER_PROCESS, MAX_REQUEST_BYTES, check_limit
 from shardwire.model import NodeAddress
 from shardwire.rpc import protocol
 from shardwire.rpc.control_connection import ControlConnection
@@ -43,7 +44,7 @@ _DISCOVERY_RETRY_DELAY_SECONDS = 1.0
 _DISCOVERY_TIMEOUT_SECONDS = 0.5
 
 
-@dataclass
+@dataclass(eq=False)
 class _Call:
     """The state that the attempts of one call share."""
 
@@ -54,13 +55,24 @@ class _Call:
     is_mutation: bool = False
     may_have_executed: bool = False
     catalog_failure_count: int = 0
+    may_queue: bool = True
 
-    def get_timeout(self) -> float:
+    def get_timeout(self, is_queued: bool = False) -> float:
         """Return the timeout for the next socket operation."""
         remaining = self.deadline - time.monotonic()
         if remaining <= 0:
             raise TimeoutError("timed out")
-        return min(self.inactivity_timeout, remaining)
+        if is_queued:
+            _queued_calls.add(self)
+        return min(
+            self.inactivity_timeout + is_queued * protocol.QUEUED_INTERVAL_SECONDS, remaining
+        )
+
+
+# The calls of this process that wait for admission. Past the limit, a new call is refused instead
+# of waiting, because an unbounded backlog would outlast the overload.
+_queued_calls: set[_Call] = set()
+os.register_at_fork(after_in_child=_queued_calls.clear)
 
 
 class ControlClient:
@@ -116,6 +128,7 @@ class ControlClient:
         call = _Call(
             endpoint.name, body, deadline, _INITIAL_INACTIVITY_TIMEOUT_SECONDS, is_mutation
         )
+        call.may_queue = len(_queued_calls) < MAX_QUEUED_CALLS_PER_PROCESS
         try:
             content = self._retry_call(call)
         except (DataUnavailableError, PermissionDeniedError) as error:
@@ -124,6 +137,8 @@ class ControlClient:
                     f"{endpoint.name} may or may not have taken effect: {error}"
                 ) from error
             raise
+        finally:
+            _queued_calls.discard(call)
         if time.monotonic() >= self._discovery_time:
             self._discover_members()
         return protocol.decode_json(content, endpoint.response_type)
@@ -157,6 +172,8 @@ class ControlClient:
                     untrusted.add(address)
                     if untrusted.issuperset(self._addresses):
                         raise PermissionDeniedError(str(error)) from error
+                if isinstance(error, OverloadedError) and not call.may_queue:
+                    raise
                 if refusal is not None and time.monotonic() >= call.deadline:
                     # The overload used up the time that this attempt lacked.
                     raise refusal from error
@@ -210,6 +227,8 @@ class ControlClient:
         connection = self._acquire_connection(address, call)
         remaining_seconds = call.deadline - time.monotonic()
         headers = self._headers | {protocol.TIMEOUT_HEADER: f"{remaining_seconds:.3f}"}
+        if not call.may_queue:
+            headers[protocol.QUEUE_TIMEOUT_HEADER] = str(protocol.HEARTBEAT_INTERVAL_SECONDS)
         if call.catalog_failure_count:
             headers[protocol.CATALOG_FAILURE_HEADER] = "1"
         try:

@@ -7,6 +7,7 @@ from http import HTTPStatus
 from shardwire.model import NodeAddress
 from shardwire.rpc.credentials import Credentials, get_server_name
 from shardwire.rpc.http import HEAD_END, encode_request, parse_head
+from shardwire.rpc.protocol import QUEUED_RESPONSE
 from shardwire.rpc.sockets import create_socket
 
 _TLS_RECORD_BYTES = 16 << 10
@@ -36,14 +37,19 @@ class ControlConnection:
         return not poller.poll(0)
 
     def post(
-        self, path: str, body: bytes, headers: Mapping[str, str], get_timeout: Callable[[], float]
+        self,
+        path: str,
+        body: bytes,
+        headers: Mapping[str, str],
+        get_timeout: Callable[[bool], float],
     ) -> tuple[int, bytes]:
-        """Return the status and body. Calls `get_timeout` again after each heartbeat."""
-        self._stream.settimeout(get_timeout())
+        """Return the status and body. Each heartbeat calls get_timeout(is_queued) again."""
+        self._stream.settimeout(get_timeout(False))
         self._stream.sendall(encode_request(path, body, headers))
         received, status = bytearray(), HTTPStatus.PROCESSING.value
+        head = bytearray()
         while status == HTTPStatus.PROCESSING:
-            self._stream.settimeout(get_timeout())
+            self._stream.settimeout(get_timeout(head + HEAD_END == QUEUED_RESPONSE))
             while HEAD_END not in received:
                 received += self._receive_record()
             head, _, received = received.partition(HEAD_END)

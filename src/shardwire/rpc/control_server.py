@@ -5,8 +5,8 @@ import base64
 import math
 import socket
 import time
-from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
@@ -45,9 +45,12 @@ _HTTP_STATUSES = (
 _MAX_TIMEOUT_SECONDS = 86_400.0
 
 
-class ControlCall(NamedTuple):
+@dataclass
+class ControlCall:
     deadline: float
+    queue_timeout: float
     connection: HttpConnection
+    is_queued: bool = False
 
     def get_remaining_seconds(self) -> float:
         return self.deadline - time.monotonic()
@@ -92,7 +95,7 @@ class ControlServer:
         # Called after each request with the endpoint name, the seconds and the error's name.
         self.observers: list[Callable[[str, float, str | None], None]] = []
         self.routes: dict[str, HttpRoute] = {}
-        self.gates = CommandGates()
+        self._gates = CommandGates()
         self._credentials = credentials
         self._authenticate_token = authenticate_token
         self._check_catalog = check_catalog
@@ -144,6 +147,20 @@ class ControlServer:
         )
         self._add_route(path, route)
 
+    @asynccontextmanager
+    async def admit_command(
+        self, caller: Caller, command_class: Hashable, min_limit: int, timeout: float = math.inf
+    ) -> AsyncIterator[float]:
+        """For handlers: wait for a slot of the caller's `command_class`, and yield the seconds."""
+        call = current_call.get()
+        timeout = min(timeout, call.queue_timeout, call.get_remaining_seconds())
+        call.is_queued = True
+        async with self._gates.admit_command(
+            caller.name, command_class, min_limit, timeout
+        ) as seconds:
+            call.is_queued = False
+            yield seconds
+
     def listen(self, host: str, port: int) -> ControlListener:
         """Bind the port. The caller runs serve_forever on the result."""
         return ControlListener(
@@ -164,9 +181,13 @@ class ControlServer:
         start_time, error_name = time.monotonic(), None
         route = self.routes.get(request.path)
         try:
-            call = ControlCall(start_time + _get_timeout(request), connection)
+            call = ControlCall(
+                start_time + _get_seconds(request, protocol.TIMEOUT_HEADER),
+                _get_seconds(request, protocol.QUEUE_TIMEOUT_HEADER),
+                connection,
+            )
             current_call.set(call)
-            with _send_heartbeats(request):
+            with _send_heartbeats(request, call):
                 routing = self._route_request(request, connection.stream, route)
                 is_cancellable = route is not None and route.is_cancellable
                 response = await (
@@ -257,12 +278,12 @@ async def _cancel_if_abandoned(routing: Awaitable[web.Response], call: ControlCa
         connection.timeout = None
 
 
-def _get_timeout(request: web.BaseRequest) -> float:
-    text = request.headers.get(protocol.TIMEOUT_HEADER, "inf")
+def _get_seconds(request: web.BaseRequest, header: str) -> float:
+    text = request.headers.get(header, "inf")
     with suppress(ValueError):
         if not math.isnan(seconds := float(text)):
             return min(max(seconds, 0), _MAX_TIMEOUT_SECONDS)
-    raise InvalidRequestError(f"{protocol.TIMEOUT_HEADER} must be in seconds, not {text[:32]!r}")
+    raise InvalidRequestError(f"{header} must be in seconds, not {text[:32]!r}")
 
 
 def _get_token(request: web.BaseRequest) -> str:
@@ -301,19 +322,26 @@ async def _read_body(request: web.BaseRequest) -> bytes:
 
 
 @contextmanager
-def _send_heartbeats(request: web.BaseRequest) -> Iterator[None]:
+def _send_heartbeats(request: web.BaseRequest, call: ControlCall) -> Iterator[None]:
     if protocol.HEARTBEAT_HEADER not in request.headers:
         yield
         return
     loop = asyncio.get_running_loop()
 
     timer: asyncio.TimerHandle
+    queued_time = -math.inf
 
     def send_heartbeat() -> None:
-        nonlocal timer
-        if request.transport is not None and not request.transport.is_closing():
+        nonlocal timer, queued_time
+        if request.transport is None or request.transport.is_closing():
+            return
+        if not call.is_queued:
             request.transport.write(protocol.HEARTBEAT_RESPONSE)
-            timer = loop.call_later(protocol.HEARTBEAT_INTERVAL_SECONDS, send_heartbeat)
+        elif loop.time() - queued_time >= protocol.QUEUED_INTERVAL_SECONDS:
+            # Frequent heartbeats would make a long queue cost more than the running commands.
+            queued_time = loop.time()
+            request.transport.write(protocol.QUEUED_RESPONSE)
+        timer = loop.call_later(protocol.HEARTBEAT_INTERVAL_SECONDS, send_heartbeat)
 
     timer = loop.call_later(protocol.HEARTBEAT_INTERVAL_SECONDS, send_heartbeat)
     try:

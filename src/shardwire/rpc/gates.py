@@ -111,9 +111,6 @@ class CommandGates:
         # By user and class. A gate exists while it has commands.
         self._gates = defaultdict[str, dict[Hashable, _Gate]](dict)
 
-    def count_waiters(self) -> int:
-        return sum(len(gate.waiters) for gates in self._gates.values() for gate in gates.values())
-
     @asynccontextmanager
     async def admit_command(
         self, user: str, command_class: Hashable, min_limit: int, timeout: float
