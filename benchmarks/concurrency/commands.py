@@ -5,6 +5,7 @@ import random
 import time
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import cache
 from importlib import import_module
 from itertools import count
 from pathlib import Path
@@ -16,6 +17,7 @@ from msgspec import Struct
 import shardwire
 from benchmarks.shardwire_system import SOURCE_ARRAY, SOURCE_CLUSTER, get_worker_client
 from benchmarks.slices import Interval, Predicate, format_where
+from benchmarks.tables import TABLES
 from shardwire.encoding import encode_batch
 from shardwire.sample_data import generate_events
 
@@ -52,6 +54,8 @@ class Command(Struct, frozen=True):
     # The rows to select or to append. The first interval is on event_id.
     predicate: Predicate
     offset_seconds: float = 0.0
+    # The table of the appended rows.
+    table: str = "events"
 
     @property
     def result_name(self) -> str:
@@ -74,9 +78,15 @@ def select_rows(start: int, stop: int) -> Predicate:
     return (Interval("event_id", start, stop),)
 
 
+@cache
+def _generate_small_batch(table: str) -> pa.RecordBatch:
+    return TABLES[table].generate_batch(0, 0, SMALL_ROW_COUNT)
+
+
 def build_appended_rows(command: Command) -> pa.RecordBatch:
     [rows] = command.predicate
-    return APPENDED_ROWS.set_column(0, "event_id", pa.array(range(rows.start, rows.stop)))
+    event_ids = pa.array(range(rows.start, rows.stop))
+    return _generate_small_batch(command.table).set_column(0, "event_id", event_ids)
 
 
 class Workload:
