@@ -9,11 +9,17 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 
-from shardwire.encoding import ALL_ROWS, build_table, encode_batch, encode_column, select_all_rows
+from shardwire.encoding import (
+    ALL_ROWS,
+    build_table,
+    encode_batch,
+    encode_column,
+    select_all_rows,
+    tables,
+)
 from shardwire.encoding.bitmaps import build_bitmap
 from shardwire.errors import CorruptDataError
 from shardwire.expressions.literals import build_physical_array
-from shardwire.query import batches as query_batches
 from shardwire.query import partitions
 from shardwire.query.groups import Groups
 from shardwire.query.plan import compile_query
@@ -192,16 +198,18 @@ def test_corruption_after_verification_does_not_reach_the_result(clauses, monkey
     values = np.random.default_rng(0).integers(2**32, size=5000)
     batch = pa.record_batch({"x": values, "y": values * 0})
     plan = compile_query(f"SELECT {clauses}", serialize_schema(batch.schema))
-    table, verify_blocks = build_table([encode_batch(batch)]), query_batches.verify_blocks
+    table, check_block_index = build_table([encode_batch(batch)]), tables.check_block_index
 
-    def verify_then_corrupt(verified_table):
-        verify_blocks(verified_table)
+    def verify_then_corrupt(*arguments):
+        check_block_index(*arguments)
         table.memory[1000] ^= 1
 
-    monkeypatch.setattr(query_batches, "verify_blocks", verify_then_corrupt)
+    monkeypatch.setattr(tables, "check_block_index", verify_then_corrupt)
     states = pa.concat_tables(plan.compute_states(table, select_all_rows([5000]), [0]))
 
     assert plan.compute_result(states)[0].to_pylist() == [values.sum()]
+    with pytest.raises(CorruptDataError):
+        tables.verify_blocks(table)
 
 
 def test_block_of_another_type_is_not_reduced():

@@ -34,7 +34,13 @@ from shardwire.backup.messages import (
 from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
 from shardwire.encoding import Block
-from shardwire.encoding.tables import CHECKSUM, BlockTable, list_blocks, verify_blocks
+from shardwire.encoding.tables import (
+    CHECKSUM,
+    BlockTable,
+    copy_verified_blocks,
+    list_blocks,
+    verify_blocks,
+)
 from shardwire.errors import CorruptDataError, DataUnavailableError
 from shardwire.maintenance.jobs import Lease
 from shardwire.store.objects import compute_layout
@@ -218,15 +224,8 @@ def _write_object(path: Path, object_id: str, table: BlockTable, verify: bool) -
             _check_content(path, object_id)
         if _check_header(path, object_id).checksums == checksums:
             return 0
-    blocks = list_blocks(table, 0)
-    byte_count = _write_blocks(path, object_id, blocks, checksums)
-    try:
-        # Verifying afterwards also detects a bit that flipped during the write.
-        verify_blocks(table)
-    except CorruptDataError:
-        path.unlink()
-        raise
-    return byte_count
+    blocks = list_blocks(copy_verified_blocks(table), 0)
+    return _write_blocks(path, object_id, blocks, checksums)
 
 
 def _write_blocks(path: Path, object_id: str, blocks: Sequence[Block], checksums: list[int]) -> int:

@@ -7,20 +7,9 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import ArrayLike
 
-from shardwire.encoding import BlockTable, Selections, list_blocks, verify_blocks
-from shardwire.encoding.tables import CHECKSUM, SIZE, build_entries
+from shardwire.encoding import BlockTable, Selections, copy_verified_blocks, list_blocks
 from shardwire.expressions.filters import list_selected_rows
 from shardwire.expressions.rows import BlockRows
-
-
-def copy_verified_blocks(table: BlockTable) -> BlockTable:
-    """Return a private copy, which a later change to the store's memory cannot affect."""
-    blocks = [block for extent in range(len(table.entries)) for block in list_blocks(table, extent)]
-    entries = build_entries(table.entries[..., SIZE])
-    entries[..., CHECKSUM] = table.entries[..., CHECKSUM]
-    copy = BlockTable(np.concatenate([np.empty(0, np.uint8), *blocks]), entries)
-    verify_blocks(copy)
-    return copy
 
 
 @dataclass(frozen=True)

@@ -16,6 +16,7 @@ from shardwire.encoding import (
     BlockReducer,
     Reduction,
     Value,
+    copy_verified_blocks,
     gather_chunk,
     list_blocks,
 )
@@ -23,7 +24,7 @@ from shardwire.encoding.tables import count_selected_rows
 from shardwire.expressions.literals import build_single_row, get_physical_value
 from shardwire.expressions.rows import BlockRows, Rows
 from shardwire.query.aggregation import StateColumn, prepare_input
-from shardwire.query.batches import RowBatch, copy_verified_blocks
+from shardwire.query.batches import RowBatch
 
 
 class Totals:
@@ -75,7 +76,7 @@ class Totals:
             table = copy_verified_blocks(table)
             row_counts = batch.selections.row_counts
         else:
-            table, row_counts = gather_chunk(table, batch.selections)
+            table, row_counts = gather_chunk(table, batch.selections, merges_pieces=False)
 
         def reduce_decoded_values(extent: int, position: int) -> Value:
             blocks = dict(zip(column_indices, list_blocks(table, extent), strict=True))
