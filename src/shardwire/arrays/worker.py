@@ -140,8 +140,6 @@ class ExtentWriter:
 
     def _open_blocks(self, extent_id: str, resources: ExitStack) -> list[Block]:
         stored = resources.enter_context(self._context.store.open(extent_id))
-        # The copy gets new checksums, which must not cover corrupt bytes.
-        stored.verify_blocks()
         return [stored.get_block(index) for index in range(stored.block_count)]
 
 
@@ -163,13 +161,13 @@ def _store_extent(
     extent_id = hashlib.sha256(msgspec.msgpack.encode(identity)).hexdigest()[:32]
     if ticket.is_background:
         _check_background_share(context, ticket)
+    # The private blocks decide the bounds. The checksums expose a later change in the store.
+    verify_checksums(received, request.checksums)
+    validate_blocks(received, request.row_count, schema)
+    logical_bytes, bounds = sum(map(get_logical_bytes, received)), measure_block_bounds(received)
     with context.store.allocate(ticket.intent_id, sizes, ticket.uses_headroom) as allocation:
         for block, source in zip(allocation.blocks, received, strict=True):
             block[:] = source
-        verify_checksums(allocation.blocks, request.checksums)
-        validate_blocks(allocation.blocks, request.row_count, schema)
-        logical_bytes = sum(map(get_logical_bytes, allocation.blocks))
-        bounds = measure_block_bounds(allocation.blocks)
         metadata = _TEMPORARY_METADATA if request.is_temporary else b""
         context.store.seal(allocation, extent_id, request.checksums, metadata)
     holders = (context.config.node,)
