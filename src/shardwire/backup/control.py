@@ -14,7 +14,7 @@ from shardwire.backup.creation import create_backup
 from shardwire.backup.deletion import delete_backups
 from shardwire.backup.inventory import load_inventory, report_errors, verify_backup
 from shardwire.backup.messages import Backup, OperationRequest, RestoreRequest
-from shardwire.backup.operations import OperationTable, run_exclusively
+from shardwire.backup.operations import get_operations, run_exclusively
 from shardwire.backup.restore import restore_backup
 from shardwire.context import ControlContext
 from shardwire.maintenance.messages import JobResponse
@@ -25,7 +25,7 @@ _Response = JobResponse[list[Backup]]
 
 
 def register_control(context: ControlContext) -> None:
-    operations = OperationTable()
+    operations = get_operations(context)
 
     def register_operation(
         endpoint: Endpoint[Operation, _Response],
@@ -44,7 +44,8 @@ def register_control(context: ControlContext) -> None:
             await authorize_array(context, caller, "admin", request.array)
             if isinstance(request, RestoreRequest):
                 await authorize_array(context, caller, "admin", request.new_name)
-            return await operations.poll_operation(request, lambda: run_operation(request, caller))
+            start_job = partial(run_operation, request, caller)
+            return JobResponse(await operations.poll_job(request, start_job, keeps_result=True))
 
         context.server.register(endpoint, poll_operation)
 
@@ -60,7 +61,7 @@ def register_control(context: ControlContext) -> None:
                 each.backup for each in await report_errors(context, locations, inventory.nodes)
             ]
 
-        return await operations.poll_operation((request, caller), list_readable_backups)
+        return JobResponse(await operations.poll_job((request, caller), list_readable_backups))
 
     register_operation(messages.CREATE_BACKUP, create_backup)
     register_operation(messages.RESTORE_BACKUP, restore_backup)

@@ -2,42 +2,24 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Hashable
+from collections.abc import Awaitable, Callable
+from functools import cache
 from typing import TypeVar
 
 from shardwire.arrays.messages import LEASE_TTL_SECONDS
 from shardwire.backup.messages import Backup
+from shardwire.cluster.jobs import JobTable
 from shardwire.context import ControlContext
 from shardwire.errors import RETRYABLE_ERRORS, DataUnavailableError
 from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority
-from shardwire.maintenance.messages import JOB_POLL_SECONDS, JOB_POLL_TIMEOUT_SECONDS, JobResponse
+from shardwire.maintenance.messages import JOB_POLL_SECONDS, JOB_POLL_TIMEOUT_SECONDS
 
 Result = TypeVar("Result")
 
 
-class OperationTable:
-    def __init__(self) -> None:
-        self._tasks: dict[Hashable, asyncio.Future[list[Backup]]] = {}
-        self._expiry_timers: dict[Hashable, asyncio.TimerHandle] = {}
-
-    async def poll_operation(
-        self, key: Hashable, run_operation: Callable[[], Awaitable[list[Backup]]]
-    ) -> JobResponse[list[Backup]]:
-        if key in self._tasks:
-            self._expiry_timers[key].cancel()
-        else:
-            self._tasks[key] = asyncio.ensure_future(run_operation())
-        task, loop = self._tasks[key], asyncio.get_running_loop()
-        self._expiry_timers[key] = loop.call_later(LEASE_TTL_SECONDS, self.remove_operation, key)
-        await asyncio.wait([task], timeout=JOB_POLL_SECONDS)
-        if task.done() and task.exception() and self._tasks.get(key) is task:
-            self.remove_operation(key)
-        return JobResponse(task.result() if task.done() else None)
-
-    def remove_operation(self, key: Hashable) -> None:
-        if key in self._tasks:
-            self._expiry_timers.pop(key).cancel()
-            self._tasks.pop(key).cancel()
+@cache
+def get_operations(context: ControlContext) -> JobTable[list[Backup]]:
+    return JobTable(JOB_POLL_SECONDS, LEASE_TTL_SECONDS)
 
 
 async def run_exclusively(

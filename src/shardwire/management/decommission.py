@@ -1,10 +1,10 @@
 """Draining and removing nodes. Repair moves the data; this module marks nodes and reports."""
 
-from functools import cache, partial
+from functools import partial
 
 from shardwire.arrays.records import list_versions
 from shardwire.backup.draining import copy_backups
-from shardwire.backup.operations import OperationTable
+from shardwire.backup.operations import get_operations
 from shardwire.cluster.messages import DrainProgress, DrainRequest, NodeRequest
 from shardwire.context import ControlContext
 from shardwire.errors import InvalidRequestError
@@ -30,16 +30,9 @@ async def drain_node(
     if arrays or not request.is_draining or not context.membership.is_alive(request.node):
         return DrainProgress(sorted(arrays))
     # Until now, a new backup could have put files on the node.
-    operations, copy = _get_operations(context), partial(copy_backups, context, request.node)
-    if (await operations.poll_operation(request.node, copy)).result is None:
-        return DrainProgress(["(backups)"])
-    operations.remove_operation(request.node)
-    return DrainProgress([])
-
-
-@cache
-def _get_operations(context: ControlContext) -> OperationTable:
-    return OperationTable()
+    copy = partial(copy_backups, context, request.node)
+    is_done = await get_operations(context).poll_job(request, copy) is not None
+    return DrainProgress([] if is_done else ["(backups)"])
 
 
 async def remove_node(context: ControlContext, request: NodeRequest, caller: Caller) -> Empty:

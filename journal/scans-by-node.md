@@ -1,0 +1,48 @@
+# One request to each node
+
+On 64 machines an idle full scan took 5 to 14 times as long as on five with the same bytes each, and
+aggregates of the newest rows queued for 91 s while the median machine was 3% busy. Reading the code
+gave three causes. None was isolated on a large cluster.
+
+1. A scan went to a leader for each shard. After appends, repair or rebalancing, the leader held few of
+   the shard's extents, and sent a batch to every holder.
+2. A holder declined every offer while any task was queued. Beside a pull that is always true, so a hot
+   shard stayed on its owner. Offers also began only after 25 ms, one at a time.
+3. Every slow call probed its worker, and a slow `LIMIT` was sent to every shard.
+
+## Options for naming a node's work
+
+| Option | Outcome |
+|---|---|
+| The coordinator loads the manifests and sends lists of extents | Rejected: 3.2 million extents at the design size |
+| Each node scans its first copies, and a failure restarts the scan without that node | Rejected: a false suspicion would repeat a scan of minutes |
+| A failed node's extents go back to the shards' leaders | Rejected: about 4,000 calls for each scan of an appended array, for as long as repair takes |
+| **A share is a sequence of holders** | A failure costs one more call to each node. The shares report their row counts, and a shortfall falls back to the leaders, which name the missing rows |
+
+Leaders stay for four shards or fewer. They prune before they call, so a point query takes one or two
+calls instead of one for each holder.
+
+## Measurements
+
+Sixteen nodes shared five cores of a busy host, so only the counts are reliable. The table had 900
+appends and 60 shards.
+
+| Full count | Worker calls | CPU ms | Median ms |
+|---|---|---|---|
+| Leaders | 60 | 273 | 70 |
+| Shares | 16 | 199 | 53 |
+
+That table was too small for shards with several owners, so the remote batches of cause 1 are not in
+these figures. On a bulk-loaded table both send 16 calls, and two runs each gave 330 and 355 ms of CPU
+time for shares against 247 and 330 for leaders: no gain, and possibly a small loss.
+
+## The call policy
+
+`cluster/calls.py` has one watchdog for each worker with unfinished calls. Any reply resets it, so a
+busy worker gets no probes, and 100 slow calls share those of one. It counts ticks of the caller's own
+event loop, not seconds, so a stalled caller suspects nobody. That replaced the doubling of all
+timeouts above 16 calls.
+
+Local requests now weigh as much as all other tenants together. The prototype multiplied the others'
+weights by four while a request was new, which needed another constant and left long scans at a
+thirteenth of the CPU time.
