@@ -50,12 +50,28 @@ def generate_shard(dataset: Dataset, shard_index: int) -> Iterator[pa.RecordBatc
     return generate_batches(dataset, list_batch_starts(dataset, shard_index))
 
 
+def list_batches(dataset: Dataset) -> list[tuple[int, int]]:
+    """Return the first row and the row count of each batch of all shards."""
+    return [
+        (start, min(starts.step, starts.stop - start))
+        for starts in map(partial(list_batch_starts, dataset), range(dataset.shard_count))
+        for start in starts
+    ]
+
+
+def generate_batch(dataset: Dataset, start_row: int, row_count: int) -> pa.RecordBatch:
+    return TABLES[dataset.table].generate_batch(dataset.seed, start_row, row_count)
+
+
+def generate_compact_batch(dataset: Dataset, start_row: int, row_count: int) -> pa.RecordBatch:
+    """Drop the bytes behind null strings, which a peer's zero-copy slice would send."""
+    return generate_batch(dataset, start_row, row_count).take(np.arange(row_count))
+
+
 def generate_batches(dataset: Dataset, batch_starts: range) -> Iterator[pa.RecordBatch]:
     for start_row in batch_starts:
         row_count = min(dataset.batch_row_count, batch_starts.stop - start_row)
-        batch = TABLES[dataset.table].generate_batch(dataset.seed, start_row, row_count)
-        # The copy drops the bytes behind null strings, which a peer's zero-copy slice would send.
-        yield batch.take(np.arange(row_count))
+        yield generate_compact_batch(dataset, start_row, row_count)
 
 
 @contextlib.contextmanager

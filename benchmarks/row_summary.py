@@ -1,6 +1,6 @@
 """Summaries of sensor events that combine, so one expected value checks any partition."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numba
 import numpy as np
@@ -33,6 +33,16 @@ def hash_strings(lengths: np.ndarray, text: np.ndarray) -> np.ndarray:
     return hashes
 
 
+@numba.njit
+def mix_column(hashes: np.ndarray, validity: np.ndarray, values: np.ndarray) -> None:
+    for index in range(len(hashes)):
+        state = hashes[index]
+        for word in (np.uint64(validity[index]), values[index]):
+            state = (state ^ word) * MULTIPLIER
+            state ^= state >> np.uint64(29)
+        hashes[index] = state
+
+
 def hash_rows(batch: pa.RecordBatch) -> np.ndarray:
     hashes = np.zeros(batch.num_rows, np.uint64)
     for column in batch.columns:
@@ -43,10 +53,9 @@ def hash_rows(batch: pa.RecordBatch) -> np.ndarray:
         if len(buffers) == 2:
             values[validity] = hash_strings(buffers[0], np.frombuffer(buffers[1], np.uint8))
         elif buffers:
-            values[validity] = np.frombuffer(buffers[0], f"u{max(1, column.type.bit_width // 8)}")
-        for words in (validity, values):
-            hashes = (hashes ^ words) * MULTIPLIER
-            hashes ^= hashes >> np.uint64(29)
+            rows = validity if column.null_count else slice(None)
+            values[rows] = np.frombuffer(buffers[0], f"u{max(1, column.type.bit_width // 8)}")
+        mix_column(hashes, validity, values)
     return hashes
 
 
@@ -57,6 +66,29 @@ def summarize_batch(batch: pa.RecordBatch) -> RowSummary:
     if (np.diff(ids) <= 0).any():
         raise WrongResultError(f"the rows after event_id {ids[0]} are out of order")
     return RowSummary(len(ids), int(hash_rows(batch).sum()), int(ids[0]), int(ids[-1]))
+
+
+def summarize_masks(batch: pa.RecordBatch, masks: Sequence[np.ndarray]) -> list[RowSummary]:
+    """Summarize several subsets of ordered rows, and hash each row at most once."""
+    if not masks:
+        return []
+    indices = np.flatnonzero(np.logical_or.reduce(masks))
+    ids, hashes = batch["event_id"].to_numpy()[indices], hash_rows(batch.take(indices))
+    summaries = []
+    for positions in (np.flatnonzero(mask[indices]) for mask in masks):
+        bounds = ids[positions[[0, -1]]].tolist() if len(positions) else ()
+        summaries.append(RowSummary(len(positions), int(hashes[positions].sum()), *bounds))
+    return summaries
+
+
+def combine_unordered_summaries(summaries: Sequence[RowSummary]) -> RowSummary:
+    summaries = [summary for summary in summaries if summary.row_count]
+    return RowSummary(
+        sum(summary.row_count for summary in summaries),
+        sum(summary.hash_sum for summary in summaries) % (1 << 64),
+        min((summary.first_id for summary in summaries), default=0),
+        max((summary.last_id for summary in summaries), default=-1),
+    )
 
 
 def combine_summaries(summaries: Iterable[RowSummary]) -> RowSummary:

@@ -13,7 +13,7 @@ from benchmarks.dataset import Dataset, map_shard
 from benchmarks.oracle import Oracle, RowRange, compute_stream_digests
 from benchmarks.results import LoadResult
 from benchmarks.scan import format_scan_query
-from benchmarks.slices import Predicate, format_where
+from benchmarks.slices import Predicate, format_new_where
 from benchmarks.system import Topology
 from shardwire.client.staged_write import ShardResult, WriteHandle
 
@@ -114,7 +114,7 @@ class ShardwireSystem:
         self._result_name = next(self._result_names)
         start_time = time.perf_counter()
         transfer = self._destination.pull(
-            SOURCE_CLUSTER, SOURCE_ARRAY, name=self._result_name, where=format_where(predicate)
+            SOURCE_CLUSTER, SOURCE_ARRAY, name=self._result_name, where=format_new_where(predicate)
         )
         accepted_seconds = time.perf_counter() - start_time
         transfer.wait(TRANSFER_TIMEOUT)

@@ -1,18 +1,21 @@
 """The slices that the benchmark transfers, as conjunctions of intervals and value lists."""
 
+import random
 from datetime import datetime, timedelta
 
 import pyarrow.compute as pc
 from msgspec import Struct
 
 from benchmarks.dataset import Dataset
-from benchmarks.tables import TABLES
+from benchmarks.tables import EVENT_TABLES, TABLES
 from shardwire.sample_data import ROW_INTERVAL_US, START_TIME_US
 
 EVENT_SLICES = ("strings", "floats", "two-columns")
 SLICES = (
     "range",
     "range-scattered",
+    "scattered-0.1",
+    "scattered-2",
     "scattered-7.5",
     "scattered-30",
     "all",
@@ -44,8 +47,8 @@ Predicate = tuple[Interval | ValueList, ...]
 
 
 def select_sites(dataset: Dataset, ranks: slice) -> ValueList:
-    """Select sensor events by site. Rank 0 is the most frequent site."""
-    counts = pc.value_counts(TABLES["events"].generate_batch(dataset.seed, 0, 200_000)["site"])
+    """Select rows by site. Rank 0 is the most frequent site."""
+    counts = pc.value_counts(TABLES[dataset.table].generate_batch(dataset.seed, 0, 200_000)["site"])
     return ValueList(
         "site", tuple(counts.sort("descending", by="counts").field(0)[ranks].to_pylist())
     )
@@ -62,9 +65,9 @@ def build_predicate(dataset: Dataset, slice_name: str) -> Predicate:
     if slice_name.startswith("scattered-"):
         return (select_share(float(slice_name.removeprefix("scattered-")) / 100),)
     if slice_name in EVENT_SLICES:
-        if dataset.table != "events":
+        if dataset.table not in EVENT_TABLES:
             raise ValueError(
-                f"slice {slice_name!r} needs the table 'events', not {dataset.table!r}"
+                f"slice {slice_name!r} needs one of {EVENT_TABLES}, not {dataset.table!r}"
             )
         # Each selects 20 to 30% of the rows.
         return {
@@ -81,7 +84,7 @@ def build_predicate(dataset: Dataset, slice_name: str) -> Predicate:
     if slice_name == "100-rows":
         return (Interval(table.index_column, start, start + 100),)
     stop = start + int(dataset.row_count * RANGE_SHARE)
-    if dataset.table == "events":
+    if dataset.table in EVENT_TABLES:
         start, stop = (START_TIME_US + row * ROW_INTERVAL_US for row in (start, stop))
         interval = Interval("event_time", start, stop, is_timestamp=True)
     else:
@@ -107,3 +110,9 @@ def format_term(term: Interval | ValueList) -> str:
 
 def format_where(predicate: Predicate) -> str | None:
     return " AND ".join(map(format_term, predicate)) or None
+
+
+def format_new_where(predicate: Predicate) -> str | None:
+    """Select the same rows with a new text, so that no cache has the filter or its bitmaps."""
+    nonce = random.SystemRandom().randrange(10**9)
+    return f"{format_where(predicate)} AND {nonce} = {nonce}" if predicate else None

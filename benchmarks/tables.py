@@ -13,9 +13,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
-from shardwire.sample_data import generate_events
+from shardwire.sample_data import ROW_INTERVAL_US, SENSOR_COUNT, START_TIME_US, generate_events
 
 CHANNEL_COUNT = 1_000
+METER_SITE_COUNT = 2_000
 VOCABULARY_SIZE = 50_000
 LETTERS = b"eeeeeeettttaaaaooooiiiinnnnsssshhhrrrddllccuummwfgypbvk"
 HEX_DIGITS = b"0123456789abcdef"
@@ -67,6 +68,36 @@ def generate_incompressible(seed: int, start_row: int, row_count: int) -> pa.Rec
     for index in range(8):
         columns[f"random_{index}"] = np.frombuffer(rng.bytes(8 * row_count), np.int64)
     return pa.record_batch(columns)
+
+
+@cache
+def get_meter_sites() -> pa.Array:
+    return pa.array([f"grid-{index % 7}/station-{index}" for index in range(METER_SITE_COUNT)])
+
+
+def generate_meters(seed: int, start_row: int, row_count: int) -> pa.RecordBatch:
+    """Return readings with four ascending columns and one string. They filter like events."""
+    rng = np.random.default_rng([seed, start_row])
+    rows = np.arange(start_row, start_row + row_count)
+    times = START_TIME_US + rows * ROW_INTERVAL_US + rng.integers(0, 5_000, row_count)
+    sensor_ids = (SENSOR_COUNT ** rng.random(row_count)).astype(np.int64) * 48_271 % SENSOR_COUNT
+    values = np.round(sensor_ids % 977 + 6 * rng.random(row_count), 2)
+    time_type = pa.timestamp("us", "UTC")
+    return pa.record_batch(
+        {
+            "event_id": rows,
+            "event_time": pa.array(times, time_type),
+            "ingest_time": pa.array(times + rng.integers(0, 250_000, row_count), time_type),
+            "log_offset": rows * 96 + rng.integers(0, 64, row_count),
+            "sensor_id": sensor_ids.astype(np.int32),
+            "channel": rng.integers(0, CHANNEL_COUNT, row_count, dtype=np.int32),
+            "value": pa.array(values, mask=rng.random(row_count) < 0.01),
+            "quantity": rng.integers(0, 1 << 20, row_count),
+            "voltage": rng.standard_normal(row_count, dtype=np.float32),
+            "is_alarm": rng.random(row_count) < 0.03,
+            "site": get_meter_sites().take(sensor_ids % METER_SITE_COUNT),
+        }
+    )
 
 
 def generate_wide_columns(column_count: int, rng: np.random.Generator, rows: np.ndarray) -> Columns:
@@ -178,8 +209,11 @@ def generate_with_filter_columns(
     return pa.record_batch({"row_id": rows, "channel": channels, **generate_columns(rng, rows)})
 
 
+# These have the columns that the commands and the filters of sensor events use.
+EVENT_TABLES = ("events", "meters")
 TABLES = {
     "events": TableDefinition(generate_events, index_column="event_id"),
+    "meters": TableDefinition(generate_meters, index_column="event_id"),
     "incompressible": TableDefinition(generate_incompressible, None, "token", 1 << 32),
 } | {
     name: TableDefinition(partial(generate_with_filter_columns, generate_columns))

@@ -17,7 +17,7 @@ from benchmarks.deployed.tasks import (
 from benchmarks.deployed.worker_pool import WorkerPool
 from benchmarks.oracle import RowRange, SliceOracle
 from benchmarks.shardwire_system import COLLECTION_TIMEOUT, TRANSFER_TIMEOUT, get_used_bytes
-from benchmarks.slices import Predicate, format_where
+from benchmarks.slices import Predicate, format_new_where
 from benchmarks.tables import TABLES
 from shardwire.client.staged_write import ShardResult
 
@@ -86,7 +86,7 @@ class DeployedSystem:
 
     def transfer_slice(self, predicate: Predicate) -> None:
         def pull_slice(name: str) -> tuple[shardwire.Transfer, float]:
-            where = format_where(predicate)
+            where = format_new_where(predicate)
             transfer = self._clients[name].pull(*self._source, name=name, where=where)
             transfer.wait(TRANSFER_TIMEOUT)
             return transfer, time.monotonic() - self._start_time

@@ -2,11 +2,12 @@
 
 import socket
 import sys
+import threading
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from multiprocessing.connection import Connection, answer_challenge, deliver_challenge
 from operator import attrgetter
 from typing import Any
@@ -32,16 +33,18 @@ class Worker:
     ip_address: str
     process_index: int
     connection: Connection
+    lock: threading.Lock = field(default_factory=threading.Lock)
 
     def run_task(self, task: Task, result_type: Any) -> Any:
         description = f"{type(task).__name__} on {self.ip_address}"
         message = HEARTBEAT
         try:
-            self.connection.send_bytes(msgpack.encode(task))
-            while message == HEARTBEAT:
-                if not self.connection.poll(HEARTBEAT_TIMEOUT):
-                    raise TimeoutError(f"no heartbeat for {HEARTBEAT_TIMEOUT} s")
-                message = self.connection.recv_bytes()
+            with self.lock:
+                self.connection.send_bytes(msgpack.encode(task))
+                while message == HEARTBEAT:
+                    if not self.connection.poll(HEARTBEAT_TIMEOUT):
+                        raise TimeoutError(f"no heartbeat for {HEARTBEAT_TIMEOUT} s")
+                    message = self.connection.recv_bytes()
         except (EOFError, OSError) as cause:
             self.connection.close()
             print(f"lost the worker of {description}: {cause!r}", file=sys.stderr)
@@ -97,25 +100,30 @@ class WorkerPool:
         """Run each (host, task) on a worker of that host, and return the results in order."""
         turns, shares, results = Counter(), defaultdict(list), {}
         for index, (host, _) in enumerate(tasks):
-            address = socket.gethostbyname(host)
-            workers = [
-                worker for worker in self._list_live_workers() if worker.ip_address == address
-            ]
-            if not workers:
-                raise WorkerLostError(f"no worker runs on {host=}")
+            workers = self._list_host_workers(host)
             shares[workers[turns[host] % len(workers)]].append(index)
             turns[host] += 1
 
         def run_share(worker: Worker, indices: list[int]) -> None:
             results.update({i: worker.run_task(tasks[i][1], result_type) for i in indices})
 
-        with ThreadPoolExecutor(len(shares)) as pool:
+        with ThreadPoolExecutor(len(shares) or 1) as pool:
             list(pool.map(run_share, shares, shares.values()))
         return [results[index] for index in range(len(tasks))]
+
+    def count_processes(self, host: str) -> int:
+        return len(self._list_host_workers(host))
 
     def close(self) -> None:
         for worker in self._workers:
             worker.connection.close()
+
+    def _list_host_workers(self, host: str) -> list[Worker]:
+        address = socket.gethostbyname(host)
+        workers = [w for w in self._workers if w.ip_address == address and not w.connection.closed]
+        if not workers:
+            raise WorkerLostError(f"no worker runs on {host=}")
+        return workers
 
     def _list_live_workers(self) -> list[Worker]:
         return [worker for worker in self._workers if not worker.connection.closed]

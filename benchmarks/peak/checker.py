@@ -5,21 +5,20 @@ from collections.abc import Sequence
 
 from benchmarks.concurrency.checker import check_visible_count, check_write_counts, get_first_row
 from benchmarks.concurrency.commands import LIMIT_ROW_COUNT, SMALL_ROW_COUNT, Outcome
-from benchmarks.dataset import Dataset
 from benchmarks.oracle import WrongResultError, check_equal
-from benchmarks.peak.deployment import Deployment
-from benchmarks.peak.tasks import Expectation, SummarizeShard
-from benchmarks.row_summary import RowSummary, combine_summaries
+from benchmarks.peak.loading import LoadedArray
+from benchmarks.peak.pulls import Pull
 
 
 class Checker:
-    def __init__(self, deployment: Deployment, dataset: Dataset, expectation: Expectation):
-        self._deployment = deployment
-        self._row_count = dataset.row_count
-        self._expectation = expectation
+    """Checks the commands on one array, and the pulls from it."""
+
+    def __init__(self, array: LoadedArray):
+        self._array = array
         self._writes: dict[str, list[Outcome]] = {"append": [], "update": []}
 
     def check_commands(self, outcomes: Sequence[Outcome]) -> None:
+        outcomes = [each for each in outcomes if each.command.cluster == self._array.cluster.name]
         for operation, writes in self._writes.items():
             writes += [outcome for outcome in outcomes if outcome.command.operation == operation]
         for outcome in outcomes:
@@ -29,34 +28,20 @@ class Checker:
             except WrongResultError as error:
                 raise WrongResultError(f"{outcome.command}: {str(error)[:1000]}") from None
 
-    def check_summary(self, pull_index: int, summary: RowSummary) -> None:
-        check_equal(summary, self._expectation.pulls[pull_index])
-
-    def check_pull(self, pull_index: int, pull: Outcome) -> None:
+    def check_pull(self, pull: Pull) -> None:
         """Check every row, and that the snapshot has exactly the updates that preceded it."""
-        cluster, name = self._deployment.destinations[pull_index], pull.command.result_name
-        tasks = [
-            (cluster.hosts[shard.node], SummarizeShard(cluster.profile, name, index))
-            for index, shard in enumerate(cluster.client.describe(name).shards)
-        ]
-        results = self._deployment.workers.run_on_hosts(tasks, tuple[RowSummary, dict[int, int]])
-        self.check_summary(pull_index, combine_summaries(summary for summary, _ in results))
-        ids = ", ".join(map(str, [-1, *map(get_first_row, self._writes["update"])]))
-        rows = cluster.client.query(f"SELECT event_id FROM {name} WHERE event_id IN ({ids})")
-        pulled_ids = set(rows["event_id"].to_pylist())
-        updates = [write for write in self._writes["update"] if get_first_row(write) in pulled_ids]
-        update_counts = sum((Counter(counts) for _, counts in results), Counter())
-        check_write_counts(update_counts, updates, pull.start_time, pull.accept_time)
+        check_equal(pull.summary, self._array.expectation.pulls[pull.predicate_index])
+        counts = Counter(pull.update_counts)
+        updates = [write for write in self._writes["update"] if get_first_row(write) in counts]
+        check_write_counts(counts, updates, pull.start_time, pull.accept_time)
 
     def _check_answer(self, outcome: Outcome) -> None:
         command, answer = outcome.command, outcome.answer
         match command.operation:
             case "list":
-                check_equal(
-                    command.array in answer, command.cluster == self._deployment.source.name
-                )
+                check_equal(command.array in answer, True)
             case "describe":
-                append_count = (answer - self._row_count) / SMALL_ROW_COUNT
+                append_count = (answer - self._array.dataset.row_count) / SMALL_ROW_COUNT
                 times = (outcome.start_time, outcome.end_time)
                 check_visible_count(append_count, self._writes["append"], *times)
             case "limit":
@@ -65,4 +50,4 @@ class Checker:
             case "update":
                 check_equal(answer, 1)
             case "aggregate" | "full scan":
-                check_equal(answer, self._expectation.groups[command.operation])
+                check_equal(answer, self._array.expectation.groups[command.operation])

@@ -1,38 +1,30 @@
-"""The clusters under test, local or deployed, and the loading of the source array."""
+"""The clusters under test, local or deployed, and the workers on their hosts."""
 
+import argparse
 import os
 import sys
-from collections.abc import Sequence
-from concurrent.futures import Executor
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Executor, ThreadPoolExecutor
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
-from itertools import groupby
 from operator import itemgetter, methodcaller
 from pathlib import Path
+from statistics import mean
 from typing import Any
 
-import msgspec
-
 import shardwire
-from benchmarks.concurrency.commands import APPENDED_ROWS, RESULT_PREFIX, UPDATE_INCREMENT
-from benchmarks.dataset import Dataset, create_data_directory, list_files
-from benchmarks.deployed.worker_pool import WorkerPool
-from benchmarks.peak.tasks import (
-    Expectation,
-    PeakTask,
-    RemoveFiles,
-    StageFiles,
-    WriteFiles,
-    merge_expectations,
-)
+from benchmarks.dataset import create_data_directory
+from benchmarks.deployed.worker import DEFAULT_PORT, get_authentication_key
+from benchmarks.deployed.worker_pool import WorkerLostError, WorkerPool, accept_workers
+from benchmarks.peak.tasks import PeakTask, ReadCpuTicks
 from benchmarks.peers.flight_fleet import PORT, create_key_pair
-from benchmarks.peers.schedules import split_evenly
 from benchmarks.processes import create_process_pool, run_processes
 from benchmarks.shardwire_system import SOURCE_CLUSTER, get_worker_client
-from benchmarks.slices import Predicate
-from shardwire.client.staged_write import ShardResult
 
-TASKS_PER_SHARD = 4
+
+def map_concurrently(function: Callable[..., Any], items: Sequence[Any]) -> list[Any]:
+    with ThreadPoolExecutor(max(1, len(items))) as threads:
+        return list(threads.map(function, items))
 
 
 class Cluster:
@@ -40,7 +32,9 @@ class Cluster:
         self.profile = os.path.abspath(profile)
         self.client = get_worker_client(self.profile)
         self.name = self.client.cluster
-        self.hosts = [node.address.host for node in self.client.get_status().nodes]
+        nodes = self.client.get_status().nodes
+        self.hosts = [node.address.host for node in nodes]
+        self.budget_bytes = sum(node.budget_bytes for node in nodes)
 
 
 class LocalWorkers:
@@ -48,6 +42,9 @@ class LocalWorkers:
 
     def __init__(self, pool: Executor):
         self._pool = pool
+
+    def count_processes(self, host: str) -> int:
+        return 2
 
     def run_on_hosts(self, tasks: Sequence[tuple[str, PeakTask]], _result_type: Any) -> list[Any]:
         return list(self._pool.map(methodcaller("run"), map(itemgetter(1), tasks)))
@@ -61,58 +58,79 @@ class Deployment:
     # The same path on every host.
     data_directory: Path
     flight_tls_directory: Path | None
+    # None for deployed clusters.
+    platform: "shardwire.LocalPlatform | None" = None
 
-    def load_source(self, array: str, dataset: Dataset, predicates: list[Predicate]) -> Expectation:
-        """Write `array`, or undo an earlier run's changes to it."""
-        client, path = self.source.client, self.data_directory / f"{array}.json"
-        for destination in self.destinations:
-            client.grant_access("read", array, cluster=destination.name)
-            for name in destination.client.list_arrays():
-                if name.startswith(RESULT_PREFIX):
-                    destination.client.drop(name)
-        if array in client.list_arrays() and path.exists():
-            client.delete(array, where=f"event_id >= {dataset.row_count}")
-            assignments = {"sensor_id": f"sensor_id % {UPDATE_INCREMENT}"}
-            client.update(array, assignments, where=f"sensor_id >= {UPDATE_INCREMENT}")
-            return msgspec.json.decode(path.read_bytes(), type=Expectation)
-        expectation = self._write_files(dataset, predicates)
-        schema = APPENDED_ROWS.schema
-        with client.begin_write(array, schema, dataset.shard_count, mode="replace") as write:
-            tasks = [
-                (
-                    host,
-                    StageFiles(self.source.profile, str(self.data_directory), index, write.handle),
-                )
-                for index, host in enumerate(self.source.hosts)
-            ]
-            write.commit(self.workers.run_on_hosts(tasks, ShardResult))
-        self.data_directory.mkdir(exist_ok=True)
-        path.write_bytes(msgspec.json.encode(expectation))
-        return expectation
+    @contextmanager
+    def measure_cpu(self) -> Iterator[dict[str, Any]]:
+        """Report the least, mean and greatest busy percentage of each side's hosts."""
+        report: dict[str, Any] = {}
+        hosts = [host for cluster in (self.source, *self.destinations) for host in cluster.hosts]
 
-    def _write_files(self, dataset: Dataset, predicates: list[Predicate]) -> Expectation:
-        removal = RemoveFiles(str(self.data_directory))
-        self.workers.run_on_hosts([(host, removal) for host in self.source.hosts], Any)
-        tasks = []
-        for index, files in groupby(list_files(dataset), itemgetter(0)):
-            start_rows = list(map(itemgetter(1), files))
-            for start, stop in split_evenly(
-                0, len(start_rows), min(TASKS_PER_SHARD, len(start_rows))
-            ):
-                task = WriteFiles(
-                    str(self.data_directory), dataset, index, start_rows[start:stop], predicates
-                )
-                tasks.append((self.source.hosts[index], task))
-        return merge_expectations(self.workers.run_on_hosts(tasks, Expectation))
+        def read_ticks(host: str) -> tuple[int, int] | None:
+            with suppress(WorkerLostError):
+                return self.workers.run_on_hosts([(host, ReadCpuTicks())], tuple[int, int])[0]
+            return None
+
+        starts = map_concurrently(read_ticks, hosts)
+        yield report
+        percentages = [
+            stop and round(100 - 100 * (stop[0] - start[0]) / max(1, stop[1] - start[1]))
+            for start, stop in zip(starts, map_concurrently(read_ticks, hosts), strict=True)
+        ]
+        split = len(self.source.hosts)
+        for side, values in (("source", percentages[:split]), ("destination", percentages[split:])):
+            values = [value for value in values if value is not None]
+            report[f"{side}_cpu"] = [min(values), round(mean(values)), max(values)]
+
+
+def add_deployment_arguments(
+    parser: argparse.ArgumentParser, source_node_count: int, destination_node_counts: Sequence[int]
+) -> None:
+    add = parser.add_argument_group("local clusters").add_argument
+    add("--source-nodes", type=int, default=source_node_count)
+    add("--destination-nodes", type=int, nargs="+", default=destination_node_counts)
+    add = parser.add_argument_group("deployed clusters").add_argument
+    add("--source", help="the source's admin profile")
+    add("--destinations", nargs="+", default=[], help="the admin profiles of empty clusters")
+    add("--listen", metavar="HOST", help="the address that benchmarks.deployed.worker connects to")
+    add("--workers", type=int, help="worker processes on all hosts together")
+    add("--data-directory", type=Path, default="/dev/shm/peak-benchmark")
+    add("--flight-tls-directory", type=Path)
+
+
+def open_deployment(
+    stack: ExitStack,
+    arguments: argparse.Namespace,
+    flight_process_counts: Sequence[int] = (0, 0),
+    **platform_options: Any,
+) -> Deployment:
+    """The last two arguments apply only to local clusters."""
+    if not arguments.source:
+        node_counts = [arguments.source_nodes, *arguments.destination_nodes]
+        return start_local_deployment(stack, node_counts, flight_process_counts, **platform_options)
+    if not (arguments.destinations and arguments.listen and arguments.workers):
+        raise SystemExit("--source needs --destinations, --listen and --workers")
+    source, *destinations = map(Cluster, [arguments.source, *arguments.destinations])
+    key = get_authentication_key(source.client)
+    workers = WorkerPool(accept_workers(arguments.listen, DEFAULT_PORT, key, arguments.workers))
+    stack.enter_context(closing(workers))
+    directories = (arguments.data_directory, arguments.flight_tls_directory)
+    return Deployment(source, destinations, workers, *directories)
 
 
 def start_local_deployment(
-    stack: ExitStack, node_counts: Sequence[int], flight_process_counts: Sequence[int]
+    stack: ExitStack,
+    node_counts: Sequence[int],
+    flight_process_counts: Sequence[int],
+    **options: Any,
 ) -> Deployment:
     """Both sequences start with the source. `stack` stops all processes."""
     names = [SOURCE_CLUSTER, *(f"lab-{index}" for index in range(len(node_counts) - 1))]
     platform = stack.enter_context(
-        shardwire.LocalPlatform(dict(zip(names, node_counts, strict=True)), catalog="etcd")
+        shardwire.LocalPlatform(
+            dict(zip(names, node_counts, strict=True)), catalog="etcd", **options
+        )
     )
     source, *destinations = (Cluster(str(platform.get_profile_path(name))) for name in names)
     directory = stack.enter_context(create_data_directory())
@@ -127,4 +145,4 @@ def start_local_deployment(
     ]
     stack.enter_context(run_processes(commands, {"GRPC_VERBOSITY": "ERROR"}))
     workers = LocalWorkers(stack.enter_context(create_process_pool()))
-    return Deployment(source, destinations, workers, directory, directory)
+    return Deployment(source, destinations, workers, directory, directory, platform)

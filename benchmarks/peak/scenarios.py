@@ -1,48 +1,27 @@
-"""Runs pulls alone, together and beside commands, and summarizes each round."""
+"""Runs pulls alone, together and beside commands, and their peers. Summarizes each round."""
 
-import math
 import time
-from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
-from functools import partial
+from collections.abc import Sequence
+from contextlib import ExitStack
+from itertools import cycle, islice
 from operator import methodcaller
-from statistics import mean
+from statistics import mean, median
 from typing import Any
 
-from benchmarks.concurrency.commands import (
-    Command,
-    Outcome,
-    initialize_client_process,
-    run_command,
-    run_schedule,
-)
-from benchmarks.concurrency.report import compute_percentile
-from benchmarks.dataset import Dataset
-from benchmarks.deployed.worker_pool import WorkerLostError
-from benchmarks.peak.checker import Checker
-from benchmarks.peak.deployment import Deployment
-from benchmarks.peak.flight import FlightPull
-from benchmarks.peak.tasks import ReadCpuTicks
-from benchmarks.peak.workload import (
-    BURST_PERIOD_SECONDS,
-    COMMAND_RATES,
-    Workload,
-    build_pull_predicates,
-)
+from benchmarks.concurrency.commands import Outcome
+from benchmarks.dataset import Dataset, list_files
+from benchmarks.oracle import check_equal
+from benchmarks.peak.clients import Clients, Report, summarize_commands
+from benchmarks.peak.deployment import Deployment, map_concurrently
+from benchmarks.peak.flight import STRIPED_PREFIX, FlightPull
+from benchmarks.peak.loading import load_array
+from benchmarks.peak.pulls import Pull, drop_results
+from benchmarks.peak.tasks import FetchBytes, RemoveFiles, ServeBytes, WriteFile
+from benchmarks.peak.workload import BURST_PERIOD_SECONDS, build_pull_predicates
 from benchmarks.processes import create_process_pool
-from benchmarks.shardwire_system import TRANSFER_TIMEOUT, wait_until_empty
+from benchmarks.shardwire_system import TRANSFER_TIMEOUT
 
-CLIENT_PROCESS_COUNT = 3
-IDLE_REPEAT_COUNT = 5
-
-Report = dict[str, Any]
-
-
-def map_concurrently(function: Callable[..., Any], *arguments: Sequence[Any]) -> list[Any]:
-    with ThreadPoolExecutor(max(1, len(arguments[0]))) as threads:
-        return list(threads.map(function, *arguments))
+SOCKET_STREAM_COUNT = 8
 
 
 def summarize_seconds(seconds: Sequence[float]) -> Report:
@@ -50,74 +29,90 @@ def summarize_seconds(seconds: Sequence[float]) -> Report:
     return {"mean": round(mean(seconds), 2), "last": max(rounded), "seconds": rounded}
 
 
-def summarize_commands(outcomes: Sequence[Outcome]) -> Report:
-    """Return [count, p50, p99, maximum] in ms for each class. An error takes infinitely long."""
-    latencies: dict[str, list[float]] = {}
-    for outcome in outcomes:
-        latency = (
-            math.inf if outcome.error else round(1e3 * (outcome.end_time - outcome.start_time))
-        )
-        latencies.setdefault(outcome.command.operation, []).append(latency)
-    return {
-        "latency": {
-            operation: [len(values), *(compute_percentile(values, p) for p in (50, 99, 100))]
-            for operation, values in sorted(latencies.items())
-        },
-        "errors": Counter(outcome.error[:200] for outcome in outcomes if outcome.error),
-    }
-
-
 class ScenarioRunner:
     def __init__(self, stack: ExitStack, deployment: Deployment, dataset: Dataset):
         self._stack = stack
         self._deployment = deployment
-        self._dataset = dataset
-        self._array = f"peak_{dataset.seed}_{dataset.row_count}"
-        self._predicates = build_pull_predicates(dataset)
-        self._pull_indices = range(len(deployment.destinations))
-        expectation = deployment.load_source(self._array, dataset, self._predicates)
-        self._checker = Checker(deployment, dataset, expectation)
-        clusters = (deployment.source, *deployment.destinations)
-        self._profiles = {cluster.name: cluster.profile for cluster in clusters}
-        self._clients = {cluster.name: cluster.client for cluster in clusters}
-        self._workload = Workload(dataset, self._array, list(self._profiles))
-        self._client_processes = [self._start_process() for _ in range(CLIENT_PROCESS_COUNT)]
-        for process in self._client_processes:
-            process.submit(initialize_client_process, self._profiles).result()
+        self._predicates = build_pull_predicates(dataset)[: len(deployment.destinations)]
+        self._source = load_array(deployment, deployment.source, dataset, self._predicates)
+        self._clients = Clients(stack, deployment, self._source)
         self._flight_pulls: list[FlightPull] = []
-        self.row_counts = [expectation.pulls[index].row_count for index in self._pull_indices]
+        self._socket_addresses: list[tuple[str, int]] = []
+        # Those of the last round of pulls.
+        self._wire_bytes: list[int] = []
+        self.row_counts = [summary.row_count for summary in self._source.expectation.pulls]
         # The commands of all rounds that overlapped pulls or their replication.
         self.loaded_outcomes: list[Outcome] = []
 
+    def summarize_commands(self, outcomes: Sequence[Outcome]) -> Report:
+        source = self._deployment.source.name
+        return summarize_commands(
+            outcomes, lambda cluster: "source" if cluster == source else "destinations"
+        )
+
     def load_flight(self, systems: list[str], process_counts: tuple[int, int]) -> None:
-        deployment = self._deployment
+        deployment, dataset = self._deployment, self._source.dataset
+        source_hosts, directory = deployment.source.hosts, str(deployment.data_directory)
+        if not all(system.startswith(STRIPED_PREFIX) for system in systems):
+            removals = [(host, RemoveFiles(directory)) for host in source_hosts]
+            deployment.workers.run_on_hosts(removals, Any)
+            writes = [
+                (source_hosts[index], WriteFile(directory, dataset, index, start_row))
+                for index, start_row in list_files(dataset)
+            ]
+            deployment.workers.run_on_hosts(writes, Any)
         for index, destination in enumerate(deployment.destinations):
-            hosts = (tuple(deployment.source.hosts), tuple(destination.hosts))
+            hosts = (tuple(source_hosts), tuple(destination.hosts))
             options = (process_counts, deployment.flight_tls_directory, self._predicates[index])
             self._flight_pulls.append(FlightPull(index, *hosts, *options))
-        self._flight_processes = [self._start_process() for _ in self._flight_pulls]
-        self._call_flight("load_dataset", self._dataset, systems)
+        self._flight_processes = [
+            self._stack.enter_context(create_process_pool(1)) for _ in self._flight_pulls
+        ]
+        self._call_flight("load_dataset", dataset, systems)
 
     def run_flight(self, system: str) -> Report:
-        with self._measure_cpu() as report:
+        with self._deployment.measure_cpu() as report:
             seconds = self._call_flight("transfer_slice", system)
-        for index, summary in enumerate(self._call_flight("release_result")):
-            self._checker.check_summary(index, summary)
+        check_equal(self._call_flight("release_result", system), self._source.expectation.pulls)
         return summarize_seconds(seconds) | report
 
+    def run_sockets(self) -> Report:
+        """Send the wire bytes of the last pulls over unencrypted streams from all sources."""
+        deployment, source_hosts = self._deployment, self._deployment.source.hosts
+        if not self._wire_bytes:
+            self.run_together()
+        if not self._socket_addresses:
+            tasks = [(host, ServeBytes(host)) for host in source_hosts]
+            ports = deployment.workers.run_on_hosts(tasks, int)
+            self._socket_addresses = list(zip(source_hosts, ports, strict=True))
+        addresses, fetches = cycle(self._socket_addresses), []
+        for cluster, byte_count in zip(deployment.destinations, self._wire_bytes, strict=True):
+            for host in cluster.hosts:
+                senders = list(islice(addresses, SOCKET_STREAM_COUNT))
+                fetches.append((host, FetchBytes(senders, byte_count // len(cluster.hosts))))
+        with deployment.measure_cpu() as report:
+            seconds = deployment.workers.run_on_hosts(fetches, float)
+        remaining = iter(seconds)
+        pull_seconds = [max(islice(remaining, len(c.hosts))) for c in deployment.destinations]
+        report["median_receiver"] = round(median(seconds), 2)
+        return summarize_seconds(pull_seconds) | report
+
     def run_idle(self) -> Report:
-        operations = [*COMMAND_RATES, "full scan"] * IDLE_REPEAT_COUNT
-        outcomes = [self._run_command(self._workload.draw_command(name)) for name in operations]
-        self._checker.check_commands(outcomes)
-        return summarize_commands(outcomes)
+        return self.summarize_commands(self._clients.run_idle())
 
     def run_commands(self) -> Report:
-        with self._run_clients() as outcomes, self._measure_cpu() as report:
+        with (
+            self._clients.run_schedule(3 * BURST_PERIOD_SECONDS) as outcomes,
+            self._deployment.measure_cpu() as report,
+        ):
             time.sleep(2 * BURST_PERIOD_SECONDS)
-        return summarize_commands(outcomes) | report
+        return self.summarize_commands(outcomes) | report
 
     def run_alone(self) -> Report:
-        pulls = [self._wait_until_replicated(self._pull(index)) for index in self._pull_indices]
+        pulls = self._create_pulls()
+        for pull in pulls:
+            self._wait_until_visible(pull)
+            pull.wait_until_replicated()
         return self._finish_pulls(pulls)
 
     def run_together(self) -> Report:
@@ -125,16 +120,13 @@ class ScenarioRunner:
         return self._finish_pulls(pulls) | report
 
     def run_loaded(self) -> Report:
-        with self._run_clients() as outcomes:
+        with self._clients.run_schedule(TRANSFER_TIMEOUT // 4) as outcomes:
             # The pulls start with the second burst.
             time.sleep(BURST_PERIOD_SECONDS)
             pulls, report = self._pull_together()
         outcomes = [outcome for outcome in outcomes if outcome.end_time > pulls[0].start_time]
         self.loaded_outcomes += outcomes
-        return self._finish_pulls(pulls) | report | summarize_commands(outcomes)
-
-    def _start_process(self) -> Any:
-        return self._stack.enter_context(create_process_pool(1))
+        return self._finish_pulls(pulls) | report | self.summarize_commands(outcomes)
 
     def _call_flight(self, method: str, *arguments: object) -> list[Any]:
         futures = [
@@ -143,88 +135,33 @@ class ScenarioRunner:
         ]
         return [future.result() for future in futures]
 
-    def _run_command(self, command: Command) -> Outcome:
-        return run_command(self._clients[command.cluster], command, time.monotonic())
+    def _create_pulls(self) -> list[Pull]:
+        return [Pull(cluster, index) for index, cluster in enumerate(self._deployment.destinations)]
 
-    def _pull(self, index: int) -> Outcome:
-        cluster, predicate = self._deployment.destinations[index].name, self._predicates[index]
-        command = Command(
-            next(self._workload.indices), "bulk pull", cluster, self._array, predicate
-        )
-        pull = self._run_command(command)
-        if pull.error:
-            raise RuntimeError(f"the pull of {cluster!r} failed: {pull.error}")
-        return pull
+    def _wait_until_visible(self, pull: Pull) -> None:
+        pull.wait_until_visible(self._source, self._predicates[pull.predicate_index])
 
-    def _wait_until_replicated(self, pull: Outcome) -> Outcome:
-        transfer = self._clients[pull.command.cluster].get_transfer(pull.answer.id)
-        transfer.wait(TRANSFER_TIMEOUT, replicated=True)
-        return pull
-
-    def _pull_together(self) -> tuple[list[Outcome], Report]:
-        with self._measure_cpu() as report:
+    def _pull_together(self) -> tuple[list[Pull], Report]:
+        pulls = self._create_pulls()
+        with self._deployment.measure_cpu() as report:
             report["start_time"] = round(time.time(), 2)
-            pulls = map_concurrently(self._pull, self._pull_indices)
-        map_concurrently(self._wait_until_replicated, pulls)
+            map_concurrently(self._wait_until_visible, pulls)
+        map_concurrently(Pull.wait_until_replicated, pulls)
         return pulls, report | {"replicated": round(time.monotonic() - pulls[0].start_time, 2)}
 
-    def _finish_pulls(self, pulls: list[Outcome]) -> Report:
-        def check_and_drop(index: int, pull: Outcome) -> None:
-            self._checker.check_pull(index, pull)
-            self._clients[pull.command.cluster].drop(pull.command.result_name)
-            wait_until_empty(self._clients[pull.command.cluster])
+    def _finish_pulls(self, pulls: list[Pull]) -> Report:
+        def check_and_drop(pull: Pull) -> None:
+            pull.summarize_rows(self._deployment, self._clients.watched_ids)
+            self._clients.check_pull(pull)
+            drop_results(pull.cluster)
 
-        map_concurrently(check_and_drop, self._pull_indices, pulls)
-        phases = [pull.answer.phase_seconds for pull in pulls]
-        return summarize_seconds([pull.end_time - pull.start_time for pull in pulls]) | {
-            "logical_gigabytes": round(sum(pull.answer.logical_bytes for pull in pulls) / 1e9, 1),
-            "wire_gigabytes": round(sum(pull.answer.wire_bytes for pull in pulls) / 1e9, 1),
+        map_concurrently(check_and_drop, pulls)
+        phases = [pull.status.phase_seconds for pull in pulls]
+        self._wire_bytes = [pull.status.wire_bytes for pull in pulls]
+        return summarize_seconds([pull.visible_time - pull.start_time for pull in pulls]) | {
+            "logical_gigabytes": round(sum(pull.status.logical_bytes for pull in pulls) / 1e9, 1),
+            "wire_gigabytes": round(sum(self._wire_bytes) / 1e9, 1),
             "mean_phases": {
                 name: round(mean(each.get(name, 0) for each in phases), 2) for name in phases[0]
             },
         }
-
-    @contextmanager
-    def _measure_cpu(self) -> Iterator[Report]:
-        """Report the least, mean and greatest busy percentage of each side's hosts."""
-        deployment, report = self._deployment, {}
-        hosts = [
-            host for each in (deployment.source, *deployment.destinations) for host in each.hosts
-        ]
-
-        def read_ticks(host: str) -> tuple[int, int] | None:
-            with suppress(WorkerLostError):
-                return deployment.workers.run_on_hosts([(host, ReadCpuTicks())], tuple[int, int])[0]
-            return None
-
-        read_all_ticks = partial(map_concurrently, read_ticks, hosts)
-        starts = read_all_ticks()
-        yield report
-        percentages = [
-            stop and round(100 - 100 * (stop[0] - start[0]) / max(1, stop[1] - start[1]))
-            for start, stop in zip(starts, read_all_ticks(), strict=True)
-        ]
-        split = len(deployment.source.hosts)
-        for side, values in (("source", percentages[:split]), ("destination", percentages[split:])):
-            values = [value for value in values if value is not None]
-            report[f"{side}_cpu"] = [min(values), round(mean(values)), max(values)]
-
-    @contextmanager
-    def _run_clients(self) -> Iterator[list[Outcome]]:
-        """Run commands during the context. The list is complete and checked after it."""
-        stop_path = self._deployment.data_directory / "stop"
-        stop_path.unlink(missing_ok=True)
-        commands = self._workload.schedule_commands(TRANSFER_TIMEOUT // 4)
-        arguments = (self._profiles, time.monotonic() + 0.2, stop_path)
-        futures = [
-            process.submit(run_schedule, *arguments, commands[index::CLIENT_PROCESS_COUNT])
-            for index, process in enumerate(self._client_processes)
-        ]
-        outcomes: list[Outcome] = []
-        try:
-            yield outcomes
-        finally:
-            stop_path.touch()
-        for future in futures:
-            outcomes += future.result()
-        self._checker.check_commands(outcomes)

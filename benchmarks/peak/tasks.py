@@ -1,24 +1,32 @@
-"""Loading and checking. Each source host keeps its shard in files, which Flight also serves."""
+"""The work that the hosts do for the driver: loading, checking and plain TCP streams."""
 
+import threading
+import time
 from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 from msgspec import Struct
 
 from benchmarks.concurrency.checker import revert_updates
 from benchmarks.concurrency.commands import GROUP_KEYS
-from benchmarks.dataset import Dataset, map_file, map_shard, remove_dataset, write_file
-from benchmarks.oracle import filter_rows
+from benchmarks.dataset import Dataset, generate_batch, remove_dataset, write_file
+from benchmarks.deployed.sockets import create_server, fetch_bytes, serve_streams
+from benchmarks.oracle import compute_mask, filter_rows
 from benchmarks.peak.workload import build_query_predicates
 from benchmarks.processes import read_cpu_ticks
-from benchmarks.row_summary import RowSummary, combine_summaries, summarize_batch
+from benchmarks.row_summary import RowSummary, combine_summaries, summarize_batch, summarize_masks
 from benchmarks.shardwire_system import get_worker_client
 from benchmarks.slices import Predicate
 from shardwire.client.staged_write import ShardResult, WriteHandle
 
 # The key, count(*), sum(channel) and max(value).
 Group = tuple[str | bool, int, int, float | None]
+# The rows without their updates, and the update count of each watched row that is present.
+PulledRows = tuple[RowSummary, dict[int, int]]
 
 
 class Expectation(Struct):
@@ -50,33 +58,37 @@ def merge_expectations(parts: list[Expectation]) -> Expectation:
     )
 
 
-class RemoveFiles(Struct, tag=True):
-    directory: str
+class StageRows(Struct, tag=True):
+    """Generate and stage a shard, and return its share of every expected answer."""
 
-    def run(self) -> None:
-        remove_dataset(Path(self.directory))
-
-
-class WriteFiles(Struct, tag=True):
-    """Generate consecutive files of a shard, and return their share of every expected answer."""
-
-    directory: str
-    dataset: Dataset
+    profile: str
+    handle: WriteHandle
     shard_index: int
-    start_rows: list[int]
+    dataset: Dataset
+    # The first row and the row count of each batch.
+    batches: list[tuple[int, int]]
     predicates: list[Predicate]
+    # Otherwise the client gets one table, and so knows the shard's size.
+    is_streamed: bool
 
-    def run(self) -> Expectation:
-        return merge_expectations(list(map(self._write_file, self.start_rows)))
+    def run(self) -> tuple[ShardResult, Expectation]:
+        parts: list[Expectation] = []
 
-    def _write_file(self, start_row: int) -> Expectation:
-        Path(self.directory).mkdir(exist_ok=True)
-        table = map_file(
-            write_file(Path(self.directory), self.dataset, self.shard_index, start_row)
-        )
-        slices = [filter_rows(table, predicate).to_batches() for predicate in self.predicates]
+        def generate_batches() -> Iterator[pa.RecordBatch]:
+            for start_row, row_count in self.batches:
+                batch = generate_batch(self.dataset, start_row, row_count)
+                parts.append(self._compute_expectation(batch))
+                yield batch
+
+        data = generate_batches() if self.is_streamed else pa.Table.from_batches(generate_batches())
+        result = get_worker_client(self.profile).stage_shard(self.handle, self.shard_index, data)
+        return result, merge_expectations(parts)
+
+    def _compute_expectation(self, batch: pa.RecordBatch) -> Expectation:
+        table = pa.table(batch)
+        masks = [compute_mask(table, predicate).to_numpy() for predicate in self.predicates]
         return Expectation(
-            [combine_summaries(map(summarize_batch, batches)) for batches in slices],
+            summarize_masks(batch, masks),
             {
                 name: aggregate_rows(filter_rows(table, predicate), GROUP_KEYS[name])
                 for name, predicate in build_query_predicates(self.dataset).items()
@@ -84,29 +96,70 @@ class WriteFiles(Struct, tag=True):
         )
 
 
-class StageFiles(Struct, tag=True):
-    profile: str
-    directory: str
-    shard_index: int
-    handle: WriteHandle
-
-    def run(self) -> ShardResult:
-        table = map_shard(Path(self.directory), self.shard_index)
-        return get_worker_client(self.profile).stage_shard(self.handle, self.shard_index, table)
-
-
-class SummarizeShard(Struct, tag=True):
-    """Return the summary of a pulled shard without its updates, and their counts by event_id."""
+class SummarizeRows(Struct, tag=True):
+    """Read rows [start, stop) of a pulled array. `watched_ids` are sorted."""
 
     profile: str
     array: str
-    shard_index: int
+    start: int
+    stop: int
+    watched_ids: list[int]
 
-    def run(self) -> tuple[RowSummary, dict[int, int]]:
-        update_counts: Counter[int] = Counter()
-        batches = get_worker_client(self.profile).read(self.array, shard=self.shard_index)
-        summaries = [summarize_batch(revert_updates(batch, update_counts)) for batch in batches]
+    def run(self) -> PulledRows:
+        summaries, update_counts = [], Counter[int]()
+        watched_ids = np.array(self.watched_ids, np.int64)
+        rows = range(self.start, self.stop)
+        for batch in filter(len, get_worker_client(self.profile).read(self.array, rows=rows)):
+            summaries.append(summarize_batch(revert_updates(batch, update_counts)))
+            ids = batch["event_id"].to_numpy()
+            is_present = ids.take(ids.searchsorted(watched_ids), mode="clip") == watched_ids
+            update_counts.update(dict.fromkeys(watched_ids[is_present].tolist(), 0))
         return combine_summaries(summaries), dict(update_counts)
+
+
+class RemoveFiles(Struct, tag=True):
+    directory: str
+
+    def run(self) -> None:
+        remove_dataset(Path(self.directory))
+
+
+class WriteFile(Struct, tag=True):
+    """Write part of a shard for the Flight processes of the contiguous layout."""
+
+    directory: str
+    dataset: Dataset
+    shard_index: int
+    start_row: int
+
+    def run(self) -> None:
+        Path(self.directory).mkdir(exist_ok=True)
+        write_file(Path(self.directory), self.dataset, self.shard_index, self.start_row)
+
+
+class ServeBytes(Struct, tag=True):
+    """Start a server for FetchBytes that lasts as long as the worker, and return its port."""
+
+    host: str
+
+    def run(self) -> int:
+        server = create_server(self.host, 0)
+        threading.Thread(target=serve_streams, args=(server,), daemon=True).start()
+        return server.getsockname()[1]
+
+
+class FetchBytes(Struct, tag=True):
+    """Return the seconds in which a stream from each address brings its share of the bytes."""
+
+    addresses: list[tuple[str, int]]
+    byte_count: int
+
+    def run(self) -> float:
+        start_time, stream_count = time.monotonic(), len(self.addresses)
+        with ThreadPoolExecutor(stream_count) as pool:
+            byte_counts = [self.byte_count // stream_count] * stream_count
+            list(pool.map(fetch_bytes, self.addresses, byte_counts))
+        return time.monotonic() - start_time
 
 
 class ReadCpuTicks(Struct, tag=True):
@@ -114,4 +167,6 @@ class ReadCpuTicks(Struct, tag=True):
         return read_cpu_ticks()
 
 
-PeakTask = RemoveFiles | WriteFiles | StageFiles | SummarizeShard | ReadCpuTicks
+PeakTask = (
+    StageRows | SummarizeRows | RemoveFiles | WriteFile | ServeBytes | FetchBytes | ReadCpuTicks
+)

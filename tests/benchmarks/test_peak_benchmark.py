@@ -8,6 +8,8 @@ import pytest
 from benchmarks.oracle import WrongResultError
 from benchmarks.processes import REPOSITORY_ROOT
 from benchmarks.row_summary import combine_summaries, summarize_batch
+from benchmarks.slices import Interval, format_new_where, format_where
+from shardwire.expressions import compile_filter
 from shardwire.sample_data import generate_events
 
 EVENTS = generate_events(seed=1, start_row=0, row_count=500)
@@ -27,15 +29,43 @@ def test_summary_detects_values_in_other_rows(index):
     assert summarize_batch(changed) != summarize_batch(EVENTS)
 
 
-def test_command_checks_shardwire_and_flight():
-    options = (
-        "--source-nodes 2 --destination-nodes 2 1 --node-gigabytes 0.005 --runs 0 "
-        "--scenario idle together --flight flight-zstd-dict --flight-processes 1 1"
-    )
-    command = [sys.executable, "-m", "benchmarks.peak", *options.split()]
-    output = subprocess.check_output(command, cwd=REPOSITORY_ROOT, timeout=240)
+def run_benchmark(module, options):
+    command = [sys.executable, "-m", module, *options.split()]
+    output = subprocess.check_output(command, cwd=REPOSITORY_ROOT, timeout=280)
+    return list(map(json.loads, output.splitlines()))
 
-    load, *rounds = map(json.loads, output.splitlines())
+
+def test_each_run_has_a_new_filter_that_the_kernel_evaluates():
+    predicate = (Interval("channel", None, 300),)
+    plain = compile_filter(format_where(predicate), EVENTS.schema)
+    first, second = (compile_filter(format_new_where(predicate), EVENTS.schema) for _ in range(2))
+    assert first is not second
+    assert (repr(first.test), first.uses_arrow) == (repr(plain.test), False)
+
+
+def test_command_checks_shardwire_and_its_peers():
+    systems = ["flight-zstd-dict", "striped-flight-lz4-dict"]
+    load, *rounds = run_benchmark(
+        "benchmarks.peak",
+        "--source-nodes 2 --destination-nodes 2 1 --node-gigabytes 0.02 --runs 0 --table meters "
+        f"--scenario idle together sockets --flight {' '.join(systems)} --flight-processes 2 1",
+    )
+
     assert all(load["pulled_rows"])
-    assert [each["scenario"] for each in rounds] == ["idle", "together", "flight-zstd-dict"]
+    assert [each["scenario"] for each in rounds] == ["idle", "together", "sockets", *systems]
     assert rounds[0]["errors"] == {}
+
+
+@pytest.mark.parametrize("layout", ["bulk", "appended"])
+def test_real_size_command_destroys_a_source_and_checks_the_pulls(layout):
+    load, *pulls, steady, loss, total = run_benchmark(
+        "benchmarks.real_size",
+        "--source-nodes 3 --destination-nodes 2 1 --node-memory 64MiB --fill 0.3 --seconds 20 "
+        f"--scenario sustained --layout {layout}",
+    )
+
+    assert 0.2 < load["fill"][1] < 0.5
+    assert total["checked_pulls"] == len(pulls) >= 2
+    assert total["failed_pulls"] == []
+    assert total["loss_seconds"] > 0
+    assert steady["latency"].keys() == loss["latency"].keys() == {"mother", "lab-0", "lab-1"}
