@@ -34,6 +34,13 @@ def test_writer_cannot_take_the_memory_of_a_missing_copy(restoration):
     wait_until(lambda: store.get_usage().reserved_bytes == 0)
 
 
+def test_pass_without_missing_copies_leaves_the_store_unchanged(tmp_path):
+    """Otherwise each pass of an idle node causes another one, which reads the whole catalog."""
+    with closing(BlockStore(tmp_path, 1 << 20)) as store:
+        Restorer(store, None, is_responsive=lambda node: True).set_missing_copies([])
+        assert (store.get_sequence(), store.list_reservations()) == (0, {})
+
+
 def test_copy_that_all_holders_lost_keeps_no_memory(restoration):
     store, outcomes = restoration
     outcomes.put({"missing": "no holder has it"})

@@ -43,6 +43,8 @@ class Collector:
         self._blocking_versions: dict[ObjectInfo, frozenset[str]] = {}
         self._pruned_selections: dict[str, Selections] = {}
         self._replacement_times: dict[str, float] = {}
+        # Whether time alone will make a replaced manifest garbage.
+        self._awaits_scans = False
 
     def get_state(self) -> StoreState:
         corrupt_count = len(self._store.list_corrupt_ids())
@@ -77,7 +79,7 @@ class Collector:
             return CollectionResult(
                 missing,
                 sum(copy.stored_bytes for copy in missing) + references.measure_unreadable_bytes(),
-                is_complete=is_pruned and is_resolved and not missing,
+                is_complete=is_pruned and is_resolved and not (missing or self._awaits_scans),
             )
 
     def _list_candidates(self, request: CollectRequest) -> list[ObjectInfo]:
@@ -115,12 +117,15 @@ class Collector:
             for object_id in object_ids
             if get_original_id(object_id) in current_ids
         }
-        readable_ids = {
+        recent_ids = {
             object_id
             for object_id, start_time in self._replacement_times.items()
             if now < start_time + _REPLACED_MANIFEST_SECONDS
-            or get_original_id(object_id) in pinned_ids
         }
+        self._awaits_scans = not recent_ids.issubset(self._references.list_manifest_ids())
+        readable_ids = recent_ids.union(
+            key for key in self._replacement_times if get_original_id(key) in pinned_ids
+        )
         # Nothing restores a corrupt copy of a replaced manifest.
         return (readable_ids - self._store.list_corrupt_ids()).union(
             self._references.list_manifest_ids()

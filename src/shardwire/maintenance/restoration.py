@@ -92,6 +92,9 @@ class Restorer:
             for object_id, copy in self._missing.items()
             if object_id not in self._lost_ids and not store.contains(object_id)
         )
+        if not required_bytes:
+            # Unlike a reservation of 0 bytes, this does not make the next pass see a changed store.
+            return store.release_reservation(RESTORE_INTENT)
         max_bytes = store.get_reserved_bytes(RESTORE_INTENT) + max(0, store.get_available_bytes())
         # If a writer is faster, the next collection pass reserves what is left.
         with suppress(InsufficientMemoryError):

@@ -16,6 +16,7 @@ from shardwire.arrays.pins import list_pins
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
+from shardwire.maintenance.collection import MAX_REVISION_AGE_SECONDS
 from shardwire.maintenance.compaction import policy
 from shardwire.maintenance.compaction.messages import PLAN_RUNS, PlanRequest, Run
 from shardwire.maintenance.compaction.rounds import CompactionRound, call_manifest_holder
@@ -49,6 +50,8 @@ class _Compactor:
         # An array has an entry while its task runs. The value requests another round.
         self._requests: dict[str, bool] = {}
         self._arrays: LRUCache[str, _ArrayCompactor] = LRUCache(1024)
+        # The catalog revision at which an audit found no work for this node.
+        self._idle_revision: int | None = None
 
     def request_compaction(self, array: str) -> None:
         if array not in self._requests:
@@ -58,7 +61,10 @@ class _Compactor:
     async def audit_arrays(self) -> None:
         """Find the work that a fault, a pin, a lack of memory or an earlier release has left."""
         context = self._context
+        if await context.catalog.get_revision(MAX_REVISION_AGE_SECONDS) == self._idle_revision:
+            return
         snapshot = await get_snapshot_reader(context.catalog).read_snapshot()
+        has_work = False
         for key in snapshot.records.keys() - snapshot.retired_keys:
             version = snapshot.records[key].version
             target_bytes = _choose_target_bytes(context, version)
@@ -67,8 +73,11 @@ class _Compactor:
                 any(policy.needs_compaction(shard, target_bytes, ratio) for shard in version.shards)
                 and choose_commit_node(context, version.array).node == context.config.node
             ):
+                has_work = True
                 self.request_compaction(version.array)
             await asyncio.sleep(0)
+        # A change of the members, and so of the commit nodes, also changes the revision.
+        self._idle_revision = None if has_work else snapshot.revision
 
     async def _compact_array(self, array: str) -> None:
         compactor = self._arrays.setdefault(array, _ArrayCompactor(self._context, array))
