@@ -1,6 +1,7 @@
 import asyncio
 import queue
 import threading
+from types import SimpleNamespace
 
 import pytest
 
@@ -14,6 +15,14 @@ def runner():
         yield runner
 
 
+def register_job(run_job):
+    """Return the function that polls the job."""
+    handlers = {}
+    server = SimpleNamespace(register_async=handlers.__setitem__)
+    jobs.register_job(SimpleNamespace(server=server), "endpoint", run_job)
+    return lambda request: handlers["endpoint"](request, None)
+
+
 def test_polls_join_one_run_of_a_long_job(monkeypatch, runner):
     requests, may_finish = [], threading.Event()
 
@@ -22,17 +31,20 @@ def test_polls_join_one_run_of_a_long_job(monkeypatch, runner):
         may_finish.wait()
         return request.upper()
 
-    table = jobs.JobTable(run_job)
-    monkeypatch.setattr(jobs, "JOB_POLL_SECONDS", 0)
-    assert [runner.run(table.poll_job("copy")).result for _ in range(3)] == [None] * 3
+    monkeypatch.setattr(jobs, "JOB_POLL_SECONDS", 0.01)
+    poll_job = register_job(run_job)
+    assert [runner.run(poll_job("copy")).result for _ in range(3)] == [None] * 3
     may_finish.set()
-    monkeypatch.setattr(jobs, "JOB_POLL_SECONDS", 30)
-    assert (runner.run(table.poll_job("copy")).result, requests) == ("COPY", ["copy"])
+    while (result := runner.run(poll_job("copy")).result) is None:
+        pass
+    assert (result, requests) == ("COPY", ["copy"])
 
 
 def test_job_that_is_not_polled_loses_its_lease(monkeypatch, runner):
-    monkeypatch.setattr(jobs, "LEASE_SECONDS", -1)
-    leases = queue.Queue()
-    runner.run(jobs.JobTable(lambda request, lease: leases.put(lease)).poll_job("copy"))
+    monkeypatch.setattr(jobs, "LEASE_SECONDS", 0.2)
+    leases, may_finish = queue.Queue(), threading.Event()
+    poll_job = register_job(lambda request, lease: (leases.put(lease), may_finish.wait()))
+    assert runner.run(poll_job("copy")).result is None
+    may_finish.set()
     with pytest.raises(OverloadedError, match="not polled"):
         leases.get().require_valid()

@@ -1,12 +1,13 @@
 """Long operations behind short calls: the caller repeats its request until the result is ready."""
 
 import asyncio
-import time
+import threading
 from collections.abc import Callable, Hashable, Iterable
-from functools import cache
-from typing import Generic, TypeVar
+from functools import cache, partial
+from typing import TypeVar
 
 from shardwire.cluster.calls import PeerCaller
+from shardwire.cluster.jobs import JobTable
 from shardwire.context import ControlContext, WorkerContext
 from shardwire.errors import NodeUnreachableError, OverloadedError
 from shardwire.maintenance.messages import JOB_POLL_SECONDS, JOB_POLL_TIMEOUT_SECONDS, JobResponse
@@ -24,50 +25,12 @@ class Lease:
     """Expires when the caller stops polling, which cancels the job."""
 
     def __init__(self) -> None:
-        self.renew()
-
-    def renew(self) -> None:
-        self._deadline = time.monotonic() + LEASE_SECONDS
-
-    def is_expired(self) -> bool:
-        return time.monotonic() > self._deadline
+        event = threading.Event()
+        self.expire, self.is_expired = event.set, event.is_set
 
     def require_valid(self) -> None:
         if self.is_expired():
             raise OverloadedError(f"the job was not polled for {LEASE_SECONDS} s; retry")
-
-
-class JobTable(Generic[Request, Result]):
-    """Runs one job for each distinct request. Jobs must be idempotent. Used on one event loop."""
-
-    def __init__(
-        self,
-        run_job: Callable[[Request, Lease], Result],
-        get_queue: Callable[[Request], Hashable] = type,
-    ) -> None:
-        """A job waits for a thread only behind the jobs with the same result of `get_queue`."""
-        self._run_job = run_job
-        self._get_queue = get_queue
-        self._get_pool = cache(lambda queue: create_bulk_pool(_MAX_RUNNING_JOB_COUNT))
-        self._jobs: dict[Request, tuple[asyncio.Future[Result], Lease]] = {}
-
-    async def poll_job(self, request: Request) -> JobResponse[Result]:
-        """Start or join the job, and wait for it for at most JOB_POLL_SECONDS."""
-        for key in [key for key, (_, lease) in self._jobs.items() if lease.is_expired()]:
-            self._jobs.pop(key)[0].cancel()
-        if request not in self._jobs:
-            lease, pool = Lease(), self._get_pool(self._get_queue(request))
-            self._jobs[request] = (
-                asyncio.wrap_future(pool.submit(self._run_job, request, lease)),
-                lease,
-            )
-        future, lease = self._jobs[request]
-        lease.renew()
-        await asyncio.wait([future], timeout=JOB_POLL_SECONDS)
-        if not future.done() or future.cancelled():
-            return JobResponse(None)
-        self._jobs.pop(request, None)
-        return JobResponse(future.result())
 
 
 def register_job(
@@ -76,8 +39,21 @@ def register_job(
     run_job: Callable[[Request, Lease], Result],
     get_queue: Callable[[Request], Hashable] = type,
 ) -> None:
-    table = JobTable(run_job, get_queue)
-    context.server.register_async(endpoint, lambda request, _: table.poll_job(request))
+    """Jobs must be idempotent. One waits for a thread only behind those with its `get_queue`."""
+    table = JobTable[Result](JOB_POLL_SECONDS, LEASE_SECONDS)
+    get_pool = cache(lambda queue: create_bulk_pool(_MAX_RUNNING_JOB_COUNT))
+
+    async def run_on_thread(request: Request) -> Result:
+        lease, pool = Lease(), get_pool(get_queue(request))
+        try:
+            return await asyncio.wrap_future(pool.submit(run_job, request, lease))
+        finally:
+            lease.expire()
+
+    async def poll_job(request: Request) -> JobResponse[Result]:
+        return JobResponse(await table.poll_job(request, partial(run_on_thread, request)))
+
+    context.server.register_async(endpoint, lambda request, _: poll_job(request))
 
 
 def run_nested_job(
