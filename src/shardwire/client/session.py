@@ -13,6 +13,7 @@ from shardwire.client.lease import ClientLease
 from shardwire.errors import DataUnavailableError, OutcomeUnknownError, ShardwireError
 from shardwire.limits import validate_name
 from shardwire.model import NodeAddress
+from shardwire.query.messages import QUERY
 from shardwire.rpc.control_client import ControlClient
 from shardwire.rpc.credentials import ClientCredentials
 from shardwire.rpc.data_client import DataClient
@@ -58,6 +59,7 @@ class Session:
                 self.timeout,
                 discovers_members=True,
                 suspects=data.suspects,
+                sheddable_names=(QUERY.name, messages.OPEN_INTENT.name),
             )
             self._clients_by_pid.setdefault(pid, (control, data, ClientLease(control)))
         return self._clients_by_pid[pid]
@@ -74,6 +76,7 @@ class Session:
         """Send a mutation. Any error but OutcomeUnknownError means that it never takes effect."""
         start_time = time.monotonic()
         request = replace(request, suspects=self.data.suspects.list_keys())
+        stop_renewal = self.lease.hold_record(MutationRequest(request.array, request.intent_id))
         try:
             return self._resolve_mutation(endpoint, request)
         except ShardwireError as error:
@@ -83,6 +86,8 @@ class Session:
                 f"the receipt of an earlier attempt on array {request.array!r} may have expired: "
                 f"{error}"
             ) from error
+        finally:
+            stop_renewal()
 
     def abort_intent(self, intent: MutationRequest) -> Receipt | None:
         """Prevent the intent from committing, or return its receipt if it already has."""

@@ -5,7 +5,7 @@ import os
 import random
 import ssl
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -25,6 +25,7 @@ from shardwire.limits import MAX_QUEUED_CALLS_PER_PROCESS, MAX_REQUEST_BYTES, ch
 from shardwire.model import NodeAddress
 from shardwire.rpc import protocol
 from shardwire.rpc.control_connection import ControlConnection
+from shardwire.rpc.control_pool import ControlPool
 from shardwire.rpc.credentials import Credentials
 from shardwire.rpc.endpoint import Empty, Endpoint, Request, Response
 from shardwire.rpc.pool import ConnectionPool
@@ -37,6 +38,7 @@ _INITIAL_RETRY_DELAY_SECONDS = 0.01
 _MAX_RETRY_DELAY_SECONDS = 0.5
 # The retry budget: all threads of a client share one delayed retry in each such interval.
 _RETRY_INTERVAL_SECONDS = 0.02
+_SHORT_QUEUE_SECONDS = 0.25
 # One node may be partitioned from the catalog. If this many are, the catalog has no quorum.
 _MAX_CATALOG_FAILURES = 3
 _DISCOVERY_INTERVAL_SECONDS = 30.0
@@ -56,21 +58,40 @@ class _Call:
     may_have_executed: bool = False
     catalog_failure_count: int = 0
     may_queue: bool = True
+    is_sheddable: bool = False
+    attempt_time: float = 0.0
 
     def get_timeout(self, is_queued: bool = False) -> float:
         """Return the timeout for the next socket operation."""
         remaining = self.deadline - time.monotonic()
         if remaining <= 0:
             raise TimeoutError("timed out")
-        if is_queued:
+        if is_queued and self.is_sheddable:
             _queued_calls.add(self)
         return min(
             self.inactivity_timeout + is_queued * protocol.QUEUED_INTERVAL_SECONDS, remaining
         )
 
+    def get_wait_seconds(self, silent_seconds: float) -> float:
+        """Return how long to wait for a connection before this is called again."""
+        now = time.monotonic()
+        queue_seconds = self.attempt_time + _SHORT_QUEUE_SECONDS - now
+        if silent_seconds >= self.inactivity_timeout or now >= self.deadline:
+            raise TimeoutError("timed out")
+        if queue_seconds > 0:
+            return min(queue_seconds, self.deadline - now)
+        if self.is_sheddable:
+            _queued_calls.add(self)
+        if not self.may_queue and silent_seconds < _SHORT_QUEUE_SECONDS:
+            raise OverloadedError(
+                f"{self.endpoint_name} was not sent: {MAX_QUEUED_CALLS_PER_PROCESS} commands of "
+                "this process already wait for an overloaded cluster"
+            )
+        return min(self.inactivity_timeout - max(silent_seconds, 0), self.deadline - now)
 
-# The calls of this process that wait for admission. Past the limit, a new call is refused instead
-# of waiting, because an unbounded backlog would outlast the overload.
+
+# The sheddable calls of this process that wait. Past the limit, a new one waits only briefly,
+# because an unbounded backlog would outlast the overload.
 _queued_calls: set[_Call] = set()
 os.register_at_fork(after_in_child=_queued_calls.clear)
 
@@ -86,8 +107,13 @@ class ControlClient:
         *,
         discovers_members: bool = False,
         suspects: Suspects | None = None,
+        sheddable_names: Collection[str] = (),
     ) -> None:
-        """`discovers_members` adds live members to `addresses`. Timeouts add to `suspects`."""
+        """`discovers_members` adds live members to `addresses`. Timeouts add to `suspects`.
+
+        `sheddable_names` are the endpoints that start a command, which a refusal leaves undone.
+        """
+        self._sheddable_names = sheddable_names
         self.set_addresses(addresses)
         self._discovery_time = -math.inf if discovers_members else math.inf
         self._suspects = Suspects() if suspects is None else suspects
@@ -95,7 +121,8 @@ class ControlClient:
         self._credentials = credentials
         self._timeout = timeout
         self._next_retry_time = 0.0
-        self._pool = ConnectionPool[ControlConnection](ControlConnection.close)
+        self._idle = ConnectionPool[ControlConnection](ControlConnection.close)
+        self._pools: dict[tuple[NodeAddress, int], ControlPool] = {}
         self._headers = {"Content-Type": "application/json", protocol.HEARTBEAT_HEADER: "1"}
         if credentials.token:
             self._headers["Authorization"] = f"Bearer {credentials.token}"
@@ -107,7 +134,7 @@ class ControlClient:
         self._seeds = self._addresses = tuple(dict.fromkeys(addresses))
 
     def close(self) -> None:
-        self._pool.close()
+        self._idle.close()
 
     def call(
         self,
@@ -128,7 +155,9 @@ class ControlClient:
         call = _Call(
             endpoint.name, body, deadline, _INITIAL_INACTIVITY_TIMEOUT_SECONDS, is_mutation
         )
-        call.may_queue = len(_queued_calls) < MAX_QUEUED_CALLS_PER_PROCESS
+        if endpoint.name in self._sheddable_names:
+            call.is_sheddable = True
+            call.may_queue = len(_queued_calls) < MAX_QUEUED_CALLS_PER_PROCESS
         try:
             content = self._retry_call(call)
         except (DataUnavailableError, PermissionDeniedError) as error:
@@ -224,15 +253,21 @@ class ControlClient:
         raise error
 
     def _exchange(self, address: NodeAddress, call: _Call) -> tuple[int, bytes]:
-        connection = self._acquire_connection(address, call)
+        # A forked child has none of its parent's threads.
+        key = address, os.getpid()
+        pool = self._pools.get(key) or self._pools.setdefault(
+            key, ControlPool(address, self._credentials, self._idle)
+        )
+        call.attempt_time = time.monotonic()
+        connection = pool.acquire(call.endpoint_name, call.deadline, call.get_wait_seconds)
         remaining_seconds = call.deadline - time.monotonic()
         headers = self._headers | {protocol.TIMEOUT_HEADER: f"{remaining_seconds:.3f}"}
         if not call.may_queue:
-            headers[protocol.QUEUE_TIMEOUT_HEADER] = str(protocol.HEARTBEAT_INTERVAL_SECONDS)
+            headers[protocol.QUEUE_TIMEOUT_HEADER] = str(_SHORT_QUEUE_SECONDS)
         if call.catalog_failure_count:
             headers[protocol.CATALOG_FAILURE_HEADER] = "1"
         try:
-            result = connection.post(
+            return connection.post(
                 protocol.get_endpoint_path(call.endpoint_name),
                 call.body,
                 headers,
@@ -242,12 +277,5 @@ class ControlClient:
             call.may_have_executed = True
             connection.close()
             raise
-        self._pool.release(address, connection)
-        return result
-
-    def _acquire_connection(self, address: NodeAddress, call: _Call) -> ControlConnection:
-        while connection := self._pool.acquire(address):
-            if connection.is_open():
-                return connection
-            connection.close()
-        return ControlConnection(address, self._credentials, call.get_timeout())
+        finally:
+            pool.release(call.endpoint_name, connection)

@@ -13,6 +13,7 @@ from aiohttp import web
 from shardwire.rpc.admission import ACCEPT_RETRY_SECONDS, ConnectionTable
 from shardwire.rpc.pool import EXPIRY_INTERVAL_SECONDS
 from shardwire.rpc.protocol import SERVER_IDLE_TIMEOUT
+from shardwire.rpc.sockets import is_connected
 
 logger = logging.getLogger(__name__)
 
@@ -77,6 +78,10 @@ class ControlListener:
                         await asyncio.sleep(ACCEPT_RETRY_SECONDS)
                         continue
                     for stream in streams:
+                        if not is_connected(stream):
+                            # The client timed out in the backlog.
+                            stream.close()
+                            continue
                         self._table.add(stream, time.monotonic())
                         tasks.create_task(self._start_tls(stream))
         finally:

@@ -22,7 +22,7 @@ from shardwire.rpc.endpoint import Caller
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.rpc.pool import EXPIRY_INTERVAL_SECONDS
 from shardwire.rpc.protocol import SERVER_IDLE_TIMEOUT
-from shardwire.rpc.sockets import abort_socket
+from shardwire.rpc.sockets import abort_socket, is_connected
 
 logger = logging.getLogger(__name__)
 
@@ -166,6 +166,8 @@ class DataListener:
     def _serve_connection(self, connection: AcceptedConnection) -> bool:
         """Return whether the connection is reusable."""
         if not connection.has_handshake:
+            if not is_connected(connection.stream):
+                return False
             connection.perform_handshake()
             connection.has_handshake = True
         if connection.pending_result is not None:

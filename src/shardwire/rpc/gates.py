@@ -7,19 +7,18 @@ An overload therefore lengthens a queue of commands that have cost nothing yet.
 import asyncio
 import re
 import time
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import AsyncIterator, Hashable
 from contextlib import asynccontextmanager
-from dataclasses import dataclass, field
 
 from shardwire import limits
 from shardwire.errors import OverloadedError
+from shardwire.rpc.backlog import Backlog
 
 _FAST_SECONDS = 0.1
 _MAX_LIMIT = 64
-# A command that has waited this long is late whatever happens, so newer ones go first.
-_LATE_SECONDS = 1.0
-_MAX_STARVATION_SECONDS = 30.0
+# Commands that take this long are late in any order, so they keep their order of arrival.
+_SLOW_SECONDS = 1.0
 # A command is refused while it has this fraction of its timeout left.
 _RESERVED_TIMEOUT_FRACTION = 0.1
 # The classes of a user beyond this count share one gate.
@@ -33,21 +32,13 @@ def get_statement_shape(sql: str) -> str:
     return _LITERALS.sub(" ", sql[:_MAX_SHAPE_LENGTH])
 
 
-@dataclass(eq=False)
-class _Waiter:
-    arrival_time: float
-    starvation_time: float
-    admitted: asyncio.Future[None] = field(default_factory=asyncio.Future)
-
-
 class _Gate:
     def __init__(self, min_limit: int) -> None:
         self._min_limit = min_limit
         self._limit = float(min_limit)
         self._mean_seconds = 0.0
-        self._prefers_newest = False
         self.running_count = 0
-        self.waiters = deque[_Waiter]()
+        self.waiters = Backlog[asyncio.Future[None]]()
 
     async def enter(self, timeout: float) -> float:
         """Return the seconds in the queue."""
@@ -55,25 +46,22 @@ class _Gate:
             self.running_count += 1
             return 0.0
         if len(self.waiters) >= limits.MAX_QUEUED_COMMANDS:
-            oldest = self.waiters.popleft()
-            oldest.admitted.set_exception(self._build_error(oldest))
-        now = time.monotonic()
-        waiter = _Waiter(now, now + min(timeout / 2, _MAX_STARVATION_SECONDS))
-        self.waiters.append(waiter)
+            self.waiters.pop_oldest().set_exception(self._build_error("before its queue was full"))
+        now, waiter = time.monotonic(), asyncio.Future[None]()
+        timeout *= 1 - _RESERVED_TIMEOUT_FRACTION
+        self.waiters.add(waiter, now, timeout)
         try:
-            await asyncio.wait(
-                [waiter.admitted], timeout=(1 - _RESERVED_TIMEOUT_FRACTION) * timeout
-            )
+            await asyncio.wait([waiter], timeout=timeout)
         except asyncio.CancelledError:
-            if not waiter.admitted.done():
+            if not waiter.done():
                 self.waiters.remove(waiter)
-            elif waiter.admitted.exception() is None:
+            elif waiter.exception() is None:
                 self._release_slot()
             raise
-        if not waiter.admitted.done():
+        if not waiter.done():
             self.waiters.remove(waiter)
-            raise self._build_error(waiter)
-        waiter.admitted.result()
+            raise self._build_error(f"within {timeout:.3g} s")
+        waiter.result()
         return time.monotonic() - now
 
     def leave(self, seconds: float) -> None:
@@ -88,19 +76,14 @@ class _Gate:
         self.running_count -= 1
         while self.waiters and self.running_count < int(self._limit):
             self.running_count += 1
-            self._pop_waiter().admitted.set_result(None)
+            if self._mean_seconds > _SLOW_SECONDS:
+                self.waiters.pop_oldest().set_result(None)
+            else:
+                self.waiters.pop_next(time.monotonic()).set_result(None)
 
-    def _pop_waiter(self) -> _Waiter:
-        now, oldest = time.monotonic(), self.waiters[0]
-        if now - oldest.arrival_time < _LATE_SECONDS or self._mean_seconds > _LATE_SECONDS:
-            return self.waiters.popleft()
-        # Commands that could time out get every second slot.
-        self._prefers_newest = now < oldest.starvation_time or not self._prefers_newest
-        return self.waiters.pop() if self._prefers_newest else self.waiters.popleft()
-
-    def _build_error(self, waiter: _Waiter) -> OverloadedError:
+    def _build_error(self, condition: str) -> OverloadedError:
         return OverloadedError(
-            f"the command was not admitted within {time.monotonic() - waiter.arrival_time:.3g} s: "
+            f"the command was not admitted {condition}: "
             f"the node runs {self.running_count} commands of this user and class, "
             f"and {len(self.waiters)} wait"
         )

@@ -20,7 +20,7 @@ Target = TypeVar("Target", bound=Hashable)
 Reply = TypeVar("Reply")
 
 # A new attempt replaces one that TCP's backoff would delay after a partition heals.
-_CONNECT_TIMEOUT_SECONDS = 4.0
+CONNECT_TIMEOUT_SECONDS = 4.0
 
 
 @dataclass(eq=False)
@@ -139,7 +139,7 @@ class StreamPool(Generic[Target]):
                 self._busy_counts[target] < self._max_busy_count
             ):
                 try:
-                    async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
+                    async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
                         stream = await self._open_stream(target)
                 except TimeoutError:
                     continue
