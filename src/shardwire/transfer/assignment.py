@@ -1,59 +1,27 @@
-"""Pure functions that assign a slice's rows, their copies and the memory for both to nodes."""
+"""Pure functions that divide a slice into parts, and parts into stripes."""
 
-import heapq
 import math
-from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
-from itertools import accumulate, chain, pairwise, product
-from typing import NamedTuple
+from bisect import bisect_left
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from itertools import accumulate, chain, pairwise
 
-from msgspec import Struct
 from msgspec.structs import replace
 
 from shardwire.arrays.layout import MIN_EXTENT_BYTES
 from shardwire.arrays.placement import SCATTER_WIDTH
-from shardwire.cluster.members import Member
 from shardwire.errors import DataUnavailableError, InvalidRequestError
 from shardwire.planning import compute_partition, intersect_range
-from shardwire.scan.groups import MAX_GROUP_BYTES
 from shardwire.scan.messages import Size
 from shardwire.store.segment import PAGE_BYTES
-from shardwire.transfer.receiver.messages import Part
+from shardwire.transfer.receiver.messages import Part, Stripe
 
-# The count bounds each run's size. The factor covers skew inside the runs at a part's ends, and
-# the headers, page rounding and manifest entries of the extents that the receiver cuts.
-_RESERVATION_FACTOR = 1.035
 # Covers the page rounding of a manifest, or of the short extents at the end of a source shard.
-_MARGIN_BYTES = 4 * PAGE_BYTES
+MARGIN_BYTES = 4 * PAGE_BYTES
+# A stripe's end moves by up to this fraction of its rows, so that it cuts no source extent.
+_MAX_SHIFT = 1 / 8
 
-# Each group holds all the copies of an equal share of a part.
-TargetGroups = tuple[tuple[int, ...], ...]
-# By slice rows: what a part stores as groups (see scan/groups.py), or its bound if that cannot fit.
+# By slice rows: what a stripe stores as groups (scan/groups.py), or its bound if none fits.
 GroupedSizes = Mapping[tuple[int, int], int]
-
-
-class CopyPlan(Struct, frozen=True):
-    """Determines the holders of every part's copies."""
-
-    nodes: tuple[int, ...] = ()
-    # The bytes that the transfer may use on each node. Without them all get equal shares.
-    capacities: tuple[int, ...] = ()
-    # Extents are indivisible, so a scattered share can exceed its reservation by one extent.
-    # Otherwise each copy of a part is on one node, and the reservations are exact.
-    is_scattered: bool = True
-
-
-class Placement(NamedTuple):
-    # By part ID.
-    target_groups: dict[str, TargetGroups]
-    # By node: the bytes to reserve for its own parts, and for copies.
-    row_bytes: Counter[int]
-    copy_bytes: Counter[int]
-    # False if the copies lack a failure domain.
-    is_complete: bool
-
-    def get_total_bytes(self, node: int) -> int:
-        return self.row_bytes[node] + self.copy_bytes[node]
 
 
 def validate_partition(partition: str | Sequence[float], node_count: int) -> None:
@@ -85,225 +53,86 @@ def compute_weights(
     return weights
 
 
+def list_stripes(parts: Iterable[Part]) -> list[Stripe]:
+    return [stripe for part in parts for stripe in part.stripes]
+
+
+def map_stripes(parts: Iterable[Part], function: Callable[[Stripe], Stripe]) -> tuple[Part, ...]:
+    return tuple(replace(part, stripes=tuple(map(function, part.stripes))) for part in parts)
+
+
+class SliceSizes:
+    """The count's bound on the stored size of any range of slice rows."""
+
+    def __init__(self, shard_runs: Sequence[Sequence[Size]]) -> None:
+        self.runs = [run for run in chain.from_iterable(shard_runs) if run.row_count]
+        self._run_offsets = [0, *accumulate(run.row_count for run in self.runs)]
+        self._shard_offsets = [0, *accumulate(count_shard_rows(shard_runs))]
+
+    def estimate_bytes(self, start: int, stop: int) -> int:
+        return sum(self._list_run_bytes(start, stop))
+
+    def build_stripes(self, start: int, stop: int, count: int, node: int) -> list[Stripe]:
+        """Divide rows into up to `count` stripes of about equal size, whose holder is `node`."""
+        if start == stop:
+            return []
+        row_counts = [b - a for _, a, b in intersect_range(self._run_offsets, start, stop)]
+        offsets = compute_partition(row_counts, self._list_run_bytes(start, stop), [1] * count)
+        cuts = [start + offset for offset in offsets]
+        shifted = map(self._shift_cut, cuts, cuts[1:], cuts[2:])
+        return [
+            Stripe(a, b, self.estimate_bytes(a, b) + self._get_margin(a, b), (node,))
+            for a, b in pairwise([start, *shifted, stop])
+            if a < b
+        ]
+
+    def _list_run_bytes(self, start: int, stop: int) -> list[int]:
+        return [
+            self.runs[index].stored_bytes * (last - first) // self.runs[index].row_count
+            for index, first, last in intersect_range(self._run_offsets, start, stop)
+        ]
+
+    def _get_margin(self, start: int, stop: int) -> int:
+        return len(intersect_range(self._shard_offsets, start, stop)) * MARGIN_BYTES
+
+    def _shift_cut(self, previous: int, cut: int, following: int) -> int:
+        index = bisect_left(self._run_offsets, cut)
+        nearest = min(self._run_offsets[max(0, index - 1) : index + 1], key=lambda r: abs(r - cut))
+        is_near = abs(nearest - cut) <= _MAX_SHIFT * min(cut - previous, following - cut)
+        return nearest if is_near else cut
+
+
 def assign_parts(
-    shard_runs: Sequence[Sequence[Size]],
+    sizes: SliceSizes,
     nodes: Sequence[int],
     usable_nodes: Collection[int],
     partition: str | Sequence[float],
-    id_prefix: str,
 ) -> tuple[Part, ...]:
     """Return one part for each of `nodes`. Only those of `usable_nodes` have rows."""
     weights = compute_weights(nodes, usable_nodes, partition)
-    runs = list(chain.from_iterable(shard_runs))
-    row_counts = [run.row_count for run in runs]
-    costs = [run.logical_bytes for run in runs] if partition == "bytes" else row_counts
-    run_offsets = [0, *accumulate(row_counts)]
-    shard_offsets = [0, *accumulate(count_shard_rows(shard_runs))]
-
-    def estimate_stored_bytes(start: int, stop: int) -> int:
-        return len(intersect_range(shard_offsets, start, stop)) * _MARGIN_BYTES + sum(
-            runs[index].stored_bytes * (last - first) // runs[index].row_count
-            for index, first, last in intersect_range(run_offsets, start, stop)
-        )
-
-    bounds = pairwise(compute_partition(row_counts, costs, weights))
-    return tuple(
-        Part(f"{id_prefix}-{node}", node, start, stop, estimate_stored_bytes(start, stop))
-        for node, (start, stop) in zip(nodes, bounds, strict=True)
-    )
+    row_counts = [run.row_count for run in sizes.runs]
+    costs = [run.logical_bytes for run in sizes.runs] if partition == "bytes" else row_counts
+    bounds, parts = pairwise(compute_partition(row_counts, costs, weights)), []
+    for node, rows in zip(nodes, bounds, strict=True):
+        count = min(SCATTER_WIDTH, sizes.estimate_bytes(*rows) // MIN_EXTENT_BYTES)
+        # Each other node then holds equally many of the part's stripes.
+        width = min(count, len(usable_nodes) - 1)
+        count = count // width * width if width else 1
+        parts.append(Part(node, *rows, tuple(sizes.build_stripes(*rows, count, node))))
+    return tuple(parts)
 
 
 def apply_grouped_sizes(parts: Sequence[Part], sizes: GroupedSizes) -> tuple[Part, ...]:
-    """Group each part that then needs less memory."""
-    return tuple(
-        replace(part, stored_bytes=size, is_grouped=True)
-        if not part.reuse and size < part.stored_bytes
-        else part
-        for part in parts
-        for size in [sizes.get((part.start, part.stop), part.stored_bytes)]
-    )
+    """Group each stripe that then needs less memory."""
+
+    def apply_size(stripe: Stripe) -> Stripe:
+        size = sizes.get((stripe.start, stripe.stop), stripe.stored_bytes) + MARGIN_BYTES
+        is_smaller = not stripe.reuse and size < stripe.stored_bytes
+        return replace(stripe, stored_bytes=size, is_grouped=True) if is_smaller else stripe
+
+    return map_stripes(parts, apply_size)
 
 
-def list_unsized_parts(parts: Sequence[Part], sizes: GroupedSizes) -> tuple[Part, ...]:
-    """The rows that a part with links receives are not fixed, so it has no grouped size."""
-    return tuple(
-        p for p in parts if p.start < p.stop and not p.reuse and (p.start, p.stop) not in sizes
-    )
-
-
-def divide_part(part: Part, free_bytes: Mapping[int, int], id_prefix: str) -> list[Part]:
-    """Divide `part` among the nodes with the most `free_bytes`, in proportion to those."""
-    nodes = sorted(free_bytes, key=free_bytes.__getitem__, reverse=True)[: _get_width(part)]
-    row_count = part.stop - part.start
-    offsets = compute_partition([row_count], [row_count], [max(free_bytes[n], 1) for n in nodes])
-    cuts = [part.start + offset for offset in offsets]
-    for each in part.delegations:
-        cuts = [each.stop if each.start < cut < each.stop else cut for cut in cuts]
-    return [
-        _slice_part(part, f"{id_prefix}-{node}", node, start, stop)
-        for node, (start, stop) in zip(nodes, pairwise(cuts), strict=True)
-        if start < stop
-    ]
-
-
-def _slice_part(part: Part, part_id: str, node: int, start: int, stop: int) -> Part:
-    size, reuse = part.stored_bytes * (stop - start) // (part.stop - part.start), part.reuse
-    if reuse is not None:
-        clipped = ((max(first, start), min(last, stop)) for first, last in reuse.ranges)
-        delegations = tuple(each for each in part.delegations if start <= each.start < stop)
-        # The linked rows have other holders, but need a new copy.
-        copy_bytes = max(0, size - sum(each.stored_bytes for each in delegations))
-        reuse = replace(
-            reuse,
-            ranges=tuple((first, last) for first, last in clipped if first < last),
-            row_bytes=min(copy_bytes, part.row_bytes),
-            copy_bytes=copy_bytes,
-            delegations=delegations,
-        )
-    return Part(part_id, node, start, stop, size, reuse, part.is_grouped)
-
-
-def _get_width(part: Part) -> int:
-    """Return the number of nodes over which the part's copies, or its lost rows, are spread."""
-    return max(1, min(SCATTER_WIDTH, part.stored_bytes // MIN_EXTENT_BYTES))
-
-
-def compute_placement(
-    parts: Sequence[Part], plan: CopyPlan, members: Mapping[int, Member], replicas: int
-) -> Placement:
-    """Choose the holders of each part's copies, and compute every node's reservations."""
-    sizes = {p: int(p.copy_bytes * _RESERVATION_FACTOR) for p in parts if p.start < p.stop}
-    row_bytes, copy_bytes = Counter[int](), Counter[int]()
-    for part in sizes:
-        row_bytes[part.node] += int(part.row_bytes * _RESERVATION_FACTOR) + _MARGIN_BYTES
-        for delegation in part.delegations:
-            size = int(delegation.stored_bytes * _RESERVATION_FACTOR) + _MARGIN_BYTES
-            receiver = delegation.node if delegation.node in plan.nodes else part.node
-            row_bytes[receiver] += size
-            # The owner takes a copy, except in the plans for nearly full nodes.
-            is_copied_to_owner = receiver != part.node and plan.is_scattered
-            if is_copied_to_owner:
-                copy_bytes[part.node] += size
-            sizes[part] += size * (1 + is_copied_to_owner < replicas)
-    if plan.capacities:
-        capacities = zip(plan.nodes, plan.capacities, strict=True)
-        free_bytes = {
-            n: size - row_bytes[n] - copy_bytes[n] for n, size in capacities if n in members
-        }
-        width = SCATTER_WIDTH if plan.is_scattered else 1
-        groups = _pack_groups(sizes, free_bytes, members, width, replicas - 1)
-    else:
-        ring, groups = _DomainRing([members[node] for node in plan.nodes if node in members]), {}
-        for part in sizes:
-            width = _get_width(part) if plan.is_scattered else 1
-            groups[part] = ring.choose_groups(members.get(part.node), width, replicas - 1)
-    for part, size in sizes.items() if replicas > 1 else ():
-        # Replication rewrites the owner's manifest.
-        copy_bytes[part.node] += _MARGIN_BYTES
-        for node, share_count in Counter(chain.from_iterable(groups[part])).items():
-            copy_bytes[node] += size * share_count // len(groups[part]) + _MARGIN_BYTES
-    is_complete = all(len(group) == replicas - 1 for items in groups.values() for group in items)
-    target_groups = {part.id: tuple(items) for part, items in groups.items()}
-    return Placement(target_groups, row_bytes, copy_bytes, is_complete)
-
-
-def find_copy_plan(
-    parts: Sequence[Part],
-    capacities: Mapping[int, int],
-    members: Mapping[int, Member],
-    replicas: int,
-    prefers_exact: bool = False,
-) -> CopyPlan | None:
-    """Return the most even plan with which the parts and all their copies fit in `capacities`."""
-    for is_scattered in (not prefers_exact, prefers_exact):
-        # Shares by capacity leave the most room for an extent too many.
-        for limits in sorted([(), tuple(capacities.values())], reverse=prefers_exact):
-            plan = CopyPlan(tuple(capacities), limits, is_scattered) if replicas > 1 else CopyPlan()
-            placement = compute_placement(parts, plan, members, replicas)
-            required_bytes = placement.row_bytes + placement.copy_bytes
-            if placement.is_complete and fits_capacities(required_bytes, capacities):
-                return plan
-    return None
-
-
-def plan_grouped_copies(
-    parts: Sequence[Part],
-    capacities: Mapping[int, int],
-    members: Mapping[int, Member],
-    replicas: int,
-) -> CopyPlan | None:
-    """Like find_copy_plan, but allow for grouped parts, whose extents do not shrink to fit.
-
-    If no plan fits such parts, return an exact one, which the nodes refuse.
-    """
-    grouped_count = sum(part.is_grouped for part in parts)
-    plan = find_copy_plan(parts, capacities, members, replicas, prefers_exact=grouped_count > 0)
-    if not grouped_count or replicas == 1:
-        return plan
-    spare_bytes = min(grouped_count, SCATTER_WIDTH) * MAX_GROUP_BYTES
-    reduced = {node: size - spare_bytes for node, size in capacities.items()}
-    if plan is None or plan.is_scattered:
-        plan = CopyPlan(tuple(capacities), is_scattered=False)
-    return find_copy_plan(parts, reduced, members, replicas) or plan
-
-
-def fits_capacities(required_bytes: Counter[int], capacities: Mapping[int, int]) -> bool:
-    """A node without a capacity, such as a draining one, only keeps the parts that it has."""
-    return all(required_bytes[node] <= max(0, size) for node, size in capacities.items())
-
-
-def _pack_groups(
-    sizes: Mapping[Part, int],
-    free_bytes: Mapping[int, int],
-    members: Mapping[int, Member],
-    width: int,
-    group_size: int,
-) -> dict[Part, list[tuple[int, ...]]]:
-    """Give each of a part's `width` shares to the nodes that have the most free bytes left."""
-    heap = sorted((-size, node) for node, size in free_bytes.items())
-    groups = {p: list[tuple[int, ...]]() for p in sorted(sizes, key=lambda p: -sizes[p])}
-    for _, part in product(range(width), groups):
-        domains = {members[part.node].failure_domain} if part.node in members else set()
-        group, removed = list[int](), []
-        while heap and len(group) < group_size:
-            load, node = heapq.heappop(heap)
-            if members[node].failure_domain not in domains:
-                domains.add(members[node].failure_domain)
-                group.append(node)
-                load += sizes[part] // width
-            removed.append((load, node))
-        for item in removed:
-            heapq.heappush(heap, item)
-        groups[part].append(tuple(sorted(group)))
-    return groups
-
-
-class _DomainRing:
-    """Nodes in order of failure domain. All owners use the same offsets, which balances them."""
-
-    def __init__(self, members: Sequence[Member]) -> None:
-        self._members = sorted(members, key=lambda member: (member.failure_domain, member.node))
-        self._indices = {member.node: index for index, member in enumerate(self._members)}
-        self._domain_sizes = Counter(member.failure_domain for member in self._members)
-        self._domain_stops = {m.failure_domain: index + 1 for index, m in enumerate(self._members)}
-
-    def choose_groups(
-        self, owner: Member | None, width: int, group_size: int
-    ) -> list[tuple[int, ...]]:
-        """Return up to `width` groups, each in distinct failure domains outside the owner's."""
-        domain = owner.failure_domain if owner else ""
-        domain_size, stop = self._domain_sizes[domain], self._domain_stops.get(domain, 0)
-        other_count = len(self._members) - domain_size
-        rank = self._indices.get(owner.node, owner.node) - (stop - domain_size) if owner else 0
-        width = max(1, min(width, other_count))
-        groups = []
-        for slot in range(width):
-            start, nodes = rank + slot * other_count // width, dict[str, int]()
-            # Steps of one domain keep the owner's rank. Uneven domains may need single steps.
-            for step in chain(range(0, other_count, max(1, domain_size)), range(other_count)):
-                if len(nodes) == group_size:
-                    break
-                member = self._members[(stop + (start + step) % other_count) % len(self._members)]
-                nodes.setdefault(member.failure_domain, member.node)
-            groups.append(tuple(nodes.values()))
-        return groups
+def list_unsized_stripes(parts: Sequence[Part], sizes: GroupedSizes) -> tuple[Stripe, ...]:
+    """The rows that a stripe with links receives are not fixed, so it has no grouped size."""
+    return tuple(s for s in list_stripes(parts) if not s.reuse and (s.start, s.stop) not in sizes)

@@ -6,7 +6,6 @@ transfer-log/TIME/ID   an index, newest first, for listing and expiry
 """
 
 import time
-from collections.abc import Sequence
 
 from msgspec import Struct, field
 from msgspec.structs import asdict, replace
@@ -17,17 +16,28 @@ from shardwire.catalog import Catalog, Entry, Transaction, decode_record, encode
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
 from shardwire.errors import StaleEpochError
-from shardwire.model import Shard
-from shardwire.transfer.assignment import CopyPlan
+from shardwire.transfer.assignment import list_stripes
 from shardwire.transfer.messages import FINAL_STATES, TransferStatistics, TransferStatus
-from shardwire.transfer.receiver.messages import Fence, Part
+from shardwire.transfer.receiver.messages import Fence, Part, Stripe
 
 RECORD_PREFIX = "transfers/"
 ACTIVE_PREFIX = "active-transfers/"
 LOG_PREFIX = "transfer-log/"
 _MAX_UNIX_SECONDS = 10**12 - 1
-# Collection frees the copies of older rounds.
-_MAX_LISTED_ROUND_COUNT = 8
+
+
+class _LegacyPart(Struct, frozen=True, array_like=True):
+    """A part as releases up to 0.3.0 recorded it."""
+
+    id: str
+    node: int
+    start: int
+    stop: int
+    stored_bytes: int
+
+    def convert(self) -> Part:
+        stripe = Stripe(self.start, self.stop, self.stored_bytes, (self.node,))
+        return Part(self.node, self.start, self.stop, (stripe,) if stripe.row_count else ())
 
 
 class TransferRecord(Struct, frozen=True, kw_only=True):
@@ -53,14 +63,12 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
     # The plan: Snapshot.layout, the selected rows per source shard, and the destination's parts.
     source_layout: int = 0
     source_row_counts: tuple[int, ...] = ()
-    parts: tuple[Part, ...] = ()
-    # The version's shards, with exact sizes. They are not `parts` while lost rows are pulled again.
-    published_parts: tuple[Part, ...] = ()
-    # Parts that neither the plan nor the version will refer to again.
-    dropped_part_ids: tuple[str, ...] = ()
-    # Each change starts a new round of copies.
-    copy_plan: CopyPlan = CopyPlan()
-    copy_round: int = 1
+    parts: tuple[Part, ...] = field(default=(), name="plan")
+    # By start, the digest of each stripe's extents in the published version.
+    digests: dict[int, int] = {}
+    # Releases up to 0.3.0 had other parts, and a further intent for each round of copies.
+    legacy_parts: tuple[_LegacyPart, ...] = field(default=(), name="parts")
+    legacy_copy_round: int = field(default=0, name="copy_round")
     # True while status.error describes a replication that the coordinator still retries.
     is_stalled: bool = False
     # The catalog revision at which this was read. It is not stored.
@@ -89,55 +97,21 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
     def needs_copies(self) -> bool:
         return self.replicas > 1 and self.status.row_count > 0
 
-    @property
-    def copy_intent_id(self) -> str:
-        return f"{self.intent_id}-{self.copy_round}"
-
     def list_open_intents(self) -> set[str]:
         if not self.is_running:
             return set()
-        link_intent_ids = [self.fence.link_intent_id] if self.status.request.replace else []
-        return {self.intent_id, self.copy_intent_id, *link_intent_ids}
-
-    def list_closed_intents(self) -> tuple[str, ...]:
-        rounds = range(1, self.copy_round)[-_MAX_LISTED_ROUND_COUNT:]
-        return tuple(replace(self, copy_round=number).copy_intent_id for number in rounds)
+        link_ids = [self.fence.link_intent_id] if self.status.request.replace else []
+        copy_ids = [f"{self.intent_id}-{self.legacy_copy_round}"] if self.legacy_copy_round else []
+        return {self.intent_id, *link_ids, *copy_ids}
 
     def list_nodes(self) -> set[int]:
-        """Return the nodes on which the plan stores rows or copies."""
-        return {
-            *self.copy_plan.nodes,
-            *(part.node for part in self.parts if part.start < part.stop),
-        }
-
-    def list_superseded_parts(self) -> list[Part]:
-        part_ids = {part.id for part in self.parts}
-        return [part for part in self.published_parts if part.id not in part_ids]
-
-    def publish_parts(self, shards: Sequence[Shard]) -> "TransferRecord":
-        pairs = zip(self.parts, shards, strict=True)
-        parts = tuple(replace(part, stored_bytes=shard.stored_bytes) for part, shard in pairs)
-        return self.replace_parts(self.parts, parts)
-
-    def replace_parts(
-        self, parts: tuple[Part, ...], published_parts: tuple[Part, ...]
-    ) -> "TransferRecord":
-        def list_ids(*owned: Part) -> set[str]:
-            delegated = (each.build_part(self.intent_id) for p in owned for each in p.delegations)
-            return {part.id for part in (*owned, *delegated)}
-
-        old_ids = list_ids(*self.parts, *self.published_parts)
-        dropped_ids = sorted(old_ids - list_ids(*parts, *published_parts))
-        return replace(
-            self,
-            parts=parts,
-            published_parts=published_parts,
-            dropped_part_ids=(*self.dropped_part_ids, *dropped_ids),
-        )
+        """Return the nodes on which the plan stores rows, or may use links."""
+        stripes = list_stripes(self.parts)
+        link_holders = (stripe.reuse.holders for stripe in stripes if stripe.reuse)
+        return set[int]().union(*(stripe.holders for stripe in stripes), *link_holders)
 
     def writes_to(self, node: int) -> bool:
-        holds_links = any(part.reuse and node in part.reuse.holders for part in self.parts)
-        return self.is_running and (holds_links or node in self.list_nodes())
+        return self.is_running and node in self.list_nodes()
 
     def update_status(self, **changes: object) -> "TransferRecord":
         return replace(self, status=replace(self.status, **changes))
@@ -154,10 +128,9 @@ class Checkpoint(Struct, frozen=True):
     stalled_seconds: float | None = None
     # The takeovers and receiver outages since rows were last sealed.
     interruption_count: int = 0
-    # The sealed rows by part ID, and how often each node has lost rows.
-    row_counts: dict[str, int] = {}
+    # By node: its sealed rows, how often it has lost them, and its store's incarnation.
+    row_counts: dict[int, int] = field(default_factory=dict, name="node_row_counts")
     loss_counts: dict[int, int] = {}
-    # Each store's incarnation when the current round of copies began.
     incarnations: dict[int, str] = {}
     statistics: TransferStatistics | None = None
 
@@ -215,7 +188,9 @@ def get_log_key(creation_time: int, transfer_id: str) -> str:
 
 
 def decode_entry(entry: Entry) -> TransferRecord:
-    return replace(decode_record(entry.value, TransferRecord), revision=entry.revision)
+    record = decode_record(entry.value, TransferRecord)
+    parts = record.parts or tuple(part.convert() for part in record.legacy_parts)
+    return replace(record, parts=parts, legacy_parts=(), revision=entry.revision)
 
 
 async def load_records(catalog: Catalog, transfer_ids: list[str]) -> list[TransferRecord]:

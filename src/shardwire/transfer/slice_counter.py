@@ -7,13 +7,13 @@ from itertools import accumulate
 
 from msgspec.structs import replace
 
+from shardwire.cluster.tasks import run_all
 from shardwire.context import ControlContext
 from shardwire.errors import (
     DataUnavailableError,
     NodeUnreachableError,
 )
 from shardwire.planning import intersect_range
-from shardwire.scan.failover import run_all
 from shardwire.scan.fetch import get_count_timeout
 from shardwire.scan.messages import (
     COUNT_SHARD,
@@ -28,7 +28,7 @@ from shardwire.scan.messages import (
 from shardwire.scan.pieces import sum_sizes
 from shardwire.transfer.assignment import GroupedSizes, count_shard_rows
 from shardwire.transfer.messages import Snapshot
-from shardwire.transfer.receiver.messages import Part
+from shardwire.transfer.receiver.messages import Stripe
 
 # Passing a few pieces through the coordinator saves each receiver of a small pull a call.
 _MAX_INLINE_PIECE_COUNT = 32
@@ -74,25 +74,29 @@ class SliceCounter:
             await asyncio.gather(*tasks, return_exceptions=True)
         return shard_runs
 
-    async def size_parts(
-        self, snapshot: Snapshot, parts: Sequence[Part], capacities: Mapping[int, int]
+    async def size_stripes(
+        self, snapshot: Snapshot, stripes: Sequence[Stripe], capacities: Mapping[int, int]
     ) -> GroupedSizes:
-        """Have the source build each part's groups, until they exceed the capacity of its node."""
+        """Have the source build each stripe's groups, until they exceed its owner's capacity."""
         offsets = [0, *accumulate(count_shard_rows(await self.count_shards(snapshot)))]
+        sizes, free_bytes = {}, Counter(capacities)
 
-        async def size_part(part: Part) -> tuple[tuple[int, int], int]:
-            capacity, calls = capacities.get(part.node, 0), []
-            for index, start, stop in intersect_range(offsets, part.start, part.stop):
-                shard, rows = (
-                    snapshot.shards[index],
-                    (start - offsets[index], stop - offsets[index]),
-                )
-                request = CountRequest(snapshot.ticket, shard, *rows, max_grouped_bytes=capacity)
-                calls.append(self._request_count(snapshot, index, request))
-            size = sum(response.grouped_bytes for response in await run_all(calls))
-            return (part.start, part.stop), size if size <= capacity else part.stored_bytes
+        async def size_stripes(node: int) -> None:
+            for stripe in (each for each in stripes if each.holders[0] == node):
+                capacity, calls = free_bytes[node], []
+                for index, start, stop in intersect_range(offsets, stripe.start, stripe.stop):
+                    rows = start - offsets[index], stop - offsets[index]
+                    request = CountRequest(
+                        snapshot.ticket, snapshot.shards[index], *rows, max_grouped_bytes=capacity
+                    )
+                    calls += [self._request_count(snapshot, index, request)] if capacity > 0 else []
+                size = sum(response.grouped_bytes for response in await run_all(calls))
+                is_exact = calls and size <= capacity
+                sizes[stripe.start, stripe.stop] = size if is_exact else stripe.stored_bytes
+                free_bytes[node] -= size
 
-        return dict(await run_all(map(size_part, parts)))
+        await run_all(map(size_stripes, {stripe.holders[0] for stripe in stripes}))
+        return sizes
 
     async def _count_shard(self, snapshot: Snapshot, index: int) -> tuple[Size, ...]:
         shard = snapshot.shards[index]

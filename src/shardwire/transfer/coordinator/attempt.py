@@ -5,43 +5,36 @@ import math
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from shardwire.catalog import Transaction
 from shardwire.cluster.members import Member
 from shardwire.model import Shard
-from shardwire.transfer.assignment import GroupedSizes, Placement
+from shardwire.transfer.assignment import GroupedSizes
 from shardwire.transfer.coordinator.events import Command, Key, SliceCount
 from shardwire.transfer.messages import Snapshot
 from shardwire.transfer.receiver.messages import (
     MAX_POLL_SECONDS,
     MIN_POLL_SECONDS,
+    AssembleRequest,
+    Assignment,
     Capacity,
-    Part,
-    PartStatus,
+    ReceiverStatus,
     ReserveRequest,
+    Stripe,
+    VerifiedStripe,
 )
 from shardwire.transfer.records import Checkpoint, TransferRecord
-from shardwire.transfer.reuse.parts import correct_part
 
 RETRY_SECONDS = 0.1
 # The interval at which the pin, the reservations and the owner's grants are confirmed.
 RENEWAL_SECONDS = 2.0
-# A restarted receiver keeps its sealed chunks, so waiting for it beats pulling its part again.
+# A restarted receiver keeps its sealed chunks, so waiting for it beats copying its rows again.
 RESTART_WAIT_SECONDS = 10.0
 # Work that is repeated this many times no longer counts as progress.
 MAX_REPEAT_COUNT = 3
 # Polls, retries and checkpoints have intervals of this fraction of the time that they have lasted.
 INTERVAL_FRACTION = 0.02
-
-
-class PartReport(NamedTuple):
-    status: PartStatus
-    time: float
-    # The snapshot behind the receiver's ReceiveRequest. None if it needs a new request.
-    snapshot: Snapshot | None
-    # A busy receiver answers at once, and is not asked again before this time.
-    next_poll_time: float = -math.inf
 
 
 class NodeReport(NamedTuple):
@@ -54,6 +47,134 @@ class Backoff(NamedTuple):
     first_failure_time: float
     retry_time: float
     cause: str
+
+
+class Receiver(Struct, frozen=True, kw_only=True):
+    """The latest exchange with a node that holds stripes."""
+
+    status: ReceiverStatus = ReceiverStatus("")
+    # By start, the digests of the complete stripes in `status`.
+    digests: Mapping[int, int] = {}
+    report_time: float = -math.inf
+    # A receiver that answers early without news is not polled again before this time.
+    next_poll_time: float = -math.inf
+    # The assignment that the node has confirmed, if any, and the snapshot behind it.
+    assignment: Assignment | None = None
+    snapshot: Snapshot | None = None
+    # Decaying sums, whose quotient is the node's rate from the source.
+    pulled_bytes: float = 0.0
+    pull_seconds: float = 0.0
+    # The reports in which a stripe had fewer rows than before.
+    discard_count: int = 0
+
+
+class Holdings(NamedTuple):
+    """Which nodes have each stripe, and which need it. The first four fields determine the rest."""
+
+    inputs: tuple[object, ...] = ()
+    silent_nodes: frozenset[int] = frozenset()
+    # The lost, full and unreliable nodes, whose missing stripes need other holders.
+    unusable_nodes: frozenset[int] = frozenset()
+    # By node, its complete stripes that can be published. Silent nodes have none.
+    digests: Mapping[int, Mapping[int, int]] = {}
+    # By start, the stripes that are complete on some node.
+    verified: Mapping[int, VerifiedStripe] = {}
+    # The stripes that are not.
+    missing: tuple[Stripe, ...] = ()
+    # By node, the verified stripes that it must copy.
+    copies: Mapping[int, tuple[VerifiedStripe, ...]] = {}
+    # The starts of the stripes that have too few usable holders, and too few copies.
+    unplaced_starts: frozenset[int] = frozenset()
+    unreplicated_starts: frozenset[int] = frozenset()
+
+
+class Assembly(NamedTuple):
+    """A part's manifest. It is valid while its holders have what they had when it was requested."""
+
+    node: int
+    request: AssembleRequest
+    incarnations: Mapping[int, str]
+    shard: Shard | None = None
+
+
+class Timers(Struct, kw_only=True):
+    start_time: float
+    progress_time: float
+    # Progress that was inherited from a predecessor does not set this.
+    has_progressed: bool = False
+    # The takeovers and receiver outages since the last progress.
+    interruption_count: int
+    interruption_time: float = -math.inf
+    phase_start_time: float
+    phase_seconds: Mapping[str, float]
+    checkpoint_time: float
+    # Delivery.receivers at the latest checkpoints, oldest first.
+    rate_samples: tuple[Mapping[int, Receiver], ...] = ()
+
+
+class Pinning(Struct):
+    snapshot: Snapshot | None = None
+    time: float = -math.inf
+    request_count: int = 0
+    # The phase that the source has confirmed, unless a later request may have lowered it.
+    phase: str | None = None
+    queue_position: int = 0
+    is_lost: bool = False
+
+
+class Planning(Struct):
+    count: SliceCount | None = None
+    grouped_sizes: GroupedSizes = {}
+    # The record that will be saved once its reservations are granted.
+    proposal: TransferRecord | None = None
+    next_time: float = -math.inf
+    # Why no plan, or no further holder, can be found.
+    fault: Exception | None = None
+    refusal_count: int = 0
+    has_repeated_reservation: bool = False
+    # Derived from the proposal or the record: each node's reservation and stripes.
+    reservations: Mapping[int, ReserveRequest] = {}
+    node_stripes: Mapping[int, tuple[Stripe, ...]] = {}
+
+
+class Nodes(Struct, kw_only=True):
+    """All fields are indexed by node."""
+
+    reports: dict[int, NodeReport] = {}
+    # The start of the first failed call since the node last answered.
+    unreachable_times: dict[int, float] = {}
+    # When another receiver last got a copy from the node.
+    serving_times: Mapping[int, float] = {}
+    incarnations: Mapping[int, str]
+    loss_counts: Mapping[int, int]
+
+
+class Delivery(Struct):
+    # By node. A successor has no entry until the node has answered.
+    receivers: dict[int, Receiver] = {}
+    holdings: Holdings = Holdings()
+    # By start, the node that receives each missing stripe from the source.
+    pullers: Mapping[int, int] = {}
+    # Since when each node has had no stripe to receive from the source.
+    idle_times: Mapping[int, float] = {}
+    assignment_count: int = 0
+    lost_wire_bytes: int = 0
+
+
+class Publication(Struct):
+    # By part index and number of copies.
+    assemblies: Mapping[tuple[int, int], Assembly] = {}
+    grant_conditions: Transaction | None = None
+    grant_time: float = -math.inf
+    # When only fresh reports were still missing for the commit, or for the end of replication.
+    ready_time: float | None = None
+    is_delivered: bool = False
+    has_tried_commit: bool = False
+    # The version's shards: empty until they are known, and None once it is deleted.
+    shards: tuple[Shard, ...] | None = ()
+    # See StoredTransfer.
+    is_needed: bool = True
+    peak_held_bytes: int = 0
 
 
 class Attempt(Struct, kw_only=True):
@@ -70,6 +191,8 @@ class Attempt(Struct, kw_only=True):
     # Set if the catalog may hold a later one.
     needs_reload: bool = False
     load_time: float = -math.inf
+    # The predecessor's checkpoint.
+    inherited: Checkpoint
     # The cause for which the attempt must be aborted.
     failure: Exception | None = None
     # Set once the record of a request that the source refused has been deleted.
@@ -79,76 +202,25 @@ class Attempt(Struct, kw_only=True):
     # The start times of the outstanding commands, and the keys whose latest command failed.
     pending: dict[Key, float] = {}
     backoffs: dict[Key, Backoff] = {}
-
-    start_time: float
-    progress_time: float
-    # Progress that was inherited from a predecessor does not set this.
-    has_progressed: bool = False
-    phase_start_time: float
-    phase_seconds: Mapping[str, float]
-    # The predecessor's checkpoint, and the current values of its fields.
-    inherited: Checkpoint
-    checkpoint_time: float
-    interruption_count: int
-    interruption_time: float = -math.inf
-    loss_counts: Mapping[int, int]
-    incarnations: Mapping[int, str]
-    lost_wire_bytes: int = 0
-    # part_reports at the latest checkpoints, oldest first.
-    rate_samples: tuple[Mapping[str, PartReport], ...] = ()
-
-    snapshot: Snapshot | None = None
-    pin_time: float = -math.inf
-    pin_request_count: int = 0
-    # The phase that the source has confirmed, unless a later request may have lowered it.
-    pin_phase: str | None = None
-    queue_position: int = 0
-    is_pin_lost: bool = False
-    grant_conditions: Transaction | None = None
-    grant_time: float = -math.inf
-    count: SliceCount | None = None
-    grouped_sizes: GroupedSizes = {}
-
-    # The record that will be saved once its reservations are granted.
-    proposal: TransferRecord | None = None
-    plan_count: int = 0
-    next_plan_time: float = -math.inf
-    # Why no plan, or no new one, can be made.
-    plan_fault: str | None = None
-    refusal_count: int = 0
-    has_repeated_reservation: bool = False
-
-    # Derived from the proposal or the record: the parts with rows, and each node's reservation.
-    parts: tuple[Part, ...] = ()
-    placement: Placement
-    reservations: Mapping[int, ReserveRequest] = {}
-    node_reports: dict[int, NodeReport] = {}
-    unreachable_times: dict[int, float] = {}
-    part_reports: dict[str, PartReport] = {}
-    # When only fresh reports were still missing for the commit, or for the end of replication.
-    ready_time: float | None = None
-    is_delivered: bool = False
-    has_tried_commit: bool = False
-
-    # By part ID: the version's shards, and their replacements with all copies.
-    published_shards: Mapping[str, Shard] = {}
-    copied_shards: Mapping[str, Shard] = {}
-    is_retired: bool = False
-    peak_copied_bytes: int = 0
-    # Set if a node has lost its memory, or has run out of it, in the current round of copies.
-    has_lost_copies: bool = False
-    has_full_target: bool = False
-    # The next round may run out of memory too, and each one sends all copies again.
-    next_round_time: float = -math.inf
     # The keys of the clean-up commands that need no repetition.
     released_keys: frozenset[Key] = frozenset()
+
+    timers: Timers
+    nodes: Nodes
+    pin: Pinning = field(default_factory=Pinning)
+    plan: Planning = field(default_factory=Planning)
+    delivery: Delivery = field(default_factory=Delivery)
+    publication: Publication = field(default_factory=Publication)
 
     def start_transition(self, now: float) -> "Attempt":
         draft = copy.copy(self)
         draft.now, draft.commands, draft.wake_time = now, [], math.inf
         draft.pending, draft.backoffs = self.pending.copy(), self.backoffs.copy()
-        draft.node_reports, draft.part_reports = self.node_reports.copy(), self.part_reports.copy()
-        draft.unreachable_times = self.unreachable_times.copy()
+        for name in ("timers", "nodes", "pin", "plan", "delivery", "publication"):
+            setattr(draft, name, copy.copy(getattr(self, name)))
+        draft.nodes.reports = self.nodes.reports.copy()
+        draft.nodes.unreachable_times = self.nodes.unreachable_times.copy()
+        draft.delivery.receivers = self.delivery.receivers.copy()
         return draft
 
     def has_passed(self, time: float) -> bool:
@@ -168,64 +240,34 @@ class Attempt(Struct, kw_only=True):
 
     def record_progress(self, age_seconds: float = 0.0) -> None:
         """Record work that survives a restart."""
-        self.interruption_count = 0
+        self.timers.interruption_count = 0
         self.record_activity(age_seconds)
 
     def record_activity(self, age_seconds: float) -> None:
         """Record work that a restart repeats, such as a scan or the first bytes of a chunk."""
-        time = self.now - age_seconds
-        if self.interruption_count < MAX_REPEAT_COUNT and time > self.progress_time:
-            self.progress_time, self.has_progressed = time, True
+        timers, time = self.timers, self.now - age_seconds
+        if timers.interruption_count < MAX_REPEAT_COUNT and time > timers.progress_time:
+            timers.progress_time, timers.has_progressed = time, True
 
     def record_loss(self, node: int) -> None:
-        self.loss_counts = {**self.loss_counts, node: self.loss_counts.get(node, 0) + 1}
+        counts = self.nodes.loss_counts
+        self.nodes.loss_counts = {**counts, node: counts.get(node, 0) + 1}
 
     def is_unreliable(self, node: int) -> bool:
-        return self.loss_counts.get(node, 0) >= MAX_REPEAT_COUNT
+        return self.nodes.loss_counts.get(node, 0) >= MAX_REPEAT_COUNT
 
     def finish_phase(self, phase: str) -> None:
-        seconds = self.phase_seconds.get(phase, 0.0) + self.now - self.phase_start_time
-        self.phase_seconds, self.phase_start_time = {**self.phase_seconds, phase: seconds}, self.now
+        timers = self.timers
+        seconds = timers.phase_seconds.get(phase, 0.0) + self.now - timers.phase_start_time
+        timers.phase_seconds = {**timers.phase_seconds, phase: seconds}
+        timers.phase_start_time = self.now
 
     def get_poll_seconds(self) -> float:
-        seconds = (self.now - self.start_time) * INTERVAL_FRACTION
+        seconds = (self.now - self.timers.start_time) * INTERVAL_FRACTION
         return min(max(seconds, MIN_POLL_SECONDS), MAX_POLL_SECONDS)
 
-    def get_shard(self, part: Part) -> Shard | None:
-        """Return the part's shard, unless it is incomplete or known to be lost."""
-        report = self.part_reports.get(part.id)
-        if report is None:
-            return self.published_shards.get(part.id)
-        return None if self.list_lost_holders(part) else report.status.shard
+    def get_status(self, node: int) -> ReceiverStatus:
+        return self.delivery.receivers.get(node, _NEW_RECEIVER).status
 
-    def list_lost_holders(self, part: Part) -> frozenset[int]:
-        """Return the other nodes on which a part depends for reused extents, and that are lost."""
-        report = self.part_reports.get(part.id)
-        if report is None or not report.status.holder_incarnations:
-            return frozenset()
-        nodes, reports = self.record.list_nodes(), self.node_reports
-        # A restarted receiver may use a delegation again, whose rows the plan has dropped since.
-        dropped = {d.node for d in report.status.delegations or () if d not in part.delegations}
-        return frozenset(
-            node
-            for node, incarnation in report.status.holder_incarnations.items()
-            if node not in nodes
-            or node in dropped
-            or (node in reports and reports[node].capacity.incarnation != incarnation)
-        )
 
-    def correct_parts(self) -> tuple[Part, ...]:
-        """Return the record's parts, with the memory that lost links and delegates cost."""
-        return tuple(
-            correct_part(part, report.status)
-            if (report := self.part_reports.get(part.id))
-            else part
-            for part in self.record.parts
-        )
-
-    def list_shards(self) -> tuple[Shard, ...]:
-        return tuple(self.get_shard(part) or Shard(part.node) for part in self.record.parts)
-
-    def generate_part_prefix(self) -> str:
-        self.plan_count += 1
-        return f"{self.record.intent_id[:12]}-{self.record.epoch}-{self.plan_count}"
+_NEW_RECEIVER = Receiver()

@@ -14,7 +14,7 @@ from shardwire.errors import ShardwireError
 from shardwire.transfer.coordinator import events, pinning, reporting
 from shardwire.transfer.coordinator.executor import Executor
 from shardwire.transfer.coordinator.pacing import StartPacer
-from shardwire.transfer.coordinator.state import apply_event, create_state
+from shardwire.transfer.coordinator.state import apply_events, create_state
 from shardwire.transfer.messages import Milestone, TransferStatus
 from shardwire.transfer.records import Checkpoint, TransferRecord
 from shardwire.transfer.source_client import SourceClient
@@ -22,6 +22,7 @@ from shardwire.transfer.source_client import SourceClient
 logger = logging.getLogger(__name__)
 
 _CLEAN_UP_WAIT_SECONDS = 0.5
+_MAX_UNBATCHED_SECONDS = 0.01
 # A queued pull takes a longer pin and renews it later, so that the renewal rate grows with the
 # logarithm of the queue's length.
 _PIN_SECONDS_PER_POSITION = 0.05
@@ -78,16 +79,21 @@ class Coordinator:
     async def run(self) -> None:
         """Return when nothing is owed any more, or another epoch has taken over."""
         try:
-            self._apply_event(events.TimerExpired())
+            self._apply_events([events.TimerExpired()])
             while not self._state.has_ended:
                 was_queued = self._slot is not None and not self._slot.done()
-                event = await self._events.get()
+                batch = [await self._events.get()]
+                batch += [self._events.get_nowait() for _ in range(self._events.qsize())]
                 if was_queued and pinning.is_source_usable(self._state):
                     # Waiting for other pulls is not a stall.
-                    self._apply_event(events.Scanned(0.0))
+                    batch.insert(0, events.Scanned(0.0))
                 if (revision := self._membership.revision) != self._state.members_revision:
-                    self._apply_event(events.MembersChanged(self._get_members(), revision))
-                self._apply_event(event)
+                    batch.insert(0, events.MembersChanged(self._get_members(), revision))
+                start_seconds = time.thread_time()
+                self._apply_events(batch)
+                if (seconds := time.thread_time() - start_seconds) > _MAX_UNBATCHED_SECONDS:
+                    # The next batch grows, so a large plan takes at most half of the event loop.
+                    await asyncio.sleep(seconds)
         finally:
             self._has_ended = True
             self._notify_waiters()
@@ -97,15 +103,15 @@ class Coordinator:
             if self._slot is not None:
                 self._pacer.release_slot(self._slot)
 
-    def _apply_event(self, event: events.Event) -> None:
+    def _apply_events(self, batch: list[events.Event]) -> None:
         previous = self._state
-        self._state, commands = apply_event(previous, event, time.monotonic())
+        self._state, commands = apply_events(previous, batch, time.monotonic())
         self._update_slot()
         for command in commands:
             task = asyncio.create_task(self._execute_command(command))
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)
-        if self._state.wake_time != previous.wake_time or isinstance(event, events.TimerExpired):
+        if self._state.wake_time != previous.wake_time or events.TimerExpired() in batch:
             self._set_timer(self._state.wake_time)
         if self.record.revision != previous.record.revision:
             self._log_change(previous.record.status, self.record.status)

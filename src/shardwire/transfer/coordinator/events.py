@@ -11,11 +11,16 @@ from msgspec import Struct
 
 from shardwire.catalog import Transaction
 from shardwire.cluster.members import Member
-from shardwire.maintenance.messages import RelocateRequest
 from shardwire.model import Shard
 from shardwire.scan.messages import Piece, SignedShard, Size
 from shardwire.transfer.messages import PinRequest, Snapshot, UnpinRequest
-from shardwire.transfer.receiver.messages import Part, PollRequest, ReceiveRequest, ReserveRequest
+from shardwire.transfer.receiver.messages import (
+    AssembleRequest,
+    Assignment,
+    PollRequest,
+    ReserveRequest,
+    Stripe,
+)
 from shardwire.transfer.records import Checkpoint, TransferRecord
 from shardwire.transfer.reuse.messages import Reuse
 
@@ -39,6 +44,8 @@ class StoredTransfer(Struct, frozen=True):
     record: TransferRecord | None
     # The shards of the attempt's version, unless it has been deleted.
     shards: tuple[Shard, ...] | None
+    # False if the version is retired and has no pin, so that it will probably be deleted.
+    is_needed: bool = True
 
 
 class SaveRecord(Command, frozen=True):
@@ -96,11 +103,11 @@ class SliceCount(Struct, frozen=True):
     reuse: Reuse = Reuse()
 
 
-class SizeParts(Command, frozen=True):
+class SizeStripes(Command, frozen=True):
     """Returns GroupedSizes, and reports Scanned events until then."""
 
     snapshot: Snapshot
-    parts: tuple[Part, ...]
+    stripes: tuple[Stripe, ...]
     capacities: Mapping[int, int]
 
 
@@ -114,21 +121,21 @@ class FreeMemory(ReserveMemory, frozen=True):
     """The attempt's last reservation on the node, which is empty."""
 
 
-class PollPart(Command, frozen=True):
-    """Returns a PartStatus, or None if the receiver needs a ReceiveRequest."""
+class PollReceiver(Command, frozen=True):
+    """Returns a ReceiverStatus, or None if the receiver needs an Assignment."""
 
-    part: Part
-    request: ReceiveRequest | PollRequest
-    snapshot: Snapshot
+    node: int
+    request: Assignment | PollRequest
     # The receiver replies by this time, so a reply that is handled later is this old.
     reply_time: float
 
 
-class CopyShard(Command, frozen=True):
-    """Returns the shard with all its copies, or None while they are being made."""
+class AssembleShard(Command, frozen=True):
+    """Returns the shard, or None while it is being assembled."""
 
-    part: Part
-    request: RelocateRequest
+    node: int
+    part_index: int
+    request: AssembleRequest
 
 
 class Succeeded(Struct, frozen=True):

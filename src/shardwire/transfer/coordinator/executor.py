@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from shardwire.arrays.pins import list_pins
 from shardwire.arrays.records import (
     ArrayState,
     build_publish,
@@ -15,7 +16,7 @@ from shardwire.arrays.records import (
 from shardwire.catalog import Transaction
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayExistsError, StaleEpochError
-from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS, RELOCATE_SHARD
+from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
 from shardwire.model import Version
 from shardwire.rpc.endpoint import Endpoint, Request, Response
 from shardwire.security.principals import Permission
@@ -73,17 +74,17 @@ class Executor:
     async def execute_command(self, command: events.Command) -> object:
         context, spec = self._context, self._spec
         match command:
-            case events.PollPart(_, part, messages.PollRequest() as poll):
-                timeout = _CALL_TIMEOUT_SECONDS + poll.wait_seconds - messages.MIN_POLL_SECONDS
-                reply = await call_worker(context, part.node, messages.POLL_PART, poll, timeout)
+            case events.PollReceiver(_, node, messages.PollRequest() as poll):
+                timeout = _CALL_TIMEOUT_SECONDS + poll.wait_seconds
+                reply = await call_worker(context, node, messages.POLL_RECEIVER, poll, timeout)
                 return reply.status
-            case events.PollPart(_, part, messages.ReceiveRequest() as request):
-                return await call_worker(context, part.node, messages.RECEIVE_PART, request)
+            case events.PollReceiver(_, node, messages.Assignment() as request):
+                return (await call_worker(context, node, messages.ASSIGN_STRIPES, request)).status
             case events.ReserveMemory(_, node, reservation):
                 return await call_worker(context, node, messages.RESERVE, reservation)
-            case events.CopyShard(_, part, relocation):
-                arguments = (RELOCATE_SHARD, relocation, JOB_POLL_TIMEOUT_SECONDS)
-                return (await call_worker(context, part.node, *arguments)).result
+            case events.AssembleShard(_, node, _, assembly):
+                arguments = (messages.ASSEMBLE_SHARD, assembly, JOB_POLL_TIMEOUT_SECONDS)
+                return (await call_worker(context, node, *arguments)).result
             case events.PinSnapshot():
                 return await self._source.pin_snapshot(command.request)
             case events.ReleasePin():
@@ -91,8 +92,8 @@ class Executor:
                 return None
             case events.CountSlice():
                 return await self._count_slice(command)
-            case events.SizeParts(_, snapshot, parts, capacities):
-                return await self._counter.size_parts(snapshot, parts, capacities)
+            case events.SizeStripes(_, snapshot, stripes, capacities):
+                return await self._counter.size_stripes(snapshot, stripes, capacities)
             case events.AuthorizeOwner():
                 owner, grants = self._record.status.owner, list_required_grants(context, spec)
                 return await context.authorizer.fence_grants(owner, self._record.owner_id, grants)
@@ -130,9 +131,15 @@ class Executor:
         )
         if record is None or not record.is_replicating:
             return events.StoredTransfer(record, None)
-        # A retired version can be pinned, and so needs its copies, until its record is deleted.
-        loaded = await load_version(context.catalog, self._spec.name, record.intent_id)
-        return events.StoredTransfer(record, loaded[0].shards if loaded else None)
+        catalog, name, version_id = context.catalog, self._spec.name, record.intent_id
+        version = (await load_array(catalog, name)).version
+        if version is not None and version.id == version_id:
+            return events.StoredTransfer(record, version.shards)
+        # A retired version can be pinned, and then needs its copies, until its record is deleted.
+        if (loaded := await load_version(catalog, name, version_id)) is None:
+            return events.StoredTransfer(record, None)
+        is_pinned = any(pin.version_id == version_id for pin in await list_pins(catalog))
+        return events.StoredTransfer(record, loaded[0].shards, is_pinned)
 
     async def _save_record(self, command: events.SaveRecord) -> TransferRecord:
         catalog, record, spec = self._context.catalog, command.record, self._spec

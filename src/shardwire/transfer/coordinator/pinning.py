@@ -29,11 +29,11 @@ def _get_ttl(record: TransferRecord, phase: PinPhase) -> float:
 
 def accept_transfer(attempt: Attempt) -> None:
     """Record the pinned version, and then the end of any wait in the source's queue."""
-    record, snapshot = attempt.record, attempt.snapshot
+    record, snapshot = attempt.record, attempt.pin.snapshot
     renew_pin(attempt, "sending" if record.status.state == "counting" else "queued")
     if snapshot is None or record.status.state == "counting":
         return
-    state = "queued" if attempt.queue_position else "counting"
+    state = "queued" if attempt.pin.queue_position else "counting"
     if state != record.status.state and attempt.can_issue(RECORD_KEY):
         attempt.finish_phase("queue" if record.status.state == "queued" else "accept")
         accepted = record.update_status(
@@ -44,16 +44,16 @@ def accept_transfer(attempt: Attempt) -> None:
 
 def renew_pin(attempt: Attempt, phase: PinPhase) -> None:
     """Take or renew the pin when due. The reply also brings the source's current holders."""
-    if attempt.is_pin_lost or not attempt.can_issue(PIN_KEY):
+    if attempt.pin.is_lost or not attempt.can_issue(PIN_KEY):
         return
     # The head of the queue asks most often, so that a free slot is soon used.
-    interval = min(RENEWAL_SECONDS, attempt.queue_position * RETRY_SECONDS or RENEWAL_SECONDS)
-    is_urgent = phase == "committing" and attempt.pin_phase != phase
-    if not (is_urgent or attempt.has_passed(attempt.pin_time + interval)):
+    interval = min(RENEWAL_SECONDS, attempt.pin.queue_position * RETRY_SECONDS or RENEWAL_SECONDS)
+    is_urgent = phase == "committing" and attempt.pin.phase != phase
+    if not (is_urgent or attempt.has_passed(attempt.pin.time + interval)):
         return
-    if attempt.pin_phase != phase:
-        attempt.pin_phase = None
-    attempt.pin_request_count += 1
+    if attempt.pin.phase != phase:
+        attempt.pin.phase = None
+    attempt.pin.request_count += 1
     record, statistics = attempt.record, reporting.get_statistics(attempt)
     request = build_pin_request(
         record.status.request,
@@ -62,9 +62,9 @@ def renew_pin(attempt: Attempt, phase: PinPhase) -> None:
         transfer_id=record.status.id,
         version_id=record.snapshot_id or record.status.source_version,
         ttl=_get_ttl(record, phase),
-        known_checksum=attempt.snapshot and attempt.snapshot.checksum,
+        known_checksum=attempt.pin.snapshot and attempt.pin.snapshot.checksum,
         phase=phase,
-        sequence=(record.epoch, attempt.pin_request_count),
+        sequence=(record.epoch, attempt.pin.request_count),
         user=record.status.owner,
         wire_bytes=statistics.wire_bytes,
         bytes_per_second=statistics.bytes_per_second,
@@ -73,10 +73,10 @@ def renew_pin(attempt: Attempt, phase: PinPhase) -> None:
 
 
 def record_snapshot(attempt: Attempt, command: events.PinSnapshot, snapshot: Snapshot) -> None:
-    attempt.pin_time, attempt.pin_phase = attempt.now, command.request.phase
-    attempt.queue_position = snapshot.queue_position
-    if attempt.snapshot is None or snapshot.checksum != attempt.snapshot.checksum:
-        attempt.snapshot = snapshot
+    attempt.pin.time, attempt.pin.phase = attempt.now, command.request.phase
+    attempt.pin.queue_position = snapshot.queue_position
+    if attempt.pin.snapshot is None or snapshot.checksum != attempt.pin.snapshot.checksum:
+        attempt.pin.snapshot = snapshot
     if snapshot.queue_position:
         # The next reply is due within one interval, and the stall timer must not run until then.
         attempt.record_progress(-RENEWAL_SECONDS)
@@ -87,12 +87,12 @@ def explain_failure(attempt: Attempt, error: Exception) -> Exception:
     was_pinned = attempt.record.status.source_version or isinstance(error, PinReleasedError)
     if not (was_pinned and isinstance(error, ArrayNotFoundError)):
         return error
-    attempt.is_pin_lost = True
+    attempt.pin.is_lost = True
     return TransferFailedError(f"the source's snapshot is gone: {error}")
 
 
 def is_source_usable(attempt: Attempt) -> bool:
-    return attempt.snapshot is not None and PIN_KEY not in attempt.backoffs
+    return attempt.pin.snapshot is not None and PIN_KEY not in attempt.backoffs
 
 
 def build_release(attempt: Attempt, pin_key: str) -> events.ReleasePin:

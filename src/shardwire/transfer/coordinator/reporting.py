@@ -1,12 +1,12 @@
 """Derives the status from an attempt, and writes it to the catalog."""
 
-from collections import Counter
 from collections.abc import Iterator
 
 from msgspec.structs import asdict, replace
 
 from shardwire.catalog import Transaction
 from shardwire.model import Shard
+from shardwire.transfer.assignment import list_stripes
 from shardwire.transfer.coordinator import events, reservations
 from shardwire.transfer.coordinator.attempt import (
     INTERVAL_FRACTION,
@@ -34,108 +34,113 @@ def get_status(attempt: Attempt) -> TransferStatus:
     record = attempt.record
     if not record.is_running:
         return record.status
-    flows: Counter[tuple[int, int]] = Counter()
-    for part in () if record.is_replicating else attempt.parts:
-        if report := attempt.part_reports.get(part.id):
-            senders = report.status.sender_bytes.items()
-            flows.update({(sender, part.node): byte_count for sender, byte_count in senders})
-    return replace(
-        record.status,
-        **asdict(get_statistics(attempt)),
-        flows=tuple(Flow(*nodes, byte_count) for nodes, byte_count in flows.items()),
+    receivers = {} if record.is_replicating else attempt.delivery.receivers
+    flows = (
+        Flow(sender, node, byte_count)
+        for node, receiver in receivers.items()
+        for sender, byte_count in receiver.status.sender_bytes.items()
     )
+    return replace(record.status, **asdict(get_statistics(attempt)), flows=tuple(flows))
 
 
 def get_statistics(attempt: Attempt) -> TransferStatistics:
-    record = attempt.record
+    record, delivery = attempt.record, attempt.delivery
     known = attempt.inherited.statistics or record.status
-    reports = [report.status for report in attempt.part_reports.values()]
-    wire_bytes = attempt.lost_wire_bytes + sum([report.wire_bytes for report in reports])
-    resent_bytes = attempt.lost_wire_bytes + sum([report.resent_bytes for report in reports])
+    reports = [receiver.status for receiver in delivery.receivers.values()]
+    progress, replication_progress, duplicate_bytes = _sum_stripes(attempt)
+    if not attempt.plan.node_stripes.keys() <= _list_reporting_nodes(attempt):
+        progress = max(progress, known.progress)
+        replication_progress = max(replication_progress, known.replication_progress)
+    wire_bytes = delivery.lost_wire_bytes + sum([report.wire_bytes for report in reports])
+    resent_bytes = delivery.lost_wire_bytes + sum([report.resent_bytes for report in reports])
     wire_bytes = max(known.wire_bytes, wire_bytes)
-    idle_seconds = max(0.0, attempt.now - attempt.progress_time)
-    row_count = sum(_get_row_counts(attempt).values())
+    idle_seconds = max(0.0, attempt.now - attempt.timers.progress_time)
     return TransferStatistics(
-        progress=1.0 if record.is_replicating else row_count / max(1, record.status.row_count),
-        replication_progress=_get_replication_progress(attempt),
+        progress=1.0 if record.is_replicating else progress,
+        replication_progress=replication_progress,
         wire_bytes=wire_bytes,
-        resent_bytes=max(known.resent_bytes, resent_bytes),
+        resent_bytes=max(known.resent_bytes, resent_bytes + duplicate_bytes),
         peak_stream_count=max(known.peak_stream_count, sum([r.peak_stream_count for r in reports])),
         bytes_per_second=_compute_rate(attempt, wire_bytes),
-        elapsed_seconds=attempt.now - attempt.start_time,
+        elapsed_seconds=attempt.now - attempt.timers.start_time,
         idle_seconds=idle_seconds,
         stall_cause=get_stall_cause(attempt) if idle_seconds >= MIN_STALL_SECONDS else None,
         bottleneck=find_bottleneck(attempt) if idle_seconds < MIN_STALL_SECONDS else None,
-        queue_position=attempt.queue_position,
+        queue_position=attempt.pin.queue_position,
     )
 
 
+def _list_reporting_nodes(attempt: Attempt) -> set[int]:
+    return {n for n, r in attempt.delivery.receivers.items() if r.status.incarnation}
+
+
+def _sum_stripes(attempt: Attempt) -> tuple[float, float, int]:
+    """Return the shares of the first and of the further copies, and the bytes that came twice."""
+    record, holdings = attempt.record, attempt.delivery.holdings
+    lost_nodes = holdings.silent_nodes & holdings.unusable_nodes
+    row_count = copied_count = total_copy_count = duplicate_bytes = 0
+    for stripe in list_stripes(record.parts):
+        found = ((n, attempt.get_status(n).stripes.get(stripe.start)) for n in stripe.holders)
+        statuses = {node: status for node, status in found if status}
+        counts = (status.row_count for n, status in statuses.items() if n not in lost_nodes)
+        first, *others = sorted([0, *counts], reverse=True)
+        row_count += first
+        duplicate_bytes += sum(sorted([status.wire_bytes for status in statuses.values()])[:-1])
+        if not stripe.reuse:
+            copied_count += sum(others[: record.replicas - 1]) * (first == stripe.row_count)
+            total_copy_count += stripe.row_count * (record.replicas - 1)
+    progress = row_count / max(1, record.status.row_count)
+    return progress, copied_count / max(1, total_copy_count), duplicate_bytes
+
+
 def _compute_rate(attempt: Attempt, wire_bytes: int) -> float:
-    """Sum each part's rate between its own reports, so that a late report causes no spike."""
-    if attempt.record.is_replicating and not attempt.record.list_superseded_parts():
+    """Sum each node's rate between its own reports, so that a late report causes no spike."""
+    if attempt.record.is_replicating and not attempt.delivery.pullers:
         return 0.0
-    inherited, phase_seconds = attempt.inherited.statistics, attempt.now - attempt.phase_start_time
+    inherited, timers = attempt.inherited.statistics, attempt.timers
+    phase_seconds = attempt.now - timers.phase_start_time
     is_starting = phase_seconds < _RATE_SAMPLE_COUNT * MIN_STALL_SECONDS
     if is_starting and not inherited and not attempt.record.is_replicating:
         return wire_bytes / max(phase_seconds, MAX_POLL_SECONDS)
     rates = []
-    for part_id, last in attempt.part_reports.items():
-        first = next((each[part_id] for each in attempt.rate_samples if part_id in each), last)
+    for node, last in attempt.delivery.receivers.items():
+        samples = (each[node] for each in timers.rate_samples if node in each)
+        first = next((each for each in samples if each.status.incarnation), last)
         # The rate of a silent receiver decays.
-        seconds = max(last.time, attempt.now - MAX_POLL_SECONDS) - first.time
+        seconds = max(last.report_time, attempt.now - MAX_POLL_SECONDS) - first.report_time
         if seconds >= MAX_POLL_SECONDS:
             rates.append(max(0, last.status.wire_bytes - first.status.wire_bytes) / seconds)
     return inherited.bytes_per_second if inherited and not rates else sum(rates, 0.0)
 
 
-def _get_row_counts(attempt: Attempt) -> dict[str, int]:
-    reports, inherited = attempt.part_reports, attempt.inherited.row_counts
-    return {
-        part.id: reports[part.id].status.row_count
-        if part.id in reports
-        else inherited.get(part.id, 0)
-        for part in attempt.parts
-    }
-
-
-def _get_replication_progress(attempt: Attempt) -> float:
-    stored_bytes = sum([shard.stored_bytes for shard in attempt.published_shards.values()])
-    copy_bytes = stored_bytes * (attempt.record.replicas - 1)
-    return min(1.0, reservations.count_copied_bytes(attempt) / copy_bytes) if copy_bytes else 0.0
-
-
 def get_stall_cause(attempt: Attempt) -> str | None:
     cause = "; ".join(list(dict.fromkeys(_list_faults(attempt)))[:_MAX_CAUSE_COUNT])
-    inherited = None if attempt.has_progressed else attempt.inherited.statistics
+    inherited = None if attempt.timers.has_progressed else attempt.inherited.statistics
     return cause or (inherited.stall_cause if inherited else None)
 
 
 def _list_faults(attempt: Attempt) -> Iterator[str]:
-    if attempt.plan_fault:
-        yield attempt.plan_fault
+    if attempt.plan.fault:
+        yield str(attempt.plan.fault)
     for node in reservations.list_refusing_nodes(attempt)[:1]:
         yield reservations.describe_refusal(attempt, node)
-    if attempt.record.is_replicating and not attempt.placement.is_complete:
-        yield f"replicas={attempt.record.replicas} needs more reachable failure domains"
-    pin_action = "renew the pin" if attempt.snapshot else "pin the snapshot"
+    pin_action = "renew the pin" if attempt.pin.snapshot else "pin the snapshot"
     prefixes = {PIN_KEY: f"the source did not {pin_action}: ", COUNT_KEY: "", RECORD_KEY: ""}
-    for node in sorted(attempt.record.list_nodes()):
+    for node in sorted(attempt.plan.node_stripes):
         prefixes["reserve", node] = f"destination node {node} is unreachable: "
-    prefixes |= {("copy", part.id): "" for part in attempt.parts} | {OWNER_KEY: ""}
+    prefixes |= {key: "" for key in attempt.backoffs if key[0] == "assemble"} | {OWNER_KEY: ""}
     for key, prefix in prefixes.items():
         if key in attempt.backoffs:
             yield prefix + attempt.backoffs[key].cause
-    for part in attempt.parts:
-        if attempt.get_shard(part):
-            continue
-        if (loss_count := attempt.loss_counts.get(part.node, 0)) >= MAX_REPEAT_COUNT:
-            yield f"destination node {part.node} has lost its rows {loss_count} times"
-        elif backoff := attempt.backoffs.get(("poll", part.id)):
-            yield f"destination node {part.node}: {backoff.cause}"
-        elif (report := attempt.part_reports.get(part.id)) and report.status.fault:
-            yield f"destination node {part.node}: {report.status.fault}"
-    if attempt.interruption_count >= MAX_REPEAT_COUNT:
-        yield f"destination nodes failed {attempt.interruption_count} times without a sealed chunk"
+    for node in sorted({*attempt.delivery.pullers.values(), *attempt.delivery.holdings.copies}):
+        if (loss_count := attempt.nodes.loss_counts.get(node, 0)) >= MAX_REPEAT_COUNT:
+            yield f"destination node {node} has lost its rows {loss_count} times"
+        elif backoff := attempt.backoffs.get(("poll", node)):
+            yield f"destination node {node}: {backoff.cause}"
+        elif fault := attempt.get_status(node).fault:
+            yield f"destination node {node}: {fault}"
+    if (count := attempt.timers.interruption_count) >= MAX_REPEAT_COUNT:
+        yield f"destination nodes failed {count} times without a sealed chunk"
 
 
 def describe_stall(attempt: Attempt, activity: str) -> str:
@@ -146,24 +151,27 @@ def describe_stall(attempt: Attempt, activity: str) -> str:
 
 def _build_checkpoint(attempt: Attempt) -> Checkpoint:
     statistics = get_statistics(attempt)
-    attempt.checkpoint_time = attempt.now
-    samples = attempt.rate_samples[1 - _RATE_SAMPLE_COUNT :]
-    attempt.rate_samples = (*samples, dict(attempt.part_reports))
+    attempt.timers.checkpoint_time = attempt.now
+    samples = attempt.timers.rate_samples[1 - _RATE_SAMPLE_COUNT :]
+    attempt.timers.rate_samples = (*samples, dict(attempt.delivery.receivers))
     idle_seconds = statistics.idle_seconds
+    row_counts = {n: attempt.get_status(n).count_rows() for n in _list_reporting_nodes(attempt)}
     return Checkpoint(
         statistics.elapsed_seconds,
         idle_seconds if idle_seconds >= MIN_STALL_SECONDS else None,
-        attempt.interruption_count,
-        _get_row_counts(attempt),
-        dict(attempt.loss_counts),
-        dict(attempt.incarnations),
+        attempt.timers.interruption_count,
+        attempt.inherited.row_counts | row_counts,
+        dict(attempt.nodes.loss_counts),
+        dict(attempt.nodes.incarnations),
         statistics,
     )
 
 
 def save_checkpoint(attempt: Attempt) -> None:
-    seconds = (attempt.checkpoint_time - attempt.start_time) * INTERVAL_FRACTION
-    due_time = attempt.checkpoint_time + min(max(seconds, MIN_STALL_SECONDS), RENEWAL_SECONDS)
+    seconds = (attempt.timers.checkpoint_time - attempt.timers.start_time) * INTERVAL_FRACTION
+    due_time = attempt.timers.checkpoint_time + min(
+        max(seconds, MIN_STALL_SECONDS), RENEWAL_SECONDS
+    )
     if attempt.can_issue(CHECKPOINT_KEY) and attempt.has_passed(due_time):
         command = events.SaveCheckpoint(CHECKPOINT_KEY, attempt.record, _build_checkpoint(attempt))
         attempt.issue_command(command)
@@ -186,7 +194,7 @@ def save_record(
         resent_bytes=totals.resent_bytes,
         peak_stream_count=totals.peak_stream_count,
         elapsed_seconds=totals.elapsed_seconds,
-        phase_seconds=dict(attempt.phase_seconds),
+        phase_seconds=dict(attempt.timers.phase_seconds),
     )
     attempt.issue_command(
         events.SaveRecord(

@@ -1,78 +1,78 @@
 """Keeps each node's reservation equal to the plan's. The replies also show which nodes are lost."""
 
-from msgspec.structs import replace
+import math
+from collections import defaultdict
+from collections.abc import Iterable
 
-from shardwire.transfer.assignment import compute_placement
+from shardwire.transfer.assignment import list_stripes
 from shardwire.transfer.coordinator import events
 from shardwire.transfer.coordinator.attempt import (
     RESTART_WAIT_SECONDS,
     RETRY_SECONDS,
     Attempt,
     NodeReport,
-    PartReport,
+    Receiver,
 )
-from shardwire.transfer.receiver.messages import Capacity, ReserveRequest
+from shardwire.transfer.holders import compute_reservations
+from shardwire.transfer.receiver.messages import MAX_POLL_SECONDS, Capacity, ReserveRequest
+
+# Once a reply is this late, the other holders of the node's stripes may receive them.
+_SILENCE_SECONDS = 2 * MAX_POLL_SECONDS
+# A receiver may restart empty after it reports, so an older report is confirmed before it is used.
+_MAX_REPORT_AGE_SECONDS = 0.05
 
 
 def apply_plan(attempt: Attempt) -> None:
-    """Derive the parts and the reservations from the proposal, or else from the record."""
-    record = attempt.proposal or attempt.record
-    attempt.parts = tuple(part for part in record.parts if part.start < part.stop)
-    attempt.placement = placement = compute_placement(
-        record.parts, record.copy_plan, attempt.members, record.replicas
-    )
-    for part_id in attempt.part_reports.keys() - {part.id for part in attempt.parts}:
-        attempt.lost_wire_bytes += attempt.part_reports.pop(part_id).status.wire_bytes
-    request = ReserveRequest(
-        record.fence,
-        0,
-        copy_intent_id=record.copy_intent_id,
-        closed_intent_ids=record.list_closed_intents(),
-        dropped_part_ids=record.dropped_part_ids,
-    )
-    row_bytes = placement.row_bytes.copy()
-    if record.is_replicating and not record.list_superseded_parts() and record.published_parts:
-        # The rows' sizes are now exact. Their margin goes to the copies, whose shares are not.
-        row_bytes.clear()
-        received_parts = [part for part in record.published_parts if not part.reuse]
-        for part in (*received_parts, *(part for part in record.parts if part.reuse)):
-            row_bytes[part.node] += part.row_bytes
-            for delegation in part.delegations:
-                row_bytes[delegation.node] += delegation.stored_bytes
-        row_bytes &= placement.row_bytes
+    """Derive each node's stripes and reservation from the proposal, or else from the record."""
+    record, node_stripes = attempt.plan.proposal or attempt.record, defaultdict(list)
+    for stripe in list_stripes(record.parts):
+        for node in stripe.holders:
+            node_stripes[node].append(stripe)
+    attempt.plan.node_stripes = {node: tuple(each) for node, each in node_stripes.items()}
+    sizes = compute_reservations(record.parts)
     live_nodes = [node for node, member in attempt.members.items() if member.is_alive]
-    attempt.reservations = {
-        node: replace(
-            request,
-            byte_count=row_bytes[node],
-            copy_bytes=placement.get_total_bytes(node) - row_bytes[node],
-        )
+    attempt.plan.reservations = {
+        node: ReserveRequest(record.fence, sizes[node])
         for node in sorted({*live_nodes, *record.list_nodes()})
     }
 
 
 def reserve_memory(attempt: Attempt, interval_seconds: float) -> None:
     """Send each reservation that has changed or is old. A restart loses it."""
-    for node in attempt.reservations:
+    for node in attempt.plan.reservations:
         if not is_confirmed(attempt, node) or attempt.has_passed(
-            attempt.node_reports[node].time + interval_seconds
+            attempt.nodes.reports[node].time + interval_seconds
         ):
-            send_reservation(attempt, node)
+            _send_reservation(attempt, node)
 
 
-def send_reservation(attempt: Attempt, node: int) -> None:
+def _send_reservation(attempt: Attempt, node: int) -> None:
     if attempt.can_issue(key := ("reserve", node)):
-        request = attempt.reservations[node]
+        request = attempt.plan.reservations[node]
         attempt.issue_command(events.ReserveMemory(key, node, request, attempt.now))
+
+
+def confirm_incarnations(attempt: Attempt, nodes: Iterable[int]) -> bool:
+    """Return whether each of `nodes` has shown its incarnation since all else was ready."""
+    publication, is_confirmed = attempt.publication, True
+    if publication.ready_time is None:
+        publication.ready_time = attempt.now
+    for node in sorted(attempt.plan.reservations.keys() & nodes):
+        report, receiver = attempt.nodes.reports.get(node), attempt.delivery.receivers.get(node)
+        time = max(report.time, receiver.report_time if receiver else -math.inf) if report else None
+        if time is None or time < publication.ready_time - _MAX_REPORT_AGE_SECONDS:
+            is_confirmed = False
+            _send_reservation(attempt, node)
+    return is_confirmed
 
 
 def is_confirmed(attempt: Attempt, node: int) -> bool:
     """Return whether the node has answered its current reservation, even with a refusal."""
-    report = attempt.node_reports.get(node)
+    report = attempt.nodes.reports.get(node)
     return (
         report is not None
-        and node not in attempt.unreachable_times
-        and report.request == attempt.reservations.get(node)
+        and node not in attempt.nodes.unreachable_times
+        and report.request == attempt.plan.reservations.get(node)
     )
 
 
@@ -80,56 +80,60 @@ def is_alive(attempt: Attempt, node: int) -> bool:
     return node in attempt.members and attempt.members[node].is_alive
 
 
-def is_lost(attempt: Attempt, node: int) -> bool:
-    failure_time = attempt.unreachable_times.get(node)
+def list_silent_nodes(attempt: Attempt) -> tuple[frozenset[int], frozenset[int]]:
+    """Return the nodes that neither answer nor serve copies, and those of them that are lost."""
+    due_times, poll_seconds = dict(attempt.nodes.unreachable_times), attempt.get_poll_seconds()
+    for (kind, node), start_time in attempt.pending.items():
+        if kind in ("reserve", "poll") and isinstance(node, int):
+            due_time = start_time + (poll_seconds if kind == "poll" else 0.0)
+            due_times[node] = min(due_time, due_times.get(node, due_time))
+    silent_nodes, lost_nodes = set(), set()
     wait_seconds = min(RESTART_WAIT_SECONDS, attempt.record.stall_timeout / 3)
-    return failure_time is not None and attempt.has_passed(failure_time + wait_seconds)
+    for node, due_time in due_times.items():
+        time = max(due_time, attempt.nodes.serving_times.get(node, due_time))
+        if attempt.has_passed(time + _SILENCE_SECONDS):
+            silent_nodes.add(node)
+            if node in attempt.nodes.unreachable_times and attempt.has_passed(time + wait_seconds):
+                lost_nodes.add(node)
+    return frozenset(silent_nodes), frozenset(lost_nodes)
 
 
 def list_refusing_nodes(attempt: Attempt) -> list[int]:
-    reports = attempt.node_reports.items()
+    reports = attempt.nodes.reports.items()
     return [n for n, report in reports if report.capacity.refusal and is_confirmed(attempt, n)]
 
 
 def describe_refusal(attempt: Attempt, node: int) -> str:
-    total_bytes = attempt.placement.row_bytes.total() + attempt.placement.copy_bytes.total()
+    total_bytes = sum(request.byte_count for request in attempt.plan.reservations.values())
     return (
         f"the slice needs {total_bytes} bytes with its copies, and its share does not fit on "
-        f"destination node {node}: {attempt.node_reports[node].capacity.refusal}"
+        f"destination node {node}: {attempt.nodes.reports[node].capacity.refusal}"
     )
 
 
+def get_capacities(attempt: Attempt, nodes: Iterable[int]) -> dict[int, int]:
+    """Return each reporting node's free bytes, plus those that the attempt already has there."""
+    reports = attempt.nodes.reports
+    capacities = {node: reports[node].capacity for node in nodes if node in reports}
+    return {n: c.available_bytes + c.held_bytes + c.reserved_bytes for n, c in capacities.items()}
+
+
 def record_capacity(attempt: Attempt, command: events.ReserveMemory, capacity: Capacity) -> None:
-    node = command.node
-    attempt.unreachable_times.pop(node, None)
-    attempt.node_reports[node] = NodeReport(command.request, capacity, command.start_time)
-    if attempt.incarnations.get(node) != capacity.incarnation:
-        if node in attempt.incarnations and attempt.record.is_replicating:
-            attempt.has_lost_copies |= node in attempt.placement.copy_bytes
-        else:
-            attempt.incarnations = {**attempt.incarnations, node: capacity.incarnation}
-    if attempt.record.is_replicating:
-        copied_bytes = count_copied_bytes(attempt)
-        if copied_bytes > attempt.peak_copied_bytes:
-            attempt.peak_copied_bytes = copied_bytes
-            attempt.record_progress()
-    for part in attempt.parts:
-        report = attempt.part_reports.get(part.id) if part.node == node else None
-        is_older = report is not None and report.time < command.start_time
-        if report and is_older and report.status.incarnation != capacity.incarnation:
-            lost = replace(report.status, shard=None)
-            attempt.part_reports[part.id] = PartReport(lost, report.time, None)
-
-
-def count_copied_bytes(attempt: Attempt) -> int:
-    intent_id = attempt.record.copy_intent_id
-    reports = attempt.node_reports.values()
-    return sum(r.capacity.copied_bytes for r in reports if r.request.copy_intent_id == intent_id)
+    node, nodes, delivery = command.node, attempt.nodes, attempt.delivery
+    nodes.unreachable_times.pop(node, None)
+    nodes.reports[node] = NodeReport(command.request, capacity, command.start_time)
+    if (incarnation := nodes.incarnations.get(node)) == capacity.incarnation:
+        return
+    nodes.incarnations = {**nodes.incarnations, node: capacity.incarnation}
+    if incarnation is not None and attempt.record.parts:
+        attempt.record_loss(node)
+        delivery.lost_wire_bytes += attempt.get_status(node).wire_bytes
+        delivery.receivers[node] = Receiver()
 
 
 def record_unreachable(attempt: Attempt, node: int, start_time: float) -> None:
-    if node not in attempt.unreachable_times:
-        attempt.unreachable_times[node] = start_time
+    if node not in attempt.nodes.unreachable_times:
+        attempt.nodes.unreachable_times[node], timers = start_time, attempt.timers
         # An outage of several nodes is one interruption.
-        attempt.interruption_count += attempt.now - attempt.interruption_time > RETRY_SECONDS
-        attempt.interruption_time = attempt.now
+        timers.interruption_count += attempt.now - timers.interruption_time > RETRY_SECONDS
+        timers.interruption_time = attempt.now

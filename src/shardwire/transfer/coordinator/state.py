@@ -9,20 +9,21 @@ accepting    queued, counting or a rejection    stall_timeout and deadline fail 
 queued       counting                           the same; each reply of the source is progress
 counting     streaming                          the same
 streaming    committed                          the same
-replicating  all copies, or a retired version   stall_timeout reports the cause; retries continue
+replicating  all copies, or a deleted version   stall_timeout reports the cause; retries continue
 cleaning up  an inactive record                 the pin's time to live
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 from msgspec.structs import replace
 
 from shardwire import errors
 from shardwire.cluster.members import Member
-from shardwire.transfer.assignment import CopyPlan, compute_placement
 from shardwire.transfer.coordinator import (
+    assembling,
     delivery,
+    dispatch,
     events,
     pinning,
     planning,
@@ -36,6 +37,9 @@ from shardwire.transfer.coordinator.attempt import (
     RETRY_SECONDS,
     Attempt,
     Backoff,
+    Nodes,
+    Receiver,
+    Timers,
 )
 from shardwire.transfer.coordinator.events import RECORD_KEY, Command, Event
 from shardwire.transfer.messages import FINAL_STATES
@@ -87,28 +91,33 @@ def create_state(
         needs_reload=record.is_replicating,
         members=members,
         members_revision=members_revision,
-        start_time=now - checkpoint.elapsed_seconds,
-        progress_time=now - (checkpoint.stalled_seconds or 0.0),
-        phase_start_time=now,
-        phase_seconds=record.status.phase_seconds,
         inherited=checkpoint,
-        checkpoint_time=now,
-        interruption_count=checkpoint.interruption_count,
-        loss_counts=checkpoint.loss_counts,
-        incarnations=checkpoint.incarnations,
-        placement=compute_placement((), CopyPlan(), members, record.replicas),
+        timers=Timers(
+            start_time=now - checkpoint.elapsed_seconds,
+            progress_time=now - (checkpoint.stalled_seconds or 0.0),
+            interruption_count=checkpoint.interruption_count,
+            phase_start_time=now,
+            phase_seconds=record.status.phase_seconds,
+            checkpoint_time=now,
+        ),
+        nodes=Nodes(incarnations=checkpoint.incarnations, loss_counts=checkpoint.loss_counts),
     )
     reservations.apply_plan(attempt)
     return attempt
 
 
-def apply_event(state: Attempt, event: Event, now: float) -> tuple[Attempt, list[Command]]:
+def apply_events(
+    state: Attempt, batch: Iterable[Event], now: float
+) -> tuple[Attempt, list[Command]]:
+    """Issuing commands visits every node, so the driver passes all queued events together."""
     if state.has_ended:
         return state, []
     attempt = state.start_transition(now)
-    _record_event(attempt, event)
-    if not attempt.has_ended:
-        _issue_commands(attempt)
+    for event in batch:
+        _record_event(attempt, event)
+        if attempt.has_ended:
+            return attempt, []
+    _issue_commands(attempt)
     return attempt, attempt.commands
 
 
@@ -146,15 +155,13 @@ def _record_failure(attempt: Attempt, command: Command, error: Exception) -> Non
     attempt.needs_reload |= is_stale or command.key == RECORD_KEY
     match command:
         case events.SaveRecord():
-            attempt.grant_conditions = attempt.ready_time = None
+            attempt.publication.grant_conditions = attempt.publication.ready_time = None
         case events.PinSnapshot():
             error = pinning.explain_failure(attempt, error)
-        case events.CopyShard():
-            replication.record_copy_failure(attempt, command, error)
-        case events.ReserveMemory() if not is_stale:
+        case events.AssembleShard():
+            return assembling.record_failure(attempt, command)
+        case events.ReserveMemory() | events.PollReceiver() if not is_stale:
             reservations.record_unreachable(attempt, command.node, start_time)
-        case events.PollPart() if not is_stale:
-            reservations.record_unreachable(attempt, command.part.node, start_time)
     if not is_transient:
         attempt.failure = attempt.failure or error
 
@@ -166,13 +173,13 @@ def _record_load(attempt: Attempt, command: Command, stored: events.StoredTransf
         return
     _set_record(attempt, stored.record)
     if stored.record.is_replicating:
-        replication.set_published_shards(attempt, stored.shards)
+        attempt.publication.shards, attempt.publication.is_needed = stored.shards, stored.is_needed
 
 
 def _record_save(attempt: Attempt, command: events.SaveRecord, record: TransferRecord) -> None:
     _set_record(attempt, record)
     if command.shards is not None:
-        replication.set_published_shards(attempt, command.shards)
+        attempt.publication.shards = command.shards
 
 
 def _set_record(attempt: Attempt, record: TransferRecord) -> None:
@@ -184,15 +191,13 @@ def _set_record(attempt: Attempt, record: TransferRecord) -> None:
         previous.is_replicating,
     ):
         attempt.record_progress()
-        attempt.plan_fault = attempt.ready_time = None
+        attempt.plan.fault = attempt.publication.ready_time = None
     if record.parts and not previous.parts:
         attempt.finish_phase("plan")
-    if record.copy_round != previous.copy_round:
-        for node in previous.list_nodes() - record.list_nodes():
-            attempt.record_loss(node)
-        replication.reset_round(attempt)
+        # No node has rows yet.
+        attempt.delivery.receivers = dict.fromkeys(attempt.plan.reservations, Receiver())
     if record.revision != previous.revision:
-        attempt.proposal = None
+        attempt.plan.proposal = None
         reservations.apply_plan(attempt)
 
 
@@ -217,11 +222,11 @@ _RESULT_HANDLERS: dict[type[Command], Callable[[Attempt, Any, Any], None]] = {
     events.PinSnapshot: pinning.record_snapshot,
     events.ReleasePin: _record_release,
     events.CountSlice: planning.record_count,
-    events.SizeParts: planning.record_sizes,
+    events.SizeStripes: planning.record_sizes,
     events.ReserveMemory: reservations.record_capacity,
     events.FreeMemory: _record_release,
-    events.PollPart: delivery.record_report,
-    events.CopyShard: replication.record_copy,
+    events.PollReceiver: dispatch.record_report,
+    events.AssembleShard: assembling.record_shard,
 }
 
 
@@ -250,11 +255,13 @@ def _advance_to_commit(attempt: Attempt) -> None:
 
 def _check_timeouts(attempt: Attempt) -> Exception | None:
     record, state = attempt.record, attempt.record.status.state
-    if record.deadline is not None and attempt.has_passed(attempt.start_time + record.deadline):
+    if record.deadline is not None and attempt.has_passed(
+        attempt.timers.start_time + record.deadline
+    ):
         return errors.TransferFailedError(f"deadline={record.deadline} s passed while {state}")
     # Progress that occurred in time is reported only when the open polls return.
     poll_seconds = attempt.get_poll_seconds() if state == "streaming" else MAX_POLL_SECONDS
-    stall_time = attempt.progress_time + record.stall_timeout
+    stall_time = attempt.timers.progress_time + record.stall_timeout
     if not attempt.has_passed(stall_time + round(poll_seconds, 1) + RETRY_SECONDS):
         return None
     return errors.TransferFailedError(reporting.describe_stall(attempt, state))
@@ -279,17 +286,15 @@ def _abort_attempt(attempt: Attempt, error: Exception) -> None:
 
 def _clean_up(attempt: Attempt) -> None:
     record = attempt.record
-    request = ReserveRequest(record.fence, 0, copy_intent_id=record.copy_intent_id)
-    if record.status.state != "committed":
-        intent_ids = (record.intent_id, record.copy_intent_id, record.fence.link_intent_id)
-        request = replace(request, closed_intent_ids=intent_ids)
+    is_aborted = record.status.state != "committed"
+    request = ReserveRequest(record.fence, 0, has_ended=True, is_aborted=is_aborted)
     releases: list[Command] = [
         events.FreeMemory(("reserve", node), node, request, attempt.now)
-        for node in attempt.reservations
+        for node in attempt.plan.reservations
         if ("reserve", node) not in attempt.released_keys and reservations.is_alive(attempt, node)
     ]
     # After its time to live, the source has released the pin by itself.
-    if not attempt.has_passed(attempt.progress_time + pinning.get_max_ttl(record)):
+    if not attempt.has_passed(attempt.timers.progress_time + pinning.get_max_ttl(record)):
         releases += [
             pinning.build_release(attempt, pin_key)
             for pin_key in record.pin_keys
@@ -299,12 +304,5 @@ def _clean_up(attempt: Attempt) -> None:
         if attempt.can_issue(command.key):
             attempt.issue_command(command)
     if not releases and attempt.can_issue(RECORD_KEY):
-        inactive = replace(
-            record,
-            pin_keys=(),
-            source_row_counts=(),
-            parts=(),
-            copy_plan=CopyPlan(),
-            dropped_part_ids=(),
-        )
+        inactive = replace(record, pin_keys=(), source_row_counts=(), parts=(), digests={})
         attempt.issue_command(events.SaveRecord(RECORD_KEY, record, inactive, Checkpoint()))

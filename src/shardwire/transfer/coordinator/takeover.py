@@ -8,10 +8,10 @@ from functools import cache, partial
 from itertools import compress, islice
 
 from shardwire.catalog import Entry
+from shardwire.cluster.tasks import run_all, run_until_first
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, StaleEpochError
 from shardwire.rpc.endpoint import Empty
-from shardwire.scan.failover import run_all
 from shardwire.transfer import records
 from shardwire.transfer.coordinator.driver import Coordinator
 from shardwire.transfer.coordinator.pacing import StartPacer
@@ -19,7 +19,6 @@ from shardwire.transfer.coordinator.state import TRANSIENT_ERRORS, continue_chec
 from shardwire.transfer.messages import LIST_COORDINATED
 from shardwire.transfer.records import Checkpoint, TransferRecord, decode_active_record
 from shardwire.transfer.source_client import SourceClient
-from shardwire.transfer.tasks import run_until_first
 
 logger = logging.getLogger(__name__)
 

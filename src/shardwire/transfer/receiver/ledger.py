@@ -1,25 +1,30 @@
 """The resume ledger: each sealed extent records which slice rows it holds."""
 
-from collections.abc import Mapping, Sequence
-from itertools import pairwise
-from operator import itemgetter
+import threading
+from bisect import bisect_right
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass, field
 
 import msgspec
 
+from shardwire.checksum import compute_checksum
 from shardwire.encoding.tables import SIZE
-from shardwire.errors import CorruptDataError
+from shardwire.errors import CorruptDataError, DataUnavailableError
 from shardwire.manifest.bounds import measure_bounds
 from shardwire.manifest.provenance import Span, encode_provenance, slice_spans
 from shardwire.model import Extent, generate_id
 from shardwire.scan.receiving import Chunk
 from shardwire.store import BlockStore
-from shardwire.transfer.receiver.messages import Part
+from shardwire.store.objects import Allocation
+from shardwire.store.ranges import Range, RangeSet
+from shardwire.transfer.receiver.messages import Stripe, StripeStatus
 
 
 class LedgerEntry(msgspec.Struct, frozen=True, array_like=True, order=True):
-    """Stored as the metadata of a received extent."""
+    """Stored as the metadata of a received or copied extent."""
 
-    part_id: str
+    # Release 0.3.0 stored the ID of a part here.
+    unused: str
     start: int
     stop: int
     extent_id: str
@@ -34,9 +39,7 @@ class LedgerEntry(msgspec.Struct, frozen=True, array_like=True, order=True):
         return Extent(self.extent_id, *sizes, (node,), self.bounds, provenance=self.provenance)
 
 
-def build_entries(
-    part_id: str, start: int, chunk: Chunk, spans: Sequence[Span]
-) -> list[LedgerEntry]:
+def build_entries(start: int, chunk: Chunk, spans: Sequence[Span]) -> list[LedgerEntry]:
     """Name the extents of a chunk whose first row is slice row `start`."""
     entries, wire_bytes, first_row = [], chunk.sample.wire_bytes, start
     for row_count, logical_bytes, stored_bytes, bounds in zip(
@@ -50,36 +53,170 @@ def build_entries(
         extent_id = generate_id()
         extent_spans = slice_spans(spans, start - first_row, stop - first_row)
         provenance = encode_provenance(extent_id, extent_spans)
-        entries.append(LedgerEntry(part_id, start, stop, extent_id, *sizes, bounds, provenance))
+        entries.append(LedgerEntry("", start, stop, extent_id, *sizes, bounds, provenance))
         start, wire_bytes = stop, 0
     return entries
 
 
-def encode_entry(entry: LedgerEntry) -> bytes:
-    return msgspec.msgpack.encode(entry)
+def build_copy_entry(start: int, extent: Extent) -> LedgerEntry:
+    rows, sizes = (start, start + extent.row_count), (extent.logical_bytes, extent.stored_bytes, 0)
+    return LedgerEntry("", *rows, extent.id, *sizes, extent.bounds, extent.provenance)
 
 
-def load_ledger(store: BlockStore, intent_id: str, part: Part) -> list[LedgerEntry]:
-    """Return the part's sealed extents in row order. Manifests and replicas have no metadata."""
-    entries = (
-        msgspec.msgpack.decode(stored.metadata, type=LedgerEntry)
-        for stored in store.list_objects(intent_id)
-        if stored.metadata
-    )
-    return sorted(entry for entry in entries if entry.part_id == part.id)
+@dataclass(frozen=True, slots=True)
+class _Item:
+    start: int
+    extent: Extent
+    wire_bytes: int = 0
+    is_link: bool = False
 
 
-def list_part_extents(
-    entries: list[LedgerEntry], reused: Mapping[int, Extent], part: Part
-) -> list[Extent]:
-    """Return the part's manifest, after checking that the extents tile its rows exactly."""
-    extents = [(entry.start, entry.build_extent(part.node)) for entry in entries]
-    extents = sorted([*extents, *reused.items()], key=itemgetter(0))
-    bounds = [(start, start + extent.row_count) for start, extent in extents]
-    bounds = [(part.start, part.start), *bounds, (part.stop, 0)]
-    for (_, stop), (start, _) in pairwise(bounds):
-        if stop != start:
-            raise CorruptDataError(
-                f"a sealed extent ends at row {stop}; the next starts at {start}"
+@dataclass
+class _StripeRows:
+    """Extents that lie within the stripe and do not overlap."""
+
+    missing: RangeSet
+    items: dict[str, _Item] = field(default_factory=dict)
+    # The fields of StripeStatus. The digest is a sum, so that it does not depend on the order.
+    totals: tuple[int, ...] = (0,) * 5
+
+    def add_item(self, item: _Item) -> bool:
+        rows = item.start, item.start + item.extent.row_count
+        if is_missing := self.missing.intersect(*rows) == [rows]:
+            self.missing.remove(*rows)
+            self.items[item.extent.id] = item
+            self._add_totals(item, 1)
+        return is_missing
+
+    def remove_item(self, item: _Item) -> None:
+        del self.items[item.extent.id]
+        self.missing.add(item.start, item.start + item.extent.row_count)
+        self._add_totals(item, -1)
+
+    def get_status(self) -> StripeStatus:
+        row_count, digest, *others = self.totals
+        return StripeStatus(row_count, 0 if self.missing else digest % (1 << 62) + 1, *others)
+
+    def _add_totals(self, item: _Item, sign: int) -> None:
+        extent, digest = item.extent, compute_checksum(item.extent.id.encode())
+        stored_bytes, reused_count = (
+            (0, extent.row_count) if item.is_link else (extent.stored_bytes, 0)
+        )
+        values = (extent.row_count, digest, stored_bytes, item.wire_bytes, reused_count)
+        self.totals = tuple(a + sign * b for a, b in zip(self.totals, values, strict=True))
+
+
+class Ledger:
+    """An attempt's extents on this node, by stripe."""
+
+    def __init__(self, store: BlockStore, intent_id: str, node: int) -> None:
+        # Taken before the fetch pool's lock, because a seal makes system calls.
+        self.lock = threading.RLock()
+        # These are replaced, not changed, so a reader needs no lock.
+        self.statuses: dict[int, StripeStatus] = {}
+        self.link_incarnations: dict[int, str] = {}
+        self.discarded_wire_bytes = 0
+        self._store = store
+        self._intent_id = intent_id
+        self._node = node
+        self._stripes: dict[int, _StripeRows] = {}
+        self._starts: list[int] = []
+
+    def load_stripes(self, stripes: Iterable[Stripe]) -> None:
+        """Find the stored extents of the stripes that are new to this process."""
+        with self.lock:
+            added = {s.start: s for s in stripes if s.start not in self._stripes}
+            if not added:
+                return
+            for start, stripe in added.items():
+                self._stripes[start] = _StripeRows(RangeSet([(start, stripe.stop)]))
+            self._starts = sorted(self._stripes)
+            # Manifests, and the copies of reused extents, have no metadata.
+            entries = sorted(
+                msgspec.msgpack.decode(stored.metadata, type=LedgerEntry)
+                for stored in self._store.list_objects(self._intent_id)
+                if stored.metadata
             )
-    return [extent for _, extent in extents]
+            self._add_items(
+                self._build_item(e) for e in entries if self.find_stripe(e.start) in added
+            )
+
+    def find_stripe(self, row: int) -> int:
+        """Return the start of the stripe that has `row`, if this node has one."""
+        return self._starts[max(0, bisect_right(self._starts, row) - 1)]
+
+    def get_digest(self, start: int) -> int:
+        return self.statuses.get(start, StripeStatus()).digest
+
+    def list_missing_rows(self, starts: Iterable[int]) -> list[Range]:
+        """Return sorted ranges, of which none crosses the end of a stripe."""
+        with self.lock:
+            return [rows for start in sorted(starts) for rows in self._stripes[start].missing]
+
+    def list_extents(self, start: int, digest: int) -> list[Extent]:
+        with self.lock:
+            self.discard_corrupt_extents()
+            if self.get_digest(start) != digest:
+                raise DataUnavailableError(
+                    f"node {self._node} lacks the extents of the stripe at slice row {start}"
+                )
+            items = list(self._stripes[start].items.values())
+        return [item.extent for item in sorted(items, key=lambda item: item.start)]
+
+    def seal_entries(self, allocation: Allocation, entries: Sequence[LedgerEntry]) -> None:
+        """Seal consecutive extents of one stripe, whose rows must all be missing."""
+        rows = entries[0].start, entries[-1].stop
+        metadata_by_id = {entry.extent_id: msgspec.msgpack.encode(entry) for entry in entries}
+        with self.lock:
+            if self._stripes[self.find_stripe(rows[0])].missing.intersect(*rows) != [rows]:
+                raise CorruptDataError(f"slice rows {rows} overlap a sealed extent or two stripes")
+            self._store.seal_extents(allocation, metadata_by_id)
+            self._add_items(map(self._build_item, entries))
+
+    def add_links(self, links: Iterable[tuple[int, Extent]], incarnations: dict[int, str]) -> None:
+        """Take the linked extents whose rows are all missing."""
+        with self.lock:
+            self.link_incarnations = incarnations | self.link_incarnations
+            self._add_items(_Item(start, extent, is_link=True) for start, extent in links)
+
+    def remove_links(self) -> None:
+        with self.lock:
+            for start, rows in self._stripes.items():
+                self._remove_items(start, [item for item in rows.items.values() if item.is_link])
+            self.link_incarnations = {}
+
+    def retain_extents(self, start: int, extent_ids: Collection[str]) -> set[str]:
+        """Free the stripe's other extents, and return the IDs of those that remain."""
+        with self.lock:
+            items = self._stripes[start].items
+            self._remove_items(
+                start, [item for key, item in items.items() if key not in extent_ids]
+            )
+            return set(items)
+
+    def discard_corrupt_extents(self) -> None:
+        if corrupt_ids := self._store.list_corrupt_ids():
+            with self.lock:
+                for start, rows in self._stripes.items():
+                    self._remove_items(
+                        start, [rows.items[k] for k in corrupt_ids & rows.items.keys()]
+                    )
+
+    def _build_item(self, entry: LedgerEntry) -> _Item:
+        return _Item(entry.start, entry.build_extent(self._node), entry.wire_bytes)
+
+    def _add_items(self, items: Iterable[_Item]) -> None:
+        starts = set()
+        for item in items:
+            if self._stripes[start := self.find_stripe(item.start)].add_item(item):
+                starts.add(start)
+        self.statuses = self.statuses | {s: self._stripes[s].get_status() for s in starts}
+
+    def _remove_items(self, start: int, items: Sequence[_Item]) -> None:
+        if not items:
+            return
+        for item in items:
+            self._stripes[start].remove_item(item)
+            self.discarded_wire_bytes += item.wire_bytes
+        self.statuses = self.statuses | {start: self._stripes[start].get_status()}
+        self._store.free([item.extent.id for item in items if not item.is_link], self._intent_id)

@@ -1,72 +1,63 @@
-"""Messages between a coordinator and its receivers."""
+"""A plan's structure, and the messages between a coordinator and its receivers."""
 
 from msgspec import Struct
 
-from shardwire.limits import MAX_PAYLOAD_BYTES
-from shardwire.model import NodeAddress, Shard
+from shardwire.maintenance.messages import JobResponse
+from shardwire.model import Extent, NodeAddress, Shard
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.scan.messages import Piece, SignedShard
 
 
-class Delegation(Struct, frozen=True, array_like=True):
-    """Slice rows [start, stop) of a part, which `node` receives instead of the part's owner."""
-
-    node: int
-    start: int
-    stop: int
-    stored_bytes: int
-
-    def build_part(self, intent_id: str) -> "Part":
-        """With this ID, the successors of a lost owner find the delegate's ledger."""
-        part_id = f"{intent_id[:12]}-row-{self.start}"
-        return Part(part_id, self.node, self.start, self.stop, self.stored_bytes)
-
-
-class PartReuse(Struct, frozen=True, array_like=True):
-    """The slice rows within which a part adopts links, and the nodes that may have those."""
+class StripeReuse(Struct, frozen=True, array_like=True):
+    """The slice rows within which a stripe adopts links, and the nodes that may have those."""
 
     ranges: tuple[tuple[int, int], ...]
     holders: tuple[int, ...]
-    replicas: int
-    # What remains to be stored, apart from `delegations`: by the owner, and in each copy.
-    row_bytes: int
-    copy_bytes: int
-    delegations: tuple[Delegation, ...] = ()
 
 
-class Part(Struct, frozen=True, array_like=True):
-    """Slice rows [start, stop), assigned to one receiver. It becomes one shard."""
+class Stripe(Struct, frozen=True, array_like=True):
+    """Slice rows [start, stop). No extent crosses its ends, and `start` identifies it."""
 
-    id: str
-    node: int
     start: int
     stop: int
+    # What one holder stores, apart from links.
     stored_bytes: int
-    reuse: PartReuse | None = None
-    # If set, stored_bytes is the exact size of the part's groups, so it must be stored as those.
+    # The nodes that have reserved memory for it. A revised plan only adds to them.
+    holders: tuple[int, ...] = ()
+    reuse: StripeReuse | None = None
+    # If set, stored_bytes is the exact size of the stripe's groups, so it must be stored as those.
     is_grouped: bool = False
 
     @property
-    def delegations(self) -> tuple[Delegation, ...]:
-        return self.reuse.delegations if self.reuse else ()
-
-    @property
-    def row_bytes(self) -> int:
-        return self.reuse.row_bytes if self.reuse else self.stored_bytes
-
-    @property
-    def copy_bytes(self) -> int:
-        return self.reuse.copy_bytes if self.reuse else self.stored_bytes
+    def row_count(self) -> int:
+        return self.stop - self.start
 
 
-class SourceRange(Struct, frozen=True, array_like=True):
-    """Positions [start, stop) among the selected rows of one source shard."""
+class Part(Struct, frozen=True, array_like=True):
+    """Slice rows [start, stop), which become one shard of the owner `node`."""
+
+    node: int
+    start: int
+    stop: int
+    stripes: tuple[Stripe, ...] = ()
+
+
+class SliceSource(Struct, frozen=True, array_like=True):
+    """A source shard, whose selected rows are slice rows [start, stop)."""
 
     shard: SignedShard
     start: int
     stop: int
     # All of the shard's pieces, if they are few. Otherwise the receiver asks a holder.
     shard_pieces: tuple[Piece, ...] = ()
+
+
+class VerifiedStripe(Struct, frozen=True, array_like=True):
+    """Each of `nodes` has all rows of the stripe, as the extents that `digest` identifies."""
+
+    stripe: Stripe
+    digest: int
+    nodes: tuple[int, ...]
 
 
 class Fence(Struct, frozen=True, array_like=True):
@@ -82,89 +73,137 @@ class Fence(Struct, frozen=True, array_like=True):
 
 
 class ReserveRequest(Struct, frozen=True):
-    """Sets the node's totals for an attempt. They include what it has already stored."""
+    """Sets the node's total for an attempt, which includes what it has already stored."""
 
     fence: Fence
     byte_count: int
-    copy_intent_id: str = ""
-    copy_bytes: int = 0
-    # The catalog shows that these are not needed again. They are freed first.
-    closed_intent_ids: tuple[str, ...] = ()
-    dropped_part_ids: tuple[str, ...] = ()
+    # The catalog shows that the attempt stores no more rows, or that its rows are garbage.
+    has_ended: bool = False
+    is_aborted: bool = False
 
 
-class Capacity(Struct, frozen=True):
+class Capacity(Struct, frozen=True, array_like=True):
     # What a new reservation could take, within the budget and the shared memory.
     available_bytes: int
     incarnation: str = ""
-    # The attempt's stored rows, its stored copies, and both plus their remaining reservations.
-    row_bytes: int = 0
-    copied_bytes: int = 0
-    attempt_bytes: int = 0
-    # Why a reservation was not granted. The rows have priority over the copies.
+    # What the attempt has stored, and the rest of its reservation.
+    held_bytes: int = 0
+    reserved_bytes: int = 0
+    # Why the reservation was not granted.
     refusal: str | None = None
 
 
-class ReceiveRequest(Struct, frozen=True, kw_only=True):
-    """Starts or resumes a part. It is complete, so a restarted receiver needs no more."""
+class SourceAccess(Struct, frozen=True, kw_only=True):
+    """What a receiver needs to request rows from the source."""
 
-    fence: Fence
-    transfer_id: str
-    source_cluster: str
-    part: Part
+    cluster: str
     ticket: bytes
-    sources: tuple[SourceRange, ...]
+    sources: tuple[SliceSource, ...]
     is_sender_bound: bool
     addresses: tuple[NodeAddress, ...]
     suspects: tuple[int, ...]
-    # Keeps extents small enough for their copies to fit in a nearly full cluster.
-    max_chunk_bytes: int = MAX_PAYLOAD_BYTES
-    # Destination nodes whose links the part must not depend on.
+
+
+class Assignment(Struct, frozen=True, kw_only=True):
+    """Replaces all of a node's work for an attempt, so a restarted receiver needs no more."""
+
+    fence: Fence
+    # Orders the assignments of one epoch.
+    sequence: int
+    transfer_id: str
+    replicas: int
+    # All stripes that list the node as a holder.
+    stripes: tuple[Stripe, ...]
+    # The starts of the stripes to receive from the source.
+    pulls: frozenset[int] = frozenset()
+    source: SourceAccess | None = None
+    # The stripes to copy from other receivers. The node discards its other extents of those.
+    copies: tuple[VerifiedStripe, ...] = ()
+    # Destination nodes whose links the stripes must not depend on.
     lost_holders: frozenset[int] = frozenset()
 
 
-class PartStatus(Struct, frozen=True, kw_only=True):
+class StripeStatus(Struct, frozen=True, array_like=True, gc=False):
+    row_count: int = 0
+    # Zero until the node has all rows.
+    digest: int = 0
+    stored_bytes: int = 0
+    wire_bytes: int = 0
+    reused_row_count: int = 0
+
+
+class ReceiverStatus(Struct, frozen=True, array_like=True):
     incarnation: str
-    row_count: int
-    wire_bytes: int
-    resent_bytes: int
-    peak_stream_count: int
-    sender_bytes: dict[int, int]
-    # None if nothing has arrived since the receiver started or resumed the part.
-    idle_seconds: float | None
-    # The latest fault that the receiver is retrying.
-    fault: str | None
-    # Set once the sealed extents tile the part.
-    shard: Shard | None
+    # By start. Stripes without rows are omitted.
+    stripes: dict[int, StripeStatus] = {}
+    # By start: about how many rows the open requests to the source have received.
+    arriving_row_counts: dict[int, int] = {}
+    # These count only requests to the source.
+    wire_bytes: int = 0
+    resent_bytes: int = 0
+    peak_stream_count: int = 0
+    sender_bytes: dict[int, int] = {}
     # The streams' recent time by its limit: "cap", "queue", "sender_cpu", "link", "receiver_cpu".
     limit_seconds: dict[str, float] = {}
     slow_sender: int | None = None
-    reused_row_count: int = 0
-    # The rows that the receiver stores itself, and the delegations that it uses, once known.
-    own_row_count: int = 0
-    delegations: tuple[Delegation, ...] | None = None
-    # The incarnations of the nodes that hold the extents which the receiver does not.
-    holder_incarnations: dict[int, str] = {}
+    # None if nothing has arrived since the receiver started or resumed the attempt.
+    idle_seconds: float | None = None
+    # The latest fault that the receiver is retrying, and whether it is a lack of memory.
+    fault: str | None = None
+    is_full: bool = False
+    # The incarnations of the nodes that hold the linked extents which the receiver does not.
+    link_incarnations: dict[int, str] = {}
+    # The nodes whose copies have arrived since the previous status.
+    serving_nodes: frozenset[int] = frozenset()
+
+    def count_rows(self) -> int:
+        return sum([each.row_count for each in self.stripes.values()])
 
 
 class PollRequest(Struct, frozen=True, array_like=True):
-    """Repeats the part's latest ReceiveRequest."""
+    """Repeats the attempt's latest Assignment."""
 
     fence: Fence
-    part_id: str
     wait_seconds: float
 
 
 class PollResponse(Struct, frozen=True, array_like=True):
-    # None if the receiver has no ReceiveRequest for the part.
-    status: PartStatus | None
+    # None if the receiver has no Assignment for the attempt.
+    status: ReceiverStatus | None
 
 
-# A receiver answers as soon as its part is complete, and otherwise after a time in this range.
+class ListRequest(Struct, frozen=True, array_like=True):
+    intent_id: str
+    start: int
+    digest: int
+    first_index: int
+
+
+class ExtentPage(Struct, frozen=True, array_like=True):
+    # In row order.
+    extents: list[Extent]
+    is_last: bool
+
+
+class AssembleRequest(Struct, frozen=True, kw_only=True):
+    """Asks for the manifest of a part, in `replicas` copies like each of its extents."""
+
+    intent_id: str
+    owner: int
+    stripes: tuple[VerifiedStripe, ...]
+    replicas: int
+    excluded_nodes: frozenset[int]
+    # A manifest that lists the same extents.
+    replaced_id: str | None
+
+
+# A receiver answers as soon as a job ends, and otherwise after a time in this range.
 MIN_POLL_SECONDS = 0.2
 MAX_POLL_SECONDS = 0.5
 
 RESERVE = Endpoint("reserve_transfer", ReserveRequest, Capacity, Access.NODE)
 GET_CAPACITY = Endpoint("get_capacity", Empty, Capacity, Access.NODE)
-RECEIVE_PART = Endpoint("receive_part", ReceiveRequest, PartStatus, Access.NODE)
-POLL_PART = Endpoint("poll_part", PollRequest, PollResponse, Access.NODE)
+ASSIGN_STRIPES = Endpoint("assign_stripes", Assignment, PollResponse, Access.NODE)
+POLL_RECEIVER = Endpoint("poll_receiver", PollRequest, PollResponse, Access.NODE)
+LIST_EXTENTS = Endpoint("list_stripe_extents", ListRequest, ExtentPage, Access.NODE)
+ASSEMBLE_SHARD = Endpoint("assemble_shard", AssembleRequest, JobResponse[Shard], Access.NODE)

@@ -155,6 +155,7 @@ class ChunkScheduler:
         """is_sender_bound says that the owners' links alone cannot fill the receivers' links."""
         self.remaining_row_count = sum(task.stop - task.start for task in tasks)
         self._pending_bytes = 0
+        self._tasks = list(tasks)
         placements = dict.fromkeys(task.piece.holders for task in tasks)
         self._holders = {node: _Holder(node) for nodes in placements for node in nodes}
         # Keyed by the node, and whether it owns the tasks.
@@ -224,14 +225,14 @@ class ChunkScheduler:
 
     def complete_fetch(self, fetch: Fetch) -> None:
         """Record that the fetch's rows are sealed."""
-        for task in fetch.tasks:
-            if task.is_pending:
-                self._add_backlog(task, -1)
-            task.is_sealed = True
-            self.remaining_row_count -= task.stop - task.start
+        self._finish_tasks(fetch.tasks)
         if not fetch.is_hedged:
             self._holders[fetch.holder].suspect_until = float("-inf")
         self.discard_fetch(fetch)
+
+    def remove_rows(self, start: int, stop: int) -> None:
+        """Leave rows to another receiver. Their fetches become obsolete."""
+        self._finish_tasks([t for t in self._tasks if start <= t.start < stop and not t.is_sealed])
 
     def hedge_fetch(self, fetch: Fetch, now: float) -> None:
         """Let other holders take the rows of a fetch that is still running."""
@@ -255,6 +256,13 @@ class ChunkScheduler:
             if not task.is_sealed:
                 # At the back, so that an extent which this holder lacks cannot block the others.
                 self._queues[holder.node, holder.node == task.piece.holders[0]].tasks.append(task)
+
+    def _finish_tasks(self, tasks: Iterable[Task]) -> None:
+        for task in tasks:
+            if task.is_pending:
+                self._add_backlog(task, -1)
+            task.is_sealed = True
+            self.remaining_row_count -= task.stop - task.start
 
     def _release_tasks(self, fetch: Fetch) -> None:
         if fetch.is_hedged:
@@ -311,6 +319,7 @@ class ChunkScheduler:
         task.piece = slice_piece(task.piece, 0, head_count)
         self._add_backlog(task, 1)
         self._enqueue_task(task.successor)
+        self._tasks.append(task.successor)
 
 
 def _can_take(task: Task, node: int) -> bool:

@@ -6,14 +6,13 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from itertools import chain
 from operator import attrgetter
 
-from msgspec.structs import replace
-
 from shardwire.arrays.layout import MAX_EXTENT_BYTES
+from shardwire.arrays.placement import SCATTER_WIDTH
 from shardwire.cluster.members import Member
 from shardwire.scan.messages import Size
-from shardwire.transfer.assignment import CopyPlan, assign_parts, compute_weights
-from shardwire.transfer.receiver.messages import Part, PartReuse, PartStatus
-from shardwire.transfer.reuse.delegates import delegate_rows
+from shardwire.transfer.assignment import SliceSizes, assign_parts, compute_weights, list_stripes
+from shardwire.transfer.holders import add_holders, compute_free_bytes, place_evenly
+from shardwire.transfer.receiver.messages import Part, Stripe, StripeReuse
 from shardwire.transfer.reuse.layout import (
     TOLERANCE,
     RowCosts,
@@ -25,6 +24,8 @@ from shardwire.transfer.reuse.messages import LinkedRun, Match, Reuse
 
 # Below this fraction of reusable rows, a first pull's layout is worth more than the savings.
 _MIN_REUSED_FRACTION = 0.25
+# A stripe of new rows needs its own requests, which fewer stored bytes do not repay.
+_MIN_STRIPE_BYTES = 128 << 10
 
 
 def plan_parts(
@@ -34,22 +35,18 @@ def plan_parts(
     usable_nodes: Collection[int],
     partition: str | Sequence[float],
     replicas: int,
-    id_prefix: str,
-    may_delegate: bool,
-) -> tuple[tuple[Part, ...], CopyPlan]:
-    """Return at least one part for each member, and the first plan for their copies."""
-    nodes = list(members)
-    parts = assign_parts(shard_runs, nodes, set(usable_nodes), partition, id_prefix)
+) -> tuple[Part, ...]:
+    """Return at least one part for each member, without regard to the nodes' free memory."""
+    nodes, sizes = list(members), SliceSizes(shard_runs)
+    parts = assign_parts(sizes, nodes, set(usable_nodes), partition)
     row_count = parts[-1].stop
-    copy_nodes = tuple(usable_nodes) if replicas > 1 and row_count else ()
     linked = sorted(chain.from_iterable(match.runs for match in reuse.matches))
     if not linked:
-        return parts, CopyPlan(copy_nodes)
-    runs = [run for run in chain.from_iterable(shard_runs) if run.row_count]
-    row_counts = [run.row_count for run in runs]
+        return place_evenly(parts, [members[node] for node in usable_nodes], replicas)
+    row_counts = [run.row_count for run in sizes.runs]
     segments = [Segment(part.start, part.stop, part.node) for part in parts]
-    is_worthwhile = sum(run.row_count for run in linked) >= _MIN_REUSED_FRACTION * row_count
-    if reuse.has_same_partition and is_worthwhile:
+    is_reusable = sum(run.row_count for run in linked) >= _MIN_REUSED_FRACTION * row_count
+    if reuse.has_same_partition and is_reusable:
         all_weights = compute_weights(nodes, usable_nodes, partition)
         shares = (weight / max(all_weights) for weight in all_weights)
         weights = {
@@ -58,37 +55,19 @@ def plan_parts(
         segments = _list_kept_segments(linked, weights, row_count)
         is_assigned = all(segment.node is not None for segment in segments)
         if not (is_assigned and reuse.balanced_nodes >= weights.keys()):
-            costs = [run.logical_bytes for run in runs] if partition == "bytes" else row_counts
+            costs = [r.logical_bytes for r in sizes.runs] if partition == "bytes" else row_counts
             segments = balance_segments(segments, RowCosts(row_counts, costs), weights)
         owners = {segment.node for segment in segments}
         segments += [Segment(row_count, row_count, node) for node in nodes if node not in owners]
-    sizes = RowCosts(row_counts, [run.stored_bytes for run in runs])
-    builder = _PartBuilder(reuse.matches, set(usable_nodes), segments, sizes, replicas)
-    parts = tuple(builder.build_part(f"{id_prefix}-{i}", each) for i, each in enumerate(segments))
-    held_bytes = builder.held_bytes
-    if copy_nodes and may_delegate:
-        domains = {node: members[node].failure_domain for node in copy_nodes}
-        parts = delegate_rows(parts, sizes, domains, held_bytes, replicas)
+    builder = _PartBuilder(reuse.matches, set(usable_nodes), segments, sizes)
+    parts = tuple(map(builder.build_part, segments))
     # Copies go to the nodes that hold least, because rows expire unevenly.
-    capacities = tuple(max(held_bytes.values()) - held_bytes[node] for node in copy_nodes)
-    return parts, CopyPlan(copy_nodes, capacities)
-
-
-def correct_part(part: Part, status: PartStatus) -> Part:
-    """Raise the part's estimates if its receiver must store more rows than were planned."""
-    if (reuse := part.reuse) is None or status.delegations is None:
-        return part
-    if status.delegations == part.delegations and not status.fault:
-        return part
-    kept = tuple(each for each in part.delegations if each in status.delegations)
-    added_bytes = sum(each.stored_bytes for each in part.delegations if each not in kept)
-    own_bytes = part.stored_bytes * status.own_row_count // (part.stop - part.start)
-    if own_bytes > (1 + TOLERANCE) * (reuse.row_bytes + added_bytes):
-        added_bytes = own_bytes - reuse.row_bytes
-    row_bytes = reuse.row_bytes + added_bytes
-    copy_bytes = max(reuse.copy_bytes, min(reuse.copy_bytes + added_bytes, part.stored_bytes))
-    reuse = replace(reuse, row_bytes=row_bytes, copy_bytes=copy_bytes, delegations=kept)
-    return replace(part, reuse=reuse)
+    held_bytes = builder.held_bytes
+    total_bytes = held_bytes.total() + replicas * sum(s.stored_bytes for s in list_stripes(parts))
+    capacities = {node: (1 << 50) - held_bytes[node] for node in usable_nodes}
+    tolerance_bytes = TOLERANCE * total_bytes / len(usable_nodes)
+    free_bytes = compute_free_bytes(parts, capacities)
+    return add_holders(parts, free_bytes, members, replicas, tolerance_bytes)
 
 
 def _list_kept_segments(
@@ -113,12 +92,10 @@ class _PartBuilder:
         matches: Sequence[Match],
         nodes: set[int],
         segments: Sequence[Segment],
-        sizes: RowCosts,
-        replicas: int,
+        sizes: SliceSizes,
     ) -> None:
         self._nodes = nodes
         self._sizes = sizes
-        self._replicas = replicas
         self._holders = {run: m.holder_bytes.keys() & nodes for m in matches for run in m.runs}
         self._runs = sorted(self._holders)
         self.held_bytes = Counter[int]()
@@ -134,28 +111,56 @@ class _PartBuilder:
                     fraction = (stop - start) / (run.stop - run.start)
                     self._surplus_bytes[run.node] -= fraction * run.stored_bytes
 
-    def build_part(self, part_id: str, segment: Segment) -> Part:
-        node, ranges, holders = segment.node, list[tuple[int, int]](), set[int]()
+    def build_part(self, segment: Segment) -> Part:
+        """Stripes with links alternate with stripes of new rows, which any holder can receive."""
+        node, sizes = segment.node, self._sizes
         assert node is not None
-        row_bytes = stored_bytes = self._sizes.get_cost(segment.start, segment.stop)
-        unreplicated_bytes = 0.0
+        linked = self._build_linked_stripes(segment, node)
+        bounds = [segment.start, *(row for s in linked for row in (s.start, s.stop)), segment.stop]
+        gaps = {
+            rows: sizes.estimate_bytes(*rows)
+            for rows in zip(bounds[::2], bounds[1::2], strict=True)
+        }
+        width = min(SCATTER_WIDTH, len(self._nodes))
+        stripe_bytes = max(_MIN_STRIPE_BYTES, sum(gaps.values()) / width)
+        stripes = linked + [
+            stripe
+            for rows, size in gaps.items()
+            for stripe in sizes.build_stripes(*rows, max(1, round(size / stripe_bytes)), node)
+        ]
+        stripes.sort(key=attrgetter("start"))
+        return Part(node, segment.start, segment.stop, tuple(stripes))
+
+    def _build_linked_stripes(self, segment: Segment, node: int) -> list[Stripe]:
+        groups: list[list[tuple[LinkedRun, int, int]]] = []
         for run, start, stop in self._intersect_runs(segment):
-            fraction = (stop - start) / (run.stop - run.start)
-            size = fraction * run.stored_bytes
+            size = run.stored_bytes * (stop - start) / (run.stop - run.start)
             if run.node != node and run.node in self._nodes:
                 if self._surplus_bytes.get(node, 0) <= size / 2:
                     self.held_bytes[run.node] -= int(size)
                     continue
                 self._surplus_bytes[node] -= size
-            row_bytes -= self._sizes.get_cost(start, stop) * run.row_count / (run.stop - run.start)
-            row_bytes += min(size, run.trimmed_bytes + MAX_EXTENT_BYTES * (fraction < 1))
-            unreplicated_bytes += min(size, run.unreplicated_bytes)
+            if (
+                not groups
+                or self._sizes.estimate_bytes(groups[-1][-1][2], start) >= _MIN_STRIPE_BYTES
+            ):
+                groups.append([])
+            groups[-1].append((run, start, stop))
+        return [self._build_linked_stripe(group, node) for group in groups]
+
+    def _build_linked_stripe(self, runs: Sequence[tuple[LinkedRun, int, int]], node: int) -> Stripe:
+        ranges, holders, rows = list[tuple[int, int]](), set[int](), (runs[0][1], runs[-1][2])
+        stored_bytes = float(self._sizes.estimate_bytes(*rows))
+        for run, start, stop in runs:
+            fraction = (stop - start) / (run.stop - run.start)
+            size, linked_share = fraction * run.stored_bytes, run.row_count / (run.stop - run.start)
+            stored_bytes -= self._sizes.estimate_bytes(start, stop) * linked_share
+            stored_bytes += min(size, run.trimmed_bytes + MAX_EXTENT_BYTES * (fraction < 1))
+            stored_bytes += min(size, run.unreplicated_bytes)
             holders.update(self._holders[run])
             ranges.append((ranges.pop()[0] if ranges and ranges[-1][1] == start else start, stop))
-        sizes = (max(0, int(row_bytes)), max(0, int(row_bytes + unreplicated_bytes)))
-        reuse = PartReuse(tuple(ranges), tuple(sorted(holders)), self._replicas, *sizes)
-        bounds = (segment.start, segment.stop)
-        return Part(part_id, node, *bounds, int(stored_bytes), reuse if ranges else None)
+        reuse = StripeReuse(tuple(ranges), tuple(sorted(holders)))
+        return Stripe(*rows, max(0, int(stored_bytes)), (node,), reuse)
 
     def _intersect_runs(self, segment: Segment) -> Iterator[tuple[LinkedRun, int, int]]:
         first = bisect_right(self._runs, segment.start, key=attrgetter("stop"))

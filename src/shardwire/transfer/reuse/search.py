@@ -12,13 +12,13 @@ from msgspec.structs import replace
 
 from shardwire.arrays.records import load_array
 from shardwire.catalog import decode_record, encode_record
+from shardwire.cluster.tasks import run_all
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.jobs import run_job
 from shardwire.manifest.provenance import Span
 from shardwire.model import Shard, Version, get_original_id
 from shardwire.planning import compute_overlaps
-from shardwire.scan.failover import run_all
 from shardwire.scan.locating_messages import (
     LOCATE_SPANS,
     LOCATE_TIMEOUT_SECONDS,

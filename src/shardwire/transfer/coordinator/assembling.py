@@ -1,0 +1,103 @@
+"""Has a holder write each part's manifest: first with one copy of each row, and then with all."""
+
+from shardwire.model import Shard
+from shardwire.transfer.coordinator import events, reservations
+from shardwire.transfer.coordinator.attempt import Assembly, Attempt, Holdings
+from shardwire.transfer.receiver.messages import AssembleRequest, Part, VerifiedStripe
+
+
+def assemble_shards(attempt: Attempt, holdings: Holdings, replicas: int) -> dict[int, Assembly]:
+    """Return the valid assemblies with `replicas` copies by part index, and start the others."""
+    publication, assemblies = attempt.publication, {}
+    for index, part in enumerate(attempt.record.parts):
+        assembly = publication.assemblies.get((index, replicas))
+        if assembly is None or not _is_valid(attempt, holdings, assembly):
+            assembly = _plan_assembly(attempt, holdings, index, part, replicas)
+        if assembly is None:
+            continue
+        if assembly.shard:
+            assemblies[index] = assembly
+        elif attempt.can_issue(key := ("assemble", f"{index}/{replicas}/{assembly.node}")):
+            publication.assemblies = {**publication.assemblies, (index, replicas): assembly}
+            attempt.issue_command(events.AssembleShard(key, assembly.node, index, assembly.request))
+    return assemblies
+
+
+def list_shards(attempt: Attempt, assemblies: dict[int, Assembly]) -> tuple[Shard, ...] | None:
+    """Return a shard for each part, or None if one has neither an assembly nor a published one."""
+    parts, published = attempt.record.parts, attempt.publication.shards or ()
+    # A transfer that release 0.3.0 began may have published other parts.
+    if [shard.row_count for shard in published] != [part.stop - part.start for part in parts]:
+        published = tuple(Shard(part.node) for part in parts)
+    shards = [(a.shard if (a := assemblies.get(i)) else None) or s for i, s in enumerate(published)]
+    is_complete = sum(shard.row_count for shard in shards) == attempt.record.status.row_count
+    return tuple(shards) if is_complete else None
+
+
+def list_digests(assemblies: dict[int, Assembly]) -> dict[int, int]:
+    return {s.stripe.start: s.digest for each in assemblies.values() for s in each.request.stripes}
+
+
+def confirm_holders(attempt: Attempt, holdings: Holdings, assemblies: dict[int, Assembly]) -> bool:
+    shards = [assembly.shard for assembly in assemblies.values() if assembly.shard]
+    nodes = {node for shard in shards for node in (*shard.manifest_holders, *shard.extent_holders)}
+    return reservations.confirm_incarnations(attempt, nodes - holdings.silent_nodes)
+
+
+def record_shard(attempt: Attempt, command: events.AssembleShard, shard: Shard | None) -> None:
+    publication, key = attempt.publication, (command.part_index, command.request.replicas)
+    if (assembly := publication.assemblies.get(key)) and assembly.request is command.request:
+        publication.assemblies = {**publication.assemblies, key: assembly._replace(shard=shard)}
+
+
+def record_failure(attempt: Attempt, command: events.AssembleShard) -> None:
+    """The next request uses the holders that are current by then."""
+    items = attempt.publication.assemblies.items()
+    attempt.publication.assemblies = {k: a for k, a in items if a.request is not command.request}
+
+
+def _is_valid(attempt: Attempt, holdings: Holdings, assembly: Assembly) -> bool:
+    # With one copy, any listed holder can serve a read.
+    shard, quantifier = assembly.shard, all if assembly.request.replicas > 1 else any
+
+    def is_intact(node: int) -> bool:
+        incarnation = attempt.nodes.incarnations.get(node)
+        is_same = assembly.incarnations.get(node, incarnation) == incarnation
+        return is_same and node not in holdings.silent_nodes
+
+    def is_held(listed: VerifiedStripe) -> bool:
+        if (verified := holdings.verified.get(listed.stripe.start)) is listed or verified is None:
+            return verified is not None
+        digests = (holdings.digests.get(node, {}).get(listed.stripe.start) for node in listed.nodes)
+        return quantifier(digest == listed.digest for digest in digests)
+
+    return (
+        quantifier(map(is_intact, shard.manifest_holders if shard else [assembly.node]))
+        and (shard is None or quantifier(map(is_intact, shard.extent_holders)))
+        and all(map(is_held, assembly.request.stripes))
+    )
+
+
+def _plan_assembly(
+    attempt: Attempt, holdings: Holdings, index: int, part: Part, replicas: int
+) -> Assembly | None:
+    starts, record = [stripe.start for stripe in part.stripes], attempt.record
+    if not starts or not all(map(holdings.verified.__contains__, starts)):
+        return None
+    if replicas > 1 and not holdings.unreplicated_starts.isdisjoint(starts):
+        return None
+    stripes = tuple(holdings.verified[start] for start in starts)
+    is_published = all(record.digests.get(each.stripe.start) == each.digest for each in stripes)
+    nodes = [node for each in stripes for node in each.nodes]
+    node = part.node if part.node in nodes else nodes[0]
+    is_owner_lost = part.node in holdings.silent_nodes & holdings.unusable_nodes
+    published = attempt.publication.shards
+    request = AssembleRequest(
+        intent_id=record.intent_id,
+        owner=node if is_owner_lost else part.node,
+        stripes=stripes,
+        replicas=replicas,
+        excluded_nodes=holdings.silent_nodes,
+        replaced_id=published[index].manifest_id if published and is_published else None,
+    )
+    return Assembly(node, request, attempt.nodes.incarnations)

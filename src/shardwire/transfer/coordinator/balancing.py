@@ -1,0 +1,107 @@
+"""Decides which holder receives each missing stripe from the source.
+
+The owner starts. A holder that has no rows left to receive takes stripes from the far end of the
+node that will finish last. A silent node is the slowest.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+
+from shardwire.transfer.coordinator.attempt import Attempt, Holdings
+from shardwire.transfer.receiver.messages import MIN_POLL_SECONDS, ReceiverStatus, Stripe
+
+# A move of a started stripe discards rows, and rests on estimates. It must gain this factor.
+_RESTART_FACTOR = 2
+
+
+def measure_missing_bytes(status: ReceiverStatus, stripes: Iterable[Stripe]) -> float:
+    byte_count = 0.0
+    for stripe in stripes:
+        row_count = _count_rows(status, stripe) + status.arriving_row_counts.get(stripe.start, 0)
+        byte_count += stripe.stored_bytes * max(0.0, 1 - row_count / stripe.row_count)
+    return byte_count
+
+
+def choose_pullers(attempt: Attempt, holdings: Holdings) -> dict[int, list[Stripe]]:
+    """Update delivery.pullers, and return each node's stripes."""
+    previous, queues = attempt.delivery.pullers, defaultdict[int, list[Stripe]](list)
+    count, loads = attempt.plan.count, Counter[int]()
+
+    def rank_holder(stripe: Stripe, node: int) -> tuple[int, ...]:
+        is_unusable = node in holdings.unusable_nodes
+        is_lost = is_unusable and node in holdings.silent_nodes
+        # A refresh of a moving window gives all new rows to one owner.
+        load = loads[node] if count and count.reuse.matches and not stripe.reuse else 0
+        return is_lost, is_unusable, -_count_rows(attempt.get_status(node), stripe), load
+
+    for stripe in holdings.missing:
+        node = previous.get(stripe.start)
+        if node is None or node in holdings.unusable_nodes:
+            node = min(stripe.holders, key=lambda holder: rank_holder(stripe, holder))
+            loads[node] += 0 if stripe.reuse else stripe.stored_bytes
+        queues[node].append(stripe)
+    excluded = holdings.silent_nodes | holdings.unusable_nodes
+    helpers = [n for n in attempt.plan.node_stripes if n not in queues and n not in excluded]
+    if queues and helpers:
+        _move_stripes(attempt, holdings, queues, helpers)
+    attempt.delivery.pullers = {s.start: node for node, each in queues.items() for s in each}
+    return queues
+
+
+def _move_stripes(
+    attempt: Attempt, holdings: Holdings, queues: dict[int, list[Stripe]], helpers: list[int]
+) -> None:
+    receivers, pullers = attempt.delivery.receivers, {s.start: n for n in queues for s in queues[n]}
+    rates = {n: r.pulled_bytes / r.pull_seconds for n, r in receivers.items() if r.pull_seconds}
+    default_rate = max(rates.values(), default=0.0)
+
+    def estimate_seconds(node: int, stripes: list[Stripe]) -> float:
+        byte_count = measure_missing_bytes(attempt.get_status(node), stripes)
+        return byte_count / max(1.0, rates.get(node, default_rate))
+
+    def estimate_end(node: int) -> float:
+        """A node that has not reported its rate yet is not known to be late."""
+        if node in holdings.silent_nodes:
+            return math.inf
+        if node not in rates or not default_rate:
+            return 0.0
+        return estimate_seconds(node, queues[node]) + receivers[node].report_time - attempt.now
+
+    def rank_move(helper: int, stripe: Stripe) -> tuple[float, bool, int] | None:
+        if (node := pullers.get(stripe.start)) is None:
+            return None
+        if (end := ends[node]) == math.inf:
+            return end, True, stripe.start
+        status = attempt.get_status(node)
+        is_started = stripe.start in status.arriving_row_counts or _count_rows(status, stripe) > 0
+        may_restart = is_started and node == stripe.holders[0] and _is_own_limit(status)
+        if stripe.reuse or (is_started and not may_restart):
+            return None
+        seconds = estimate_seconds(helper, [*queues[helper], stripe])
+        is_faster = seconds * (_RESTART_FACTOR if is_started else 1) + MIN_POLL_SECONDS < end
+        return (end, not is_started, stripe.start) if is_faster else None
+
+    ends = {node: estimate_end(node) for node in queues}
+    # The helpers take turns, so that each gets an equal share.
+    while helpers:
+        helper = helpers.pop(0)
+        stripes = attempt.plan.node_stripes[helper]
+        if ranked := [(rank, s) for s in stripes if (rank := rank_move(helper, s))]:
+            _, stripe = max(ranked, key=lambda item: item[0])
+            node = pullers.pop(stripe.start)
+            queues[node].remove(stripe)
+            queues[helper].append(stripe)
+            ends[node] = estimate_end(node)
+            helpers.append(helper)
+
+
+def _is_own_limit(status: ReceiverStatus) -> bool:
+    """Return whether the node's link or CPU limits it. A slow source would limit a helper too."""
+    seconds = status.limit_seconds
+    return max(seconds, key=seconds.__getitem__, default=None) in ("link", "receiver_cpu")
+
+
+def _count_rows(status: ReceiverStatus, stripe: Stripe) -> int:
+    stripe_status = status.stripes.get(stripe.start)
+    return stripe_status.row_count if stripe_status else 0

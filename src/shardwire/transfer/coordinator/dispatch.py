@@ -1,0 +1,239 @@
+"""Tells each receiver which stripes to pull and to copy, and records its reports."""
+
+import math
+from collections.abc import Sequence
+from itertools import accumulate
+
+from msgspec.structs import replace
+
+from shardwire.planning import intersect_range
+from shardwire.transfer.assignment import count_shard_rows
+from shardwire.transfer.coordinator import balancing, events, planning, reservations
+from shardwire.transfer.coordinator.attempt import (
+    MAX_REPEAT_COUNT,
+    RENEWAL_SECONDS,
+    Attempt,
+    Holdings,
+    Receiver,
+)
+from shardwire.transfer.coordinator.events import RECORD_KEY
+from shardwire.transfer.coordinator.holdings import list_lost_link_holders
+from shardwire.transfer.messages import Snapshot
+from shardwire.transfer.receiver.messages import (
+    MIN_POLL_SECONDS,
+    Assignment,
+    PollRequest,
+    ReceiverStatus,
+    SliceSource,
+    SourceAccess,
+    Stripe,
+    StripeStatus,
+    VerifiedStripe,
+)
+
+# An owner that sends more than this fraction of a receiver's share needs help from its replicas.
+_SENDER_BOUND_SHARE = 0.7
+# They can help only if it also sends this multiple of the mean over all source nodes.
+_UNEVEN_SHARE_FACTOR = 1.15
+_RATE_DECAY_SECONDS = 5.0
+
+
+def dispatch_stripes(attempt: Attempt, holdings: Holdings) -> None:
+    """Keep a poll open for each busy receiver, and confirm the others at an interval."""
+    delivery, node_stripes = attempt.delivery, attempt.plan.node_stripes
+    snapshot = _get_snapshot(attempt)
+    # Until a successor knows what every node has, the nodes continue with their assignments.
+    is_informed = node_stripes.keys() <= delivery.receivers.keys() | holdings.silent_nodes
+    may_assign = is_informed and (snapshot is not None or attempt.record.is_replicating)
+    queues = balancing.choose_pullers(attempt, holdings) if may_assign else {}
+    idle_nodes = [node for node in node_stripes if not queues.get(node)] if may_assign else []
+    delivery.idle_times = {node: delivery.idle_times.get(node, attempt.now) for node in idle_nodes}
+    for node in node_stripes:
+        if not attempt.can_issue(("poll", node)) or not reservations.is_confirmed(attempt, node):
+            continue
+        receiver = delivery.receivers.get(node)
+        if receiver is None:
+            _send_request(attempt, node, PollRequest(attempt.record.fence, 0.0))
+        elif may_assign and node not in holdings.silent_nodes:
+            pulls = queues.get(node, []) if snapshot and attempt.publication.is_needed else []
+            _assign_stripes(attempt, node, snapshot, pulls, _list_copies(attempt, holdings, node))
+        elif receiver.report_time == -math.inf:
+            _assign_stripes(attempt, node, None, [], ())
+        else:
+            _poll_receiver(attempt, node, is_busy=True)
+
+
+def _get_snapshot(attempt: Attempt) -> Snapshot | None:
+    snapshot, count = attempt.pin.snapshot, attempt.plan.count
+    # Recovery on the source can divide the same rows into other shards. The stripes stay valid.
+    if snapshot and snapshot.layout not in (attempt.record.source_layout, count and count.layout):
+        planning.count_slice(attempt, snapshot)
+        return None
+    return snapshot
+
+
+def _list_copies(attempt: Attempt, holdings: Holdings, node: int) -> tuple[VerifiedStripe, ...]:
+    record, delivery = attempt.record, attempt.delivery
+    copies, digests = holdings.copies.get(node, ()), delivery.receivers[node].digests
+    if not copies or not attempt.publication.is_needed:
+        return ()
+    if record.is_replicating:
+        # A copy replaces the node's own extents, which must not be published meanwhile.
+        may_discard = RECORD_KEY not in attempt.pending and not attempt.needs_reload
+        return tuple(
+            each
+            for each in copies
+            if each.digest == record.digests.get(each.stripe.start)
+            and (may_discard or each.stripe.start not in digests)
+        )
+    # Before the commit, copies use only nodes that would otherwise wait for the slowest one.
+    idle_times = delivery.idle_times
+    if node not in idle_times or not attempt.has_passed(idle_times[node] + MIN_POLL_SECONDS):
+        return ()
+    return tuple(c for c in copies if c.stripe.start not in digests and c.nodes[0] in idle_times)
+
+
+def _assign_stripes(
+    attempt: Attempt,
+    node: int,
+    snapshot: Snapshot | None,
+    pulls: Sequence[Stripe],
+    copies: tuple[VerifiedStripe, ...],
+) -> None:
+    record, receiver = attempt.record, attempt.delivery.receivers[node]
+    stripes, starts = attempt.plan.node_stripes[node], frozenset(s.start for s in pulls)
+    lost_holders, digests = frozenset[int](), receiver.digests
+    if any(stripe.reuse for stripe in pulls):
+        silent_nodes = attempt.delivery.holdings.silent_nodes
+        lost_holders = silent_nodes | list_lost_link_holders(attempt, node, silent_nodes)
+    if (
+        (current := receiver.assignment)
+        and current.stripes == stripes
+        and current.pulls - digests.keys() <= starts <= current.pulls
+        and copies == tuple(c for c in current.copies if digests.get(c.stripe.start) != c.digest)
+        and lost_holders <= current.lost_holders
+        and (not pulls or receiver.snapshot is snapshot)
+    ):
+        return _poll_receiver(attempt, node, is_busy=bool(pulls or copies))
+    attempt.delivery.assignment_count += 1
+    assignment = Assignment(
+        fence=record.fence,
+        sequence=attempt.delivery.assignment_count,
+        transfer_id=record.status.id,
+        replicas=record.replicas,
+        stripes=stripes,
+        pulls=starts,
+        source=_build_access(attempt, snapshot, pulls) if snapshot and pulls else None,
+        copies=copies,
+        lost_holders=lost_holders,
+    )
+    replaced_starts = {each.stripe.start for each in copies}
+    digests = {start: digest for start, digest in digests.items() if start not in replaced_starts}
+    attempt.delivery.receivers[node] = replace(
+        receiver, assignment=None, snapshot=snapshot, digests=digests
+    )
+    _send_request(attempt, node, assignment)
+
+
+def _poll_receiver(attempt: Attempt, node: int, is_busy: bool) -> None:
+    receiver = attempt.delivery.receivers[node]
+    time = receiver.next_poll_time if is_busy else receiver.report_time + RENEWAL_SECONDS
+    if attempt.has_passed(time):
+        _send_request(attempt, node, PollRequest(attempt.record.fence, attempt.get_poll_seconds()))
+
+
+def _send_request(attempt: Attempt, node: int, request: Assignment | PollRequest) -> None:
+    seconds = request.wait_seconds if isinstance(request, PollRequest) else MIN_POLL_SECONDS
+    attempt.issue_command(events.PollReceiver(("poll", node), node, request, attempt.now + seconds))
+
+
+def _build_access(attempt: Attempt, snapshot: Snapshot, pulls: Sequence[Stripe]) -> SourceAccess:
+    record, count = attempt.record, attempt.plan.count
+    row_counts = record.source_row_counts
+    if count is not None and snapshot.layout != record.source_layout:
+        row_counts = count_shard_rows(count.shard_runs)
+    offsets, pieces = [0, *accumulate(row_counts)], count.pieces if count else {}
+    indices = sorted({i for s in pulls for i, _, _ in intersect_range(offsets, s.start, s.stop)})
+    shards = [snapshot.shards[index] for index in indices]
+    # The helpers of a slow receiver share a few owners, while the other source nodes are idle.
+    missing_row_count = sum(stripe.row_count for stripe in attempt.delivery.holdings.missing)
+    max_owner_share = max(
+        _SENDER_BOUND_SHARE * sum(stripe.row_count for stripe in pulls),
+        _UNEVEN_SHARE_FACTOR * missing_row_count / max(1, len(snapshot.addresses)),
+    )
+    is_uneven = max(row_counts[index] for index in indices) > max_owner_share
+    nodes = {n for s in shards for n in (*s.shard.manifest_holders, *s.shard.extent_holders)}
+    return SourceAccess(
+        cluster=record.status.request.source_cluster,
+        ticket=snapshot.ticket,
+        sources=tuple(
+            SliceSource(shard, offsets[index], offsets[index + 1], pieces.get(shard, ()))
+            for index, shard in zip(indices, shards, strict=True)
+        ),
+        is_sender_bound=is_uneven or bool(count and count.reuse.matches),
+        addresses=tuple(address for address in snapshot.addresses if address.node in nodes),
+        suspects=tuple(nodes & {*snapshot.suspects, *(count.suspects if count else ())}),
+    )
+
+
+def record_report(
+    attempt: Attempt, command: events.PollReceiver, status: ReceiverStatus | None
+) -> None:
+    node, receivers = command.node, attempt.delivery.receivers
+    previous = receivers.get(node) or Receiver()
+    if status is None or status.incarnation != attempt.nodes.incarnations.get(node):
+        # The worker has restarted. The reply to its next reservation shows what it has kept.
+        attempt.nodes.reports.pop(node, None)
+        receivers[node] = replace(previous, assignment=None, report_time=-math.inf)
+        return
+    digests = {start: each.digest for start, each in status.stripes.items() if each.digest}
+    request = command.request
+    has_discarded = any(
+        status.stripes.get(start, StripeStatus()).row_count < each.row_count
+        for start, each in previous.status.stripes.items()
+    )
+    receiver = replace(
+        previous,
+        status=status,
+        digests=digests,
+        report_time=min(attempt.now, command.reply_time),
+        next_poll_time=command.reply_time if digests == previous.digests else -math.inf,
+        assignment=request if isinstance(request, Assignment) else previous.assignment,
+        discard_count=previous.discard_count + has_discarded,
+    )
+    is_new = isinstance(request, Assignment)
+    start_time = command.reply_time - MIN_POLL_SECONDS if is_new else previous.report_time
+    receivers[node] = _add_rate_sample(previous, receiver, receiver.report_time - start_time)
+    if status.serving_nodes:
+        times = dict.fromkeys(status.serving_nodes, receiver.report_time)
+        attempt.nodes.serving_times = {**attempt.nodes.serving_times, **times}
+    _record_progress(attempt, node, previous, receiver)
+
+
+def _add_rate_sample(previous: Receiver, receiver: Receiver, seconds: float) -> Receiver:
+    if (assignment := receiver.assignment) is None or assignment.pulls <= previous.digests.keys():
+        return receiver
+    stripes = [stripe for stripe in assignment.stripes if stripe.start in assignment.pulls]
+    before, after = (
+        balancing.measure_missing_bytes(r.status, stripes) for r in (previous, receiver)
+    )
+    weight = math.exp(-seconds / _RATE_DECAY_SECONDS)
+    return replace(
+        receiver,
+        pulled_bytes=max(0.0, weight * previous.pulled_bytes + before - after),
+        pull_seconds=weight * previous.pull_seconds + seconds,
+    )
+
+
+def _record_progress(attempt: Attempt, node: int, previous: Receiver, receiver: Receiver) -> None:
+    # Nodes that keep leaving and returning make each other receive rows again and again.
+    max_discard_count = MAX_REPEAT_COUNT * len(attempt.plan.node_stripes[node])
+    if attempt.is_unreliable(node) or receiver.discard_count > max_discard_count:
+        return
+    row_count, status = previous.status.count_rows(), receiver.status
+    if not previous.status.incarnation:
+        row_count = attempt.inherited.row_counts.get(node, 0)
+    if status.count_rows() > row_count:
+        attempt.record_progress(status.idle_seconds or 0.0)
+    elif status.idle_seconds is not None:
+        attempt.record_activity(status.idle_seconds)

@@ -1,0 +1,135 @@
+"""Builds the manifest of a part from the ledgers of its stripes' holders."""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import chain
+
+from msgspec.structs import replace
+
+from shardwire.arrays.placement import SCATTER_WIDTH, is_writable
+from shardwire.context import WorkerContext
+from shardwire.errors import CorruptDataError, DataUnavailableError, InsufficientMemoryError
+from shardwire.maintenance.jobs import Lease, run_nested_job
+from shardwire.maintenance.messages import (
+    COPY_OBJECTS,
+    JOB_POLL_TIMEOUT_SECONDS,
+    OBJECTS_PER_JOB,
+    Copy,
+    CopyRequest,
+)
+from shardwire.manifest.storage import save_manifest
+from shardwire.model import Extent, Shard
+from shardwire.transfer.receiver.ledger import Ledger
+from shardwire.transfer.receiver.messages import (
+    LIST_EXTENTS,
+    AssembleRequest,
+    ListRequest,
+    VerifiedStripe,
+)
+
+
+def fetch_extents(
+    context: WorkerContext, intent_id: str, verified: VerifiedStripe, node: int
+) -> list[Extent]:
+    """Return the stripe's extents in row order, as the ledger of `node` lists them."""
+    address, extents = context.directory.get_address(node), list[Extent]()
+    while True:
+        request = ListRequest(intent_id, verified.stripe.start, verified.digest, len(extents))
+        page, _ = context.rpc.call(address, LIST_EXTENTS, request, timeout=JOB_POLL_TIMEOUT_SECONDS)
+        extents += page.extents
+        if page.is_last:
+            return extents
+
+
+def assemble_shard(
+    context: WorkerContext, ledger: Ledger, request: AssembleRequest, lease: Lease
+) -> Shard:
+    def list_extents(verified: VerifiedStripe) -> list[Extent]:
+        stripe = verified.stripe
+        if context.config.node in verified.nodes:
+            extents = ledger.list_extents(stripe.start, verified.digest)
+        else:
+            extents = fetch_extents(context, request.intent_id, verified, verified.nodes[0])
+        if (row_count := sum(extent.row_count for extent in extents)) != stripe.row_count:
+            raise CorruptDataError(f"a ledger lists {row_count} rows; expected={stripe.row_count}")
+        return extents if stripe.reuse else [replace(e, holders=verified.nodes) for e in extents]
+
+    is_local = all(context.config.node in each.nodes for each in request.stripes)
+    with ThreadPoolExecutor(SCATTER_WIDTH, "assemble") as pool:
+        listings = list((map if is_local else pool.map)(list_extents, request.stripes))
+        extents = list(chain.from_iterable(listings))
+        planned_holders = {
+            extent.id: verified.stripe.holders
+            for verified, listing in zip(request.stripes, listings, strict=True)
+            if verified.stripe.reuse and request.replicas > 1
+            for extent in listing
+        }
+        if planned_holders:
+            extents = _complete_copies(context, pool, request, lease, extents, planned_holders)
+    arguments = (request.intent_id, request.owner, extents, request.replicas)
+    return save_manifest(context, *arguments, replaced_id=request.replaced_id)
+
+
+def _complete_copies(
+    context: WorkerContext,
+    pool: ThreadPoolExecutor,
+    request: AssembleRequest,
+    lease: Lease,
+    extents: Sequence[Extent],
+    planned_holders: Mapping[str, tuple[int, ...]],
+) -> list[Extent]:
+    """Confirm the holders of the extents in `planned_holders`, and add the copies that they lack.
+
+    Those are the extents of stripes with links, each of which has its own holders.
+    """
+    members = context.directory.list_members()
+    domains = {m.node: m.failure_domain for m in members if m.node not in request.excluded_nodes}
+    writable_nodes = [member.node for member in members if is_writable(member)]
+    confirmed = {extent_id: list[int]() for extent_id in planned_holders}
+    errors: dict[int, Exception] = {}
+
+    def copy_extents(node: int, assigned: Sequence[Extent]) -> None:
+        for index in range(0, len(assigned), OBJECTS_PER_JOB):
+            batch = assigned[index : index + OBJECTS_PER_JOB]
+            copies = tuple(Copy(e.id, e.stored_bytes, e.holders) for e in batch)
+            try:
+                message = CopyRequest(request.intent_id, copies, is_background=False)
+                failures = run_nested_job(context, node, COPY_OBJECTS, message, lease)
+            except (DataUnavailableError, InsufficientMemoryError) as error:
+                errors[node] = error
+                return
+            if failures:
+                raise DataUnavailableError(f"an extent has no copy: {min(failures.values())}")
+            for extent in batch:
+                confirmed[extent.id].append(node)
+
+    # Each round completes every extent or rules out a node, so the loop ends.
+    while True:
+        assigned = defaultdict(list)
+        for extent in extents:
+            if (nodes := confirmed.get(extent.id)) is None:
+                continue
+            used_domains = {domains[node] for node in nodes}
+            for node in chain(extent.holders, planned_holders[extent.id], writable_nodes):
+                if len(used_domains) == request.replicas:
+                    break
+                if node in domains and node not in errors and domains[node] not in used_domains:
+                    used_domains.add(domains[node])
+                    assigned[node].append(extent)
+            if len(used_domains) < request.replicas:
+                causes = "; ".join(f"node {node}: {error}" for node, error in errors.items())
+                raise DataUnavailableError(
+                    f"a reused extent has {len(used_domains)} of {request.replicas} copies: "
+                    f"{causes or 'no other failure domain is available'}"
+                )
+        if not assigned:
+            break
+        list(pool.map(copy_extents, assigned, assigned.values()))
+
+    def set_holders(extent: Extent) -> Extent:
+        nodes = confirmed[extent.id]
+        order = dict.fromkeys([*extent.holders, *nodes])
+        return replace(extent, holders=tuple(node for node in order if node in nodes))
+
+    return [set_holders(extent) if extent.id in confirmed else extent for extent in extents]

@@ -1,0 +1,180 @@
+"""Copies complete stripes from other receivers. One job serves all of an attempt's peers."""
+
+import time
+from collections import Counter, deque
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import accumulate
+
+from shardwire.errors import CorruptDataError
+from shardwire.rpc.data_client import CallHandle
+from shardwire.scan.admission import SenderBusyError
+from shardwire.scan.chunks import ChunkOptions, ObjectRequest
+from shardwire.scan.fetch_pool import FetchJob, Step
+from shardwire.scan.receiving import fetch_chunk
+from shardwire.store.lazy_allocation import LazyAllocation
+from shardwire.transfer.receiver.assembly import fetch_extents
+from shardwire.transfer.receiver.ledger import LedgerEntry, build_copy_entry
+from shardwire.transfer.receiver.messages import VerifiedStripe
+from shardwire.transfer.receiver.reception import Reception
+from shardwire.transfer.receiver.scheduler import RETRY_SECONDS
+
+# All receivers copy at once. With this many peers each, few links idle while others are contended.
+_MIN_PEER_COUNT = 8
+
+
+@dataclass(eq=False)
+class _StripeCopy:
+    source: VerifiedStripe
+    # The extents to request. None until they are listed.
+    entries: deque[LedgerEntry] | None = None
+    # The open requests, and their peers.
+    handles: dict[CallHandle, int] = field(default_factory=dict)
+    # A stripe that is no longer assigned only finishes its open requests.
+    is_assigned: bool = True
+    is_compressed: bool = True
+
+    def has_step(self) -> bool:
+        return self.is_assigned and bool(not self.handles if self.entries is None else self.entries)
+
+
+class CopyJob(FetchJob):
+    """The pool's lock guards all mutable state."""
+
+    def __init__(self, reception: Reception) -> None:
+        super().__init__(reception.pool.get_tuner(reception.context.config.cluster))
+        self.is_running = False
+        self._reception = reception
+        self._copies: dict[int, _StripeCopy] = {}
+        self._request_counts: Counter[int] = Counter()
+        self._started_counts: Counter[int] = Counter()
+        self._retry_times: dict[int, float] = {}
+        self._seen_bytes: dict[CallHandle, int] = {}
+
+    def set_stripes(self, sources: Iterable[VerifiedStripe], pulls: Collection[int]) -> None:
+        """Copy those of `sources` that the ledger lacks. Seal no more extents of `pulls`."""
+        ledger, pool = self._reception.ledger, self._reception.pool
+        with ledger.lock, pool.lock:
+            missing = {
+                s.stripe.start: s for s in sources if ledger.get_digest(s.stripe.start) != s.digest
+            }
+            for start, copy in list(self._copies.items()):
+                copy.is_assigned = start in missing
+                copy.source, digest = missing.get(start, copy.source), copy.source.digest
+                is_idle = not (copy.handles or copy.entries)
+                if is_idle or start in pulls or copy.source.digest != digest:
+                    for handle in self._copies.pop(start).handles:
+                        handle.abort()
+            self._copies = {s: _StripeCopy(each) for s, each in missing.items()} | self._copies
+            self.is_running = self.is_running or bool(missing)
+        if missing:
+            pool.add_job(self)
+
+    def start_step(self, has_free_stream: bool) -> Step | None:
+        now, counts = time.monotonic(), self._request_counts
+        ready = [copy for copy in self._copies.values() if copy.has_step()]
+        if not (ready or self.stream_count):
+            self.is_running = False
+            self._reception.pool.remove_job(self)
+            self._reception.report_job_end()
+            return None
+        own_node = self._reception.context.config.node
+        copy, node = min(
+            (
+                (copy, node)
+                for copy in ready
+                for node in copy.source.nodes
+                if now >= self._retry_times.get(node, now)
+                and (has_free_stream or (not counts[node] and self.stream_count < _MIN_PEER_COUNT))
+            ),
+            # Each receiver begins with its successor in the ring.
+            key=lambda c: (counts[c[1]], self._started_counts[c[1]], c[1] < own_node, c[1]),
+            default=(None, 0),
+        )
+        if copy is None:
+            return None
+        handle = CallHandle(self.tuner.window_bytes)
+        copy.handles[handle] = node
+        self.stream_count += 1
+        counts[node] += 1
+        self._started_counts[node] += 1
+        entry = copy.entries.popleft() if copy.entries else None
+        return partial(self._run_request, copy, node, entry, handle)
+
+    def check_timers(self, is_queued: bool) -> None:
+        if is_queued:
+            self._reception.record_wait(time.monotonic())
+        byte_count = 0
+        for copy in self._copies.values():
+            for handle, node in copy.handles.items():
+                byte_count += handle.received_bytes
+                if handle.received_bytes > self._seen_bytes.get(handle, 0):
+                    self._seen_bytes[handle] = handle.received_bytes
+                    self._reception.serving_nodes.add(node)
+        self._reception.record_unsealed_bytes(self, byte_count)
+
+    def _run_request(
+        self, copy: _StripeCopy, node: int, entry: LedgerEntry | None, handle: CallHandle
+    ) -> None:
+        reception, error = self._reception, None
+        try:
+            if entry is None:
+                self._list_extents(copy, node)
+            else:
+                self._copy_extent(copy, node, entry, handle)
+        except Exception as raised:
+            error = raised
+        with reception.pool.lock:
+            del copy.handles[handle]
+            self._seen_bytes.pop(handle, None)
+            self.stream_count -= 1
+            self._request_counts[node] -= 1
+            if error is None:
+                reception.serving_nodes.add(node)
+            if error is None or not self._is_current(copy):
+                return
+            if entry is not None and copy.entries is not None:
+                copy.entries.append(entry)
+            if isinstance(error, SenderBusyError):
+                self._retry_times[node] = time.monotonic() + error.retry_seconds
+                return reception.record_wait(time.monotonic())
+            self._retry_times[node] = time.monotonic() + RETRY_SECONDS
+            # The retry bypasses the wire codecs, so that a defect in them costs only time.
+            copy.is_compressed &= not isinstance(error, CorruptDataError)
+            reception.record_fault(error, f"the copy of slice row {copy.source.stripe.start}: ")
+
+    def _is_current(self, copy: _StripeCopy) -> bool:
+        return self._copies.get(copy.source.stripe.start) is copy
+
+    def _list_extents(self, copy: _StripeCopy, node: int) -> None:
+        reception, start = self._reception, copy.source.stripe.start
+        extents = fetch_extents(reception.context, reception.intent_id, copy.source, node)
+        starts = accumulate((extent.row_count for extent in extents), initial=start)
+        entries = list(map(build_copy_entry, starts, extents))
+        with reception.ledger.lock:
+            if self._is_current(copy) and copy.is_assigned:
+                held_ids = reception.ledger.retain_extents(start, {e.id for e in extents})
+                copy.entries = deque(e for e in entries if e.extent_id not in held_ids)
+
+    def _copy_extent(
+        self, copy: _StripeCopy, node: int, entry: LedgerEntry, handle: CallHandle
+    ) -> None:
+        reception, context = self._reception, self._reception.context
+        effort = self.tuner.start_request() if copy.is_compressed else 0
+        with LazyAllocation(context.store, reception.intent_id) as target:
+            chunk = fetch_chunk(
+                context.rpc,
+                context.directory.get_address(node),
+                ObjectRequest(entry.extent_id, ChunkOptions(effort)),
+                allocate=target.allocate_table,
+                handle=handle,
+                clock=self.tuner.clock,
+            )
+            with reception.ledger.lock:
+                if self._is_current(copy):
+                    reception.ledger.seal_entries(target.allocation, [entry])
+        self.tuner.record_chunk(chunk.sample)
+        context.traffic.record_received(context.config.cluster, chunk.sample.wire_bytes)
+        with reception.pool.lock:
+            reception.record_seal()

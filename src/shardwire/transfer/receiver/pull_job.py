@@ -1,0 +1,402 @@
+"""Pulls stripes from the source into the ledger: it lists their pieces and fetches them."""
+
+import logging
+import math
+import time
+from collections import Counter, deque
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass
+from functools import partial
+from itertools import accumulate, pairwise
+
+from shardwire.errors import CorruptDataError, DataUnavailableError, ShardwireError
+from shardwire.rpc.data_client import CallHandle
+from shardwire.scan.admission import SenderBusyError
+from shardwire.scan.chunks import ChunkHeader, ChunkOptions, ChunkRequest
+from shardwire.scan.fetch import list_pieces
+from shardwire.scan.fetch_pool import FetchJob, Step
+from shardwire.scan.messages import Piece
+from shardwire.scan.pieces import get_piece_row_count, select_pieces, slice_pieces
+from shardwire.scan.receiving import Chunk, allocate_table, fetch_chunk
+from shardwire.scan.spans import list_run_starts, resolve_spans
+from shardwire.store.lazy_allocation import LazyAllocation
+from shardwire.store.ranges import Range
+from shardwire.transfer.receiver.groups import Group, GroupScheduler, build_groups
+from shardwire.transfer.receiver.hedging import Activity, HedgePolicy
+from shardwire.transfer.receiver.ledger import build_entries
+from shardwire.transfer.receiver.messages import SliceSource, SourceAccess, Stripe
+from shardwire.transfer.receiver.reception import Reception
+from shardwire.transfer.receiver.scheduler import (
+    RETRY_SECONDS,
+    ChunkScheduler,
+    Fetch,
+    Task,
+    build_tasks,
+)
+from shardwire.transfer.reuse.links import get_linker
+from shardwire.transfer.reuse.messages import AdoptRequest
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _Stream:
+    handle: CallHandle
+    activity: Activity
+    effort: int
+    # A slow request gives up its share of the stream limit.
+    is_counted: bool = True
+
+
+class PullJob(FetchJob):
+    """The pool's lock guards all mutable state. Either all of the stripes are grouped, or none."""
+
+    def __init__(
+        self, reception: Reception, source: SourceAccess, stripes: Sequence[Stripe]
+    ) -> None:
+        super().__init__(reception.pool.get_tuner(source.cluster))
+        self.source = source
+        self.stripes = stripes
+        self.is_running = True
+        self._reception = reception
+        self._pool = reception.pool
+        self._is_grouped = stripes[0].is_grouped
+        self._addresses = {address.node: address for address in source.addresses}
+        self._suspects = set(source.suspects)
+        self._hedge_policy = HedgePolicy()
+        # The steps apart from the fetches. After a failure they wait until `_retry_time`.
+        self._steps: deque[Step] = deque([self._find_missing_rows])
+        self._retry_time = 0.0
+        self._missing: list[Range] = []
+        # By their first slice row. None until they are listed.
+        self._pieces: dict[int, tuple[Piece, ...] | None] = {}
+        self._failure_counts: Counter[int] = Counter()
+        self._scheduler: ChunkScheduler | None = None
+        self._streams: dict[Fetch, _Stream] = {}
+        self._received_row_count = self._received_bytes = self._buffered_wire_bytes = 0
+        self._pool.add_job(self)
+
+    def stop(self) -> None:
+        """End the job. It seals nothing after this returns."""
+        with self._reception.ledger.lock, self._pool.lock:
+            self._end_job()
+
+    def retain_stripes(self, starts: Collection[int]) -> None:
+        """Seal no more rows of the other stripes."""
+        with self._reception.ledger.lock, self._pool.lock:
+            removed = [stripe for stripe in self.stripes if stripe.start not in starts]
+            self.stripes = [stripe for stripe in self.stripes if stripe.start in starts]
+            missing = [
+                each for each in removed if not self._reception.ledger.get_digest(each.start)
+            ]
+            if not missing:
+                return
+            if self._scheduler is None or self._is_grouped:
+                return self._end_job()
+            for stripe in missing:
+                self._scheduler.remove_rows(stripe.start, stripe.stop)
+            for fetch, stream in self._streams.items():
+                if fetch.is_obsolete:
+                    stream.handle.abort()
+            self._end_if_received(self._scheduler)
+
+    def list_arrivals(self) -> Iterator[tuple[int, int, int]]:
+        """Yield a slice row, and the unsealed rows and wire bytes that have arrived from it on."""
+        if self._buffered_wire_bytes and self.stripes:
+            yield self.stripes[0].start, 0, self._buffered_wire_bytes
+        for fetch, stream in self._streams.items():
+            if not fetch.is_obsolete:
+                start, byte_count = fetch.tasks[0].start, stream.handle.received_bytes
+                row_count = byte_count * self._received_row_count // max(1, self._received_bytes)
+                yield start, min(row_count, fetch.tasks[-1].stop - start), byte_count
+
+    def start_step(self, has_free_stream: bool) -> Step | None:
+        now, tuner, reception = time.monotonic(), self.tuner, self._reception
+        if self._steps and now >= self._retry_time:
+            return partial(self._run_step, self._steps.popleft())
+        if self._scheduler is None or not has_free_stream:
+            return None
+        fetch = self._scheduler.start_fetch(now, tuner.chunk_bytes, tuner.stream_limit)
+        if fetch is None:
+            return None
+        effort = tuner.start_request()
+        if any(task.has_failed_verification for task in fetch.tasks):
+            # The retry bypasses the wire codecs, so that a defect in them costs only time.
+            effort = 0
+        stream = _Stream(CallHandle(tuner.window_bytes), Activity(now, now), effort)
+        self._streams[fetch] = stream
+        self.stream_count += 1
+        reception.peak_stream_count = max(reception.peak_stream_count, len(self._streams))
+        return partial(self._run_step, partial(self._run_fetch, self._scheduler, fetch, stream))
+
+    def check_timers(self, is_queued: bool) -> None:
+        now, reception = time.monotonic(), self._reception
+        if is_queued:
+            reception.record_wait(now)
+        if self._scheduler is None:
+            return
+        for stream in self._streams.values():
+            handle, activity = stream.handle, stream.activity
+            if handle.heartbeat_time > activity.arrival_time:
+                activity.arrival_time = handle.heartbeat_time
+                reception.record_wait(now)
+            self._hedge_policy.record_bytes(activity, handle.received_bytes, now)
+        unsealed_bytes = sum(stream.handle.received_bytes for stream in self._streams.values())
+        reception.record_unsealed_bytes(self, unsealed_bytes)
+        for fetch, stream in self._streams.items():
+            if not fetch.is_hedged and self._hedge_policy.should_hedge(stream.activity, now):
+                self._scheduler.hedge_fetch(fetch, now)
+                fault = f"{_describe_fetch(fetch)}: node {fetch.holder} does not respond"
+                reception.record_silence(fault, now)
+                self._release_stream(stream)
+            elif self._hedge_policy.is_lagging(stream.activity, now):
+                self._scheduler.penalize_holder(fetch.holder, now)
+                self._release_stream(stream)
+
+    def _end_job(self) -> None:
+        if self.is_running:
+            self.is_running = False
+            self._pool.remove_job(self)
+            for stream in self._streams.values():
+                stream.handle.abort()
+            self._reception.report_job_end()
+
+    def _run_step(self, step: Step) -> None:
+        try:
+            step()
+        except ShardwireError as error:
+            with self._pool.lock:
+                if self.is_running:
+                    self._reception.record_fault(error)
+                self._steps.append(step)
+                self._retry_time = time.monotonic() + RETRY_SECONDS
+        except Exception as error:
+            self._reception.record_fault(error)
+            # The scheduler's state is suspect. The next poll resumes from the ledger.
+            time.sleep(RETRY_SECONDS)
+            self.stop()
+
+    def _find_missing_rows(self) -> None:
+        stripes = self.stripes
+        self._adopt_links(stripes)
+        self._missing = self._reception.ledger.list_missing_rows(each.start for each in stripes)
+        listings = []
+        for source in self.source.sources:
+            if self._is_grouped:
+                # Groups are counted from the start of each stripe and source.
+                ranges = _clip_ranges(
+                    [(s.start, s.stop) for s in stripes], source.start, source.stop
+                )
+            elif ranges := _clip_ranges(self._missing, source.start, source.stop):
+                ranges = [(ranges[0][0], ranges[-1][1])]
+            listings += [(source, *rows) for rows in ranges if _clip_ranges(self._missing, *rows)]
+        self._pieces = {start: None for _, start, _ in listings}
+        if not listings:
+            return self.stop()
+        for source, start, stop in listings:
+            if source.shard_pieces:
+                rows = start - source.start, stop - source.start
+                self._add_pieces(start, select_pieces(source.shard_pieces, *rows))
+            else:
+                self._steps.append(partial(self._list_pieces, source, start, stop))
+
+    def _adopt_links(self, stripes: Sequence[Stripe]) -> None:
+        reception, assignment = self._reception, self._reception.assignment
+        if not (reuses := [stripe.reuse for stripe in stripes if stripe.reuse]):
+            return
+        request = AdoptRequest(
+            intent_id=reception.intent_id,
+            link_intent_id=assignment.fence.link_intent_id,
+            ranges=tuple(rows for reuse in reuses for rows in reuse.ranges),
+            receiver=reception.context.config.node,
+        )
+        nodes = sorted({node for each in reuses for node in each.holders} - assignment.lost_holders)
+        adoption = get_linker(reception.context).adopt_from_holders(
+            request, nodes, assignment.replicas, partial(self._record_scan, True)
+        )
+        with reception.ledger.lock:
+            self._require_needed()
+            reception.ledger.add_links(*adoption)
+
+    def _list_pieces(self, source: SliceSource, start: int, stop: int) -> None:
+        self._failure_counts[start] += 1
+        pieces = list_pieces(
+            self._reception.context.rpc,
+            self._addresses,
+            self.source.ticket,
+            source.shard,
+            start=start - source.start,
+            stop=stop - source.start,
+            suspects=self._suspects,
+            failure_count=self._failure_counts[start] - 1,
+            record_progress=self._record_scan,
+        )
+        row_count, expected = sum(map(get_piece_row_count, pieces)), stop - start
+        if row_count != expected:
+            raise CorruptDataError(f"the source listed {row_count} rows; {expected=}")
+        self._add_pieces(start, pieces)
+
+    def _add_pieces(self, start: int, pieces: tuple[Piece, ...]) -> None:
+        with self._pool.lock:
+            self._pieces[start] = pieces
+            if all(self._pieces.values()):
+                self._steps.append(self._create_scheduler)
+
+    def _record_scan(self, is_progressing: bool) -> None:
+        """A holder is counting the shard again, which is progress too."""
+        self._require_needed()
+        if is_progressing:
+            self._reception.progress_time = time.monotonic()
+
+    def _create_scheduler(self) -> None:
+        listed = {start: pieces or () for start, pieces in sorted(self._pieces.items())}
+        options = (self._suspects, time.monotonic(), self.source.is_sender_bound)
+        if self._is_grouped:
+            bounds = [(0, 0), *self._missing, (self.source.sources[-1].stop, 0)]
+            sealed_ranges = [(a, b) for (_, a), (b, _) in pairwise(bounds) if a < b]
+            self._scheduler = GroupScheduler(build_groups(listed, sealed_ranges), *options)
+            return
+        tasks: list[Task] = []
+        for first_row, pieces in listed.items():
+            offsets = list(accumulate(map(get_piece_row_count, pieces), initial=first_row))
+            for start, stop in _clip_ranges(self._missing, first_row, offsets[-1]):
+                added = build_tasks(
+                    start, slice_pieces(offsets, pieces.__getitem__, start, stop), ()
+                )
+                is_stripe_start = self._reception.ledger.find_stripe(start) == start
+                if tasks and tasks[-1].stop == start and not is_stripe_start:
+                    tasks[-1].successor = added[0]
+                tasks += added
+        self._scheduler = ChunkScheduler(tasks, *options)
+
+    def _run_fetch(self, scheduler: ChunkScheduler, fetch: Fetch, stream: _Stream) -> None:
+        reception = self._reception
+        try:
+            self._receive_chunk(scheduler, fetch, stream)
+        except Exception as error:
+            with self._pool.lock:
+                reception.resent_bytes += stream.handle.received_bytes
+                if not self.is_running or fetch.is_obsolete:
+                    scheduler.discard_fetch(fetch)
+                elif isinstance(error, SenderBusyError):
+                    delay_seconds = self._pool.scale_delay(error.retry_seconds)
+                    scheduler.defer_fetch(fetch, time.monotonic() + delay_seconds)
+                    reception.fault = reception.fault or f"{_describe_fetch(fetch)}: {error}"
+                else:
+                    scheduler.fail_fetch(fetch, time.monotonic())
+                    self._record_failed_fetch(fetch, stream, error)
+        with self._pool.lock:
+            self._release_stream(self._streams.pop(fetch))
+            byte_count, start_time = stream.handle.received_bytes, stream.activity.start_time
+            reception.times.record_request(fetch.holder, byte_count, start_time, time.monotonic())
+            self._end_if_received(scheduler)
+
+    def _end_if_received(self, scheduler: ChunkScheduler) -> None:
+        if not scheduler.remaining_row_count and not self._streams:
+            self._end_job()
+
+    def _receive_chunk(self, scheduler: ChunkScheduler, fetch: Fetch, stream: _Stream) -> None:
+        if fetch.holder not in self._addresses:
+            raise DataUnavailableError(f"node {fetch.holder} has no known address")
+        reception, context = self._reception, self._reception.context
+        pieces = [task.piece for task in fetch.tasks]
+        ranges, run_starts = tuple([p.rows for p in pieces]), tuple(map(list_run_starts, pieces))
+        # Each fetch has its own allocation, so late bytes never touch sealed rows.
+        with LazyAllocation(context.store, reception.intent_id) as target:
+            options = ChunkOptions(stream.effort, fetch.max_load, not self._is_grouped)
+            chunk = fetch_chunk(
+                context.rpc,
+                self._addresses[fetch.holder],
+                ChunkRequest(self.source.ticket, ranges, options, run_starts),
+                allocate=allocate_table if self._is_grouped else target.allocate_table,
+                handle=stream.handle,
+                clock=self.tuner.clock,
+                record_header=partial(self._record_header, scheduler, fetch, stream),
+            )
+            spans = resolve_spans(pieces, chunk.header.content.spans)
+            self.tuner.record_chunk(chunk.sample)
+            context.traffic.record_received(self.source.cluster, chunk.sample.wire_bytes)
+            if isinstance(scheduler, GroupScheduler):
+                with self._pool.lock:
+                    self._require_needed(fetch)
+                    self._buffered_wire_bytes += chunk.sample.wire_bytes
+                    if group := scheduler.add_chunk(fetch, chunk, spans):
+                        self._steps.append(partial(self._seal_group, scheduler, group))
+                    return self._record_chunk(chunk, fetch, stream)
+            entries = build_entries(fetch.tasks[0].start, chunk, spans)
+            with reception.ledger.lock:
+                self._require_needed(fetch)
+                reception.ledger.seal_entries(target.allocation, entries)
+                with self._pool.lock:
+                    scheduler.complete_fetch(fetch)
+                    self._record_chunk(chunk, fetch, stream)
+
+    def _require_needed(self, fetch: Fetch | None = None) -> None:
+        if not self.is_running or (fetch and fetch.is_obsolete):
+            raise DataUnavailableError("the rows are no longer needed")
+
+    def _seal_group(self, scheduler: GroupScheduler, group: Group) -> None:
+        reception = self._reception
+        with LazyAllocation(reception.context.store, reception.intent_id) as target:
+            chunk, spans = group.merge_chunks(target)
+            entries = build_entries(group.tasks[0].start, chunk, spans)
+            with reception.ledger.lock:
+                self._require_needed()
+                reception.ledger.seal_entries(target.allocation, entries)
+        with self._pool.lock:
+            scheduler.close_group(group)
+            self._buffered_wire_bytes -= chunk.sample.wire_bytes
+            self._end_if_received(scheduler)
+
+    def _record_header(
+        self, scheduler: ChunkScheduler, fetch: Fetch, stream: _Stream, header: ChunkHeader
+    ) -> None:
+        max_bytes_per_second = header.bytes_per_second or math.inf
+        self.tuner.max_bytes_per_second = max_bytes_per_second * len(self.source.sources)
+        with self._pool.lock:
+            now, limit_seconds = time.monotonic(), self._reception.times.limit_seconds
+            scheduler.record_load(fetch, header.load, now)
+            if header.retry_seconds is not None:
+                seconds = now - stream.activity.start_time + header.retry_seconds
+                limit_seconds["cap" if header.is_throttled else "queue"] += seconds
+                self._reception.record_wait(now)
+
+    def _release_stream(self, stream: _Stream) -> None:
+        self.stream_count -= stream.is_counted
+        stream.is_counted = False
+
+    def _record_chunk(self, chunk: Chunk, fetch: Fetch, stream: _Stream) -> None:
+        reception, sample, now = self._reception, chunk.sample, time.monotonic()
+        reception.record_seal()
+        reception.sender_bytes[fetch.holder] += sample.wire_bytes
+        self._received_row_count += fetch.tasks[-1].stop - fetch.tasks[0].start
+        self._received_bytes += sample.wire_bytes
+        seconds = reception.times.limit_seconds
+        seconds["cap"] += chunk.header.throttle_seconds
+        seconds["queue"] += sample.queue_seconds
+        seconds["sender_cpu"] += sample.sender_seconds
+        seconds["link"] += max(0.0, sample.receive_seconds - sample.receive_cpu_seconds)
+        seconds["receiver_cpu"] += sample.receiver_seconds + sample.receive_cpu_seconds
+        self._hedge_policy.record_completion(sample.wire_bytes, now - stream.activity.start_time)
+        for duplicate in {other for task in fetch.tasks for other in task.fetches}:
+            self._streams[duplicate].handle.abort()
+
+    def _record_failed_fetch(self, fetch: Fetch, stream: _Stream, error: Exception) -> None:
+        reception = self._reception
+        reception.record_fault(error, f"{_describe_fetch(fetch)}: ")
+        if isinstance(error, CorruptDataError):
+            extra = {"transfer_id": reception.assignment.transfer_id}
+            logger.warning("a chunk failed verification: %s", reception.fault, extra=extra)
+            for task in fetch.tasks:
+                task.has_failed_verification = True
+        elif stream.handle.received_bytes:
+            self.tuner.record_interruption()
+
+
+def _clip_ranges(ranges: Sequence[Range], start: int, stop: int) -> list[Range]:
+    return [(max(a, start), min(b, stop)) for a, b in ranges if max(a, start) < min(b, stop)]
+
+
+def _describe_fetch(fetch: Fetch) -> str:
+    first = fetch.tasks[0]
+    return f"slice rows [{first.start}, {first.stop}) on source nodes {list(first.piece.holders)}"

@@ -1,0 +1,71 @@
+"""What the jobs of one attempt share on a receiver."""
+
+import logging
+import math
+import time
+from collections import Counter
+from collections.abc import Callable
+
+from shardwire.context import WorkerContext
+from shardwire.errors import InsufficientMemoryError, ShardwireError
+from shardwire.scan.fetch_pool import FetchPool
+from shardwire.scan.receiving import FETCH_TIMEOUT_SECONDS
+from shardwire.transfer.receiver.ledger import Ledger
+from shardwire.transfer.receiver.messages import Assignment
+from shardwire.transfer.receiver.stream_times import StreamTimes
+
+logger = logging.getLogger(__name__)
+
+
+class Reception:
+    """The pool's lock guards the statistics, which outlive each job."""
+
+    def __init__(
+        self,
+        context: WorkerContext,
+        pool: FetchPool,
+        assignment: Assignment,
+        report_job_end: Callable[[], None],
+    ) -> None:
+        self.context = context
+        self.pool = pool
+        self.assignment = assignment
+        self.report_job_end = report_job_end
+        self.intent_id = assignment.fence.intent_id
+        self.ledger = Ledger(context.store, self.intent_id, context.config.node)
+        self.resent_bytes = self.peak_stream_count = 0
+        self.sender_bytes: Counter[int] = Counter()
+        self.times = StreamTimes(time.monotonic())
+        self.serving_nodes: set[int] = set()
+        self.progress_time: float | None = None
+        self.fault: str | None = None
+        self.is_full = False
+        # Until this time, a wait is not progress.
+        self._degraded_time = -math.inf
+        self._peak_unsealed_bytes: Counter[object] = Counter()
+
+    def record_seal(self) -> None:
+        self.progress_time, self._degraded_time, self.is_full = time.monotonic(), -math.inf, False
+        self._peak_unsealed_bytes.clear()
+
+    def record_unsealed_bytes(self, job_key: object, byte_count: int) -> None:
+        """A slow chunk is no stall. Only a new maximum counts, so retries are not progress."""
+        if byte_count > self._peak_unsealed_bytes[job_key]:
+            self._peak_unsealed_bytes[job_key], self.progress_time = byte_count, time.monotonic()
+
+    def record_wait(self, now: float) -> None:
+        """A wait for a thread, a healthy sender or the operator's cap is no stall."""
+        if now > self._degraded_time:
+            self.progress_time = now
+
+    def record_silence(self, fault: str, now: float) -> None:
+        """On a flapping link no request may fail, but the waits between outages are a stall."""
+        self.fault = fault
+        self._degraded_time = max(self._degraded_time, now + FETCH_TIMEOUT_SECONDS)
+
+    def record_fault(self, error: Exception, prefix: str = "") -> None:
+        self.fault, self._degraded_time = f"{prefix}{error}", math.inf
+        self.is_full |= isinstance(error, InsufficientMemoryError)
+        if not isinstance(error, ShardwireError):
+            extra = {"transfer_id": self.assignment.transfer_id}
+            logger.error("receiving rows failed", exc_info=error, extra=extra)
