@@ -1,9 +1,11 @@
 """Preloaded into nodes: transfers replicate once the platform has a file named "replicate"."""
 
-import asyncio
 from pathlib import Path
 
-from shardwire.transfer.coordinator.events import CopyShard
+from msgspec.structs import replace
+
+from shardwire.errors import StaleEpochError
+from shardwire.transfer.coordinator.events import PollReceiver
 from shardwire.transfer.coordinator.executor import Executor
 
 execute_command = Executor.execute_command
@@ -11,8 +13,10 @@ execute_command = Executor.execute_command
 
 async def copy_when_allowed(executor, command):
     marker = Path(executor._context.config.state_directory).parent.parent / "replicate"
-    while isinstance(command, CopyShard) and not marker.exists():
-        await asyncio.sleep(0.05)
+    if isinstance(command, PollReceiver) and getattr(command.request, "copies", ()):
+        if not marker.exists():
+            await execute_command(executor, replace(command, request=replace(command.request, copies=())))
+            raise StaleEpochError("the copies are suspended")
     return await execute_command(executor, command)
 
 

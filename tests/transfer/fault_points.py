@@ -59,13 +59,17 @@ def describe_commit(catalog, transaction):
     return " ".join(key for key in transaction.puts if key.startswith("transfers/")), catalog
 
 
+def is_final_assembly(command):
+    return isinstance(command, events.AssembleShard) and command.request.replicas > 1
+
+
 async def execute_with_faults(executor, command):
     transfer_id = executor._record.status.id
     marker = get_marker_path(executor._context.catalog, transfer_id)
     if transfer_id == "older_peer" and isinstance(command, events.CountSlice):
         check_version("0")
     result = await execute_command(executor, command)
-    if transfer_id.startswith("suspended.") and isinstance(command, events.CopyShard):
+    if transfer_id.startswith("suspended.") and is_final_assembly(command):
         return result if marker.exists() else await asyncio.sleep(0.1)
     if transfer_id.startswith("barrier."):
         await wait_at_barrier(marker, command, result)
@@ -74,9 +78,9 @@ async def execute_with_faults(executor, command):
 
 async def wait_at_barrier(marker, command, result):
     if isinstance(command, events.SaveRecord) and command.record.status.state == "streaming":
-        incomplete_parts[marker] = {part for part in result.parts if part.start < part.stop}
-    elif isinstance(command, events.PollPart) and result and result.shard:
-        incomplete_parts.get(marker, set()).discard(command.part)
+        incomplete_parts[marker] = {i for i, part in enumerate(result.parts) if part.stripes}
+    elif isinstance(command, events.AssembleShard) and result:
+        incomplete_parts.get(marker, set()).discard(command.part_index)
     elif isinstance(command, events.AuthorizeOwner) and marker in incomplete_parts:
         while incomplete_parts[marker]:
             await asyncio.sleep(0.01)

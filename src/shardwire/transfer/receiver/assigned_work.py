@@ -100,7 +100,7 @@ class AssignedWork:
                 stripes[source.stripe.start] = replace(status, row_count=0, digest=0)
         with reception.pool.lock:
             # Arriving bytes delay the stall timeout, so the status must show them.
-            for job in self._pull_jobs:
+            for job in filter(lambda job: job.is_running, self._pull_jobs):
                 for row, row_count, byte_count in job.list_arrivals():
                     arriving_row_counts[ledger.find_stripe(row)] += row_count
                     wire_bytes += byte_count

@@ -10,7 +10,6 @@ import msgspec
 from shardwire.checksum import compute_checksum
 from shardwire.encoding.tables import SIZE
 from shardwire.errors import CorruptDataError, DataUnavailableError
-from shardwire.manifest.bounds import measure_bounds
 from shardwire.manifest.provenance import Span, encode_provenance, slice_spans
 from shardwire.model import Extent, generate_id
 from shardwire.scan.receiving import Chunk
@@ -46,7 +45,7 @@ def build_entries(start: int, chunk: Chunk, spans: Sequence[Span]) -> list[Ledge
         chunk.header.content.row_counts,
         chunk.logical_bytes,
         chunk.table.entries[..., SIZE].sum(axis=1).tolist(),
-        measure_bounds(chunk.table),
+        chunk.bounds,
         strict=True,
     ):
         stop, sizes = start + row_count, (logical_bytes, stored_bytes, wire_bytes)

@@ -5,11 +5,14 @@ import math
 import time
 from collections import Counter, deque
 from collections.abc import Collection, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import accumulate, pairwise
 
+from shardwire.encoding.jit import Words2D
+from shardwire.encoding.tables import BlockTable
 from shardwire.errors import CorruptDataError, DataUnavailableError, ShardwireError
+from shardwire.manifest.provenance import Span
 from shardwire.rpc.data_client import CallHandle
 from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.chunks import ChunkHeader, ChunkOptions, ChunkRequest
@@ -24,6 +27,7 @@ from shardwire.store.ranges import Range
 from shardwire.transfer.receiver.groups import Group, GroupScheduler, build_groups
 from shardwire.transfer.receiver.hedging import Activity, HedgePolicy
 from shardwire.transfer.receiver.ledger import build_entries
+from shardwire.transfer.receiver.merging import ChunkMerger, ChunkRun, is_small
 from shardwire.transfer.receiver.messages import SliceSource, SourceAccess, Stripe
 from shardwire.transfer.receiver.reception import Reception
 from shardwire.transfer.receiver.scheduler import (
@@ -46,6 +50,15 @@ class _Stream:
     effort: int
     # A slow request gives up its share of the stream limit.
     is_counted: bool = True
+
+
+@dataclass
+class _StripeProgress:
+    unfetched_row_count: int = 0
+    # The verified chunks that wait in private memory, to be merged into full extents.
+    merger: ChunkMerger = field(default_factory=ChunkMerger)
+    buffered_row_count: int = 0
+    buffered_wire_bytes: int = 0
 
 
 class PullJob(FetchJob):
@@ -73,7 +86,8 @@ class PullJob(FetchJob):
         self._failure_counts: Counter[int] = Counter()
         self._scheduler: ChunkScheduler | None = None
         self._streams: dict[Fetch, _Stream] = {}
-        self._received_row_count = self._received_bytes = self._buffered_wire_bytes = 0
+        self._progress = {stripe.start: _StripeProgress() for stripe in stripes}
+        self._received_row_count = self._received_bytes = 0
         self._pool.add_job(self)
 
     def stop(self) -> None:
@@ -95,6 +109,7 @@ class PullJob(FetchJob):
                 return self._end_job()
             for stripe in missing:
                 self._scheduler.remove_rows(stripe.start, stripe.stop)
+                self._reception.resent_bytes += self._progress.pop(stripe.start).buffered_wire_bytes
             for fetch, stream in self._streams.items():
                 if fetch.is_obsolete:
                     stream.handle.abort()
@@ -102,8 +117,9 @@ class PullJob(FetchJob):
 
     def list_arrivals(self) -> Iterator[tuple[int, int, int]]:
         """Yield a slice row, and the unsealed rows and wire bytes that have arrived from it on."""
-        if self._buffered_wire_bytes and self.stripes:
-            yield self.stripes[0].start, 0, self._buffered_wire_bytes
+        for start, progress in self._progress.items():
+            if progress.buffered_row_count:
+                yield start, progress.buffered_row_count, progress.buffered_wire_bytes
         for fetch, stream in self._streams.items():
             if not fetch.is_obsolete:
                 start, byte_count = fetch.tasks[0].start, stream.handle.received_bytes
@@ -180,6 +196,10 @@ class PullJob(FetchJob):
         stripes = self.stripes
         self._adopt_links(stripes)
         self._missing = self._reception.ledger.list_missing_rows(each.start for each in stripes)
+        for start, stop in self._missing:
+            self._progress[self._reception.ledger.find_stripe(start)].unfetched_row_count += (
+                stop - start
+            )
         listings = []
         for source in self.source.sources:
             if self._is_grouped:
@@ -292,7 +312,8 @@ class PullJob(FetchJob):
             self._end_if_received(scheduler)
 
     def _end_if_received(self, scheduler: ChunkScheduler) -> None:
-        if not scheduler.remaining_row_count and not self._streams:
+        is_buffering = any(each.buffered_row_count for each in self._progress.values())
+        if not (scheduler.remaining_row_count or self._streams or is_buffering):
             self._end_job()
 
     def _receive_chunk(self, scheduler: ChunkScheduler, fetch: Fetch, stream: _Stream) -> None:
@@ -301,6 +322,20 @@ class PullJob(FetchJob):
         reception, context = self._reception, self._reception.context
         pieces = [task.piece for task in fetch.tasks]
         ranges, run_starts = tuple([p.rows for p in pieces]), tuple(map(list_run_starts, pieces))
+        start, is_buffered = fetch.tasks[0].start, False
+
+        def allocate_blocks(block_sizes: Words2D) -> BlockTable:
+            nonlocal is_buffered
+            progress = self._progress.get(reception.ledger.find_stripe(start))
+            is_alone = progress is None or (
+                progress.unfetched_row_count == fetch.tasks[-1].stop - start
+                and not progress.buffered_row_count
+            )
+            is_buffered = self._is_grouped or (
+                not is_alone and is_small(block_sizes, pieces, self.tuner.chunk_bytes)
+            )
+            return (allocate_table if is_buffered else target.allocate_table)(block_sizes)
+
         # Each fetch has its own allocation, so late bytes never touch sealed rows.
         with LazyAllocation(context.store, reception.intent_id) as target:
             options = ChunkOptions(stream.effort, fetch.max_load, not self._is_grouped)
@@ -308,7 +343,7 @@ class PullJob(FetchJob):
                 context.rpc,
                 self._addresses[fetch.holder],
                 ChunkRequest(self.source.ticket, ranges, options, run_starts),
-                allocate=allocate_table if self._is_grouped else target.allocate_table,
+                allocate=allocate_blocks,
                 handle=stream.handle,
                 clock=self.tuner.clock,
                 record_header=partial(self._record_header, scheduler, fetch, stream),
@@ -316,37 +351,57 @@ class PullJob(FetchJob):
             spans = resolve_spans(pieces, chunk.header.content.spans)
             self.tuner.record_chunk(chunk.sample)
             context.traffic.record_received(self.source.cluster, chunk.sample.wire_bytes)
-            if isinstance(scheduler, GroupScheduler):
-                with self._pool.lock:
-                    self._require_needed(fetch)
-                    self._buffered_wire_bytes += chunk.sample.wire_bytes
-                    if group := scheduler.add_chunk(fetch, chunk, spans):
-                        self._steps.append(partial(self._seal_group, scheduler, group))
-                    return self._record_chunk(chunk, fetch, stream)
-            entries = build_entries(fetch.tasks[0].start, chunk, spans)
+            entries = [] if is_buffered else build_entries(start, chunk, spans)
             with reception.ledger.lock:
                 self._require_needed(fetch)
-                reception.ledger.seal_entries(target.allocation, entries)
+                if entries:
+                    reception.ledger.seal_entries(target.allocation, entries)
                 with self._pool.lock:
-                    scheduler.complete_fetch(fetch)
+                    self._complete_fetch(scheduler, fetch, chunk, spans if is_buffered else None)
                     self._record_chunk(chunk, fetch, stream)
+
+    def _complete_fetch(
+        self, scheduler: ChunkScheduler, fetch: Fetch, chunk: Chunk, spans: list[Span] | None
+    ) -> None:
+        """`spans` is set for a chunk that is not sealed. Queue the merges that are due."""
+        start, row_count = fetch.tasks[0].start, fetch.tasks[-1].stop - fetch.tasks[0].start
+        progress = self._progress[self._reception.ledger.find_stripe(start)]
+        progress.unfetched_row_count -= row_count
+        if spans is not None:
+            progress.buffered_row_count += row_count
+            progress.buffered_wire_bytes += chunk.sample.wire_bytes
+        merges: list[Group | ChunkRun] = []
+        if isinstance(scheduler, GroupScheduler):
+            merges += filter(None, [scheduler.add_chunk(fetch, chunk, spans or [])])
+        else:
+            scheduler.complete_fetch(fetch)
+            if spans is not None:
+                pieces, chunk_bytes = [task.piece for task in fetch.tasks], self.tuner.chunk_bytes
+                merges += progress.merger.add_chunk(start, pieces, chunk, spans, chunk_bytes)
+            merges += [] if progress.unfetched_row_count else progress.merger.pop_runs()
+        self._steps += [partial(self._seal_merge, scheduler, each) for each in merges]
 
     def _require_needed(self, fetch: Fetch | None = None) -> None:
         if not self.is_running or (fetch and fetch.is_obsolete):
             raise DataUnavailableError("the rows are no longer needed")
 
-    def _seal_group(self, scheduler: GroupScheduler, group: Group) -> None:
+    def _seal_merge(self, scheduler: ChunkScheduler, merge: Group | ChunkRun) -> None:
         reception = self._reception
+        start = merge.tasks[0].start if isinstance(merge, Group) else merge.start
         with LazyAllocation(reception.context.store, reception.intent_id) as target:
-            chunk, spans = group.merge_chunks(target)
-            entries = build_entries(group.tasks[0].start, chunk, spans)
+            chunk, spans = merge.merge_chunks(target)
+            entries = build_entries(start, chunk, spans)
             with reception.ledger.lock:
-                self._require_needed()
+                progress = self._progress.get(reception.ledger.find_stripe(start))
+                if progress is None or not self.is_running:
+                    return
                 reception.ledger.seal_entries(target.allocation, entries)
-        with self._pool.lock:
-            scheduler.close_group(group)
-            self._buffered_wire_bytes -= chunk.sample.wire_bytes
-            self._end_if_received(scheduler)
+                with self._pool.lock:
+                    if isinstance(scheduler, GroupScheduler) and isinstance(merge, Group):
+                        scheduler.close_group(merge)
+                    progress.buffered_row_count -= entries[-1].stop - start
+                    progress.buffered_wire_bytes -= chunk.sample.wire_bytes
+                    self._end_if_received(scheduler)
 
     def _record_header(
         self, scheduler: ChunkScheduler, fetch: Fetch, stream: _Stream, header: ChunkHeader
