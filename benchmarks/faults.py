@@ -54,6 +54,8 @@ class Scenario:
     source_replicas: int = 2
     is_after_commit: bool = False
     expects_failure: bool = False
+    # From the start, one receiver has this share of the link rate.
+    slow_link_share: float = 1.0
 
 
 @dataclass(frozen=True)
@@ -89,6 +91,8 @@ SCENARIOS = {
     "sender-cut": Scenario(lambda t: t.sender.isolate(), 3),
     "receiver-restarted": Scenario(lambda t: restart_node(t.receiver), DOWNTIME_SECONDS + 3),
     "coordinator-restarted": Scenario(lambda t: restart_node(t.coordinator), DOWNTIME_SECONDS + 3),
+    "receiver-slow": Scenario(lambda t: None, slow_link_share=0.25),
+    "receiver-paused": Scenario(lambda t: t.receiver.pause()),
     "receiver-lost": Scenario(lambda t: t.receiver.kill(wipe=True)),
     "receiver-lost-after-commit": Scenario(
         lambda t: t.receiver.kill(wipe=True), is_after_commit=True
@@ -200,6 +204,9 @@ def run_scenario(
         reset_peak_memory(pids)
     idle_bytes = {node: read_peak_memory(pids) for node, pids in receiver_pids.items()}
     options = {"stall_timeout": FAILURE_STALL_TIMEOUT} if scenario.expects_failure else {}
+    if scenario.slow_link_share < 1:
+        hosts = [topology.destinations[-1].index]
+        platform.network.set_link_rate(scenario.slow_link_share * arguments.link_mbit, hosts=hosts)
     start_bytes = read_switch_bytes(topology)
     start_time = time.monotonic()
     transfer = destination.pull(SOURCE_CLUSTER, SOURCE_ARRAY, name=RESULT_ARRAY, **options)
@@ -222,9 +229,13 @@ def run_scenario(
             if node.pids == pids
         )
         note = f"receiver memory beyond its share {extra_bytes / 1e6:.0f} MB"
-    # Replication is not timed.
-    platform.network.set_link_rate(None)
+    if not arguments.replication:
+        platform.network.set_link_rate(None)
     status = transfer.wait(replicated=True)
+    if arguments.replication:
+        note += f" replicated after {time.monotonic() - start_time:.2f} s"
+        sizes = [node.used_bytes for node in destination.get_status().nodes if node.is_alive]
+        note += f", fullest node over emptiest {max(sizes) / max(1, min(sizes)):.3f}"
     if scenario.is_after_commit:
         end_bytes = read_switch_bytes(topology)
     # The senders' counters include repair and dropped packets; the receivers' include replication.
@@ -308,6 +319,7 @@ def main() -> None:
     parser.add_argument("--progress", type=float, default=0.9, help="when the fault occurs")
     parser.add_argument("--repeats", type=int, default=1, help="each uses new platforms and data")
     parser.add_argument("--platforms", type=int, default=1, help="run at once, on separate cores")
+    parser.add_argument("--replication", action="store_true", help="time the replication too")
     parser.add_argument("--cold", action="store_true", help="time a new platform's first pull")
     arguments = parser.parse_args()
     cores = sorted(os.sched_getaffinity(0))

@@ -1,23 +1,15 @@
-"""Preloaded into nodes: transfers replicate once the platform has a file named "replicate"."""
+"""Preloaded into nodes: receivers make copies once the platform has a file named "replicate"."""
 
 from pathlib import Path
 
-from msgspec.structs import replace
+from shardwire.transfer.receiver.copy_job import CopyJob
 
-from shardwire.errors import StaleEpochError
-from shardwire.transfer.coordinator.events import PollReceiver
-from shardwire.transfer.coordinator.executor import Executor
-
-execute_command = Executor.execute_command
+set_stripes = CopyJob.set_stripes
 
 
-async def copy_when_allowed(executor, command):
-    marker = Path(executor._context.config.state_directory).parent.parent / "replicate"
-    if isinstance(command, PollReceiver) and getattr(command.request, "copies", ()):
-        if not marker.exists():
-            await execute_command(executor, replace(command, request=replace(command.request, copies=())))
-            raise StaleEpochError("the copies are suspended")
-    return await execute_command(executor, command)
+def copy_when_allowed(job, sources, pulls):
+    marker = Path(job._reception.context.config.state_directory).parent.parent / "replicate"
+    set_stripes(job, sources if marker.exists() else (), pulls)
 
 
-Executor.execute_command = copy_when_allowed
+CopyJob.set_stripes = copy_when_allowed

@@ -5,7 +5,7 @@ cross-cluster call that it makes for this transfer. Each ID fires once per platf
 
 An ID that starts with "barrier." creates a file of that name once every receiver has reported its
 part, and the coordinator waits for as long as the file exists. One that starts with "suspended."
-makes its copies, but learns so only once that file exists. The count of "older_peer" gets the
+makes only some of its copies until that file exists. The count of "older_peer" gets the
 reply of an incompatible release.
 """
 
@@ -15,11 +15,13 @@ import re
 import signal
 from collections import Counter
 from functools import wraps
+from pathlib import Path
 
 from shardwire.catalog import Catalog
 from shardwire.rpc.protocol import check_version
 from shardwire.transfer.coordinator import events
 from shardwire.transfer.coordinator.executor import Executor
+from shardwire.transfer.receiver.copy_job import CopyJob
 from shardwire.transfer.source_client import SourceClient
 
 FAULT_ID = re.compile(r"fault\.(SIGKILL|SIGSTOP)\.(before|after)\.(\d+)[\w.]*")
@@ -90,6 +92,15 @@ async def wait_at_barrier(marker, command, result):
             await asyncio.sleep(0.01)
 
 
+def copy_some_stripes(job, sources, pulls):
+    transfer_id = job._reception.assignment.transfer_id
+    marker = Path(job._reception.context.config.state_directory).parent.parent / transfer_id
+    if transfer_id.startswith("suspended.") and not marker.exists():
+        sources = [s for s in sources if (s.stripe.holders[1] - s.stripe.holders[0]) % 4 != 1]
+    set_stripes(job, sources, pulls)
+
+
+set_stripes, CopyJob.set_stripes = CopyJob.set_stripes, copy_some_stripes
 execute_command, Executor.execute_command = Executor.execute_command, execute_with_faults
 Catalog.commit = add_fault_point(Catalog.commit, describe_commit)
 SourceClient._call_control = add_fault_point(

@@ -1,21 +1,23 @@
 """Reservations cover the planned copies, and are no larger than they must be."""
 
+import math
 from collections import Counter
+from itertools import accumulate
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from shardwire.arrays.placement import assign_groups
 from shardwire.cluster.members import Member
 from shardwire.model import NodeAddress
 from shardwire.scan.messages import Size
-from shardwire.transfer.assignment import (
-    CopyPlan,
-    assign_parts,
-    compute_placement,
-    divide_part,
-    find_copy_plan,
+from shardwire.transfer.assignment import SliceSizes, assign_parts, list_stripes
+from shardwire.transfer.holders import (
+    add_holders,
+    compute_free_bytes,
+    compute_reservations,
+    fit_holders,
+    place_evenly,
 )
 
 SLICE_BYTES = 3 * 10**12
@@ -26,55 +28,72 @@ def build_plan_inputs(node_count, domain_count):
         node: Member(NodeAddress("lab", node, "", 0, 0), str(node % domain_count))
         for node in range(node_count)
     }
-    runs = [[Size(10**9, SLICE_BYTES // 64, SLICE_BYTES // 64)]] * 64
-    return assign_parts(runs, list(members), members, "bytes", "part"), members
+    runs = [[Size(10**7, SLICE_BYTES // 4096, SLICE_BYTES // 4096)] * 64] * 64
+    return assign_parts(SliceSizes(runs), list(members), members, "bytes"), members
 
 
-def assert_domains_are_distinct(parts, placement, members, replicas):
-    for part in parts:
-        for group in placement.target_groups[part.id]:
-            assert len({members[node].failure_domain for node in (part.node, *group)}) == replicas
+def assert_domains_are_distinct(parts, members, replicas, lost_node=None):
+    for stripe in list_stripes(parts):
+        domains = [members[node].failure_domain for node in stripe.holders if node != lost_node]
+        assert len(domains) == len(set(domains)) == replicas
 
 
-@pytest.mark.parametrize("is_scattered", [True, False])
+@pytest.mark.parametrize("max_width", [1, 16])
 @pytest.mark.parametrize(
     ("node_count", "domain_count", "replicas"),
     [(24, 24, 2), (24, 24, 3), (24, 2, 2), (24, 3, 3), (23, 23, 2), (2, 2, 2), (5, 5, 1)],
 )
-def test_equal_parts_reserve_equal_memory(node_count, domain_count, replicas, is_scattered):
+def test_equal_parts_reserve_equal_memory(node_count, domain_count, replicas, max_width):
     parts, members = build_plan_inputs(node_count, domain_count)
-    plan = CopyPlan(tuple(members), is_scattered=is_scattered)
-    placement = compute_placement(parts, plan, members, replicas)
+    parts = place_evenly(parts, list(members.values()), replicas, max_width)
 
-    assert_domains_are_distinct(parts, placement, members, replicas)
-    share_bytes = SLICE_BYTES * replicas / node_count
-    assert all(1 <= placement.get_total_bytes(node) / share_bytes < 1.06 for node in members)
+    assert_domains_are_distinct(parts, members, replicas)
+    share_bytes, reservations = SLICE_BYTES * replicas / node_count, compute_reservations(parts)
+    assert all(1 <= reservations[node] / share_bytes < 1.06 for node in members)
 
 
-@pytest.mark.parametrize("is_replaced", [False, True])
-def test_destination_that_ends_90_percent_full_has_room_for_a_lost_receiver(is_replaced):
-    node_count = 4 if is_replaced else 24
-    (lost, *parts), members = build_plan_inputs(node_count, node_count)
-    budget_bytes = int(2 * SLICE_BYTES / node_count / 0.9)
-    capacities = {part.node: budget_bytes for part in parts}
-    parts += divide_part(lost, capacities, "successor")
-    if is_replaced:
-        capacities[lost.node] = budget_bytes
+def test_destination_that_ends_90_percent_full_has_room_for_a_lost_receiver():
+    parts, members = build_plan_inputs(24, 24)
+    parts = place_evenly(parts, list(members.values()), 2)
+    capacities = dict.fromkeys(range(1, 24), int(2 * SLICE_BYTES / 24 / 0.9))
 
-    placement = compute_placement(parts, find_copy_plan(parts, capacities, members, 2), members, 2)
-    assert_domains_are_distinct(parts, placement, members, 2)
-    assert all(placement.get_total_bytes(node) <= capacities.get(node, 0) for node in members)
+    def list_survivors(stripe):
+        return [node for node in stripe.holders if node]
+
+    free_bytes = compute_free_bytes(parts, capacities)
+    revised = add_holders(parts, free_bytes, members, 2, math.inf, list_survivors)
+
+    assert_domains_are_distinct(revised, members, 2, lost_node=0)
+    assert min(compute_free_bytes(revised, capacities).values()) >= 0
+    for old, new in zip(list_stripes(parts), list_stripes(revised), strict=True):
+        assert new.holders[:2] == old.holders
+
+
+def test_copies_avoid_full_nodes_and_stay_scattered():
+    parts, members = build_plan_inputs(24, 24)
+    part_bytes = SLICE_BYTES // 24
+    capacities = {node: int(part_bytes * (1.1 if node < 4 else 2.5)) for node in members}
+
+    parts = fit_holders(parts, capacities, members, 2, may_omit_owner=False)
+
+    assert_domains_are_distinct(parts, members, 2)
+    assert min(compute_free_bytes(parts, capacities).values()) >= 0
+    for part in parts:
+        assert max(Counter(stripe.holders[1] for stripe in part.stripes).values()) <= 3
 
 
 @settings(derandomize=True, deadline=None)
 @given(
-    st.lists(st.integers(1, 10**7), min_size=1, max_size=40),
-    st.integers(1, 60),
-    st.lists(st.integers(1, 16), min_size=1, max_size=16),
+    runs=st.lists(st.tuples(st.integers(1, 10**6), st.integers(0, 10**8)), min_size=1, max_size=80),
+    node_count=st.integers(1, 20),
 )
-def test_no_group_exceeds_its_share_by_more_than_one_extent(sizes, repeat_count, weights):
-    sizes, loads = sizes * repeat_count, Counter()
-    for size, group in zip(sizes, assign_groups(sizes, weights), strict=True):
-        loads[group] += size
-    for group, weight in enumerate(weights):
-        assert loads[group] <= sum(sizes) * weight / sum(weights) + max(sizes)
+def test_stripes_tile_their_parts_and_cover_the_bound(runs, node_count):
+    sizes = SliceSizes([[Size(row_count, size, size) for row_count, size in runs]])
+    parts = assign_parts(sizes, range(node_count), range(node_count), "bytes")
+
+    for part in parts:
+        row_counts = [stripe.row_count for stripe in part.stripes]
+        bounds = [part.start, *(stripe.stop for stripe in part.stripes)]
+        assert bounds == list(accumulate(row_counts, initial=part.start))
+        assert bounds[-1] == part.stop and all(count > 0 for count in row_counts)
+    assert sum(s.stored_bytes for s in list_stripes(parts)) >= sum(size for _, size in runs)

@@ -1,31 +1,40 @@
-"""The receiver's handlers."""
+"""The receiver's handlers and its ledger."""
 
 import asyncio
-from concurrent.futures import Future
 from contextlib import closing
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from shardwire.errors import StaleEpochError
+from shardwire.errors import CorruptDataError, StaleEpochError
 from shardwire.model import NodeAddress
 from shardwire.store import BlockStore
-from shardwire.transfer.receiver import messages, worker
+from shardwire.transfer.receiver import assigned_work, messages, worker
+from shardwire.transfer.receiver.ledger import Ledger, LedgerEntry
 
 FENCE = messages.Fence("intent", 1)
-POLL = messages.PollRequest(FENCE, "part", 0)
-REQUEST = messages.ReceiveRequest(
-    fence=FENCE,
-    transfer_id="id",
-    source_cluster="mother",
-    part=messages.Part("part", 0, 0, 6, 100),
+POLL = messages.PollRequest(FENCE, 0)
+STRIPES = (messages.Stripe(0, 6, 100, (0, 1)), messages.Stripe(6, 9, 100, (0, 1)))
+SOURCE = messages.SourceAccess(
+    cluster="mother",
     ticket=b"ticket",
     sources=(),
     is_sender_bound=False,
-    addresses=(),
+    addresses=(NodeAddress("mother", 1, "host", 1, 2),),
     suspects=(),
+)
+REQUEST = messages.Assignment(
+    fence=FENCE,
+    sequence=1,
+    transfer_id="id",
+    replicas=2,
+    stripes=STRIPES,
+    pulls=frozenset([0]),
+    source=SOURCE,
 )
 
 
@@ -39,57 +48,92 @@ def store(tmp_path):
 def jobs(monkeypatch):
     """The fake jobs that receivers have started."""
 
-    def start_job(context, pool, request, predecessor):
-        job = Mock(request=request, finished=Future(), idle_seconds=0.0)
-        job.stop, job.get_status = lambda: job.finished.set_result(None), lambda: job
+    def start_job(reception, source, stripes):
+        job = Mock(reception=reception, source=source, stripes=stripes, list_arrivals=list)
+        job.is_running, job.stop = True, lambda: setattr(job, "is_running", False)
         started.append(job)
         return job
 
     started = []
-    monkeypatch.setattr(worker, "PartJob", start_job)
+    monkeypatch.setattr(assigned_work, "PullJob", start_job)
     monkeypatch.setattr(worker, "MIN_POLL_SECONDS", 0)
     return started
 
 
 @pytest.fixture
 def receiver(store):
-    return worker.Receiver(SimpleNamespace(store=store, config=SimpleNamespace(core_count=1)))
+    config = SimpleNamespace(core_count=1, node=0, cluster="lab")
+    return worker.Receiver(SimpleNamespace(store=store, config=config))
+
+
+def assign_stripes(receiver, **changes):
+    return asyncio.run(receiver.assign_stripes(replace(REQUEST, **changes), None)).status
+
+
+def store_extent(store, start, stop, part_id=""):
+    entry = LedgerEntry(part_id, start, stop, f"extent-{start}-{stop}", 8, 8, 8)
+    store.put("intent", entry.extent_id, [np.zeros(8, np.uint8)], msgspec.msgpack.encode(entry))
 
 
 def test_only_an_idle_job_restarts_for_new_holders(receiver, jobs):
-    assert asyncio.run(receiver.poll_part(POLL, None)).status is None
-    asyncio.run(receiver.receive_part(REQUEST, None))
-    changed = replace(REQUEST, addresses=(NodeAddress("mother", 1, "host", 1, 2),))
-    asyncio.run(receiver.receive_part(changed, None))
+    assert asyncio.run(receiver.poll_receiver(POLL, None)).status is None
+    assign_stripes(receiver)
+    jobs[0].reception.record_seal()
+    changed = replace(SOURCE, addresses=(NodeAddress("mother", 1, "other", 1, 2),))
+    assign_stripes(receiver, source=changed)
     assert len(jobs) == 1
 
-    jobs[0].idle_seconds = 5.0
-    asyncio.run(receiver.poll_part(POLL, None))
-    assert [job.request for job in jobs] == [REQUEST, changed]
-    assert jobs[0].finished.done()
+    jobs[0].reception.progress_time -= 5.0
+    asyncio.run(receiver.poll_receiver(POLL, None))
+    assert [(job.source, job.is_running) for job in jobs] == [(SOURCE, False), (changed, True)]
 
 
 def test_running_job_takes_a_new_ticket_without_a_restart(receiver, jobs):
-    asyncio.run(receiver.receive_part(REQUEST, None))
-    asyncio.run(receiver.receive_part(replace(REQUEST, ticket=b"new rate limit"), None))
-    assert [job.request.ticket for job in jobs] == [b"new rate limit"]
+    assign_stripes(receiver)
+    assign_stripes(receiver, source=replace(SOURCE, ticket=b"new rate limit"))
+    assert [job.source.ticket for job in jobs] == [b"new rate limit"]
 
 
-@pytest.mark.parametrize("field", ["closed_intent_ids", "dropped_part_ids"])
-def test_discarded_part_stops_and_cannot_start_again(receiver, jobs, field):
-    asyncio.run(receiver.receive_part(REQUEST, None))
-    request = messages.ReserveRequest(FENCE, 0)
-    receiver.reserve_memory(request, None)
-    assert not jobs[0].finished.done()
-    receiver.reserve_memory(replace(request, **{field: ("intent", "part")}), None)
-    assert jobs[0].finished.done()
+def test_added_stripe_gets_its_own_job_and_a_late_assignment_is_refused(receiver, jobs):
+    assign_stripes(receiver)
+    assign_stripes(receiver, sequence=2, pulls=frozenset([0, 6]))
+    assert [(job.stripes, job.is_running) for job in jobs] == [([s], True) for s in STRIPES]
     with pytest.raises(StaleEpochError):
-        asyncio.run(receiver.receive_part(REQUEST, None))
+        assign_stripes(receiver)
 
 
-def test_rows_take_the_memory_that_was_reserved_for_copies(receiver):
-    request = messages.ReserveRequest(FENCE, 1 << 19, "copies", 1 << 19)
-    assert receiver.reserve_memory(request, None).refusal is None
-    capacity = receiver.reserve_memory(replace(request, byte_count=3 << 18), None)
-    assert "budget" in capacity.refusal
-    assert (capacity.attempt_bytes, capacity.available_bytes) == (3 << 18, 1 << 18)
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_ended_attempt_stops_and_cannot_start_again(receiver, jobs, store, is_aborted):
+    store_extent(store, 0, 2)
+    assign_stripes(receiver)
+    receiver.reserve_memory(messages.ReserveRequest(FENCE, 0), None)
+    assert jobs[0].is_running
+    receiver.reserve_memory(messages.ReserveRequest(FENCE, 0, True, is_aborted), None)
+    assert not jobs[0].is_running
+    assert store.contains("extent-0-2") != is_aborted
+    with pytest.raises(StaleEpochError):
+        assign_stripes(receiver)
+
+
+def test_stripe_that_a_copy_will_replace_is_not_reported_as_complete(receiver, jobs, store):
+    store_extent(store, 0, 6)
+    digest = assign_stripes(receiver).stripes[0].digest
+    assert digest and not jobs
+    for copied_digest, expected in [(digest, digest), (digest + 1, 0)]:
+        copies = (messages.VerifiedStripe(STRIPES[0], copied_digest, ()),)
+        status = assign_stripes(receiver, pulls=frozenset(), copies=copies)
+        assert status.stripes[0].digest == expected
+    receiver.reserve_memory(messages.ReserveRequest(FENCE, 0, has_ended=True), None)
+
+
+def test_ledger_resumes_from_extents_that_neither_overlap_nor_cross_stripes(store):
+    for rows in [(0, 2), (1, 3), (4, 7), (7, 9)]:
+        store_extent(store, *rows, part_id="a part of release 0.3.0")
+    ledger = Ledger(store, "intent", 0)
+    ledger.load_stripes(STRIPES)
+    assert ledger.list_missing_rows([0, 6]) == [(2, 6), (6, 7)]
+
+    for rows in [(1, 4), (5, 7)]:
+        with store.allocate("intent", [8]) as allocation, pytest.raises(CorruptDataError):
+            ledger.seal_entries(allocation, [LedgerEntry("", *rows, "new", 8, 8, 8)])
+    assert ledger.retain_extents(6, ()) == set() and not store.contains("extent-7-9")

@@ -79,7 +79,7 @@ def test_replication_completes_after_a_restart(clusters, committed, wipe, downti
     assert_replicates(clusters, committed.transfer)
 
 
-def test_rows_of_a_lost_receiver_take_the_memory_of_the_copies(clusters, committed):
+def test_rows_of_a_lost_receiver_are_readable_without_memory_for_their_copies(clusters, committed):
     committed.receiver.kill(wipe=True)
     committed.resume_replication()
     with pytest.raises(shardwire.DataUnavailableError, match=r"stall_timeout.*does not fit"):

@@ -89,9 +89,12 @@ def test_reused_rows_outlive_a_drop_of_the_array(clusters, events):
     transfer = lab.refresh("events", where=NEW_WHERE, transfer_id="barrier.refresh")
     marker = get_marker_path(clusters, transfer.id)
     wait_until(marker.exists)
-    used_bytes = [node.used_bytes for node in lab.get_status().nodes]
+    used_bytes = sum(node.used_bytes for node in lab.get_status().nodes)
+    expired_bytes = 2 * lab.describe("events").stored_bytes * NEW_ROWS.start / OLD_ROWS.stop
     lab.drop("events")
-    wait_until(lambda: all(n.used_bytes < used_bytes[n.node] for n in lab.get_status().nodes))
+    wait_until(
+        lambda: sum(n.used_bytes for n in lab.get_status().nodes) < used_bytes - 0.9 * expired_bytes
+    )
     marker.unlink()
 
     assert transfer.wait(replicated=True).reused_row_count > 300_000

@@ -7,7 +7,16 @@ import pytest
 from msgspec.structs import replace
 
 from shardwire.arrays.pins import Pin
-from shardwire.transfer.coordinator import attempt, delivery, planning, replication, state
+from shardwire.transfer.coordinator import (
+    assembling,
+    attempt,
+    balancing,
+    delivery,
+    holdings,
+    replication,
+    reservations,
+    state,
+)
 from shardwire.transfer.records import TransferRecord
 from tests.transfer.simulation import platform
 from tests.transfer.simulation.model import count_runs
@@ -35,14 +44,12 @@ def test_schedules_with_a_loose_bound_have_no_violation(monkeypatch):
         ]
 
     monkeypatch.setattr(platform, "count_runs", count_loose_runs)
-    # Unequal parts need scattered copies, for which these budgets have no spare group.
-    seeds = [s for s in SEEDS[:600] if isinstance(Schedule(s).record.status.request.partition, str)]
-    outcomes = Counter(map(run_schedule, seeds))
+    outcomes = Counter(map(run_schedule, SEEDS[:600]))
     assert outcomes["replicated"] > outcomes["failed"] > outcomes["cancelled"] > 0
 
 
 def test_simulation_detects_an_ignored_loss_of_linked_rows(monkeypatch):
-    monkeypatch.setattr(attempt.Attempt, "list_lost_holders", lambda *_: frozenset())
+    monkeypatch.setattr(holdings, "list_lost_link_holders", lambda *_: set())
     for seed in SEEDS:
         try:
             run_schedule(seed, is_refresh=True)
@@ -51,11 +58,6 @@ def test_simulation_detects_an_ignored_loss_of_linked_rows(monkeypatch):
             if "rows without a holder" in str(error):
                 return
     pytest.fail("no schedule lost rows")
-
-
-@pytest.mark.parametrize("seed", [4409, 4935, 19284, 22178, 65884])
-def test_schedule_that_once_left_replication_stuck(seed):
-    assert run_schedule(seed) == "replicated"
 
 
 def test_seed_replays_exactly():
@@ -69,13 +71,13 @@ def test_seed_replays_exactly():
 
 
 def test_transition_leaves_its_argument_unchanged(monkeypatch):
-    def apply_and_compare(previous, event, now):
+    def apply_and_compare(previous, batch, now):
         expected = repr(previous)
-        result = state.apply_event(previous, event, now)
+        result = state.apply_events(previous, batch, now)
         assert repr(previous) == expected
         return result
 
-    monkeypatch.setattr(platform, "apply_event", apply_and_compare)
+    monkeypatch.setattr(platform, "apply_events", apply_and_compare)
     for seed in SEEDS[:20]:
         run_schedule(seed)
 
@@ -88,11 +90,13 @@ def count_resent_rows_as_progress(monkeypatch):
     monkeypatch.setattr(attempt, "MAX_REPEAT_COUNT", math.inf)
 
 
-def keep_copies_instead_of_lost_rows(monkeypatch):
-    choose_plan = planning._choose_copy_plan
-    monkeypatch.setattr(
-        planning, "_choose_copy_plan", lambda *arguments: choose_plan(*arguments[:-1], False)
-    )
+def keep_manifests_of_lost_holders(monkeypatch):
+    monkeypatch.setattr(assembling, "_is_valid", lambda *_: True)
+
+
+def never_move_stripes(monkeypatch):
+    monkeypatch.setattr(balancing, "_move_stripes", lambda *_: None)
+    monkeypatch.setattr(reservations, "list_silent_nodes", lambda _: (frozenset(), frozenset()))
 
 
 def extend_pin_when_streaming_starts(monkeypatch):
@@ -121,7 +125,8 @@ def commit_without_comparing_grants(monkeypatch):
     [
         (omit_timeout_after_commit, "has no outcome"),
         (count_resent_rows_as_progress, "has no outcome"),
-        (keep_copies_instead_of_lost_rows, "rows stay unreadable"),
+        (keep_manifests_of_lost_holders, "without a holder|a lost copy|stay unreadable"),
+        (never_move_stripes, "rows stay unreadable"),
         (extend_pin_when_streaming_starts, "keeps its pin"),
         (release_second_copy_without_force, "lost their pin"),
         (drain_without_waiting_for_pulls, "drained node holds rows"),

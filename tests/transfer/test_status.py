@@ -85,7 +85,8 @@ def test_status_names_a_shaped_link_and_a_slow_node(host_indices, expected):
     with shardwire.LocalPlatform({"mother": 4, "lab": 2}, link_mbit=200, core_count=1) as platform:
         platform.connect("mother").write_shards("noise", [build_noise(2_000_000)] * 4, replicas=1)
         platform.network.set_link_rate(8, hosts=host_indices)
-        transfer = platform.connect("lab").pull("mother", "noise")
+        # With copies, the other receiver would take the rows of a slow one.
+        transfer = platform.connect("lab").pull("mother", "noise", replicas=1)
         wait_until(lambda: transfer.get_status().elapsed_seconds > 3)
         wait_until(lambda: re.fullmatch(expected, transfer.get_status().bottleneck or ""), 20)
 

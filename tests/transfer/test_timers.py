@@ -4,15 +4,18 @@ import asyncio
 import time
 from types import SimpleNamespace
 
+import msgspec
+
 from shardwire.catalog import Catalog, Entry, encode_record
 from shardwire.catalog.factory import create_backend
 from shardwire.config import CatalogConfig
 from shardwire.errors import CatalogUnavailableError
 from shardwire.transfer import records
 from shardwire.transfer.coordinator import events
-from shardwire.transfer.coordinator.state import apply_event, create_state
+from shardwire.transfer.coordinator.state import apply_events, create_state
 from shardwire.transfer.coordinator.takeover import Supervisor
 from shardwire.transfer.messages import SliceSpec, TransferStatus
+from shardwire.transfer.receiver.messages import Part, Stripe
 from shardwire.transfer.records import Checkpoint
 
 SPEC = SliceSpec(source_cluster="mother", source_array="events", name="events")
@@ -26,6 +29,10 @@ RECORD = records.TransferRecord(
     intent_id="intent",
     pin_keys=("pin",),
 )
+
+
+def apply_event(state, event, now):
+    return apply_events(state, [event], now)
 
 
 def select_commands(commands, command_type):
@@ -82,6 +89,18 @@ def test_active_records_of_earlier_releases_are_readable():
     timers = {"elapsed_seconds": 9.0, "stalled_seconds": 2.0}
     value = encode_record({"coordinator": 3, "timers": timers, "clock_times": None})
     assert records.decode_active_record(Entry("key", value, 1)).checkpoint == Checkpoint(9, 2)
+
+
+def test_active_transfer_of_release_0_3_0_continues_with_its_parts():
+    fields = msgspec.msgpack.decode(encode_record(RECORD)[1:])
+    del fields["plan"], fields["digests"]
+    parts = [["a", 0, 0, 9, 100, [[[0, 5]], [0, 1], 2, 40, 40, []], False], ["b", 1, 9, 9, 0]]
+    fields |= {"parts": parts, "copy_round": 3, "published_parts": parts, "copy_plan": {}}
+
+    record = records.decode_entry(Entry("key", encode_record(fields), 1))
+
+    assert record.parts == (Part(0, 0, 9, (Stripe(0, 9, 100, (0,)),)), Part(1, 9, 9))
+    assert record.list_open_intents() == {"intent", "intent-3"}
 
 
 def test_third_loss_marks_a_receiver_unreliable_across_a_takeover():

@@ -23,7 +23,12 @@ from shardwire.arrays.records import ArrayState, load_array
 from shardwire.catalog import Transaction, decode_record, encode_record
 from shardwire.checksum import compute_checksum
 from shardwire.context import ControlContext
-from shardwire.errors import ArrayNotFoundError, InvalidRequestError, PermissionDeniedError
+from shardwire.errors import (
+    ArrayNotFoundError,
+    InvalidRequestError,
+    PermissionDeniedError,
+    PinReleasedError,
+)
 from shardwire.expressions import Filter, compile_filter, resolve_columns
 from shardwire.limits import (
     check_limit,
@@ -114,6 +119,8 @@ class SourceService:
         pin = _build_pin(request, caller)
         try:
             (stored, version, is_new), limits = await self._save_pin(pin, caller)
+        except PinReleasedError:
+            raise
         except ArrayNotFoundError:
             # A node of this cluster may read names that the user behind its request may not.
             if not pin.version_id and caller.kind is Access.PEER:

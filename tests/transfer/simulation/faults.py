@@ -40,6 +40,13 @@ def pause_node(platform, node):
         yield
 
 
+def slow_node(platform, node):
+    factor = platform.random.choice([0.1, 0.25, 0.6])
+    platform.workers[node].speed *= factor
+    yield
+    platform.workers[node].speed /= factor
+
+
 def cut_source(platform, node):
     yield from pause_node(platform, "source")
 
@@ -75,6 +82,10 @@ def _repeat_fault(platform, node, fault, down_seconds, up_seconds):
 
 def wipe_repeatedly(platform, node):
     yield from _repeat_fault(platform, node, wipe_node, 0.1, platform.random.uniform(0.4, 2))
+
+
+def pause_repeatedly(platform, node):
+    yield from _repeat_fault(platform, node, pause_node, 2.5, platform.random.uniform(0.2, 1))
 
 
 def flap_link(platform, node):
@@ -142,6 +153,7 @@ TRANSIENT_FAULTS = (
     crash_node,
     wipe_node,
     pause_node,
+    slow_node,
     cut_source,
     stop_catalog,
     lose_messages,
@@ -150,12 +162,12 @@ TRANSIENT_FAULTS = (
 )
 FAULTS = (
     *TRANSIENT_FAULTS,
-    *(wipe_node, crash_node, cut_source, lose_messages),
+    *(wipe_node, crash_node, cut_source, lose_messages, pause_repeatedly),
     *(wipe_repeatedly, flap_link, remove_peer, fill_memory, drain_node),
     *(revoke_grant, cancel_outbound, drop_owner, replace_array, cancel_transfer),
 )
 # Without a catalog nothing can end, so that fault always heals.
 PERMANENT_FAULTS = (
     *(wipe_node, wipe_node, pause_node, cut_source, wipe_repeatedly, flap_link),
-    *(remove_peer, fill_memory, drain_node, revoke_grant),
+    *(remove_peer, fill_memory, drain_node, revoke_grant, slow_node),
 )

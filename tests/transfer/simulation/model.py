@@ -1,7 +1,4 @@
-"""Models of the destination's catalog and workers, and of the source. They assert safety."""
-
-from collections import Counter
-from dataclasses import dataclass, field
+"""Models of the destination's catalog and of the source. They assert safety."""
 
 from msgspec.structs import replace
 
@@ -13,7 +10,6 @@ from shardwire.cluster.membership import CHANGE_KEY
 from shardwire.model import NodeAddress, Shard
 from shardwire.scan.messages import SignedShard, Size
 from shardwire.transfer.messages import FINAL_STATES, Snapshot
-from shardwire.transfer.receiver.messages import Capacity
 from shardwire.transfer.records import Checkpoint, build_change_intents
 
 ROW_BYTES = 1000
@@ -75,7 +71,7 @@ class Catalog:
         assert not is_commit or self.is_owner_allowed, "a dropped user's pull committed"
         if shards is not None:
             assert sum(shard.row_count for shard in shards) == new.row_count, "rows are missing"
-            holders = {shard.node for shard in shards if shard.row_count}
+            holders = {node for shard in shards for node in shard.extent_holders}
             assert not holders & self.drained_nodes, "a drained node holds rows"
 
 
@@ -121,80 +117,3 @@ class Source:
 def count_runs(snapshot):
     row_counts = [signed.shard.row_count for signed in snapshot.shards]
     return [(Size(n, n * ROW_BYTES, n * ROW_BYTES),) if n else () for n in row_counts]
-
-
-@dataclass
-class Worker:
-    budget_bytes: int
-    # The memory of other arrays.
-    foreign_bytes: int = 0
-    incarnation: int = 0
-    wipe_time: float = -1.0
-    # By (intent ID, part ID).
-    stored_bytes: Counter = field(default_factory=Counter)
-    # A restart changes `process` and resets the fields after it.
-    process: int = 0
-    epoch: int = 0
-    reservations: Counter = field(default_factory=Counter)
-    closed_intents: set = field(default_factory=set)
-    assigned_parts: set = field(default_factory=set)
-    progress_times: dict = field(default_factory=dict)
-
-    def restart_process(self):
-        self.process, self.epoch, self.reservations = self.process + 1, 0, Counter()
-        self.closed_intents, self.assigned_parts, self.progress_times = set(), set(), {}
-
-    def wipe_memory(self, now):
-        self.incarnation, self.wipe_time, self.stored_bytes = self.incarnation + 1, now, Counter()
-
-    def get_free_bytes(self):
-        used_bytes = self.foreign_bytes + self.stored_bytes.total() + self.reservations.total()
-        return self.budget_bytes - used_bytes
-
-    def get_intent_bytes(self, intent_id):
-        return sum(size for key, size in self.stored_bytes.items() if key[0] == intent_id)
-
-    def check_fence(self, fence):
-        if fence.epoch < self.epoch or fence.intent_id in self.closed_intents:
-            raise errors.StaleEpochError("the epoch is stale")
-        self.epoch = fence.epoch
-
-    def allocate_bytes(self, intent_id, key, byte_count):
-        if intent_id in self.closed_intents:
-            raise errors.DataUnavailableError("the intent is closed")
-        drawn_bytes = min(byte_count, self.reservations[intent_id])
-        if byte_count - drawn_bytes > max(0, self.get_free_bytes()):
-            raise errors.InsufficientMemoryError("memory budget exceeded")
-        self.reservations[intent_id] -= drawn_bytes
-        self.stored_bytes[intent_id, key] += byte_count
-
-    def reserve_memory(self, request):
-        self.check_fence(request.fence)
-        self.closed_intents.update(request.closed_intent_ids)
-        for intent_id in request.closed_intent_ids:
-            del self.reservations[intent_id]
-        for intent_id, key in list(self.stored_bytes):
-            if intent_id in self.closed_intents or key in request.dropped_part_ids:
-                del self.stored_bytes[intent_id, key]
-        refusal = None
-        for intent_id, total_bytes in (
-            (request.fence.intent_id, request.byte_count),
-            (request.copy_intent_id, request.copy_bytes),
-        ):
-            byte_count = max(0, total_bytes - self.get_intent_bytes(intent_id))
-            if byte_count - self.reservations[intent_id] > max(0, self.get_free_bytes()):
-                refusal = "memory budget exceeded"
-                break
-            if intent_id not in self.closed_intents:
-                self.reservations[intent_id] = byte_count
-        return Capacity(
-            max(0, self.get_free_bytes()),
-            incarnation=str(self.incarnation),
-            copied_bytes=self.get_intent_bytes(request.copy_intent_id),
-            refusal=refusal,
-            row_bytes=self.get_intent_bytes(request.fence.intent_id),
-            attempt_bytes=sum(
-                self.get_intent_bytes(intent_id) + self.reservations[intent_id]
-                for intent_id in (request.fence.intent_id, request.copy_intent_id)
-            ),
-        )

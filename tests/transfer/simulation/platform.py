@@ -3,25 +3,28 @@
 import heapq
 import itertools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 from functools import partial
-
-from msgspec.structs import replace
+from typing import NamedTuple
 
 from shardwire import errors
+from shardwire.arrays.placement import is_writable
 from shardwire.cluster.membership import CHANGE_KEY
-from shardwire.model import Shard
 from shardwire.transfer.coordinator import events
-from shardwire.transfer.coordinator.attempt import Attempt
-from shardwire.transfer.coordinator.state import apply_event, continue_checkpoint, create_state
-from shardwire.transfer.receiver.messages import PartStatus, PollRequest
+from shardwire.transfer.coordinator.attempt import RENEWAL_SECONDS, Attempt
+from shardwire.transfer.coordinator.state import apply_events, continue_checkpoint, create_state
+from shardwire.transfer.receiver.messages import MIN_POLL_SECONDS
+from shardwire.transfer.reuse.messages import LinkedRun, Match, Reuse
 from tests.transfer.simulation.model import ROW_BYTES, count_runs
+from tests.transfer.simulation.receivers import Receivers
 
 CALL_TIMEOUT_SECONDS = 2.0
 MAX_LATENCY_SECONDS = 0.01
 WATCH_SECONDS = 0.8
-COPY_SECONDS = 0.3
+_BASE_EXTENTS_PER_NODE = 4
+# A reservation's reply, or its timeout, shows a lost holder of links within this time.
+_DETECTION_SECONDS = RENEWAL_SECONDS + CALL_TIMEOUT_SECONDS + 0.1
 _CATALOG_WRITES = (events.SaveRecord, events.SaveCheckpoint, events.DeleteRecord)
 
 
@@ -33,20 +36,30 @@ class Coordinator:
     timer_time: float = math.inf
 
 
+class BaseExtent(NamedTuple):
+    """Slice rows that the replaced array has."""
+
+    start: int
+    stop: int
+    owner: int
+    holders: tuple
+
+
 class Platform:
     def __init__(self, random, catalog, source, workers, rows_per_second):
         self.random, self.catalog, self.source, self.workers = random, catalog, source, workers
-        self.rows_per_second = rows_per_second
+        self.receivers = Receivers(self, rows_per_second)
         self.count_seconds = random.choice([0.01, 0.3])
-        # The first group of a scattered part exceeds its share by this fraction of the part.
-        self.copy_skew = random.choice([0.0, 0.0, 0.15])
+        self.assembly_seconds = random.choice([0.0, 0.0, 0.3])
+        self.base = list(self._generate_base()) if catalog.record.status.request.replace else []
+        # By base extent, the incarnations of the nodes that have linked it.
+        self.links = {}
         self.now = 0.0
         self.trace = None
         # Overlapping faults by (kind, target). A target is a node, "catalog" or "source".
         self.faults = Counter()
         self.coordinator = None
         self.commit_time = math.inf
-        self.peak_part_fraction = 0.0
         self.listeners = []
         self._queue, self._order = [], itertools.count()
 
@@ -91,16 +104,39 @@ class Platform:
         catalog.save_record(record, checkpoint, self.now)
         self.start_coordinator(node)
 
-    def has_rows(self, shard):
-        """Return whether the owner of a published shard still has the rows that it names."""
-        part_id, incarnation, _ = shard.manifest_id.split("/", 2)
-        worker = self.workers[shard.node]
-        stored_bytes = worker.stored_bytes[self.catalog.record.intent_id, part_id]
-        return worker.incarnation == int(incarnation) and stored_bytes == shard.stored_bytes
-
     def list_missing_shards(self):
         shards = self.catalog.shards or ()
-        return [shard for shard in shards if shard.row_count and not self.has_rows(shard)]
+        return [s for s in shards if s.row_count and not self.receivers.count_copies(s)]
+
+    def can_send(self):
+        is_reachable = self.is_running("source") and not self.faults["unknown", "source"]
+        return is_reachable and self.source.is_granted and self.source.has_pin(self.now)
+
+    def _generate_base(self):
+        random, nodes = self.random, range(len(self.workers))
+        row_count, count = sum(self.source.shard_row_counts), _BASE_EXTENTS_PER_NODE * len(nodes)
+        kept_share, moved_share = random.choice([0.2, 0.8, 1.0]), random.choice([0.0, 0.5])
+        bounds = itertools.pairwise(row_count * index // count for index in range(count + 1))
+        for index, rows in enumerate(bounds):
+            owner = index // _BASE_EXTENTS_PER_NODE
+            holders = random.sample(nodes, self.catalog.record.replicas)
+            if owner not in holders and random.random() >= moved_share:
+                holders[0] = owner
+            if rows[0] < rows[1] and random.random() < kept_share:
+                yield BaseExtent(*rows, owner, tuple(holders))
+
+    def _link_base(self):
+        runs, sizes, members = defaultdict(list), defaultdict(Counter), self.catalog.members
+        for extent in self.base:
+            start, stop, owner, holders = extent
+            holders = [n for n in holders if self.is_running(n) and is_writable(members[n])]
+            self.links[extent] = {node: self.workers[node].incarnation for node in holders}
+            if holders:
+                size = (stop - start) * ROW_BYTES
+                missing_bytes = size * (len(holders) < self.catalog.record.replicas)
+                runs[owner].append(LinkedRun(*extent[:3], stop - start, size, 0, missing_bytes))
+                sizes[owner].update(dict.fromkeys(holders, size))
+        return Reuse(tuple(Match(tuple(runs[node]), sizes[node]) for node in runs), True)
 
     def _is_alive(self, coordinator):
         return self.workers[coordinator.node].process == coordinator.process
@@ -112,20 +148,18 @@ class Platform:
             return self.schedule_call(0.5, self._deliver_event, coordinator, event)
         revision = self.catalog.revisions[CHANGE_KEY]
         is_refreshed = isinstance(getattr(event, "command", None), events.LoadRecord)
+        batch = [event]
         if revision != coordinator.state.members_revision and (
             is_refreshed or self.random.random() < 0.2
         ):
-            self._apply_event(coordinator, events.MembersChanged(self.catalog.members, revision))
-        self._apply_event(coordinator, event)
-
-    def _apply_event(self, coordinator, event):
+            batch.insert(0, events.MembersChanged(self.catalog.members, revision))
         if self.trace is not None:
-            self.trace.append((self.now, coordinator.node, event))
-        coordinator.state, commands = apply_event(coordinator.state, event, self.now)
+            self.trace += [(self.now, coordinator.node, each) for each in batch]
+        coordinator.state, commands = apply_events(coordinator.state, batch, self.now)
         state = coordinator.state
         assert state.has_ended or state.pending or state.wake_time < math.inf, "no timer is set"
         for command in commands:
-            if isinstance(command, events.SaveRecord) and command.shards and state.ready_time:
+            if isinstance(command, events.SaveRecord) and command.shards:
                 self._check_confirmation(state, command)
             self._send_command(coordinator, command)
         if state.wake_time < coordinator.timer_time:
@@ -134,11 +168,15 @@ class Platform:
             self.schedule_call(delay, self._expire_timer, coordinator, state.wake_time)
 
     def _check_confirmation(self, state, command):
-        for shard in command.shards:
-            if shard.row_count and not self.has_rows(shard):
-                is_recent = self.workers[shard.node].wipe_time > state.ready_time - 0.1
-                is_superseded = state.record.revision != self.catalog.record.revision
-                assert is_recent or is_superseded, "a lost part was confirmed"
+        ready_time, record = state.publication.ready_time, command.record
+        if ready_time is None or state.record.revision != self.catalog.record.revision:
+            return
+        expected_count = record.replicas if record.status.is_replicated else 1
+        for shard in filter(lambda shard: shard.row_count, command.shards):
+            seconds = _DETECTION_SECONDS if self.base else 0.1
+            copy_count = self.receivers.count_copies(shard, ready_time - seconds)
+            assert copy_count, "rows without a holder were published"
+            assert self.base or copy_count >= expected_count, "a lost copy was confirmed"
 
     def _expire_timer(self, coordinator, wake_time):
         if wake_time == coordinator.timer_time:
@@ -170,52 +208,39 @@ class Platform:
     def _receive_command(self, command, target, reply):
         process = self.workers[target].process if isinstance(target, int) else None
         if self.is_running(target) and (seconds := self._get_duration(command)):
-            self.schedule_call(seconds, self._finish_command, command, process, seconds, reply)
+            self.schedule_call(seconds, self._finish_command, command, process, reply)
         else:
-            self._finish_command(command, process, 0.0, reply)
+            self._finish_command(command, process, reply)
 
     def _get_duration(self, command):
-        match command:
-            case events.CountSlice() | events.SizeParts():
-                return self.count_seconds
-            case events.CopyShard():
-                return COPY_SECONDS
-            case events.PollPart(_, part, request):
-                remaining_count = part.stop - part.start - self._count_rows(part, request.fence)
-                seconds = getattr(request, "wait_seconds", 0.2)
-                is_last = remaining_count < seconds * self.rows_per_second and self._can_send()
-                return (
-                    seconds / 2 * bool(remaining_count)
-                    if is_last or not remaining_count
-                    else seconds
-                )
-        return 0.0
+        if isinstance(command, events.CountSlice | events.SizeStripes):
+            return self.count_seconds
+        return self.assembly_seconds if isinstance(command, events.AssembleShard) else 0.0
 
-    def _finish_command(self, command, process, seconds, reply):
+    def _finish_command(self, command, process, reply):
         target = _get_target(command)
         is_restarted = process is not None and self.workers[target].process != process
         if is_restarted or not self.is_running(target):
             return reply(errors.NodeUnreachableError(f"{target} is unreachable"))
         try:
-            result = self._execute_command(command, seconds)
+            if isinstance(command, events.PollReceiver):
+                seconds = getattr(command.request, "wait_seconds", MIN_POLL_SECONDS)
+                return self.receivers.handle_poll(target, command.request, seconds, reply)
+            result = self._execute_command(command)
         except errors.ShardwireError as error:
             result = error
         reply(result)
 
-    def _execute_command(self, command, seconds):
+    def _execute_command(self, command):
         catalog, source = self.catalog, self.source
         if _get_target(command) == "source" and self.faults["unknown", "source"]:
             raise errors.InvalidRequestError("unknown cluster")
         match command:
-            case events.PollPart():
-                return self._poll_part(command.part, command.request, seconds)
-            case events.ReserveMemory():
-                missing_count = len(self.list_missing_shards())
-                capacity = self.workers[command.node].reserve_memory(command.request)
-                assert len(self.list_missing_shards()) == missing_count, "published rows were freed"
-                return capacity
-            case events.CopyShard():
-                return self._copy_shard(command.request)
+            case events.ReserveMemory(_, node, request):
+                assert not (request.is_aborted and catalog.shards), "published rows were freed"
+                return self.workers[node].reserve_memory(request)
+            case events.AssembleShard(_, node, _, request):
+                return self.receivers.assemble_shard(node, request)
             case events.LoadRecord():
                 return events.StoredTransfer(
                     catalog.record, None if catalog.is_dropped else catalog.shards
@@ -243,91 +268,19 @@ class Platform:
                 return source.pin_snapshot(command.request, self.now)
             case events.ReleasePin():
                 source.release_pin()
-            case events.CountSlice(_, snapshot):
-                return events.SliceCount(snapshot.layout, count_runs(snapshot), {}, frozenset())
-            case events.SizeParts(_, _, parts):
-                return {(p.start, p.stop): (p.stop - p.start) * ROW_BYTES for p in parts}
-
-    def _can_send(self):
-        is_reachable = self.is_running("source") and not self.faults["unknown", "source"]
-        return is_reachable and self.source.is_granted and self.source.has_pin(self.now)
-
-    def _count_rows(self, part, fence):
-        return self.workers[part.node].stored_bytes[fence.intent_id, part.id] // ROW_BYTES
-
-    def _poll_part(self, part, request, seconds):
-        worker, fence, fault = self.workers[part.node], request.fence, None
-        worker.check_fence(fence)
-        expected_count = part.stop - part.start
-        if not isinstance(request, PollRequest):
-            assert sum(item.stop - item.start for item in request.sources) == expected_count
-            worker.assigned_parts.add(part.id)
-        elif part.id not in worker.assigned_parts:
-            return None
-        remaining_count = expected_count - self._count_rows(part, fence)
-        added_count = min(remaining_count, math.ceil(2 * seconds * self.rows_per_second))
-        if added_count < remaining_count:
-            added_count = math.ceil(added_count / 2)
-        if remaining_count and not self._can_send():
-            fault = "the source sends no rows"
-        elif added_count:
-            try:
-                worker.allocate_bytes(fence.intent_id, part.id, added_count * ROW_BYTES)
-                worker.progress_times[part.id] = self.now
-            except errors.InsufficientMemoryError as error:
-                fault = str(error)
-        row_count, shard = self._count_rows(part, fence), None
-        self.peak_part_fraction = max(self.peak_part_fraction, row_count / expected_count)
-        if row_count == expected_count:
-            manifest_id = f"{part.id}/{worker.incarnation}/{worker.process}"
-            size, holders = row_count * ROW_BYTES, (part.node,)
-            shard = Shard(part.node, row_count, size, size, manifest_id, holders, holders, 1)
-        progress_time = worker.progress_times.get(part.id)
-        return PartStatus(
-            incarnation=str(worker.incarnation),
-            row_count=row_count,
-            wire_bytes=row_count * ROW_BYTES,
-            resent_bytes=0,
-            peak_stream_count=1,
-            sender_bytes={},
-            idle_seconds=progress_time and self.now - progress_time,
-            fault=fault,
-            shard=shard,
-        )
-
-    def _copy_shard(self, request):
-        """Each call completes one target group."""
-        shard, groups = request.shard, request.target_groups
-        if not self.has_rows(shard):
-            raise errors.DataUnavailableError("the shard has no reachable copy")
-        excess_bytes = int(self.copy_skew * shard.stored_bytes)
-        share_bytes = (shard.stored_bytes - excess_bytes) // len(groups)
-        for index, group in enumerate(groups):
-            assert len({shard.node, *group}) == request.replicas, "copies share a node"
-            if not all(map(self.is_running, group)):
-                raise errors.OverloadedError("a target is unreachable")
-            key = f"{shard.manifest_id.rpartition('/')[0]}/{index}"
-            targets = [self.workers[node] for node in group]
-            targets = [w for w in targets if (request.intent_id, key) not in w.stored_bytes]
-            for worker in targets:
-                byte_count = share_bytes + (0 if index else excess_bytes)
-                worker.allocate_bytes(request.intent_id, key, byte_count)
-            if targets and index < len(groups) - 1:
-                return None
-        holders = tuple({shard.node, *itertools.chain.from_iterable(groups)})
-        manifest_id = f"{shard.manifest_id}/{request.intent_id}"
-        return replace(
-            shard, manifest_id=manifest_id, extent_holders=holders, copy_count=request.replicas
-        )
+            case events.CountSlice(_, snapshot, finds_reuse):
+                reuse = self._link_base() if finds_reuse else Reuse()
+                runs = count_runs(snapshot)
+                return events.SliceCount(snapshot.layout, runs, {}, frozenset(), reuse)
+            case events.SizeStripes(_, _, stripes):
+                return {(s.start, s.stop): s.row_count * ROW_BYTES for s in stripes}
 
 
 def _get_target(command):
-    if isinstance(command, events.PollPart | events.CopyShard):
-        return command.part.node
-    if isinstance(command, events.ReserveMemory):
+    if isinstance(command, events.PollReceiver | events.AssembleShard | events.ReserveMemory):
         return command.node
     if isinstance(
-        command, events.PinSnapshot | events.ReleasePin | events.CountSlice | events.SizeParts
+        command, events.PinSnapshot | events.ReleasePin | events.CountSlice | events.SizeStripes
     ):
         return "source"
     return "catalog"

@@ -4,14 +4,17 @@ import math
 from random import Random
 
 from shardwire.scan.messages import Size
-from shardwire.transfer.assignment import CopyPlan, assign_parts, compute_placement
+from shardwire.transfer.assignment import list_stripes
+from shardwire.transfer.holders import compute_reservations
 from shardwire.transfer.messages import FINAL_STATES, SliceSpec, TransferStatus
 from shardwire.transfer.records import TransferRecord
 from shardwire.transfer.reuse.layout import TOLERANCE
+from shardwire.transfer.reuse.messages import Reuse
+from shardwire.transfer.reuse.parts import plan_parts
 from tests.transfer.simulation import faults
-from tests.transfer.simulation.model import ROW_BYTES, Catalog, Source, Worker
+from tests.transfer.simulation.model import ROW_BYTES, Catalog, Source
 from tests.transfer.simulation.platform import CALL_TIMEOUT_SECONDS, WATCH_SECONDS, Platform
-from tests.transfer.simulation.refresh import RefreshPlatform
+from tests.transfer.simulation.receivers import Worker
 
 # Longer than any chain of repeated pulls and stall timeouts that the drawn faults can cause.
 _OUTCOME_SECONDS = 90.0
@@ -50,8 +53,8 @@ class Schedule:
         workers = [Worker(size) for size in self._compute_budgets(catalog.members, row_counts)]
         self.stream_seconds = random.choice([0.05, 1.0, 2.5])
         rows_per_second = max(1, sum(row_counts)) / node_count / self.stream_seconds
-        platform_type = RefreshPlatform if is_refresh else Platform
-        self.platform = platform_type(random, catalog, source, workers, rows_per_second)
+        self.platform = Platform(random, catalog, source, workers, rows_per_second)
+        self.platform.receivers.tick_seconds = min(0.1, self.stream_seconds / 2)
 
         # The duration of each fault that has started, and the generators of the permanent ones.
         self.started_faults, self._permanent_steps = [], []
@@ -65,11 +68,9 @@ class Schedule:
     def _compute_budgets(self, members, row_counts):
         """Give each node so much memory that the plan needs memory_share of it."""
         runs = [[Size(n, n * ROW_BYTES, n * ROW_BYTES)] for n in row_counts if n]
-        parts = assign_parts(runs, list(members), members, self.record.status.request.partition, "")
-        placement = compute_placement(
-            parts, CopyPlan(tuple(members)), members, self.record.replicas
-        )
-        sizes = [placement.get_total_bytes(node) for node in members]
+        partition, replicas = self.record.status.request.partition, self.record.replicas
+        parts = plan_parts(runs, Reuse(), members, members, partition, replicas)
+        sizes = list(map(compute_reservations(parts).__getitem__, members))
         if self.record.status.request.replace:
             # A refresh may have more parts than a first pull, and less even ones.
             sizes = [size * (1 + 2 * TOLERANCE) + (512 << 10) for size in sizes]
@@ -121,19 +122,19 @@ class Schedule:
         self._is_injecting = False
         for steps in self._permanent_steps:
             next(steps, None)
-        platform.schedule_call(_RECOVERY_SECONDS, self._free_extent_memory)
+        platform.schedule_call(_RECOVERY_SECONDS, self._free_stripe_memory)
         platform.run_until(platform.now + _OUTCOME_SECONDS, lambda: False)
         return self._check_end()
 
-    def _free_extent_memory(self):
-        """Unequal parts have no exact placement, so their copies may need some spare memory."""
-        platform, record = self.platform, self.platform.catalog.record
-        if record and (
-            record.copy_round > 1 or not isinstance(record.status.request.partition, str)
-        ):
-            slice_bytes = record.status.row_count * ROW_BYTES * (record.replicas - 1)
-            for worker in platform.workers:
-                worker.budget_bytes += int((0.02 + platform.copy_skew) * slice_bytes) + (512 << 10)
+    def _free_stripe_memory(self):
+        """A plan that omitted a node has no exact placement, so its copies need spare memory."""
+        record = self.platform.catalog.record
+        stripes = list_stripes(record.parts) if record else []
+        if any(len(stripe.holders) < record.replicas for stripe in stripes):
+            for worker in self.platform.workers:
+                worker.budget_bytes += 2 * max(stripe.stored_bytes for stripe in stripes) + (
+                    512 << 10
+                )
 
     def _is_settled(self):
         record = self.platform.catalog.record
@@ -145,7 +146,9 @@ class Schedule:
         if record is None:
             return
         pin = platform.source.pin
-        if record.status.state != "committed" and pin and platform.peak_part_fraction < 0.4:
+        slice_bytes = record.status.row_count * ROW_BYTES
+        is_early = record.status.wire_bytes < 0.4 * slice_bytes / len(platform.workers)
+        if record.status.state != "committed" and pin and is_early and not platform.base:
             assert pin.ttl < _OUTCOME_SECONDS, "a transfer that failed early keeps its pin"
         kinds = [fault for fault, _ in self.started_faults]
         if record.is_replicating and kinds == [faults.wipe_node]:
@@ -161,7 +164,7 @@ class Schedule:
         if source.has_pin(platform.now + _OUTCOME_SECONDS):
             assert faults.remove_peer in kinds and source.pin.ttl < math.inf, "the pin is left"
         if not kinds:
-            assert not any(w.reservations.total() for w in platform.workers), "memory is reserved"
+            assert not any(w.reserved_bytes for w in platform.workers), "memory is reserved"
         if record is None or record.status.state != "committed":
             assert self._may_fail(), f"the transfer had to commit: {record and record.status.error}"
             assert catalog.shards is None, "a transfer that did not commit published its array"
@@ -173,7 +176,9 @@ class Schedule:
         if record.needs_copies and not catalog.is_dropped:
             for shard in filter(lambda shard: shard.row_count, catalog.shards):
                 assert shard.copy_count == record.replicas, "a shard lacks copies"
-                assert shard.manifest_id.endswith(record.copy_intent_id), "copies were discarded"
+                if not kinds & {faults.wipe_node, faults.wipe_repeatedly} and not platform.base:
+                    copy_count = platform.receivers.count_copies(shard)
+                    assert copy_count == record.replicas, "copies were discarded"
         return "replicated"
 
     def _may_fail(self):

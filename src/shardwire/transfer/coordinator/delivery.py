@@ -61,13 +61,15 @@ def _is_nearly_delivered(attempt: Attempt) -> bool:
     timers, delivery = attempt.timers, attempt.delivery
     if attempt.now - timers.progress_time > 2 * attempt.get_poll_seconds():
         return False
+    # In a short transfer most nodes have not reported yet, but are as far as the first to finish.
+    reporting_nodes = {node for node, each in delivery.receivers.items() if each.status.stripes}
+    missing = [(s, delivery.pullers.get(s.start, s.holders[0])) for s in delivery.holdings.missing]
+    if reporting_nodes.difference(node for _, node in missing):
+        missing = [(s, node) for s, node in missing if attempt.get_status(node).incarnation]
     missing_row_count = 0
-    for stripe in delivery.holdings.missing:
-        status = attempt.get_status(delivery.pullers.get(stripe.start, stripe.holders[0]))
-        # In a short transfer most nodes have not reported yet, but are as far as the first.
-        if status.incarnation or not delivery.holdings.verified:
-            rows = status.stripes.get(stripe.start)
-            missing_row_count += stripe.row_count - (rows.row_count if rows else 0)
+    for stripe, node in missing:
+        status = attempt.get_status(node).stripes.get(stripe.start)
+        missing_row_count += stripe.row_count - (status.row_count if status else 0)
     row_count = attempt.record.status.row_count - missing_row_count
     seconds = attempt.now - timers.start_time
     return seconds * missing_row_count < _NEARLY_DELIVERED_SECONDS * row_count

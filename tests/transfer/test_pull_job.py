@@ -11,8 +11,9 @@ from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.chunks import ChunkHeader
 from shardwire.scan.fetch_pool import FetchPool
 from shardwire.scan.messages import Piece, RowRange
-from shardwire.transfer.receiver import part_job
-from shardwire.transfer.receiver.messages import Part, SourceRange
+from shardwire.transfer.receiver import pull_job
+from shardwire.transfer.receiver.messages import SliceSource, Stripe
+from shardwire.transfer.receiver.reception import Reception
 from tests.polling import wait_until
 
 
@@ -29,18 +30,17 @@ def receiver(monkeypatch):
         errors.put(error)
         state.request = requests.get(timeout=60)
 
-    monkeypatch.setattr(part_job, "fetch_chunk", fetch_chunk)
-    monkeypatch.setattr(part_job, "load_ledger", lambda *arguments: [])
-    piece = Piece(RowRange("extent", b"", 0, 10), 100, 100, (0,))
-    request = Mock(
-        part=Part("part", 0, 0, 10, 100),
-        sources=[SourceRange(None, 0, 10, (piece,))],
-        addresses=[Mock(node=0)],
-        suspects=(),
-        max_chunk_bytes=1 << 20,
+    monkeypatch.setattr(pull_job, "fetch_chunk", fetch_chunk)
+    piece, stripes = Piece(RowRange("extent", b"", 0, 10), 100, 100, (0,)), [Stripe(0, 10, 100)]
+    source = Mock(
+        sources=[SliceSource(None, 0, 10, (piece,))], addresses=[Mock(node=0)], suspects=()
     )
-    job = part_job.PartJob(Mock(config=Mock(core_count=1)), FetchPool(1), request, None)
-    state = SimpleNamespace(job=job, request=requests.get(timeout=60), fail_request=fail_request)
+    context = Mock(store=Mock(list_objects=lambda intent_id: []))
+    reception = Reception(context, FetchPool(1), Mock(), lambda: None)
+    reception.ledger.load_stripes(stripes)
+    job = pull_job.PullJob(reception, source, stripes)
+    request = requests.get(timeout=60)
+    state = SimpleNamespace(reception=reception, request=request, fail_request=fail_request)
     yield state
     job.stop()
     errors.put(SenderBusyError("busy"))
@@ -53,9 +53,14 @@ def test_a_deferral_is_progress_unless_requests_fail(receiver, is_throttled, cau
         receiver.fail_request(CorruptDataError())
     receiver.request.record_header(ChunkHeader(retry_seconds=0.1, is_throttled=is_throttled))
     receiver.fail_request(SenderBusyError("busy"))
-    status = receiver.job.get_status()
-    assert (status.idle_seconds is None) == has_failed
-    assert list(status.limit_seconds) == [cause]
+    assert (receiver.reception.progress_time is None) == has_failed
+    assert list(receiver.reception.times.limit_seconds) == [cause]
+
+
+def test_a_deferral_between_the_outages_of_a_flapping_link_is_not_progress(receiver):
+    wait_until(lambda: "does not respond" in (receiver.reception.fault or ""))
+    receiver.request.record_header(ChunkHeader(retry_seconds=0.1, is_throttled=True))
+    assert receiver.reception.progress_time is None
 
 
 def test_rows_that_failed_verification_are_retried_without_compression(receiver, caplog):
@@ -67,7 +72,7 @@ def test_rows_that_failed_verification_are_retried_without_compression(receiver,
 
 
 def test_bytes_of_an_unsealed_chunk_are_progress(receiver):
-    assert receiver.job.get_status().idle_seconds is None
+    assert receiver.reception.progress_time is None
     receiver.request.handle.received_bytes = 50
-    wait_until(lambda: receiver.job.get_status().idle_seconds is not None)
-    assert receiver.job.get_status().row_count == 0
+    wait_until(lambda: receiver.reception.progress_time is not None)
+    assert not receiver.reception.ledger.statuses
