@@ -16,7 +16,7 @@ ARRAY = "events"
 SHARD_ROW_COUNT = 600_000
 # The proportions of benchmarks.peak.
 COMMAND_WEIGHTS = {"list": 20, "limit": 10, "aggregate": 4, "append": 4, "update": 1, "count": 0.3}
-_MAX_THREAD_COUNT = 1000
+_MAX_THREAD_COUNT = 800
 _clients = []
 
 

@@ -29,7 +29,8 @@ MAX_CONNECTIONS_PER_USER = 4096
 MAX_REQUESTS_PER_SECOND = 2000
 # Of one user and class, at one node.
 MAX_QUEUED_COMMANDS = 2048
-MAX_QUEUED_CALLS_PER_PROCESS = 512
+# Queries and changes that one client process has waiting for one cluster.
+MAX_LATE_COMMANDS_PER_PROCESS = 512
 MAX_LEASED_RECORDS_PER_USER = 16_384
 
 MAX_TOKENS_PER_USER = 64

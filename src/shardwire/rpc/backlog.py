@@ -1,6 +1,7 @@
 """The order in which waiting commands are served, at a node's gates and in a client's pool."""
 
 from collections import deque
+from collections.abc import Iterator
 from typing import Generic, TypeVar
 
 Item = TypeVar("Item")
@@ -21,6 +22,9 @@ class Backlog(Generic[Item]):
 
     def __len__(self) -> int:
         return len(self._order)
+
+    def __iter__(self) -> Iterator[Item]:
+        return iter(self._order)
 
     def add(self, item: Item, now: float, timeout: float) -> None:
         self._times[item] = now, now + min(timeout / 2, _MAX_STARVATION_SECONDS)

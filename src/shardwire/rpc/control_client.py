@@ -5,6 +5,7 @@ import os
 import random
 import ssl
 import time
+from collections import defaultdict
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -21,9 +22,10 @@ from shardwire.errors import (
     PermissionDeniedError,
     ShardwireError,
 )
-from shardwire.limits import MAX_QUEUED_CALLS_PER_PROCESS, MAX_REQUEST_BYTES, check_limit
+from shardwire.limits import MAX_LATE_COMMANDS_PER_PROCESS, MAX_REQUEST_BYTES, check_limit
 from shardwire.model import NodeAddress
 from shardwire.rpc import protocol
+from shardwire.rpc.backlog import LATE_SECONDS
 from shardwire.rpc.control_connection import ControlConnection
 from shardwire.rpc.control_pool import ControlPool
 from shardwire.rpc.credentials import Credentials
@@ -38,7 +40,6 @@ _INITIAL_RETRY_DELAY_SECONDS = 0.01
 _MAX_RETRY_DELAY_SECONDS = 0.5
 # The retry budget: all threads of a client share one delayed retry in each such interval.
 _RETRY_INTERVAL_SECONDS = 0.02
-_SHORT_QUEUE_SECONDS = 0.25
 # One node may be partitioned from the catalog. If this many are, the catalog has no quorum.
 _MAX_CATALOG_FAILURES = 3
 _DISCOVERY_INTERVAL_SECONDS = 30.0
@@ -57,43 +58,32 @@ class _Call:
     is_mutation: bool = False
     may_have_executed: bool = False
     catalog_failure_count: int = 0
-    may_queue: bool = True
-    is_sheddable: bool = False
-    attempt_time: float = 0.0
 
     def get_timeout(self, is_queued: bool = False) -> float:
         """Return the timeout for the next socket operation."""
         remaining = self.deadline - time.monotonic()
         if remaining <= 0:
             raise TimeoutError("timed out")
-        if is_queued and self.is_sheddable:
-            _queued_calls.add(self)
         return min(
             self.inactivity_timeout + is_queued * protocol.QUEUED_INTERVAL_SECONDS, remaining
         )
 
-    def get_wait_seconds(self, silent_seconds: float) -> float:
-        """Return how long to wait for a connection before this is called again."""
-        now = time.monotonic()
-        queue_seconds = self.attempt_time + _SHORT_QUEUE_SECONDS - now
-        if silent_seconds >= self.inactivity_timeout or now >= self.deadline:
-            raise TimeoutError("timed out")
-        if queue_seconds > 0:
-            return min(queue_seconds, self.deadline - now)
-        if self.is_sheddable:
-            _queued_calls.add(self)
-        if not self.may_queue and silent_seconds < _SHORT_QUEUE_SECONDS:
+
+# The start times of this process's sheddable calls, by cluster.
+_start_times = defaultdict[str, dict[_Call, float]](dict)
+os.register_at_fork(after_in_child=_start_times.clear)
+
+
+def _check_backlog(cluster: str) -> None:
+    """Refuse a new command instead of letting a backlog grow that would outlast the overload."""
+    if len(_start_times[cluster]) >= MAX_LATE_COMMANDS_PER_PROCESS:
+        cutoff = time.monotonic() - LATE_SECONDS
+        count = sum(start_time < cutoff for start_time in _start_times[cluster].copy().values())
+        if count >= MAX_LATE_COMMANDS_PER_PROCESS:
             raise OverloadedError(
-                f"{self.endpoint_name} was not sent: {MAX_QUEUED_CALLS_PER_PROCESS} commands of "
-                "this process already wait for an overloaded cluster"
+                f"the command was not sent, because {count} commands of this process already wait "
+                f"for cluster {cluster!r}: use fewer threads, or retry later"
             )
-        return min(self.inactivity_timeout - max(silent_seconds, 0), self.deadline - now)
-
-
-# The sheddable calls of this process that wait. Past the limit, a new one waits only briefly,
-# because an unbounded backlog would outlast the overload.
-_queued_calls: set[_Call] = set()
-os.register_at_fork(after_in_child=_queued_calls.clear)
 
 
 class ControlClient:
@@ -155,9 +145,10 @@ class ControlClient:
         call = _Call(
             endpoint.name, body, deadline, _INITIAL_INACTIVITY_TIMEOUT_SECONDS, is_mutation
         )
+        cluster = self._address.cluster
         if endpoint.name in self._sheddable_names:
-            call.is_sheddable = True
-            call.may_queue = len(_queued_calls) < MAX_QUEUED_CALLS_PER_PROCESS
+            _check_backlog(cluster)
+            _start_times[cluster][call] = time.monotonic()
         try:
             content = self._retry_call(call)
         except (DataUnavailableError, PermissionDeniedError) as error:
@@ -167,7 +158,7 @@ class ControlClient:
                 ) from error
             raise
         finally:
-            _queued_calls.discard(call)
+            _start_times[cluster].pop(call, None)
         if time.monotonic() >= self._discovery_time:
             self._discover_members()
         return protocol.decode_json(content, endpoint.response_type)
@@ -201,8 +192,6 @@ class ControlClient:
                     untrusted.add(address)
                     if untrusted.issuperset(self._addresses):
                         raise PermissionDeniedError(str(error)) from error
-                if isinstance(error, OverloadedError) and not call.may_queue:
-                    raise
                 if refusal is not None and time.monotonic() >= call.deadline:
                     # The overload used up the time that this attempt lacked.
                     raise refusal from error
@@ -258,12 +247,9 @@ class ControlClient:
         pool = self._pools.get(key) or self._pools.setdefault(
             key, ControlPool(address, self._credentials, self._idle)
         )
-        call.attempt_time = time.monotonic()
-        connection = pool.acquire(call.endpoint_name, call.deadline, call.get_wait_seconds)
+        connection = pool.acquire(call.endpoint_name, call.deadline, call.inactivity_timeout)
         remaining_seconds = call.deadline - time.monotonic()
         headers = self._headers | {protocol.TIMEOUT_HEADER: f"{remaining_seconds:.3f}"}
-        if not call.may_queue:
-            headers[protocol.QUEUE_TIMEOUT_HEADER] = str(_SHORT_QUEUE_SECONDS)
         if call.catalog_failure_count:
             headers[protocol.CATALOG_FAILURE_HEADER] = "1"
         try:

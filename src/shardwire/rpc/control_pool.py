@@ -26,6 +26,9 @@ _MAX_PAUSE_SECONDS = 2.0
 
 @dataclass(eq=False)
 class _Waiter:
+    inactivity_timeout: float
+    # The pool's count of silent seconds when the call began to wait.
+    start_seconds: float
     result: ControlConnection | Exception | None = None
     is_done: threading.Event = field(default_factory=threading.Event)
 
@@ -48,27 +51,31 @@ class ControlPool:
         self._backlogs = defaultdict[str, Backlog[_Waiter]](Backlog)
         self._has_thread = False
         self._min_handshake_seconds = math.inf
-        # When the pending handshake started or, if later, the node last answered.
-        self._silence_time = math.inf
+        # The time spent in unanswered handshakes, and its value at the node's latest answer.
+        self._silent_seconds = self._answer_seconds = 0.0
 
     def acquire(
-        self, endpoint_name: str, deadline: float, get_wait_seconds: Callable[[float], float]
+        self, endpoint_name: str, deadline: float, inactivity_timeout: float
     ) -> ControlConnection:
-        """`get_wait_seconds` takes the node's silence in seconds, and raises to end the wait."""
-        with self._lock:
-            while connection := self._idle.acquire(self._address):
-                if connection.is_open():
-                    self._busy_counts[endpoint_name] += 1
-                    return connection
-                connection.close()
-            waiter, start_time = _Waiter(), time.monotonic()
-            self._backlogs[endpoint_name].add(waiter, start_time, deadline - start_time)
-            self._start_opening()
+        """A waiting thread is not woken to check the time: hundreds would contend for the GIL."""
+        while True:
+            with self._lock:
+                if (connection := self._idle.acquire(self._address)) is None:
+                    waiter, now = (
+                        _Waiter(inactivity_timeout, self._silent_seconds),
+                        time.monotonic(),
+                    )
+                    self._backlogs[endpoint_name].add(waiter, now, deadline - now)
+                    self._start_opening()
+                    break
+                self._busy_counts[endpoint_name] += 1
+            if connection.is_open():
+                return connection
+            connection.close()
+            self.release(endpoint_name, connection)
         try:
-            while not waiter.is_done.wait(
-                get_wait_seconds(time.monotonic() - max(start_time, self._silence_time))
-            ):
-                pass
+            if not waiter.is_done.wait(min(deadline - now, threading.TIMEOUT_MAX)):
+                raise TimeoutError("timed out")
         except BaseException:
             with self._lock:
                 if waiter.result is None:
@@ -85,12 +92,10 @@ class ControlPool:
         """Call this also for a connection that was closed."""
         with self._lock:
             self._busy_counts[endpoint_name] -= 1
-            if connection.is_open():
-                self._silence_time = max(self._silence_time, time.monotonic())
-                self._assign_connection(connection)
-            else:
-                connection.close()
+            if connection.is_closed:
                 self._start_opening()
+            else:
+                self._assign_connection(connection)
 
     def _choose_endpoint(self) -> str | None:
         """Prefer the endpoint with the fewest connections, so slow calls do not block others."""
@@ -98,6 +103,7 @@ class ControlPool:
         return min(names, key=self._busy_counts.__getitem__, default=None)
 
     def _assign_connection(self, connection: ControlConnection) -> None:
+        self._answer_seconds = self._silent_seconds
         if (name := self._choose_endpoint()) is None:
             self._idle.release(self._address, connection)
             return
@@ -121,12 +127,10 @@ class ControlPool:
         pause_seconds = 0.0
         while True:
             with self._lock:
-                self._silence_time = math.inf
                 self._lock.wait_for(self._is_starved, min(pause_seconds, _MAX_PAUSE_SECONDS))
                 if self._choose_endpoint() is None:
                     self._has_thread = False
                     return
-                self._silence_time = time.monotonic()
             pause_seconds = _PAUSE_FACTOR * self._open_connection()
 
     def _open_connection(self) -> float:
@@ -134,18 +138,33 @@ class ControlPool:
         start_time = time.monotonic()
         try:
             connection = ControlConnection(
-                self._address, self._credentials, CONNECT_TIMEOUT_SECONDS
+                self._address, self._credentials, CONNECT_TIMEOUT_SECONDS, self._report_silence
             )
+        except TimeoutError:
+            return 0.0
         except Exception as error:
-            with self._lock:
-                for backlog in self._backlogs.values():
-                    while backlog:
-                        waiter = backlog.pop_oldest()
-                        waiter.result = error
-                        waiter.is_done.set()
+            self._fail_waiters(error, lambda waiter: True)
             return 0.0
         seconds = time.monotonic() - start_time
         self._min_handshake_seconds = min(self._min_handshake_seconds, seconds)
         with self._lock:
             self._assign_connection(connection)
         return seconds - self._min_handshake_seconds
+
+    def _report_silence(self, seconds: float) -> None:
+        self._silent_seconds += seconds
+        self._fail_waiters(
+            TimeoutError("timed out"),
+            lambda waiter: (
+                self._silent_seconds - max(waiter.start_seconds, self._answer_seconds)
+                >= waiter.inactivity_timeout
+            ),
+        )
+
+    def _fail_waiters(self, error: Exception, has_failed: Callable[[_Waiter], bool]) -> None:
+        with self._lock:
+            for backlog in self._backlogs.values():
+                for waiter in list(filter(has_failed, backlog)):
+                    backlog.remove(waiter)
+                    waiter.result = error
+                    waiter.is_done.set()

@@ -48,7 +48,6 @@ _MAX_TIMEOUT_SECONDS = 86_400.0
 @dataclass
 class ControlCall:
     deadline: float
-    queue_timeout: float
     connection: HttpConnection
     is_queued: bool = False
 
@@ -153,7 +152,7 @@ class ControlServer:
     ) -> AsyncIterator[float]:
         """For handlers: wait for a slot of the caller's `command_class`, and yield the seconds."""
         call = current_call.get()
-        timeout = min(timeout, call.queue_timeout, call.get_remaining_seconds())
+        timeout = min(timeout, call.get_remaining_seconds())
         call.is_queued = True
         async with self._gates.admit_command(
             caller.name, command_class, min_limit, timeout
@@ -181,11 +180,7 @@ class ControlServer:
         start_time, error_name = time.monotonic(), None
         route = self.routes.get(request.path)
         try:
-            call = ControlCall(
-                start_time + _get_seconds(request, protocol.TIMEOUT_HEADER),
-                _get_seconds(request, protocol.QUEUE_TIMEOUT_HEADER),
-                connection,
-            )
+            call = ControlCall(start_time + _get_timeout(request), connection)
             current_call.set(call)
             with _send_heartbeats(request, call):
                 routing = self._route_request(request, connection.stream, route)
@@ -278,12 +273,12 @@ async def _cancel_if_abandoned(routing: Awaitable[web.Response], call: ControlCa
         connection.timeout = None
 
 
-def _get_seconds(request: web.BaseRequest, header: str) -> float:
-    text = request.headers.get(header, "inf")
+def _get_timeout(request: web.BaseRequest) -> float:
+    text = request.headers.get(protocol.TIMEOUT_HEADER, "inf")
     with suppress(ValueError):
         if not math.isnan(seconds := float(text)):
             return min(max(seconds, 0), _MAX_TIMEOUT_SECONDS)
-    raise InvalidRequestError(f"{header} must be in seconds, not {text[:32]!r}")
+    raise InvalidRequestError(f"{protocol.TIMEOUT_HEADER} must be in seconds, not {text[:32]!r}")
 
 
 def _get_token(request: web.BaseRequest) -> str:

@@ -35,8 +35,6 @@ HEARTBEAT_INTERVAL_SECONDS = 0.25
 # This one says that the request waits for admission, and that the next heartbeat can take longer.
 QUEUED_RESPONSE = b"HTTP/1.1 102 Queued\r\n\r\n"
 QUEUED_INTERVAL_SECONDS = 4.0
-# The longest wait for admission, if the caller wants that to be shorter than its timeout.
-QUEUE_TIMEOUT_HEADER = "Shardwire-Queue-Timeout"
 # The seconds after which the caller no longer waits for the response.
 TIMEOUT_HEADER = "Shardwire-Timeout"
 # Sent after another node has reported the catalog as unavailable. A node whose own catalog
