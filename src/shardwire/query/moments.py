@@ -34,15 +34,22 @@ def build_moments(values: pa.Array) -> pa.Array:
 
 def reduce_moments(values: pa.Array) -> pa.Array:
     """Return one state for all values."""
-    digits = _split_digits(values.drop_null())
-    if not len(digits):
+    values = values.drop_null()
+    if not len(values):
         return pa.nulls(1, get_moments_type(values.type))
+    reference = _split_digits(values[:1])[0]
+    numbers = values.to_numpy() if pa.types.is_integer(values.type) else None
     with np.errstate(all="ignore"):
-        offsets = _join_digits(digits - digits[0])
+        if numbers is not None and int(numbers.max()) - int(numbers.min()) < 2**63:
+            # The differences fit in int64, so one pass suffices.
+            signed, offsets = numbers.view(np.int64), np.empty(len(numbers))
+            np.subtract(signed, signed[0], out=offsets)
+        else:
+            offsets = _join_digits(np.subtract(_split_digits(values), reference, order="F"))
         offset = offsets.mean()
         offsets -= offset
         square = np.square(offsets, out=offsets).sum()
-    return _pack_states(np.array([[len(digits), offset, square, *digits[0]]]))
+    return _pack_states(np.array([[len(values), offset, square, *reference]]))
 
 
 def merge_moments(moments: pa.Array, group_rows: pa.ListArray) -> pa.Array:
@@ -78,17 +85,19 @@ def _split_digits(values: pa.Array) -> Floats:
     if values.type == pa.float64():
         return np.asarray(values.to_numpy(zero_copy_only=False))[:, None]
     words = _view_rows(values, np.dtype(np.uint32))[:, ::-1]
-    digits = words.astype(np.float64)
+    # NumPy is several times slower if its inner loops run along a short row.
+    digits = words.astype(np.float64, order="F")
     if values.type != pa.uint64():
         digits[:, 0] = words[:, 0].view(np.int32)
     return digits
 
 
 def _join_digits(digits: Floats) -> Floats:
-    """This is exact for a result below 2**53, because every partial result is smaller still."""
+    """Overwrite `digits`. A result below 2**53 is exact, because each partial one is smaller."""
     result = digits[:, 0]
     for column in digits.T[1:]:
-        result = result * 2.0**32 + column
+        result *= 2.0**32
+        result += column
     return result
 
 
