@@ -25,8 +25,8 @@ from shardwire.rpc.endpoint import Caller
 from shardwire.rpc.gates import get_statement_shape
 from shardwire.statement_time import bind_time
 
-# A class of statements may run two for each core at a time, within these bounds.
-_MIN_LIMIT, _MAX_LIMIT = 4, 16
+# The statements of one shape that a node runs at a time, however slow they are.
+_MIN_QUERY_LIMIT, _MIN_MUTATION_LIMIT = 8, 4
 # A shorter wait for admission does not explain a timeout.
 _MIN_WAIT_FRACTION = 0.05
 
@@ -34,10 +34,9 @@ _MIN_WAIT_FRACTION = 0.05
 async def _admit_query(
     context: ControlContext, request: messages.QueryRequest, caller: Caller
 ) -> messages.ResultReference:
-    limit = min(max(2 * context.config.core_count, _MIN_LIMIT), _MAX_LIMIT)
     timeout = min(request.timeout, current_call.get().get_remaining_seconds())
     async with context.server.admit_command(
-        caller, get_statement_shape(request.sql), limit, timeout
+        caller, get_statement_shape(request.sql), _MIN_QUERY_LIMIT, timeout
     ) as wait_seconds:
         if wait_seconds < _MIN_WAIT_FRACTION * timeout:
             return await _run_query(context, request, caller)
@@ -80,7 +79,7 @@ async def _run_mutation(
 
 
 def _classify_mutation(request: messages.MutateRequest) -> Admission:
-    return Admission(get_statement_shape(request.mutation.where or ""), _MIN_LIMIT)
+    return Admission(get_statement_shape(request.mutation.where or ""), _MIN_MUTATION_LIMIT)
 
 
 def _bind_mutation(mutation: messages.Mutation, unix_seconds: float) -> messages.Mutation:

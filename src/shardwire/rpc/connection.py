@@ -1,8 +1,12 @@
 """A blocking data-port connection, as both its ends use it."""
 
+import fcntl
+import math
 import select
 import socket
 import ssl
+import struct
+import termios
 from collections.abc import Callable, Sequence
 
 from shardwire.limits import MAX_MESSAGE_BYTES
@@ -19,6 +23,7 @@ from shardwire.rpc.sockets import (
     set_receive_window,
 )
 
+_DELIVERY_POLL_SECONDS = 0.05
 _MAX_WINDOW_REDUCTION = 16
 _TLS_RECORD_BYTES = 16 << 10
 # From linux/tcp.h. Some builds of Python do not define it.
@@ -87,6 +92,20 @@ class Connection:
         self.stream.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, 1)
         poller.poll(self.timeout * 1000)
         self.stream.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, 0)
+
+    def wait_until_delivered(self) -> None:
+        """Wait for a reply, or until the other end has acknowledged every byte.
+
+        A socket buffer can hold seconds of a slow link, and its progress is not inactivity.
+        """
+        poller = select.poll()
+        poller.register(self.stream, select.POLLIN)
+        byte_count, wait_count = math.inf, 0
+        while byte_count and not poller.poll(1000 * _DELIVERY_POLL_SECONDS):
+            (remaining,) = struct.unpack("i", fcntl.ioctl(self.stream, termios.TIOCOUTQ, bytes(4)))
+            byte_count, wait_count = remaining, wait_count + 1 if remaining == byte_count else 0
+            if wait_count * _DELIVERY_POLL_SECONDS >= self.timeout:
+                raise TimeoutError("timed out")
 
     def receive_frame(self, max_message_bytes: int = MAX_MESSAGE_BYTES) -> frames.Frame:
         """Receive a frame up to its payload, which the caller reads through open_payload."""

@@ -130,6 +130,8 @@ class DataClient:
         def exchange_frames(connection: Connection) -> Frame:
             connection.limit_receive_window(handle.receive_window_bytes)
             connection.send_frame(endpoint.name, request, payload)
+            if payload:
+                connection.wait_until_delivered()
             while (frame := connection.receive_frame()).name == HEARTBEAT:
                 handle.heartbeat_time = time.monotonic()
             return frame

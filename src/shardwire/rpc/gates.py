@@ -9,7 +9,7 @@ import re
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Hashable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 
 from shardwire import limits
 from shardwire.errors import OverloadedError
@@ -17,6 +17,8 @@ from shardwire.rpc.backlog import Backlog
 
 _FAST_SECONDS = 0.1
 _MAX_LIMIT = 64
+# Without a free core, concurrency only adds latency, so the minimum falls by this factor.
+_STARVATION_DIVISOR = 4
 # Commands that take this long are late in any order, so they keep their order of arrival.
 _SLOW_SECONDS = 1.0
 # A command is refused while it has this fraction of its timeout left.
@@ -32,9 +34,27 @@ def get_statement_shape(sql: str) -> str:
     return _LITERALS.sub(" ", sql[:_MAX_SHAPE_LENGTH])
 
 
+class _CpuMonitor:
+    """Tells whether this thread waits for a core more than it runs, as when nodes share cores."""
+
+    def __init__(self) -> None:
+        self._sample = (0.0, 0, 0)
+        self._is_starved = False
+
+    def is_starved(self) -> bool:
+        now, (sample_time, run_time, wait_time) = time.monotonic(), self._sample
+        if now - sample_time > _SLOW_SECONDS / 2:
+            with suppress(OSError), open("/proc/thread-self/schedstat") as file:
+                total_run_time, total_wait_time, _ = map(int, file.read().split())
+                self._is_starved = total_wait_time - wait_time > total_run_time - run_time
+                self._sample = now, total_run_time, total_wait_time
+        return self._is_starved
+
+
 class _Gate:
-    def __init__(self, min_limit: int) -> None:
+    def __init__(self, min_limit: int, cpu: _CpuMonitor) -> None:
         self._min_limit = min_limit
+        self._cpu = cpu
         self._limit = float(min_limit)
         self._mean_seconds = 0.0
         self.running_count = 0
@@ -67,7 +87,8 @@ class _Gate:
     def leave(self, seconds: float) -> None:
         self._mean_seconds += (seconds - self._mean_seconds) / 4
         if seconds > _FAST_SECONDS:
-            self._limit = max(self._limit - 1, self._min_limit)
+            divisor = _STARVATION_DIVISOR if self._cpu.is_starved() else 1
+            self._limit = max(self._limit - 1, self._min_limit / divisor, 1)
         elif self.waiters:
             self._limit = min(self._limit + 0.5, _MAX_LIMIT)
         self._release_slot()
@@ -93,6 +114,7 @@ class CommandGates:
     def __init__(self) -> None:
         # By user and class. A gate exists while it has commands.
         self._gates = defaultdict[str, dict[Hashable, _Gate]](dict)
+        self._cpu = _CpuMonitor()
 
     @asynccontextmanager
     async def admit_command(
@@ -103,7 +125,7 @@ class CommandGates:
         if command_class not in gates and len(gates) >= _MAX_CLASS_COUNT:
             command_class = None
         if (gate := gates.get(command_class)) is None:
-            gate = gates[command_class] = _Gate(min_limit)
+            gate = gates[command_class] = _Gate(min_limit, self._cpu)
         try:
             wait_seconds = await gate.enter(timeout)
             start_time = time.monotonic()
