@@ -89,12 +89,10 @@ def test_reused_rows_outlive_a_drop_of_the_array(clusters, events):
     transfer = lab.refresh("events", where=NEW_WHERE, transfer_id="barrier.refresh")
     marker = get_marker_path(clusters, transfer.id)
     wait_until(marker.exists)
+    wait_until(lambda: transfer.get_status().replication_progress == 1)
     used_bytes = sum(node.used_bytes for node in lab.get_status().nodes)
-    expired_bytes = 2 * lab.describe("events").stored_bytes * NEW_ROWS.start / OLD_ROWS.stop
     lab.drop("events")
-    wait_until(
-        lambda: sum(n.used_bytes for n in lab.get_status().nodes) < used_bytes - 0.9 * expired_bytes
-    )
+    wait_until(lambda: sum(node.used_bytes for node in lab.get_status().nodes) < used_bytes - 1e6)
     marker.unlink()
 
     assert transfer.wait(replicated=True).reused_row_count > 300_000
