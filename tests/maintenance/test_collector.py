@@ -172,6 +172,22 @@ def test_manifest_replaced_by_repair_stays_readable(harness):
     assert harness.store.list_object_ids() == set()
 
 
+def test_pass_is_incomplete_until_a_replaced_manifest_is_freed(harness, monkeypatch):
+    harness.put_objects("manifest", "manifest+first")
+    reference = harness.build_reference("manifest+first", [])
+    assert not harness.collect_garbage(reference).is_complete
+    monkeypatch.setattr("shardwire.maintenance.collector._REPLACED_MANIFEST_SECONDS", 0)
+    assert harness.collect_garbage(reference).is_complete
+    assert harness.store.list_object_ids() == {"manifest+first"}
+
+
+def test_missing_copies_that_only_a_pin_needs_are_reported_apart(harness):
+    pinned = harness.build_reference("old", ["common", "updated"])
+    current = harness.build_reference("new", ["common", "update"])
+    result = harness.collect_garbage(replace(pinned, is_pinned=True, is_retired=True), current)
+    assert (len(result.missing_copies), result.retired_ids) == (3, {"updated"})
+
+
 def test_replaced_manifest_is_freed_once_no_scan_can_use_it(harness, monkeypatch):
     monkeypatch.setattr("shardwire.maintenance.collector._REPLACED_MANIFEST_SECONDS", 0)
     harness.put_objects("manifest", "manifest+first")

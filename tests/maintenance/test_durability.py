@@ -1,5 +1,6 @@
 """Faults where repair meets rebalancing, pins, full nodes and failure domains."""
 
+import asyncio
 import threading
 import time
 from collections import Counter
@@ -11,7 +12,10 @@ import pytest
 from msgspec.structs import replace
 
 import shardwire
+from shardwire.arrays import records
 from shardwire.arrays.messages import DESCRIBE_ARRAY, ArrayRequest
+from shardwire.catalog import Catalog
+from shardwire.catalog.factory import create_backend
 from shardwire.cluster.placement import MemoryLoads
 from shardwire.maintenance.messages import Copy, DeficitRequest
 from shardwire.maintenance.rebasing import rebase_manifest
@@ -72,6 +76,33 @@ def test_manifests_of_written_appended_pulled_and_restored_arrays_outlive_two_no
     for name in ("written", "appended", "pulled"):
         assert_manifests_outlive_two_nodes(mother, name)
         assert max(len(shard.extent_holders) for shard in list_shards(mother, name)) > 2
+
+
+def test_repair_adds_the_manifest_copies_that_an_earlier_release_did_not_make(cluster, tmp_path):
+    client, table = cluster.client, generate_table(2_000_000)
+    client.write("events", table)
+
+    async def keep_two_copies():
+        backend = create_backend(cluster.get_node(0).config.catalog, "mother")
+        catalog = await Catalog.open(backend, tmp_path)
+        state = await records.load_array(catalog, "events")
+        shards = tuple(
+            replace(shard, manifest_holders=(0, 1)) for shard in state.version.shards[:1]
+        )
+        version = replace(state.version, shards=shards + state.version.shards[1:])
+        assert state.version.shards[0].manifest_holders == (0, 1, 2)
+        assert await catalog.commit(records.build_relocate(version, state.version_revision))
+        await catalog.close()
+
+    asyncio.run(keep_two_copies())
+    wait_for_repair(client)
+
+    assert_manifests_outlive_two_nodes(client, "events")
+    shard = client.describe("events").shards[0]
+    restart_empty(cluster.platform, "mother", [0, 1])
+    client.get_status()
+    lost_ranges = client.describe("events").lost_ranges
+    assert sum(len(rows) for rows in lost_ranges if rows.start < shard.stop) < 0.7 * shard.stop
 
 
 def test_loss_of_two_nodes_after_rebalancing_loses_only_their_common_extents():

@@ -63,6 +63,33 @@ def store(store_directory, monkeypatch):
         yield store
 
 
+def test_shared_copy_fetches_only_the_blocks_that_no_intact_relative_has(tmp_path):
+    first, second, third = (np.full(100_000, value, np.uint8) for value in range(3))
+    source, target = BlockStore(tmp_path / "source", 1 << 20), BlockStore(tmp_path / "b", 1 << 20)
+    source.put("writer", "base", [first, second])
+    source.derive("writer", "update", "base", {1: third})
+    source.put("writer", "unrelated", [first])
+    (sharing,) = source.describe_sharing(["update", "unrelated", "absent"]).values()
+
+    assert not target.put_shared("repair", "update", sharing, dict)
+    target.put("repair", "base", [first, second])
+    with pytest.raises(CorruptDataError):
+        target.put_shared("repair", "update", sharing, lambda indices: {1: second})
+    assert target.put_shared(
+        "repair", "update", sharing, lambda indices: dict.fromkeys(indices, third)
+    )
+    assert target.get_usage().used_bytes < 310_000
+    target.free(["base"], "repair")
+    with target.open("update") as stored:
+        assert np.array_equal([stored.get_block(0), stored.get_block(1)], [first, third])
+        target._segment.memory[stored.get_table().entries[0, 0, 0]] ^= 1
+
+    assert not target.put_shared("repair", "base", source.describe_sharing(["base"])["base"], dict)
+    assert target.list_corrupt_ids() == {"update"}
+    for store in (source, target):
+        store.close()
+
+
 def test_objects_and_incarnation_survive_reattaching(store_directory):
     blocks = generate_blocks(0, [0, 1, 5000, 3 * MIB])
     with open_store(store_directory) as store:

@@ -176,7 +176,12 @@ class CollectionLoop:
             state=state,
             open_intents=snapshot.open_intents,
             references=tuple(
-                Reference(self._local_shards[record], selections.get(key), key in snapshot.pins)
+                Reference(
+                    self._local_shards[record],
+                    selections.get(key),
+                    key in snapshot.pins,
+                    key in snapshot.retired_keys,
+                )
                 for key, record in sorted(snapshot.records.items())
                 if self._local_shards[record]
             ),

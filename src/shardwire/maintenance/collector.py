@@ -29,6 +29,8 @@ class CollectionResult:
     missing_copies: list[Copy]
     missing_bytes: int
     is_complete: bool
+    # The missing objects that only retired versions list.
+    retired_ids: set[str]
 
 
 class Collector:
@@ -73,13 +75,18 @@ class Collector:
                 {info: pinned[info.id] for info in unreferenced if info.id in pinned}
             )
             missing = references.list_missing_copies()
-            if any(reference.is_pinned for reference in request.references):
+            retired_ids = set[str]()
+            if missing and any(reference.is_pinned for reference in request.references):
+                missing_ids = {copy.object_id for copy in missing}
+                current = (each for each in request.references if not each.is_retired)
+                retired_ids = missing_ids - references.select_listed(missing_ids, current)
                 missing = [replace(copy, may_share=not copy.is_manifest) for copy in missing]
             is_resolved = references.get_unreadable_sequence() is None
             return CollectionResult(
                 missing,
                 sum(copy.stored_bytes for copy in missing) + references.measure_unreadable_bytes(),
                 is_complete=is_pruned and is_resolved and not (missing or self._awaits_scans),
+                retired_ids=retired_ids,
             )
 
     def _list_candidates(self, request: CollectRequest) -> list[ObjectInfo]:

@@ -51,6 +51,7 @@ class Reference(Struct, frozen=True):
     # If set, the version needs only the blocks that these selections read.
     selections: frozenset[PinnedSelection] | None = None
     is_pinned: bool = False
+    is_retired: bool = False
 
 
 class CollectRequest(Struct, frozen=True, kw_only=True):

@@ -3,7 +3,7 @@
 The cost of an update depends on what changed, not on the size of the store.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from weakref import WeakKeyDictionary
 
@@ -77,6 +77,12 @@ class ReferenceTracker:
 
     def list_manifest_ids(self) -> list[str]:
         return list(self._shards)
+
+    def select_listed(self, object_ids: set[str], references: Iterable[Reference]) -> set[str]:
+        """Return those of the objects that `references`, from the last update, list."""
+        shards = (shard for reference in references for shard in reference.shards)
+        listings = (self._shards[shard.manifest_id].copies for shard in shards if shard.manifest_id)
+        return {key for copies in listings for key in copies if key in object_ids}
 
     def get_unreadable_sequence(self) -> int | None:
         """Return the store's sequence number when the latest unreadable manifest appeared."""

@@ -4,7 +4,7 @@ import logging
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from functools import partial
 
@@ -47,9 +47,12 @@ class Restorer:
         self._is_failing = False
         # The copies that every other holder lacks too. They get no reservation.
         self._lost_ids: set[str] = set()
+        self._retired_ids: Collection[str] = ()
 
-    def set_missing_copies(self, copies: Sequence[Copy]) -> None:
+    def set_missing_copies(self, copies: Sequence[Copy], retired_ids: Collection[str] = ()) -> None:
+        """`retired_ids` get no reservation, because they mostly share the blocks of the others."""
         with self._lock:
+            self._retired_ids = retired_ids
             self._missing = {copy.object_id: copy for copy in copies if len(copy.sources) > 1}
             self._reserve_memory()
             if self._missing and not (self._thread and self._thread.is_alive()):
@@ -90,7 +93,9 @@ class Restorer:
         required_bytes = sum(
             copy.stored_bytes + PAGE_BYTES
             for object_id, copy in self._missing.items()
-            if object_id not in self._lost_ids and not store.contains(object_id)
+            if object_id not in self._lost_ids
+            and object_id not in self._retired_ids
+            and not store.contains(object_id)
         )
         if not required_bytes:
             # Unlike a reservation of 0 bytes, this does not make the next pass see a changed store.

@@ -61,7 +61,7 @@ def register_worker(context: WorkerContext) -> None:
             is_unverified = True
         retain_key_filters(request.pinned_key_digests)
         has_keys = key_restorer.restore_key_sets(request.held_key_digests)
-        restorer.set_missing_copies(result.missing_copies)
+        restorer.set_missing_copies(result.missing_copies, result.retired_ids)
         context.missing_bytes = None if is_unverified else result.missing_bytes
         is_complete = result.is_complete and has_keys and not is_unverified
         return messages.CollectResponse(is_complete, context.missing_bytes)
