@@ -9,16 +9,17 @@ import random
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from functools import partial
 
 from msgspec.structs import replace
 
 from shardwire.arrays import intents
 from shardwire.arrays.assembly import find_failed_holders
 from shardwire.arrays.commit_queue import Change, get_commit_queue
-from shardwire.arrays.messages import LEASE_RENEWAL_SECONDS, MutationRequest, ShardProof
+from shardwire.arrays.leases import get_lease
+from shardwire.arrays.messages import MutationRequest, ShardProof
 from shardwire.arrays.mutations import build_node_ticket
-from shardwire.cluster.periodic import run_periodically
+from shardwire.arrays.records import get_intent_key
+from shardwire.cluster.tasks import run_all
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, ShardwireError
 from shardwire.maintenance import jobs
@@ -68,8 +69,6 @@ class CompactionRound:
         intent = await intents.create_intent(catalog, self._version.array)
         ticket = build_node_ticket(context, self._version, intent.intent_id)
         ticket = replace(ticket, is_background=True, uses_headroom=uses_headroom)
-        renew_intent = partial(intents.renew_open_intent, catalog, intent)
-        renewal = context.start_task(run_periodically(renew_intent, LEASE_RENEWAL_SECONDS))
         assignments = self._assign_runs()
         slots = asyncio.Semaphore(1 if is_sequential else len(assignments))
 
@@ -82,12 +81,12 @@ class CompactionRound:
 
         is_committed = False
         try:
-            await asyncio.gather(*map(run_job, assignments, assignments.values()))
-            if self.rewrites:
-                await get_commit_queue(context).commit_change(intent, self._build_change)
-                is_committed = True
+            with get_lease(context).hold_record(get_intent_key(intent.intent_id)):
+                await run_all(map(run_job, assignments, assignments.values()))
+                if self.rewrites:
+                    await get_commit_queue(context).commit_change(intent, self._build_change)
+                    is_committed = True
         finally:
-            renewal.cancel()
             if not is_committed:
                 with suppress(ShardwireError):
                     await intents.abort_intent(catalog, intent)
