@@ -1,4 +1,4 @@
-"""Reads of a pulled array whose transfer splits a lost receiver's shard after the commit."""
+"""Reads of a pulled array whose transfer pulls a lost receiver's rows again after the commit."""
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -10,7 +10,7 @@ from tests.arrays.helpers import build_table, read_table
 TABLE = build_table(2_400_000)
 
 
-def test_reads_return_each_row_once_across_a_split(monkeypatch):
+def test_reads_return_each_row_once_across_a_lost_receiver(monkeypatch):
     monkeypatch.setattr(reading, "_FETCH_THREAD_COUNT", 1)
     preload = ["tests.arrays.suspended_replication"]
     with shardwire.LocalPlatform({"mother": 1, "lab": 4}, preload=preload) as platform:
@@ -20,7 +20,7 @@ def test_reads_return_each_row_once_across_a_split(monkeypatch):
         transfer.wait()
         description = lab.describe("events")
 
-        # The readers stop before, inside and after the shard that will split.
+        # The readers stop before, inside and after the shard that will be lost.
         reads = []
         for stop_id in (0, 900_000, 2_000_000):
             reader = lab.read("events", where="id % 8 > 0")
@@ -36,7 +36,7 @@ def test_reads_return_each_row_once_across_a_split(monkeypatch):
         fetch_chunk = reading._Scan._fetch_chunk
 
         def fail_until_plan_is_refreshed(scan, chunk):
-            if len(scan._plan.shards) == len(description.shards):
+            if any(1 in signed.shard.extent_holders for signed in scan._plan.shards):
                 raise shardwire.DataUnavailableError("injected")
             return fetch_chunk(scan, chunk)
 
