@@ -38,7 +38,10 @@ advanced the store's sequence number, so the next pass saw a changed store. Repl
 been freed only because of that loop; their wait now keeps a pass incomplete. The audit of compaction
 also skips an unchanged catalog.
 
-IDLE_RESULT
+Afterwards they sent 77 requests a second, which is mostly each node's poll of the members, and
+received 33 kB/s. The three members used 0.43 cores before and 0.33 after; each is one run of 60 s,
+and other changes to the catalog client fall between the two. While any writer runs, each node still
+lists the keys of all versions every 5 to 10 s.
 
 ## Compaction
 

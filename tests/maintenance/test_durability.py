@@ -165,14 +165,18 @@ def test_repair_of_several_arrays_fills_no_node_far_beyond_the_mean():
         client, table = platform.connect("mother"), generate_table(1_000_000)
         for index in range(4):
             client.write(f"even_{index}", table)
-        client.write_shards("uneven", [table[:0], table[:600_000]] + [table[:0]] * 4, replicas=1)
+        client.write_shards("uneven", [table[:0], table] + [table[:0]] * 4, replicas=1)
         initial_bytes = list_used_bytes(client)
 
         client.drain_node(4)
 
-        utilization = np.delete(list_used_bytes(client), 4) / (48 * MIB)
-        assert utilization.max() < utilization.mean() + 0.1
-        assert list_used_bytes(client)[1] < initial_bytes[1] + 2 * MIB
+        # The writes alone can leave node 1 over 10 points above the final mean.
+        used_bytes, initial_bytes = (
+            np.delete(each, 4) for each in (list_used_bytes(client), initial_bytes)
+        )
+        has_new_extents = used_bytes > initial_bytes + MIB // 4
+        assert has_new_extents.sum() >= 3
+        assert used_bytes[has_new_extents].max() < used_bytes.mean() + 0.1 * 48 * MIB
 
 
 def test_rebased_manifest_has_the_new_holders_of_exactly_the_unchanged_extents():

@@ -1,7 +1,6 @@
 """The manifest's table, its stored form and row lineage, each against a plain list."""
 
-from types import SimpleNamespace
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import msgspec
 import numpy as np
@@ -9,7 +8,6 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from shardwire.cluster.directory import Directory
 from shardwire.errors import VersionMismatchError
 from shardwire.manifest import lineage, storage
 from shardwire.manifest.deletions import decode_deletion_vector, encode_deletion_vector
@@ -64,11 +62,8 @@ def test_edits_match_a_list_and_keep_pages_half_full(count, data):
 
 def test_change_of_one_extent_stores_one_page(tmp_path):
     store = BlockStore(tmp_path, 1 << 30)
-    config = SimpleNamespace(node=0, failure_domain="a", address=build_member(0).address)
-    config.state_directory = tmp_path
-    context = SimpleNamespace(
-        store=store, config=config, directory=Directory(config), rpc=SimpleNamespace(suspects=())
-    )
+    directory = Mock(list_members=lambda: [build_member(0)], list_unresponsive_nodes=lambda _: ())
+    context = Mock(store=store, config=Mock(node=0), directory=directory)
     expected = build_extents(13_000)
     first = storage.save_manifest(context, "writer", 0, expected, 1)
     whole_bytes = store.get_usage().used_bytes

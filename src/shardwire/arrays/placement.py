@@ -64,23 +64,6 @@ def choose_holders(
     return (*existing, *added, *place_copies(candidates, replicas, holders, loads, byte_count))
 
 
-def assign_groups(sizes: Sequence[int], weights: Sequence[int]) -> list[int]:
-    """Return a group index for each extent. No group exceeds its share by more than one extent."""
-    total_size, total_weight, run_length = sum(sizes), sum(weights), _get_run_length(len(sizes))
-    remaining = [total_size * weight / total_weight for weight in weights]
-    group, groups = 0, [0] * len(sizes)
-    indices = list(range(len(sizes)))
-    if run_length == 1:
-        # Each node has a different position in each owner's groups, so it gets all sizes.
-        indices.sort(key=sizes.__getitem__, reverse=True)
-    for index in indices:
-        if index % run_length == 0 or sizes[index] > remaining[group]:
-            group = remaining.index(max(remaining))
-        remaining[group] -= sizes[index]
-        groups[index] = group
-    return groups
-
-
 def _get_run_length(extent_count: int) -> int:
     return min(_MAX_RUN_LENGTH, max(1, extent_count // _MIN_RUN_COUNT))
 

@@ -13,7 +13,6 @@ from functools import lru_cache
 from math import isqrt
 from typing import NamedTuple
 
-import numpy as np
 from cachetools import LRUCache
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
@@ -161,12 +160,13 @@ def _encode_bitmap(nodes: tuple[int, ...]) -> bytes | None:
     """Return None unless the bitmap is much shorter than the sorted `nodes`."""
     if not nodes or len(nodes) < max(nodes) // 8 + 32:
         return None
-    return np.packbits(np.bincount(nodes)).tobytes()
+    return sum(1 << node for node in nodes).to_bytes(max(nodes) // 8 + 1, "little")
 
 
 @lru_cache(_MAX_CACHED_BITMAP_COUNT)
 def _decode_bitmap(bitmap: bytes) -> tuple[int, ...]:
-    return tuple(np.flatnonzero(np.unpackbits(np.frombuffer(bitmap, np.uint8))).tolist())
+    digits = reversed(f"{int.from_bytes(bitmap, 'little'):b}")
+    return tuple(node for node, digit in enumerate(digits) if digit == "1")
 
 
 async def decode_version(catalog: Catalog, entry: Entry) -> Version | None:

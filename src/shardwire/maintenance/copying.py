@@ -10,7 +10,6 @@ from shardwire.context import WorkerContext
 from shardwire.errors import CorruptDataError, DataUnavailableError
 from shardwire.maintenance.jobs import Lease
 from shardwire.maintenance.messages import (
-    DESCRIBE_SHARING,
     RESTORE_INTENT,
     Copy,
     CopyRequest,
@@ -18,11 +17,18 @@ from shardwire.maintenance.messages import (
 )
 from shardwire.manifest.storage import fetch_blocks
 from shardwire.rpc.data_client import CallHandle
+from shardwire.rpc.endpoint import Access, Endpoint
 from shardwire.scan.chunks import ChunkOptions, ObjectRequest
 from shardwire.scan.fetch_pool import FetchJob, FetchPool, Step
 from shardwire.scan.holders import try_holders
 from shardwire.scan.receiving import FETCH_TIMEOUT_SECONDS, fetch_chunk
 from shardwire.store.lazy_allocation import LazyAllocation
+from shardwire.store.sharing import Sharing
+
+# The result omits the objects that share no block.
+DESCRIBE_SHARING = Endpoint(
+    "maintenance.describe_sharing", ObjectIds, dict[str, Sharing], Access.NODE
+)
 
 
 class _ActiveCopies:

@@ -6,7 +6,6 @@ from msgspec import Struct
 
 from shardwire.model import Shard
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
-from shardwire.store.sharing import Sharing
 
 # A job's endpoint answers within the poll interval, so a longer silence indicates a fault.
 JOB_POLL_SECONDS = 0.5
@@ -131,8 +130,6 @@ class RelocateRequest(Struct, frozen=True):
     excluded_nodes: frozenset[int]
     # Background work yields to transfers, and skips the extents that it cannot repair.
     is_background: bool
-    # A transfer has reserved an equal share of the shard on the nodes of each group.
-    target_groups: tuple[tuple[int, ...], ...] = ()
     # With moves, the result is for a new version record, and cannot replace the shard in place.
     moves: tuple[Move, ...] = ()
     # The extents that background work repairs, each with the preferred nodes for its new copies.
@@ -158,10 +155,6 @@ COLLECT = Endpoint("maintenance.collect", CollectRequest, CollectResponse, Acces
 # The result has the cause for each object that no source supplied.
 COPY_OBJECTS = Endpoint(
     "maintenance.copy_objects", CopyRequest, JobResponse[dict[str, str]], Access.NODE
-)
-# The result omits the objects that share no block.
-DESCRIBE_SHARING = Endpoint(
-    "maintenance.describe_sharing", ObjectIds, dict[str, Sharing], Access.NODE
 )
 # The result has some of the extents that lack a copy.
 LIST_DEFICITS = Endpoint(

@@ -1,7 +1,7 @@
 """Gives the extents of one shard new holders, and writes the shard's new manifest."""
 
 import random
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from shardwire.arrays.layout import MIN_EXTENT_BYTES
-from shardwire.arrays.placement import SCATTER_WIDTH, assign_groups, choose_holders
+from shardwire.arrays.placement import SCATTER_WIDTH, choose_holders
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, OverloadedError
 from shardwire.maintenance.health import needs_manifest_copy
@@ -90,21 +90,21 @@ class _Relocation:
         self._request = request
         self._lease = lease
         self._manifest = load_manifest(context, request.shard)
-        self._extents = list(self._manifest)
-        self._targets = dict(request.targets)
-        self._moves = assign_moves(self._extents, request.moves)
-        # By extent index: the holders that stay, followed by those that confirmed a new copy.
-        self._holders = [
-            [node for node in extent.holders if node not in request.excluded_nodes]
-            for extent in self._extents
-        ]
-        for index, move in self._moves.items():
-            self._holders[index].remove(move.source)
-        # A refresh lists the holders of reused extents. They confirm their copies like targets.
-        self._listed_holders = self._holders
-        if not request.is_background:
-            owner = request.shard.node
-            self._holders = [[owner] if owner in nodes else [] for nodes in self._holders]
+        extents, targets = list(self._manifest), dict(request.targets)
+        moves = assign_moves(extents, request.moves)
+        # These three are by index, and omit the extents that a later round repairs.
+        self._extents: dict[int, Extent] = {}
+        self._planned_targets: dict[int, Sequence[int]] = {}
+        # The holders that stay, followed by those that confirmed a new copy.
+        self._holders: dict[int, list[int]] = {}
+        for index, extent in enumerate(extents):
+            excluded_nodes, planned = request.excluded_nodes, targets.get(extent.id)
+            if move := moves.get(index):
+                excluded_nodes, planned = frozenset([move.source]), (move.target,)
+            holders = [node for node in extent.holders if node not in excluded_nodes]
+            if planned is not None or not request.is_background or len(holders) >= request.replicas:
+                self._extents[index], self._holders[index] = extent, holders
+                self._planned_targets[index] = planned or ()
         self._target_errors: dict[int, Exception] = {}
         self._source_errors: dict[str, str] = {}
 
@@ -118,11 +118,10 @@ class _Relocation:
             self._require_all_copies()
 
         replacements = {}
-        for index, (extent, holders) in enumerate(zip(self._extents, self._holders, strict=True)):
-            if (
-                ordered := _order_holders(extent.holders, holders, request.replicas)
-            ) != extent.holders:
-                replacements[index] = [replace(extent, holders=ordered)]
+        for index, extent in self._extents.items():
+            holders = _order_holders(extent.holders, self._holders[index], request.replicas)
+            if set(holders) != set(extent.holders):
+                replacements[index] = [replace(extent, holders=holders)]
         manifest_copy_count = len(set(shard.manifest_holders) - request.excluded_nodes)
         if not (
             replacements
@@ -152,58 +151,19 @@ class _Relocation:
         owner, replicas = self._request.shard.node, self._request.replicas
         # Each target costs two TLS handshakes, so a small shard gets few targets.
         width = max(1, self._request.shard.logical_bytes // MIN_EXTENT_BYTES)
-        planned_targets = self._list_planned_targets()
         assignments = defaultdict(list)
-        for index, holders in enumerate(self._holders):
+        for index, holders in self._holders.items():
             if len(holders) < replicas and self._extents[index].id not in self._source_errors:
-                slot = index % width if width < SCATTER_WIDTH else index
-                chosen: Sequence[int] = [
-                    *holders,
-                    *(node for node in planned_targets.get(index, ()) if node not in holders),
-                ][:replicas]
-                if len(chosen) < replicas and self._may_choose_targets(index):
-                    chosen = choose_holders(
-                        members, owner, slot, len(self._extents), replicas, chosen
-                    )
+                unusable = {*holders, *self._target_errors}
+                planned = (node for node in self._planned_targets[index] if node not in unusable)
+                chosen: Sequence[int] = [*holders, *planned][:replicas]
+                if len(chosen) < replicas and not self._request.moves:
+                    slot = index % width if width < SCATTER_WIDTH else index
+                    extent_count = len(self._manifest)
+                    chosen = choose_holders(members, owner, slot, extent_count, replicas, chosen)
                 for target in chosen[len(holders) :]:
                     assignments[target].append(index)
         return assignments
-
-    def _list_planned_targets(self) -> dict[int, list[int]]:
-        """Map each extent index to the nodes of its target group that have not failed."""
-        if self._moves:
-            moves = self._moves.items()
-            return {i: [move.target] for i, move in moves if move.target not in self._target_errors}
-        if self._targets:
-            return {
-                index: [node for node in nodes if node not in self._target_errors]
-                for index, extent in enumerate(self._extents)
-                if (nodes := self._targets.get(extent.id))
-            }
-        weights = Counter(self._request.target_groups)
-        groups = [[node for node in group if node not in self._target_errors] for group in weights]
-        if not groups:
-            return {}
-        listed, owner = self._listed_holders, self._request.shard.node
-        pairs = zip(self._extents, listed, strict=True)
-        sizes = [e.stored_bytes * (len(nodes) < self._request.replicas) for e, nodes in pairs]
-        domains = {m.node: m.failure_domain for m in self._context.directory.list_members()}
-        targets = {}
-        for index, group_index in enumerate(assign_groups(sizes, list(weights.values()))):
-            by_domain: dict[str | None, int] = {}
-            for node in (*self._holders[index], *listed[index], owner, *groups[group_index]):
-                if node in self._holders[index] or node not in self._target_errors:
-                    by_domain.setdefault(domains.get(node), node)
-            targets[index] = list(by_domain.values())
-        return targets
-
-    def _may_choose_targets(self, index: int) -> bool:
-        """A transfer waits for an unreachable target, whose share is reserved nowhere else."""
-        if self._request.is_background:
-            return self._extents[index].id in self._targets
-        return not self._request.target_groups or all(
-            isinstance(error, InsufficientMemoryError) for error in self._target_errors.values()
-        )
 
     def _copy_to_target(self, target: int, indices: list[int]) -> None:
         for start in range(0, len(indices), OBJECTS_PER_JOB):
@@ -231,7 +191,7 @@ class _Relocation:
                 f"{len(self._source_errors)} extents of {subject} have no reachable copy: "
                 f"{next(iter(self._source_errors.values()))}"
             )
-        copy_count = min(map(len, self._holders))
+        copy_count = min(map(len, self._holders.values()))
         if copy_count < self._request.replicas:
             errors = self._target_errors
             is_full = any(isinstance(error, InsufficientMemoryError) for error in errors.values())

@@ -18,11 +18,11 @@ from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance import messages
+from shardwire.maintenance.copying import DESCRIBE_SHARING
 from shardwire.maintenance.health import get_holders, needs_manifest_copy, needs_repair
-from shardwire.maintenance.jobs import run_job
+from shardwire.maintenance.jobs import get_peer_caller, run_job
 from shardwire.maintenance.messages import (
     JOB_POLL_SECONDS,
-    JOB_POLL_TIMEOUT_SECONDS,
     OBJECTS_PER_JOB,
     Copy,
     DeficitRequest,
@@ -186,12 +186,8 @@ class RepairPlanner:
         async def ask_source(node: int) -> None:
             with suppress(DataUnavailableError):
                 for start in range(0, len(ids_by_source[node]), OBJECTS_PER_JOB):
-                    reply = await context.rpc.call_data(
-                        context.membership.get_address(node),
-                        messages.DESCRIBE_SHARING,
-                        ObjectIds(ids_by_source[node][start : start + OBJECTS_PER_JOB]),
-                        timeout=JOB_POLL_TIMEOUT_SECONDS,
-                    )
+                    query = ObjectIds(ids_by_source[node][start : start + OBJECTS_PER_JOB])
+                    reply = await get_peer_caller(context).call_node(node, DESCRIBE_SHARING, query)
                     shared_bytes.update({key: item.shared_bytes for key, item in reply.items()})
 
         await map_concurrently(ask_source, ids_by_source, MAX_CONCURRENT_SHARDS)
@@ -203,14 +199,12 @@ class RepairPlanner:
         members = context.membership.list_members()
         if time.monotonic() < self._chooser_expiry_time and self._chooser.has_members(members):
             return
+        peers = get_peer_caller(context)
         pending_bytes = sum(self._pending_bytes.values(), Counter())
 
         async def fetch_load(member: Member) -> None:
             with suppress(DataUnavailableError):
-                report = await context.rpc.call_data(
-                    member.address, GET_WORKER_USAGE, Empty(), timeout=JOB_POLL_TIMEOUT_SECONDS
-                )
-                usage = report.usage
+                usage = (await peers.call_node(member.node, GET_WORKER_USAGE, Empty())).usage
                 # A node that has not checked its store may be about to restore its own copies.
                 if usage.missing_bytes is not None:
                     loads.set_load(
@@ -219,6 +213,7 @@ class RepairPlanner:
                         usage.budget_bytes - compute_headroom(usage.budget_bytes),
                     )
 
-        await map_concurrently(fetch_load, filter(is_writable, members), MAX_CONCURRENT_SHARDS)
+        responsive = [m for m in members if is_writable(m) and not peers.is_suspect(m.node)]
+        await map_concurrently(fetch_load, responsive, MAX_CONCURRENT_SHARDS)
         self._chooser = TargetChooser(members, loads)
         self._chooser_expiry_time = time.monotonic() + JOB_POLL_SECONDS

@@ -9,7 +9,7 @@ from shardwire.context import WorkerContext
 from shardwire.maintenance import messages
 from shardwire.maintenance.collector import Collector
 from shardwire.maintenance.compaction.worker import register_compaction
-from shardwire.maintenance.copying import Copier
+from shardwire.maintenance.copying import DESCRIBE_SHARING, Copier
 from shardwire.maintenance.jobs import register_job
 from shardwire.maintenance.losses import worker as losses_worker
 from shardwire.maintenance.rebasing import rebase_shard
@@ -79,7 +79,7 @@ def register_worker(context: WorkerContext) -> None:
     register_job(context, messages.REBASE_SHARD, partial(rebase_shard, context))
     register_job(context, messages.LIST_DEFICITS, partial(list_deficits, context))
     context.server.register(
-        messages.DESCRIBE_SHARING, lambda request, _: context.store.describe_sharing(request.ids)
+        DESCRIBE_SHARING, lambda request, _: context.store.describe_sharing(request.ids)
     )
     losses_worker.register_worker(context)
     threading.Thread(target=scrubber.run_forever, name="scrub", daemon=True).start()
