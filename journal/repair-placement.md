@@ -40,3 +40,7 @@ longer than the interval between updates, so its repair could starve. The new ho
 onto the writer's shard: unchanged pages are swapped whole, and only the others are decoded.
 Committing through the array's queue was rejected, because that transaction cannot compare the
 repair intent, which protects the new copies.
+
+Draining one of four nodes beside three writers that pause for 20 ms, with and without rebasing (one
+run each, a shared machine, 48 MB): 3.4 against 8.9 s beside appends, and 3.0 against 4.4 s beside
+updates. Starvation itself needs larger shards, and was not reproduced.
