@@ -7,9 +7,9 @@ from shardwire.transfer.receiver.copy_job import CopyJob
 set_stripes = CopyJob.set_stripes
 
 
-def copy_when_allowed(job, sources, pulls):
+def copy_when_allowed(job, sources):
     marker = Path(job._reception.context.config.state_directory).parent.parent / "replicate"
-    set_stripes(job, sources if marker.exists() else (), pulls)
+    set_stripes(job, sources if marker.exists() else ())
 
 
 CopyJob.set_stripes = copy_when_allowed

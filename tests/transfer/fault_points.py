@@ -92,12 +92,12 @@ async def wait_at_barrier(marker, command, result):
             await asyncio.sleep(0.01)
 
 
-def copy_some_stripes(job, sources, pulls):
+def copy_some_stripes(job, sources):
     transfer_id = job._reception.assignment.transfer_id
     marker = Path(job._reception.context.config.state_directory).parent.parent / transfer_id
     if transfer_id.startswith("suspended.") and not marker.exists():
         sources = [s for s in sources if (s.stripe.holders[1] - s.stripe.holders[0]) % 4 != 1]
-    set_stripes(job, sources, pulls)
+    set_stripes(job, sources)
 
 
 set_stripes, CopyJob.set_stripes = CopyJob.set_stripes, copy_some_stripes

@@ -9,7 +9,7 @@ from shardwire.arrays.read_service import ReadService
 from shardwire.context import ControlContext
 from shardwire.maintenance.losses.control import describe_array
 from shardwire.rpc.endpoint import Caller, Empty
-from shardwire.schema import deserialize_schema, serialize_schema
+from shardwire.schema import DICTIONARY_METADATA_KEY, deserialize_schema, serialize_schema
 from shardwire.transfer.source_client import SourceClient
 
 
@@ -18,7 +18,7 @@ def _remove_values(version: messages.DescribedVersion) -> messages.DescribedVers
     schema, fields = deserialize_schema(version.schema), []
     for field in schema:
         items = (field.metadata or {}).items()
-        metadata = {key: value for key, value in items if not key.startswith(b"shardwire.")}
+        metadata = {key: value for key, value in items if key != DICTIONARY_METADATA_KEY}
         fields.append(pa.field(field.name, field.type, field.nullable, metadata or None))
     return replace(
         version,

@@ -86,9 +86,10 @@ def _list_copies(attempt: Attempt, holdings: Holdings, node: int) -> tuple[Verif
             if each.digest == record.digests.get(each.stripe.start)
             and (may_discard or each.stripe.start not in digests)
         )
-    # Before the commit, copies use only nodes that would otherwise wait for the slowest one.
+    # Copies delay the calls that a commit needs, and a node that may yet take a silent one's rows.
+    # Before the commit they therefore use only nodes that have waited long for the slowest one.
     idle_times = delivery.idle_times
-    if node not in idle_times or not attempt.has_passed(idle_times[node] + MIN_POLL_SECONDS):
+    if node not in idle_times or not attempt.has_passed(idle_times[node] + RENEWAL_SECONDS):
         return ()
     return tuple(c for c in copies if c.stripe.start not in digests and c.nodes[0] in idle_times)
 

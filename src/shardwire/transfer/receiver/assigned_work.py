@@ -46,7 +46,7 @@ class AssignedWork:
                     # The ticket carries the source's rate limit. Its ID and tags are unchanged.
                     job.source = replace(job.source, ticket=source.ticket)
             jobs = [job for job in self._pull_jobs if job.is_running]
-            self._copy_job.set_stripes(assignment.copies, assignment.pulls)
+            self._copy_job.set_stripes(assignment.copies)
             starts = assignment.pulls - {stripe.start for job in jobs for stripe in job.stripes}
             added = [
                 s
@@ -61,10 +61,9 @@ class AssignedWork:
             self._pull_jobs = jobs
 
     def stop(self) -> None:
-        assignment = self.reception.assignment
         for job in self._pull_jobs:
             job.stop()
-        self._copy_job.set_stripes((), [stripe.start for stripe in assignment.stripes])
+        self._copy_job.set_stripes(())
 
     async def wait_for_status(self, timeout: float) -> ReceiverStatus:
         """Return once a job ends, or after `timeout`."""

@@ -2,7 +2,7 @@
 
 import time
 from collections import Counter, deque
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import accumulate
@@ -31,12 +31,10 @@ class _StripeCopy:
     entries: deque[LedgerEntry] | None = None
     # The open requests, and their peers.
     handles: dict[CallHandle, int] = field(default_factory=dict)
-    # A stripe that is no longer assigned only finishes its open requests.
-    is_assigned: bool = True
     is_compressed: bool = True
 
     def has_step(self) -> bool:
-        return self.is_assigned and bool(not self.handles if self.entries is None else self.entries)
+        return bool(not self.handles if self.entries is None else self.entries)
 
 
 class CopyJob(FetchJob):
@@ -52,18 +50,22 @@ class CopyJob(FetchJob):
         self._retry_times: dict[int, float] = {}
         self._seen_bytes: dict[CallHandle, int] = {}
 
-    def set_stripes(self, sources: Iterable[VerifiedStripe], pulls: Collection[int]) -> None:
-        """Copy those of `sources` that the ledger lacks. Seal no more extents of `pulls`."""
+    def set_stripes(self, sources: Iterable[VerifiedStripe]) -> None:
+        """Copy those of `sources` that the ledger lacks. Seal no more extents of other stripes."""
         ledger, pool = self._reception.ledger, self._reception.pool
         with ledger.lock, pool.lock:
             missing = {
                 s.stripe.start: s for s in sources if ledger.get_digest(s.stripe.start) != s.digest
             }
             for start, copy in list(self._copies.items()):
-                copy.is_assigned = start in missing
-                copy.source, digest = missing.get(start, copy.source), copy.source.digest
-                is_idle = not (copy.handles or copy.entries)
-                if is_idle or start in pulls or copy.source.digest != digest:
+                source = missing.get(start)
+                if (
+                    source
+                    and source.digest == copy.source.digest
+                    and (copy.handles or copy.has_step())
+                ):
+                    copy.source = source
+                else:
                     for handle in self._copies.pop(start).handles:
                         handle.abort()
             self._copies = {s: _StripeCopy(each) for s, each in missing.items()} | self._copies
@@ -153,7 +155,7 @@ class CopyJob(FetchJob):
         starts = accumulate((extent.row_count for extent in extents), initial=start)
         entries = list(map(build_copy_entry, starts, extents))
         with reception.ledger.lock:
-            if self._is_current(copy) and copy.is_assigned:
+            if self._is_current(copy):
                 held_ids = reception.ledger.retain_extents(start, {e.id for e in extents})
                 copy.entries = deque(e for e in entries if e.extent_id not in held_ids)
 
