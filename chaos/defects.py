@@ -39,7 +39,7 @@ def _publish_partial_array() -> None:
 def _pin_after_acceptance() -> None:
     @wrap_attribute(pinning, "accept_transfer")
     def accept_without_pin(accept_transfer, attempt):
-        if attempt.has_passed(attempt.start_time + 1.5):
+        if attempt.has_passed(attempt.timers.start_time + 1.5):
             accept_transfer(attempt)
         elif attempt.record.status.state == "accepting" and attempt.can_issue(RECORD_KEY):
             attempt.finish_phase("accept")
@@ -52,10 +52,10 @@ def _pin_after_acceptance() -> None:
 
 
 def _block_event_loop() -> None:
-    @wrap_attribute(planning, "assign_parts")
-    def plan_after_blocking(assign_parts, *arguments):
+    @wrap_attribute(planning, "plan_parts")
+    def plan_after_blocking(plan_parts, *arguments):
         time.sleep(3)
-        return assign_parts(*arguments)
+        return plan_parts(*arguments)
 
 
 def _leak_pins() -> None:
