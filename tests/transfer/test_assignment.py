@@ -19,6 +19,9 @@ from shardwire.transfer.holders import (
     fit_holders,
     place_evenly,
 )
+from shardwire.transfer.messages import SliceSpec
+from shardwire.transfer.reuse.messages import Reuse
+from shardwire.transfer.reuse.parts import plan_parts
 
 SLICE_BYTES = 3 * 10**12
 
@@ -97,3 +100,18 @@ def test_stripes_tile_their_parts_and_cover_the_bound(runs, node_count):
         assert bounds == list(accumulate(row_counts, initial=part.start))
         assert bounds[-1] == part.stop and all(count > 0 for count in row_counts)
     assert sum(s.stored_bytes for s in list_stripes(parts)) >= sum(size for _, size in runs)
+
+
+@pytest.mark.parametrize(
+    ("logical_bytes", "partition", "expected_count"),
+    [(20_000, "bytes", 4), (20_000, "rows", 24), (70_000, "bytes", 24)],
+)
+def test_only_a_small_slice_has_few_holders(logical_bytes, partition, expected_count):
+    members, used_nodes = build_plan_inputs(24, 24)[1], set()
+    for name in map(str, range(40)):
+        spec = SliceSpec(source_cluster="mother", source_array="a", name=name, partition=partition)
+        parts = plan_parts([[Size(100, logical_bytes, 5000)]], Reuse(), members, members, spec, 2)
+        assert_domains_are_distinct(parts, members, 2)
+        assert len(compute_reservations(parts)) == expected_count
+        used_nodes |= compute_reservations(parts).keys()
+    assert used_nodes == members.keys()

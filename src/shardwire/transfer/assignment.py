@@ -1,6 +1,7 @@
 """Pure functions that divide a slice into parts, and parts into stripes."""
 
 import math
+import zlib
 from bisect import bisect_left
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from itertools import accumulate, chain, pairwise
@@ -13,12 +14,16 @@ from shardwire.errors import DataUnavailableError, InvalidRequestError
 from shardwire.planning import compute_partition, intersect_range
 from shardwire.scan.messages import Size
 from shardwire.store.segment import PAGE_BYTES
+from shardwire.transfer.messages import SliceSpec
 from shardwire.transfer.receiver.messages import Part, Stripe
 
 # Covers the page rounding of a manifest, or of the short extents at the end of a source shard.
 MARGIN_BYTES = 4 * PAGE_BYTES
 # A stripe's end moves by up to this fraction of its rows, so that it cuts no source extent.
 _MAX_SHIFT = 1 / 8
+# Each owner costs a pull about ten calls, so a slice up to this logical size has only a few.
+_MAX_SMALL_SLICE_BYTES = 64 << 10
+_MAX_SMALL_SLICE_OWNER_COUNT = 4
 
 # By slice rows: what a stripe stores as groups (scan/groups.py), or its bound if none fits.
 GroupedSizes = Mapping[tuple[int, int], int]
@@ -100,6 +105,15 @@ class SliceSizes:
         nearest = min(self._run_offsets[max(0, index - 1) : index + 1], key=lambda r: abs(r - cut))
         is_near = abs(nearest - cut) <= _MAX_SHIFT * min(cut - previous, following - cut)
         return nearest if is_near else cut
+
+
+def choose_owners(sizes: SliceSizes, usable_nodes: Collection[int], spec: SliceSpec) -> set[int]:
+    """Return the nodes among which the slice is divided. Small slices take turns by name."""
+    nodes, logical_bytes = sorted(usable_nodes), sum(run.logical_bytes for run in sizes.runs)
+    if spec.partition != "bytes" or logical_bytes > _MAX_SMALL_SLICE_BYTES or not nodes:
+        return set(nodes)
+    first = zlib.crc32(spec.name.encode()) % len(nodes)
+    return set([*nodes[first:], *nodes[:first]][:_MAX_SMALL_SLICE_OWNER_COUNT])
 
 
 def assign_parts(

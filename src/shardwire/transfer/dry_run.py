@@ -95,7 +95,7 @@ async def _plan_slice(
     capacities = {
         n: free_bytes[n] for n, m in members.items() if n in free_bytes and is_writable(m)
     }
-    parts = plan_parts(shard_runs, Reuse(), members, capacities, spec.partition, replicas)
+    parts = plan_parts(shard_runs, Reuse(), members, capacities, spec, replicas)
     limits = (capacities, members, replicas, False)
     if (fitting := fit_holders(parts, *limits)) is None:
         sizes = await counter.size_stripes(snapshot, list_unsized_stripes(parts, {}), capacities)

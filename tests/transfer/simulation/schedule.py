@@ -68,8 +68,8 @@ class Schedule:
     def _compute_budgets(self, members, row_counts):
         """Give each node so much memory that the plan needs memory_share of it."""
         runs = [[Size(n, n * ROW_BYTES, n * ROW_BYTES)] for n in row_counts if n]
-        partition, replicas = self.record.status.request.partition, self.record.replicas
-        parts = plan_parts(runs, Reuse(), members, members, partition, replicas)
+        spec, replicas = self.record.status.request, self.record.replicas
+        parts = plan_parts(runs, Reuse(), members, members, spec, replicas)
         sizes = list(map(compute_reservations(parts).__getitem__, members))
         if self.record.status.request.replace:
             # A refresh may have more parts than a first pull, and less even ones.

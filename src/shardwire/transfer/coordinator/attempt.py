@@ -132,6 +132,8 @@ class Planning(Struct):
     fault: Exception | None = None
     refusal_count: int = 0
     has_repeated_reservation: bool = False
+    # Set once the free memory of the nodes outside the plan is needed.
+    asks_all_nodes: bool = False
     # Derived from the proposal or the record: each node's reservation and stripes.
     reservations: Mapping[int, ReserveRequest] = {}
     node_stripes: Mapping[int, tuple[Stripe, ...]] = {}

@@ -82,7 +82,7 @@ def _propose_plan(attempt: Attempt, snapshot: Snapshot, count: SliceCount) -> No
     if "count" not in attempt.timers.phase_seconds:
         attempt.finish_phase("count")
     try:
-        arguments = (attempt.members, nodes, record.status.request.partition, record.replicas)
+        arguments = (attempt.members, nodes, record.status.request, record.replicas)
         parts = plan_parts(count.shard_runs, count.reuse, *arguments)
     except DataUnavailableError as error:
         plan.fault = error
@@ -138,7 +138,7 @@ def _review_proposal(attempt: Attempt, proposal: TransferRecord) -> None:
             attempt.finish_phase("reserve")
             _save_plan(attempt, proposal)
         return
-    attempt.plan.proposal = None
+    attempt.plan.proposal, attempt.plan.asks_all_nodes = None, True
     reservations.apply_plan(attempt)
 
 
@@ -162,6 +162,10 @@ def revise_plan(attempt: Attempt, holdings: Holdings) -> None:
     if not holdings.unplaced_starts:
         plan.fault = None
         return
+    if not plan.asks_all_nodes:
+        plan.asks_all_nodes, plan.next_time = True, attempt.now + RETRY_SECONDS
+        reservations.apply_plan(attempt)
+        reservations.reserve_memory(attempt, RENEWAL_SECONDS)
     if not attempt.can_issue(RECORD_KEY) or not attempt.has_passed(plan.next_time):
         return
     plan.next_time = attempt.now + MAX_POLL_SECONDS

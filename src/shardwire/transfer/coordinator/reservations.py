@@ -30,7 +30,8 @@ def apply_plan(attempt: Attempt) -> None:
             node_stripes[node].append(stripe)
     attempt.plan.node_stripes = {node: tuple(each) for node, each in node_stripes.items()}
     sizes = compute_reservations(record.parts)
-    live_nodes = [node for node, member in attempt.members.items() if member.is_alive]
+    members = attempt.members if attempt.plan.asks_all_nodes or not record.parts else {}
+    live_nodes = [node for node, member in members.items() if member.is_alive]
     attempt.plan.reservations = {
         node: ReserveRequest(record.fence, sizes[node])
         for node in sorted({*live_nodes, *record.list_nodes()})

@@ -195,7 +195,7 @@ def _set_record(attempt: Attempt, record: TransferRecord) -> None:
     if record.parts and not previous.parts:
         attempt.finish_phase("plan")
         # No node has rows yet.
-        attempt.delivery.receivers = dict.fromkeys(attempt.plan.reservations, Receiver())
+        attempt.delivery.receivers = dict.fromkeys(attempt.members, Receiver())
     if record.revision != previous.revision:
         attempt.plan.proposal = None
         reservations.apply_plan(attempt)

@@ -10,8 +10,15 @@ from shardwire.arrays.layout import MAX_EXTENT_BYTES
 from shardwire.arrays.placement import SCATTER_WIDTH
 from shardwire.cluster.members import Member
 from shardwire.scan.messages import Size
-from shardwire.transfer.assignment import SliceSizes, assign_parts, compute_weights, list_stripes
+from shardwire.transfer.assignment import (
+    SliceSizes,
+    assign_parts,
+    choose_owners,
+    compute_weights,
+    list_stripes,
+)
 from shardwire.transfer.holders import add_holders, compute_free_bytes, place_evenly
+from shardwire.transfer.messages import SliceSpec
 from shardwire.transfer.receiver.messages import Part, Stripe, StripeReuse
 from shardwire.transfer.reuse.layout import (
     TOLERANCE,
@@ -33,21 +40,24 @@ def plan_parts(
     reuse: Reuse,
     members: Mapping[int, Member],
     usable_nodes: Collection[int],
-    partition: str | Sequence[float],
+    spec: SliceSpec,
     replicas: int,
 ) -> tuple[Part, ...]:
     """Return at least one part for each member, without regard to the nodes' free memory."""
-    nodes, sizes = list(members), SliceSizes(shard_runs)
-    parts = assign_parts(sizes, nodes, set(usable_nodes), partition)
+    nodes, sizes, partition = list(members), SliceSizes(shard_runs), spec.partition
+    owners = choose_owners(sizes, usable_nodes, spec)
+    parts = assign_parts(sizes, nodes, owners, partition)
     row_count = parts[-1].stop
     linked = sorted(chain.from_iterable(match.runs for match in reuse.matches))
     if not linked:
-        return place_evenly(parts, [members[node] for node in usable_nodes], replicas)
+        has_domains = len({members[node].failure_domain for node in owners}) >= replicas
+        holders = owners if has_domains else usable_nodes
+        return place_evenly(parts, [members[node] for node in holders], replicas)
     row_counts = [run.row_count for run in sizes.runs]
     segments = [Segment(part.start, part.stop, part.node) for part in parts]
     is_reusable = sum(run.row_count for run in linked) >= _MIN_REUSED_FRACTION * row_count
     if reuse.has_same_partition and is_reusable:
-        all_weights = compute_weights(nodes, usable_nodes, partition)
+        all_weights = compute_weights(nodes, owners, partition)
         shares = (weight / max(all_weights) for weight in all_weights)
         weights = {
             n: share for n, share in zip(nodes, shares, strict=True) if share * row_count > 0.5
@@ -57,8 +67,8 @@ def plan_parts(
         if not (is_assigned and reuse.balanced_nodes >= weights.keys()):
             costs = [r.logical_bytes for r in sizes.runs] if partition == "bytes" else row_counts
             segments = balance_segments(segments, RowCosts(row_counts, costs), weights)
-        owners = {segment.node for segment in segments}
-        segments += [Segment(row_count, row_count, node) for node in nodes if node not in owners]
+        assigned = {segment.node for segment in segments}
+        segments += [Segment(row_count, row_count, node) for node in nodes if node not in assigned]
     builder = _PartBuilder(reuse.matches, set(usable_nodes), segments, sizes)
     parts = tuple(map(builder.build_part, segments))
     # Copies go to the nodes that hold least, because rows expire unevenly.
