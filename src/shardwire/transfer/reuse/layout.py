@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
+from shardwire.arrays.layout import get_max_shard_count
 
 # Within this fraction of their targets, any two nodes differ by less than 20%.
 TOLERANCE = 0.08
@@ -54,7 +54,7 @@ def balance_segments(
     scale = costs.total / sum(weights.values())
     targets = {node: weight * scale for node, weight in weights.items()}
     max_count = min(_MAX_PARTS_PER_NODE * len(weights), _MAX_PART_COUNT)
-    max_count = max(max_count, MAX_SHARDS_PER_NODE * len(weights))
+    max_count = max(max_count, get_max_shard_count(len(weights)))
     segments, window = merge_segments(segments), 0
     while True:
         released = _release_window(segments, costs, window)
