@@ -1,5 +1,6 @@
 """The worker's view of the cluster, which its control process maintains in shared memory."""
 
+import ctypes
 import os
 import struct
 import threading
@@ -12,6 +13,14 @@ from shardwire.config import NodeConfig
 
 # The size and the checksum of the record that follows.
 _HEADER = struct.Struct("<QQ")
+
+
+def create_view_file() -> int:
+    """Return an inheritable descriptor. Some builds of Python lack os.memfd_create."""
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(b"members", 0)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), "memfd_create failed")
+    return descriptor
 
 
 def publish_view(descriptor: int, members: Mapping[int, Member]) -> None:

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from shardwire.cluster.directory import create_view_file
 from shardwire.cluster.messages import PING_WORKER
 from shardwire.cluster.worker_health import WorkerHealth
 from shardwire.config import NodeConfig
@@ -43,7 +44,7 @@ class WorkerSupervisor:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
         self.health = WorkerHealth(config.node)
-        self.view_descriptor = os.memfd_create("members")
+        self.view_descriptor = create_view_file()
         self._channel, worker_channel = socket.socketpair()
         control_pid = os.getpid()
         self._pid: int | None = os.fork()
@@ -151,7 +152,6 @@ class WorkerSupervisor:
         self._channel.close()
         self._channel = channel
         channel.setblocking(False)
-        os.set_inheritable(self.view_descriptor, True)
         arguments = [worker.__name__, str(self.view_descriptor), str(os.getpid())]
         with worker_channel:
             self._pid = os.posix_spawn(
