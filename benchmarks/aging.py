@@ -243,7 +243,7 @@ def measure_compaction(deployment: Deployment, options: argparse.Namespace) -> I
     """Time the rewrite of an array after a delete of 2% of the rows of every extent."""
     source, name = deployment.source, deployment.reserve_name("compacted")
     payloads = np.random.default_rng(0).integers(0, 2**63, options.rows)
-    source.write(name, {"id": np.arange(options.rows), "payload": payloads})
+    source.write(name, {"payload": payloads})
     stored_bytes = source.describe(name).stored_bytes
     deleted_count = source.delete(name, where="payload % 50 = 0")
     change_time = start_time = time.monotonic()

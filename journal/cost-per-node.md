@@ -56,3 +56,6 @@ lists the keys of all versions every 5 to 10 s.
 - **Few deleted rows.** Extents with under 1/128 deleted stay as they are, if a shard has over
   256 MiB of them. The cost is that a whole-table pull gathers those extents instead of sending them
   as stored.
+- **Open: a rewrite can grow an extent.** Consecutive IDs take almost no space until rows are removed.
+  Compacting a 2% delete took a table of such IDs and one random column from 160 to 189 MB. Keeping
+  the deletion vector instead needs a mark in the manifest, or each audit would try again.
