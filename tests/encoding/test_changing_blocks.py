@@ -20,10 +20,11 @@ from tests.encoding.columns import build_selections
 
 # Another process, so that the flips do not wait for the GIL.
 FLIP_BITS = """
-import mmap, random, sys, time
+import mmap, os, random, sys, time
 memory, positions = mmap.mmap(int(sys.argv[1]), 0), list(map(int, sys.argv[2:]))
+parent_id = os.getppid()
 print(flush=True)
-while True:
+while os.getppid() == parent_id:
     position, bit = random.choice(positions) + random.randrange(8), 1 << random.randrange(8)
     for seconds in (3e-4, 3e-3):
         memory[position] ^= bit
@@ -79,11 +80,11 @@ def assert_correct_or_refused(compute, table, path):
 
 
 @pytest.mark.parametrize("row_count", ROW_COUNTS)
-@pytest.mark.parametrize("name", ["events", "high-entropy", "nulls"])
+@pytest.mark.parametrize("name", ["events", "high-entropy", "nulls", "text"])
 def test_gather_returns_the_verified_rows(name, row_count, tmp_path):
     table = encoding.build_table(list(map(encoding.encode_batch, build_batches(name, row_count))))
     selections = build_selections(np.random.default_rng(0).random((3, row_count)) < 0.3)
-    max_bytes = np.full(3, 1 << 21)
+    max_bytes = np.full(3, 1 << 22)
 
     def gather_rows(source):
         return encoding.gather_chunk(source, selections, max_bytes=max_bytes)[0].memory

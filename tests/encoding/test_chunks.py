@@ -94,6 +94,20 @@ def test_each_cut_of_a_selection_adds_at_most_its_fixed_bytes(data_type):
         assert total_bytes <= whole[STORED_BYTES] + len(cuts) * whole[FIXED_BYTES], f"{seed=}"
 
 
+@pytest.mark.parametrize("share", [0.001, 0.3, 0.999])
+@pytest.mark.parametrize("name", ["text", "skewed", "high-entropy", "nulls", "events", "meters"])
+def test_large_blocks_are_merged_with_their_selected_rows(name, share):
+    rng, row_counts = np.random.default_rng(0), [40_000, 5, 70_000, 30_000]
+    batches = [TABLES[name].generate_batch(0, 10**5 * i, n) for i, n in enumerate(row_counts)]
+    masks = [rng.random(count) < share for count in row_counts]
+    table = encoding.build_table(list(map(encoding.encode_batch, batches)))
+
+    extent = encoding.gather_extent(table, build_selections(masks))
+
+    expected = pa.concat_batches([b.filter(mask) for b, mask in zip(batches, masks, strict=True)])
+    assert encoding.decode_batch(encoding.list_blocks(extent, 0), expected.schema) == expected
+
+
 def assert_tight_bound(batch, mask, max_ratio=1.05):
     table, selections = (
         encoding.build_table([encoding.encode_batch(batch)]),

@@ -31,7 +31,7 @@ from shardwire.encoding.floats import (
     choose_float_format,
     unscale_floats,
 )
-from shardwire.encoding.hashing import hash_bytes
+from shardwire.encoding.hashing import advance_hash, hash_bytes, start_hash
 from shardwire.encoding.jit import (
     Bytes,
     Indices,
@@ -93,6 +93,12 @@ from shardwire.encoding.streams import (
     take_values,
 )
 from shardwire.encoding.strings import build_string_block, copy_spans
+from shardwire.encoding.suffixes import (
+    are_spans_ordered,
+    is_safe_head,
+    measure_head,
+    stream_suffixes,
+)
 from shardwire.encoding.tables import (
     CHECKSUM,
     ENTRY_WORDS,
@@ -257,13 +263,14 @@ def _write_strings(
     index: int,
     column: _Column,
     text: Words,
+    copied_count: int,
     output: Words,
     size: int,
 ) -> tuple[Words, int]:
-    """text has the suffixes of all pieces but the last."""
+    """text has the suffixes of the first copied_count pieces: all, or all but the last."""
     header, bounds, last = column.header, column.value_bounds, len(column.value_bounds) - 2
     codes, offsets = column.values[: bounds[-1]], column.values[2 * (len(group.rows) + 1) :]
-    copied_bytes, position = offsets[bounds[last]], offsets[len(codes)]
+    copied_bytes, position = offsets[bounds[copied_count]], offsets[len(codes)]
     offsets = offsets[: len(codes) + 1 if position else 1]
     prefix_offsets, prefix_text, header[FLAGS], prefix_bytes = merge_dictionaries(
         copies, index, bounds, codes
@@ -282,8 +289,8 @@ def _write_strings(
     )
     stream = get_stream(grown[size:], SUFFIX_TEXT)
     copy_elements(text[: (copied_bytes + 7) >> 3], stream[STREAM_HEADER_WORDS:])
-    block = get_block(copies, last, index)
-    _copy_suffixes(block, column, last, stream[STREAM_HEADER_WORDS:])
+    if copied_count == last:
+        _copy_suffixes(get_block(copies, last, index), column, last, stream[STREAM_HEADER_WORDS:])
     clear_padding(stream)
     return grown, end
 
@@ -386,23 +393,34 @@ def _gather_group(
             loaded_count, corrupt_index = _load_small_blocks(table, group, index, copies)
             if corrupt_index >= 0:
                 return output, size, corrupt_index
-        is_large, copied_size = index == loaded_count, 0
+        is_large, copied_size, copied_count = index == loaded_count, 0, 0
         loaded_count += is_large
         values[2 * (row_count + 1)] = 0
         fill_elements(validity, -1)
         fill_elements(steps, 0)
         for piece in range(piece_count):
-            extent = first_extent + piece
+            extent, head_size, state = first_extent + piece, 0, values[:0]
+            stored, corrupt_index = get_block(table, extent, index), extent * len(entries) + index
             if is_large:
-                word_count = count_block_words(table, extent, index)
-                copy_words = reserve_words(copy_words, copied_size, word_count)
-                copies = BlockTable(view_bytes(copy_words), locations)
+                head_size = measure_head(stored)
+                word_count = head_size or count_block_words(table, extent, index)
+                copy_words = reserve_words(copy_words, copied_size, word_count + PADDING_BYTES // 8)
+                copies, copy = (
+                    BlockTable(view_bytes(copy_words), locations),
+                    copy_words[copied_size:],
+                )
                 locations[piece, index, OFFSET] = 8 * copied_size
-                if not load_block(table, extent, index, copy_words[copied_size:]):
-                    return output, size, extent * len(entries) + index
+                locations[piece, index, SIZE] = 8 * word_count
+                if head_size:
+                    state = start_hash()
+                    advance_hash(state, stored[:head_size], copy)
+                    if not is_safe_head(copy[:head_size], selections.row_counts[extent]):
+                        return output, size, corrupt_index
+                elif not load_block(table, extent, index, copy):
+                    return output, size, corrupt_index
             block = get_block(copies, piece, index)
             if len(block) < HEADER_WORDS:
-                return output, size, extent * len(entries) + index
+                return output, size, corrupt_index
             kind = FLOAT if block[KIND] == SCALED_FLOAT else block[KIND]
             if piece == 0:
                 write_header(header, kind, block[VALUE_BITS], row_count, 0)
@@ -411,19 +429,32 @@ def _gather_group(
                 header[VALUE_BITS],
                 selections.row_counts[extent],
             ):
-                return output, size, extent * len(entries) + index
+                return output, size, corrupt_index
             _take_piece(block, selections, group, piece, column, scratch)
-            if kind == STRING and piece < piece_count - 1:
-                # The copy will be gone when the position of the text is known.
-                offsets = _get_spans(column, piece)[1]
+            if head_size or (kind == STRING and piece < piece_count - 1):
+                # The block's text will be gone when its position in output is known.
+                starts, offsets = _get_spans(column, piece)
+                if head_size and not are_spans_ordered(starts, offsets, 8 * len(stored)):
+                    return output, size, corrupt_index
                 added_words = (offsets[-1] - offsets[0] + 7 + PADDING_BYTES) >> 3
-                text = reserve_words(text, (offsets[0] + 7) >> 3, added_words)
-                _copy_suffixes(block, column, piece, text)
+                text, copied_count = (
+                    reserve_words(text, (offsets[0] + 7) >> 3, added_words),
+                    piece + 1,
+                )
+                if not head_size:
+                    _copy_suffixes(block, column, piece, text)
+                elif (
+                    stream_suffixes(stored, block, state, starts, offsets, text)
+                    != table.entries[extent, index, CHECKSUM]
+                ):
+                    return output, size, corrupt_index
             if is_large and piece < piece_count - 1:
                 copied_size += _discard_rows(block)
         header[NULL_COUNT], start = row_count - value_bounds[-1], size
         if header[KIND] == STRING:
-            output, size = _write_strings(copies, group, index, column, text, output, size)
+            output, size = _write_strings(
+                copies, group, index, column, text, copied_count, output, size
+            )
         else:
             exceptions = values[:0]
             if header[KIND] == FLOAT:

@@ -42,10 +42,13 @@ _INITIAL_STATE = np.array(
 _LOW_HALF = 0xFFFFFFFF
 _LANE_COUNT = 8
 # The state is scrambled after each round of 16 stripes, which have a word for each lane.
-_ROUND_WORDS = 128
-_ROUND_KEYS = _KEYS[8 * np.add(*np.divmod(np.arange(_ROUND_WORDS), _LANE_COUNT))]
+ROUND_WORDS = 128
+_ROUND_KEYS = _KEYS[8 * np.add(*np.divmod(np.arange(ROUND_WORDS), _LANE_COUNT))]
 # The sums of a round are added to the state this many rounds later, when their stores are complete.
 _DELAY = 2
+# A state has the accumulators, a ring of each round's sums of products and of words, and then the
+# number of rounds so far.
+_ROUND_COUNT = _LANE_COUNT + 4 * _DELAY * _LANE_COUNT
 
 
 @subroutine
@@ -139,16 +142,16 @@ def _get_slot(round_index: int) -> int:
 
 @expanded_subroutine
 def _sum_round(
-    words: Words, copy: Words, is_copied: bool, round_index: int, state: Words, lane_count: int
+    words: Words, copy: Words, is_copied: bool, first: int, slot: int, state: Words, lane_count: int
 ) -> None:
-    """is_copied is a constant."""
-    slot, lane = _get_slot(round_index), 0
+    """Sum the round that starts at index first. is_copied is a constant."""
+    lane = 0
     while lane < lane_count:
         product_sum = word_sum = start = 0
-        while start < _ROUND_WORDS:
-            word = words[unsigned(round_index * _ROUND_WORDS + start + lane)]
+        while start < ROUND_WORDS:
+            word = words[unsigned(first + start + lane)]
             if is_copied:
-                copy[unsigned(round_index * _ROUND_WORDS + start + lane)] = word
+                copy[unsigned(first + start + lane)] = word
             key = _ROUND_KEYS[unsigned(start + lane)]
             product_sum = add_wrapping(product_sum, _multiply_halves(word ^ key))
             word_sum = add_wrapping(word_sum, word)
@@ -156,6 +159,16 @@ def _sum_round(
         state[unsigned(slot + lane)] = product_sum
         state[unsigned(slot + _LANE_COUNT + lane)] = word_sum
         lane += 1
+
+
+@inline_subroutine
+def _scramble_round(state: Words, round_index: int) -> None:
+    slot = _get_slot(round_index)
+    for lane in range(_LANE_COUNT):
+        sums = add_wrapping(state[slot + lane], state[slot + _LANE_COUNT + (lane ^ 1)])
+        value = add_wrapping(state[lane], sums)
+        value ^= shift_right(value, 47) ^ _KEYS[128 + 8 * lane]
+        state[lane] = _multiply(value, _PRIME32_1)
 
 
 @inline_subroutine
@@ -167,48 +180,64 @@ def _add_pair(state: Words, lane: int, even: int, even_key: int, odd: int, odd_k
 
 
 @subroutine
-def hash_bytes(data: Bytes) -> int:
-    """Return the digest as an int64."""
-    data = borrow_array(data)
-    return copy_and_hash(data[:0], data)
+def start_hash() -> Words:
+    state = allocate_words(_ROUND_COUNT + 1)
+    for lane in range(_LANE_COUNT):
+        state[lane] = _INITIAL_STATE[lane]
+    state[_ROUND_COUNT] = 0
+    return state
 
 
 @subroutine
-def copy_and_hash(original: Bytes, data: Bytes) -> int:
-    """Copy original, unless it is empty, to data of the same size. Return the digest of data.
+def advance_hash(state: Words, words: Words, copy: Words) -> None:
+    """Hash a multiple of ROUND_WORDS words, and write them to copy unless that is empty.
 
-    Each word is read once, so the digest describes the copy even if original changes.
+    Each word is read once, so the digest describes the copy even if the original changes.
     """
-    original, data, size = borrow_array(original), borrow_array(data), len(data)
-    words, original_words = borrow_as(data, np.int64), borrow_as(original, np.int64)
+    state, first_round = borrow_array(state), state[_ROUND_COUNT]
+    # A trip count that LLVM cannot see makes it vectorize the loop over lanes, not unroll it.
+    lane_count = _LANE_COUNT + (len(words) >> 45)  # No buffer has 2**48 bytes.
+    for index in range(len(words) // ROUND_WORDS):
+        slot = _get_slot(first_round + index)
+        if len(copy):
+            _sum_round(words, copy, True, index * ROUND_WORDS, slot, state, lane_count)
+        else:
+            _sum_round(words, copy, False, index * ROUND_WORDS, slot, state, lane_count)
+        if first_round + index >= _DELAY:
+            _scramble_round(state, first_round + index - _DELAY)
+    state[_ROUND_COUNT] += len(words) // ROUND_WORDS
+
+
+@subroutine
+def hash_bytes(data: Bytes) -> int:
+    """Return the digest as an int64."""
+    data = borrow_array(data)
+    return finish_hash(start_hash(), data, data[:0])
+
+
+@subroutine
+def finish_hash(state: Words, original: Bytes, copy: Bytes) -> int:
+    """Like advance_hash, for the last bytes. Return the digest.
+
+    After advance_hash, more than one round must be left.
+    """
+    original, copy, size = borrow_array(original), borrow_array(copy), len(original)
     striped_count = max(size - 1, 0) >> 3 & -_LANE_COUNT
-    round_count = striped_count // _ROUND_WORDS
-    copy_elements(original_words[round_count * _ROUND_WORDS :], words[round_count * _ROUND_WORDS :])
-    copy_elements(original[size & -8 :], data[size & -8 :])
+    done = striped_count & -ROUND_WORDS
+    total_size = size + 8 * ROUND_WORDS * state[_ROUND_COUNT]
+    words, copy_words, data = borrow_as(original, np.int64), borrow_as(copy, np.int64), original
+    advance_hash(state, words[:done], copy_words)
+    if len(copy):
+        copy_elements(words[done:], copy_words[done:])
+        copy_elements(original[size & -8 :], copy[size & -8 :])
+        data, words = copy[:size], copy_words
     if size <= 16:
         return _hash_up_to_16_bytes(data)
     if size <= 240:
         return _hash_up_to_240_bytes(data)
-    source = borrow_unaligned(data)
-    # The accumulators, then a ring of each round's sums of products and sums of words.
-    state = allocate_words(_LANE_COUNT + 4 * _DELAY * _LANE_COUNT)
-    for lane in range(_LANE_COUNT):
-        state[lane] = _INITIAL_STATE[lane]
-    # A trip count that LLVM cannot see makes it vectorize the loop over lanes, not unroll it.
-    lane_count = _LANE_COUNT + (size >> 48)  # No buffer has 2**48 bytes.
-    for round_index in range(round_count + _DELAY):
-        if round_index < round_count and len(original):
-            _sum_round(original_words, words, True, round_index, state, lane_count)
-        elif round_index < round_count:
-            _sum_round(words, words, False, round_index, state, lane_count)
-        if round_index >= _DELAY:
-            slot = _get_slot(round_index - _DELAY)
-            for lane in range(_LANE_COUNT):
-                sums = add_wrapping(state[slot + lane], state[slot + _LANE_COUNT + (lane ^ 1)])
-                value = add_wrapping(state[lane], sums)
-                value ^= shift_right(value, 47) ^ _KEYS[128 + 8 * lane]
-                state[lane] = _multiply(value, _PRIME32_1)
-    tail = words[round_count * _ROUND_WORDS : striped_count]
+    for round_index in range(max(state[_ROUND_COUNT] - _DELAY, 0), state[_ROUND_COUNT]):
+        _scramble_round(state, round_index)
+    source, tail = borrow_unaligned(data), words[done:striped_count]
     for stripe in range(len(tail) // _LANE_COUNT):
         for lane in range(0, _LANE_COUNT, 2):
             index = unsigned(stripe * _LANE_COUNT + lane)
@@ -226,7 +255,7 @@ def copy_and_hash(original: Bytes, data: Bytes) -> int:
         _add_pair(
             state, lane, source[start], _KEYS[key_start], source[start + 8], _KEYS[key_start + 8]
         )
-    digest = _multiply(size, _PRIME64_1)
+    digest = _multiply(total_size, _PRIME64_1)
     for lane in range(0, _LANE_COUNT, 2):
         low, high = state[lane] ^ _KEYS[11 + 8 * lane], state[lane + 1] ^ _KEYS[19 + 8 * lane]
         digest = add_wrapping(digest, _fold_product(low, high))

@@ -8,7 +8,7 @@ from numpy.lib.stride_tricks import as_strided
 
 from shardwire.encoding.bitmaps import count_bitmap_bits
 from shardwire.encoding.bits import INT64_MAX, allocate_words, signed
-from shardwire.encoding.hashing import copy_and_hash, hash_bytes
+from shardwire.encoding.hashing import finish_hash, hash_bytes, start_hash
 from shardwire.encoding.jit import (
     BufferList,
     Bytes,
@@ -93,13 +93,18 @@ def load_block(table: BlockTable, extent: int, column: int, target: Words) -> bo
     Kernels read such copies, because a stored block can change after its verification.
     """
     original = get_block_bytes(table, extent, column)
-    checksum = copy_and_hash(original, borrow_as(target, np.uint8)[: len(original)])
+    checksum = finish_hash(start_hash(), original, borrow_as(target, np.uint8))
     return bool(checksum == table.entries[extent, column, CHECKSUM])
 
 
 @subroutine
 def count_block_words(table: BlockTable, extent: int, column: int) -> int:
     return int(table.entries[extent, column, SIZE] + 7) >> 3
+
+
+def allocate_copy(byte_count: int) -> Words:
+    """Return memory for load_block. Unlike Numba, NumPy requests huge pages for a large array."""
+    return np.empty(byte_count // 8 + 1, np.int64)
 
 
 @kernel

@@ -10,11 +10,10 @@ from shardwire.encoding.bits import (
     allocate_words,
     copy_elements,
     count_set_bits,
-    reserve_words,
     view_bytes,
 )
 from shardwire.encoding.floats import MAX_EXPONENT
-from shardwire.encoding.hashing import copy_and_hash
+from shardwire.encoding.hashing import finish_hash, start_hash
 from shardwire.encoding.jit import (
     Words,
     Words3D,
@@ -69,7 +68,9 @@ from shardwire.encoding.streams import (
 from shardwire.encoding.strings import measure_spans, sum_prefix_lengths
 from shardwire.encoding.tables import (
     CHECKSUM,
+    SIZE,
     BlockTable,
+    allocate_copy,
     borrow_table,
     build_entries,
     get_block_bytes,
@@ -229,15 +230,13 @@ def _find_content_defect(block: Words) -> int:
 
 @kernel
 def _find_first_defect(
-    table: BlockTable, row_counts: Words, logical_bytes: Words, headers: Words3D
+    table: BlockTable, row_counts: Words, logical_bytes: Words, headers: Words3D, buffer: Words
 ) -> tuple[int, int, int]:
     """Examine a copy of each block, since table may be in the store and change meanwhile."""
-    buffer = allocate_words(0)
     for extent in range(len(row_counts)):
         for column in range(table.entries.shape[1]):
             data = get_block_bytes(table, extent, column)
-            buffer = reserve_words(buffer, 0, (len(data) + 7) >> 3)
-            checksum = copy_and_hash(data, view_bytes(buffer)[: len(data)])
+            checksum = finish_hash(start_hash(), data, view_bytes(buffer))
             table.entries[extent, column, CHECKSUM], block = checksum, buffer[: len(data) >> 3]
             defect = (
                 _BAD_STREAMS if len(data) & 7 else find_structural_defect(block, row_counts[extent])
@@ -249,6 +248,10 @@ def _find_first_defect(
             logical_bytes[extent] += count_fixed_bytes(block, block[ROW_COUNT]) + block[TEXT_BYTES]
             copy_elements(block[:HEADER_WORDS], headers[extent, column])
     return 0, 0, _NO_DEFECT
+
+
+def _allocate_copy(table: BlockTable) -> Words:
+    return allocate_copy(int(table.entries[..., SIZE].max(initial=0)))
 
 
 def _convert_row_counts(table: BlockTable, row_counts: Sequence[int] | Words) -> Words:
@@ -274,7 +277,9 @@ def validate_chunk(
     """
     counts, shape = _convert_row_counts(table, row_counts), table.entries.shape[:2]
     logical_bytes, headers = np.zeros_like(counts), np.empty((*shape, HEADER_WORDS), np.int64)
-    extent, column, defect = _find_first_defect(table, counts, logical_bytes, headers)
+    extent, column, defect = _find_first_defect(
+        table, counts, logical_bytes, headers, _allocate_copy(table)
+    )
     if defect != _NO_DEFECT:
         _raise_defect(list_blocks(table, extent)[column], column, counts[extent], defect)
     entries = build_entries(np.full(shape, 8 * HEADER_WORDS))
@@ -286,7 +291,9 @@ def validate_blocks(blocks: Sequence[Block], row_count: int, schema: pa.Schema) 
     table = borrow_table([blocks])
     counts = _convert_row_counts(table, [row_count])
     headers = np.empty((1, len(blocks), HEADER_WORDS), np.int64)
-    _, defective_column, defect = _find_first_defect(table, counts, np.zeros_like(counts), headers)
+    _, defective_column, defect = _find_first_defect(
+        table, counts, np.zeros_like(counts), headers, _allocate_copy(table)
+    )
     for column, (block, field) in enumerate(zip(blocks, schema, strict=True)):
         try:
             if defect != _NO_DEFECT and column == defective_column:

@@ -40,8 +40,8 @@ from shardwire.encoding.tables import (
     SIZE,
     BlockTable,
     Selections,
+    allocate_copy,
     check_block_index,
-    count_block_words,
     get_block,
     load_block,
 )
@@ -102,7 +102,10 @@ def run_program(
     program: Program, table: BlockTable, live_rows: Selections, first_rows: Words
 ) -> tuple[Selections, Words]:
     """Return each extent's matching rows and their count. Raises CorruptBlockError."""
-    words, offsets, counts, corrupt_index = _run_program(program, table, live_rows, first_rows)
+    copy_words = allocate_copy(int(table.entries[..., SIZE].sum(axis=1).max(initial=0)))
+    words, offsets, counts, corrupt_index = _run_program(
+        program, table, live_rows, first_rows, copy_words
+    )
     check_block_index(table, corrupt_index)
     return Selections(words, offsets, live_rows.row_counts), counts
 
@@ -148,21 +151,9 @@ def _test_column(operation: int, operand: Words, block: Words, rows: Words, tile
             expand_bits(padded, validity, rows)
 
 
-@expanded_subroutine
-def _count_extent_words(table: BlockTable) -> int:
-    """Return the size of the largest extent."""
-    max_count = 0
-    for extent in range(table.entries.shape[0]):
-        count = 0
-        for column in range(table.entries.shape[1]):
-            count += count_block_words(table, extent, column)
-        max_count = max(max_count, count)
-    return max_count
-
-
 @kernel
 def _run_program(
-    program: Program, table: BlockTable, live_rows: Selections, first_rows: Words
+    program: Program, table: BlockTable, live_rows: Selections, first_rows: Words, copy_words: Words
 ) -> tuple[Words, Words, Words, int]:
     extent_count, column_count, _ = table.entries.shape
     offsets, counts = allocate_words(extent_count), allocate_words(extent_count)
@@ -175,7 +166,7 @@ def _run_program(
         max_word_count = max(max_word_count, count_bitmap_words(row_count))
     # The stack of each extent starts where its result belongs.
     words = allocate_words(total_word_count + max_depth * max_word_count)
-    tile, copy_words = allocate_words(TILE_SIZE), allocate_words(_count_extent_words(table))
+    tile = allocate_words(TILE_SIZE)
     # The verified copies of one extent's blocks. One that no test has needed yet is empty.
     copies = BlockTable(view_bytes(copy_words), np.empty((1, column_count, ENTRY_WORDS), np.int64))
     # Threads share the program, and would contend for its reference count.

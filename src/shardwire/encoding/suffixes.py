@@ -1,0 +1,116 @@
+"""Reads the large suffix text of a stored block once, through a window that stays in the cache.
+
+A block's head is everything before that text. It is copied first, and can be verified only after
+the text, so whatever uses it until then must check its bounds.
+"""
+
+import numpy as np
+
+from shardwire.encoding.bitmaps import count_bitmap_words
+from shardwire.encoding.bits import (
+    PADDING_BYTES,
+    allocate_words,
+    borrow_unaligned,
+    copy_span,
+    unsigned,
+)
+from shardwire.encoding.hashing import ROUND_WORDS, advance_hash, finish_hash
+from shardwire.encoding.jit import Words, borrow_as, expanded_subroutine, subroutine
+from shardwire.encoding.layout import (
+    HEADER_WORDS,
+    KIND,
+    NULL_COUNT,
+    ROW_COUNT,
+    STRING,
+    STRING_VALUE_BITS,
+    SUFFIX_TEXT,
+    VALUE_BITS,
+    get_stream,
+)
+from shardwire.encoding.nulls import get_validity
+from shardwire.encoding.streams import STREAM_HEADER_WORDS
+
+_WINDOW_WORDS = 16 * ROUND_WORDS
+_MIN_TEXT_WORDS = 8 * _WINDOW_WORDS
+
+
+@subroutine
+def _find_text(block: Words) -> int:
+    """Return the index of the first word of the suffix text, or 0 if block has none."""
+    if len(block) < HEADER_WORDS or block[KIND] != STRING:
+        return 0
+    start = HEADER_WORDS
+    for stream_index in range(SUFFIX_TEXT):
+        size = len(get_stream(block, stream_index))
+        if not size:
+            return 0
+        start += size
+    return start + STREAM_HEADER_WORDS
+
+
+@subroutine
+def measure_head(block: Words) -> int:
+    """Return the words to copy, in whole rounds of the hash, or 0 unless block has large text."""
+    start = _find_text(block)
+    is_large = start > 0 and len(block) - start >= _MIN_TEXT_WORDS
+    return (start + ROUND_WORDS - 1) & -ROUND_WORDS if is_large else 0
+
+
+@expanded_subroutine
+def is_safe_head(head: Words, row_count: int) -> bool:
+    """Return whether a gather stays in bounds while it takes codes and spans from head."""
+    return bool(
+        0 < _find_text(head) <= len(head)
+        and (head[VALUE_BITS], head[ROW_COUNT]) == (STRING_VALUE_BITS, row_count)
+        and 0 <= head[NULL_COUNT] < row_count
+        and (head[NULL_COUNT] == 0 or len(get_validity(head)) >= count_bitmap_words(row_count))
+    )
+
+
+@expanded_subroutine
+def are_spans_ordered(starts: Words, offsets: Words, max_bytes: int) -> bool:
+    """Return whether the spans of copy_spans ascend, and do not overlap or exceed max_bytes."""
+    is_valid, previous_stop = True, 0
+    for index in range(len(starts)):
+        start, length = starts[index], offsets[index + 1] - offsets[index]
+        is_valid &= (previous_stop <= start) & (start <= max_bytes)
+        is_valid &= unsigned(length) <= unsigned(max_bytes)
+        previous_stop = start + length
+    return is_valid and previous_stop <= max_bytes
+
+
+@subroutine
+def stream_suffixes(
+    block: Words, head: Words, state: Words, starts: Words, offsets: Words, output: Words
+) -> int:
+    """Like copy_spans, from the text of block. Return the block's digest.
+
+    state has hashed head, which is a copy with PADDING_BYTES after it. The spans must be ordered.
+    """
+    buffer = allocate_words(2 * _WINDOW_WORDS + PADDING_BYTES // 8)
+    target, text_start = borrow_unaligned(output), 8 * _find_text(head)
+    # The window has words [first, stop) of the block.
+    window, first, stop = head, 0, len(head)
+    index = digest = 0
+    while True:
+        source, low, high = borrow_unaligned(window), 8 * first - text_start, 8 * stop - text_start
+        while index < len(starts) and starts[unsigned(index)] < high:
+            start, position = starts[unsigned(index)], offsets[unsigned(index)]
+            skipped = max(low - start, 0)
+            length = offsets[unsigned(index + 1)] - position
+            copied = min(length, high - start) - skipped
+            copy_span(source, start + skipped - low, target, position + skipped, copied)
+            if start + length > high:
+                break
+            index += 1
+        if stop == len(block):
+            return digest
+        window, first = buffer, stop
+        if len(block) - first > 2 * _WINDOW_WORDS:
+            stop = first + _WINDOW_WORDS
+            advance_hash(state, block[first:stop], buffer)
+        else:
+            stop = len(block)
+            digest = finish_hash(
+                state, borrow_as(block[first:], np.uint8), borrow_as(buffer, np.uint8)
+            )
