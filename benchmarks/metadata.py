@@ -1,12 +1,13 @@
 """Measures the metadata of the design size: 40 TB on 64 nodes, 625 GB on each.
 
-python -m benchmarks.metadata [--only index|records|cluster]
+python -m benchmarks.metadata [--only index|records|cluster|pulls]
 """
 
 import argparse
 import asyncio
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
@@ -27,6 +28,7 @@ from shardwire.transfer import records as transfer_records
 SOURCE_NODE_COUNT = 64
 DESTINATION_NODE_COUNT = 24
 REPEAT_COUNT = 3
+CONCURRENT_PULL_COUNT = 12
 
 
 def print_result(name, value):
@@ -202,12 +204,58 @@ def measure_cluster(arguments):
         print_latencies("list_arrays during that collection", latencies)
 
 
+def measure_pulls(arguments):
+    """Twelve clusters each pull one row of every extent of a shard, beside small queries."""
+    names = [f"lab-{index}" for index in range(CONCURRENT_PULL_COUNT)]
+    rows, extent_count = fixture.build_extent_rows(), arguments.extent_count
+    with shardwire.LocalPlatform(
+        dict.fromkeys(["mother", *names], 1), catalog=arguments.catalog, node_memory_bytes=1 << 30
+    ) as platform:
+        mother, node = platform.connect("mother"), platform.get_node("mother", 0)
+        mother.write("small", {"x": [1, 2]})
+        node.kill()
+        version = Version(
+            array="large",
+            id=generate_id(),
+            schema=serialize_schema(rows.schema),
+            replicas=1,
+            shards=(fixture.populate_large_shard(node.config, extent_count),),
+        )
+        transaction = records.build_publish(records.ArrayState("large"), version)
+        run_with_catalog(node.config, lambda catalog: catalog.commit(transaction))
+        node.start()
+
+        def run_query():
+            assert mother.query("SELECT sum(x) FROM small")[0].to_pylist() == [3]
+
+        def pull_row(index):
+            lab, start_time = platform.connect(names[index]), time.perf_counter()
+            lab.pull("mother", "large", where=f"multiple_1 = {index}").wait(1800)
+            return time.perf_counter() - start_time
+
+        print_latencies("idle query", [measure_seconds(run_query) for _ in range(25)][1:])
+        with ThreadPoolExecutor(len(names)) as pool:
+            futures = [pool.submit(pull_row, index) for index in range(len(names))]
+            latencies = sample_latencies(run_query, lambda: all(each.done() for each in futures))
+        print_latencies(f"pulls of {extent_count} extents", [each.result() for each in futures])
+        print_latencies("query beside those pulls", latencies)
+        for index, name in enumerate(names):
+            pulled = platform.connect(name).read("large").read_all()
+            assert pulled.combine_chunks().to_batches() == [rows.take([index] * extent_count)]
+
+
 def main():
-    parts = {"index": measure_index, "records": measure_records, "cluster": measure_cluster}
+    parts = {
+        "index": measure_index,
+        "records": measure_records,
+        "cluster": measure_cluster,
+        "pulls": measure_pulls,
+    }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--only", choices=parts, action="append", help="default: all parts")
     parser.add_argument("--terabytes", type=float, default=40)
     parser.add_argument("--operation-count", type=int, default=100_000)
+    parser.add_argument("--extent-count", type=int, default=50_000, help="of the pulled shard")
     parser.add_argument("--catalog", choices=["etcd", "sqlite"], default="etcd")
     arguments = parser.parse_args()
     for name in arguments.only or parts:

@@ -11,9 +11,12 @@ from contextlib import closing
 from multiprocessing import get_context
 
 import numpy as np
+import pyarrow as pa
 
 from shardwire.arrays.placement import choose_holders
 from shardwire.cluster.members import Member
+from shardwire.encoding import encode_batch, get_logical_bytes
+from shardwire.manifest.bounds import measure_block_bounds
 from shardwire.manifest.storage import encode_manifest
 from shardwire.manifest.table import build_manifest
 from shardwire.model import Extent, generate_id
@@ -84,6 +87,27 @@ def _populate_store(config, extent_ids, manifests):
             store.put(intent_id, extent_id, [])
         for manifest_id, blocks in manifests.items():
             store.put(intent_id, manifest_id, blocks)
+
+
+def build_extent_rows():
+    """Return the rows of a full extent that take almost no memory when they are stored."""
+    slots = np.arange(EXTENT_ROW_COUNT)
+    return pa.record_batch({f"multiple_{n}": n * slots for n in range(1, COLUMN_COUNT + 1)})
+
+
+def populate_large_shard(config, extent_count):
+    """Write a shard of real, equal extents to the store of a stopped node."""
+    blocks, intent_id = encode_batch(build_extent_rows()), generate_id()
+    sizes = (EXTENT_ROW_COUNT, sum(map(get_logical_bytes, blocks)), sum(map(len, blocks)))
+    holders, bounds = (config.node,), measure_block_bounds(blocks)
+    extents = [Extent(generate_id(), *sizes, holders, bounds) for _ in range(extent_count)]
+    manifest = build_manifest(extents)
+    shard = manifest.describe_shard(config.node, generate_id(), holders)
+    with closing(BlockStore(config.store_directory, config.memory_bytes)) as store:
+        for extent in extents:
+            store.put(intent_id, extent.id, blocks)
+        store.put(intent_id, shard.manifest_id, encode_manifest(manifest))
+    return shard
 
 
 def write_sparse_store(directory, stored_bytes):

@@ -60,6 +60,8 @@ def serve_tasks(arguments: argparse.Namespace, process_index: int) -> None:
         while True:
             task = msgpack.decode(connection.recv_bytes(), type=Task)
             send_outcome(connection, pool.submit(run_task, task, source, destination))
+            # The host's memory is for the systems under test.
+            pa.default_memory_pool().release_unused()
 
 
 def main() -> int:

@@ -167,7 +167,7 @@ class ShardCounter:
             indices = np.setdiff1d(indices, np.concatenate(self._batches)[:, 0])
         count_batch = partial(self._count_batch, request.ticket)
         shard_scan = ShardScan(scan, manifest, indices, first_row, count_batch, request.suspects)
-        await shard_scan.run(selection.ticket.array)
+        await shard_scan.run(selection.ticket.array, request.has_idle_holders)
         if self._batches:
             counted = np.concatenate(self._batches)
             counted = counted[counted[:, 1 + SELECTED_ROWS] > 0]

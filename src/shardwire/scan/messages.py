@@ -126,6 +126,8 @@ class CountRequest(Struct, frozen=True):
     max_run_count: Annotated[int, Meta(ge=1, le=MAX_RUN_COUNT)] = MIN_RUN_COUNT
     # Asks for CountResponse.grouped_bytes instead of the pieces.
     max_grouped_bytes: int | None = None
+    # Few shards are counted, so the other holders are asked for help at once.
+    has_idle_holders: bool = False
 
 
 class CountResponse(Struct, frozen=True):
