@@ -33,6 +33,7 @@ from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
 from shardwire.futures import ignore_exception
 
 _MAX_CONCURRENT_WRITE_COUNT = 6
+_RECLAMATION_PAUSE_SECONDS = 0.2
 
 
 class _CatalogFullError(CatalogUnavailableError):
@@ -73,21 +74,25 @@ class EtcdBackend:
         return decode_response(await self._client.send(request)).build_snapshot()
 
     async def commit(self, transaction: Transaction) -> int | None:
-        try:
-            return await self._commit_in_idle_slot(transaction)
-        except _CatalogFullError:
-            if time.monotonic() < self._full_time + etcd_space.RECLAMATION_INTERVAL_SECONDS:
-                raise
-        # History may fill the quota between two periodic reclamations, and must not fail a write.
-        if self._reclamation is None or self._reclamation.done():
-            self._reclamation = asyncio.create_task(self.reclaim_space())
-            ignore_exception(self._reclamation)
-        await asyncio.wait([self._reclamation], timeout=REQUEST_TIMEOUT_SECONDS)
-        try:
-            return await self._commit_in_idle_slot(transaction)
-        except _CatalogFullError:
-            self._full_time = time.monotonic()
-            raise
+        """History may fill the quota between two reclamations, and must not fail a write."""
+        start_time = time.monotonic()
+        deadline = start_time + etcd_space.RECLAMATION_INTERVAL_SECONDS
+        is_full = start_time < self._full_time + etcd_space.RECLAMATION_INTERVAL_SECONDS
+        while True:
+            try:
+                return await self._commit_in_idle_slot(transaction)
+            except _CatalogFullError:
+                if is_full:
+                    raise
+                if time.monotonic() >= deadline:
+                    self._full_time = time.monotonic()
+                    raise
+            # One may not suffice: members compact at their own pace, and each can raise the alarm.
+            if self._reclamation is None or self._reclamation.done():
+                self._reclamation = asyncio.create_task(self.reclaim_space())
+                ignore_exception(self._reclamation)
+            await asyncio.sleep(_RECLAMATION_PAUSE_SECONDS)
+            await asyncio.wait([self._reclamation], timeout=REQUEST_TIMEOUT_SECONDS)
 
     async def _commit_in_idle_slot(self, transaction: Transaction) -> int | None:
         is_queued = self._idle_slots.empty()
