@@ -1,7 +1,8 @@
 """The order in which waiting commands are served, at a node's gates and in a client's pool."""
 
-from collections import deque
+from bisect import bisect_left, insort
 from collections.abc import Iterator
+from itertools import count
 from typing import Generic, TypeVar
 
 Item = TypeVar("Item")
@@ -15,34 +16,35 @@ class Backlog(Generic[Item]):
     """First in, first out, until the oldest item is late. Then most items can still be on time."""
 
     def __init__(self) -> None:
-        # The arrival time, and the time from which the item is at risk of timing out.
-        self._times: dict[Item, tuple[float, float]] = {}
-        self._order = deque[Item]()
+        # The start time, a unique number, and the time from which the item risks its deadline.
+        self._keys: dict[Item, tuple[float, int, float]] = {}
+        self._items: list[Item] = []
+        self._numbers = count()
         self._prefers_newest = False
 
     def __len__(self) -> int:
-        return len(self._order)
+        return len(self._items)
 
     def __iter__(self) -> Iterator[Item]:
-        return iter(self._order)
+        return iter(self._items)
 
-    def add(self, item: Item, now: float, timeout: float) -> None:
-        self._times[item] = now, now + min(timeout / 2, _MAX_STARVATION_SECONDS)
-        self._order.append(item)
+    def add(self, item: Item, start_time: float, deadline: float) -> None:
+        """`start_time` is that of the command, which may already have waited elsewhere."""
+        starvation_time = start_time + min((deadline - start_time) / 2, _MAX_STARVATION_SECONDS)
+        self._keys[item] = start_time, next(self._numbers), starvation_time
+        insort(self._items, item, key=self._keys.__getitem__)
 
-    def remove(self, item: Item) -> None:
-        del self._times[item]
-        self._order.remove(item)
+    def remove(self, item: Item) -> Item:
+        del self._items[bisect_left(self._items, self._keys[item], key=self._keys.__getitem__)]
+        del self._keys[item]
+        return item
 
     def pop_oldest(self) -> Item:
-        del self._times[self._order[0]]
-        return self._order.popleft()
+        return self.remove(self._items[0])
 
     def pop_next(self, now: float) -> Item:
-        arrival_time, starvation_time = self._times[self._order[0]]
+        start_time, _, starvation_time = self._keys[self._items[0]]
         # Items that could time out get every second turn.
         self._prefers_newest = now < starvation_time or not self._prefers_newest
-        if now - arrival_time < LATE_SECONDS or not self._prefers_newest:
-            return self.pop_oldest()
-        del self._times[self._order[-1]]
-        return self._order.pop()
+        is_late = now - start_time >= LATE_SECONDS
+        return self.remove(self._items[-1 if is_late and self._prefers_newest else 0])

@@ -8,7 +8,7 @@ import time
 from collections import defaultdict
 from collections.abc import Collection, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from http import HTTPStatus
 
 from shardwire.errors import (
@@ -58,6 +58,7 @@ class _Call:
     is_mutation: bool = False
     may_have_executed: bool = False
     catalog_failure_count: int = 0
+    start_time: float = field(default_factory=time.monotonic)
 
     def get_timeout(self, is_queued: bool = False) -> float:
         """Return the timeout for the next socket operation."""
@@ -69,16 +70,16 @@ class _Call:
         )
 
 
-# The start times of this process's sheddable calls, by cluster.
-_start_times = defaultdict[str, dict[_Call, float]](dict)
-os.register_at_fork(after_in_child=_start_times.clear)
+# The sheddable calls of this process, by cluster.
+_commands = defaultdict[str, set[_Call]](set)
+os.register_at_fork(after_in_child=_commands.clear)
 
 
 def _check_backlog(cluster: str) -> None:
     """Refuse a new command instead of letting a backlog grow that would outlast the overload."""
-    if len(_start_times[cluster]) >= MAX_LATE_COMMANDS_PER_PROCESS:
+    if len(_commands[cluster]) >= MAX_LATE_COMMANDS_PER_PROCESS:
         cutoff = time.monotonic() - LATE_SECONDS
-        count = sum(start_time < cutoff for start_time in _start_times[cluster].copy().values())
+        count = sum(call.start_time < cutoff for call in _commands[cluster].copy())
         if count >= MAX_LATE_COMMANDS_PER_PROCESS:
             raise OverloadedError(
                 f"the command was not sent, because {count} commands of this process already wait "
@@ -148,7 +149,7 @@ class ControlClient:
         cluster = self._address.cluster
         if endpoint.name in self._sheddable_names:
             _check_backlog(cluster)
-            _start_times[cluster][call] = time.monotonic()
+            _commands[cluster].add(call)
         try:
             content = self._retry_call(call)
         except (DataUnavailableError, PermissionDeniedError) as error:
@@ -158,7 +159,7 @@ class ControlClient:
                 ) from error
             raise
         finally:
-            _start_times[cluster].pop(call, None)
+            _commands[cluster].discard(call)
         if time.monotonic() >= self._discovery_time:
             self._discover_members()
         return protocol.decode_json(content, endpoint.response_type)
@@ -247,9 +248,14 @@ class ControlClient:
         pool = self._pools.get(key) or self._pools.setdefault(
             key, ControlPool(address, self._credentials, self._idle)
         )
-        connection = pool.acquire(call.endpoint_name, call.deadline, call.inactivity_timeout)
-        remaining_seconds = call.deadline - time.monotonic()
-        headers = self._headers | {protocol.TIMEOUT_HEADER: f"{remaining_seconds:.3f}"}
+        connection = pool.acquire(
+            call.endpoint_name, call.start_time, call.deadline, call.inactivity_timeout
+        )
+        now = time.monotonic()
+        headers = self._headers | {
+            protocol.TIMEOUT_HEADER: f"{call.deadline - now:.3f}",
+            protocol.AGE_HEADER: f"{now - call.start_time:.3f}",
+        }
         if call.catalog_failure_count:
             headers[protocol.CATALOG_FAILURE_HEADER] = "1"
         try:

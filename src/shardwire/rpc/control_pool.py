@@ -55,7 +55,7 @@ class ControlPool:
         self._silent_seconds = self._answer_seconds = 0.0
 
     def acquire(
-        self, endpoint_name: str, deadline: float, inactivity_timeout: float
+        self, endpoint_name: str, start_time: float, deadline: float, inactivity_timeout: float
     ) -> ControlConnection:
         """A waiting thread is not woken to check the time: hundreds would contend for the GIL."""
         while True:
@@ -65,7 +65,7 @@ class ControlPool:
                         _Waiter(inactivity_timeout, self._silent_seconds),
                         time.monotonic(),
                     )
-                    self._backlogs[endpoint_name].add(waiter, now, deadline - now)
+                    self._backlogs[endpoint_name].add(waiter, start_time, deadline)
                     self._start_opening()
                     break
                 self._busy_counts[endpoint_name] += 1

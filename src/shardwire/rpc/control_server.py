@@ -47,6 +47,7 @@ _MAX_TIMEOUT_SECONDS = 86_400.0
 
 @dataclass
 class ControlCall:
+    start_time: float
     deadline: float
     connection: HttpConnection
     is_queued: bool = False
@@ -155,7 +156,7 @@ class ControlServer:
         timeout = min(timeout, call.get_remaining_seconds())
         call.is_queued = True
         async with self._gates.admit_command(
-            caller.name, command_class, min_limit, timeout
+            caller.name, command_class, min_limit, call.start_time, timeout
         ) as seconds:
             call.is_queued = False
             yield seconds
@@ -180,7 +181,11 @@ class ControlServer:
         start_time, error_name = time.monotonic(), None
         route = self.routes.get(request.path)
         try:
-            call = ControlCall(start_time + _get_timeout(request), connection)
+            call = ControlCall(
+                start_time - _get_seconds(request, protocol.AGE_HEADER, "0"),
+                start_time + _get_seconds(request, protocol.TIMEOUT_HEADER, "inf"),
+                connection,
+            )
             current_call.set(call)
             with _send_heartbeats(request, call):
                 routing = self._route_request(request, connection.stream, route)
@@ -273,12 +278,12 @@ async def _cancel_if_abandoned(routing: Awaitable[web.Response], call: ControlCa
         connection.timeout = None
 
 
-def _get_timeout(request: web.BaseRequest) -> float:
-    text = request.headers.get(protocol.TIMEOUT_HEADER, "inf")
+def _get_seconds(request: web.BaseRequest, header: str, default: str) -> float:
+    text = request.headers.get(header, default)
     with suppress(ValueError):
         if not math.isnan(seconds := float(text)):
             return min(max(seconds, 0), _MAX_TIMEOUT_SECONDS)
-    raise InvalidRequestError(f"{protocol.TIMEOUT_HEADER} must be in seconds, not {text[:32]!r}")
+    raise InvalidRequestError(f"{header} must be in seconds, not {text[:32]!r}")
 
 
 def _get_token(request: web.BaseRequest) -> str:

@@ -5,6 +5,7 @@ An overload therefore lengthens a queue of commands that have cost nothing yet.
 """
 
 import asyncio
+import math
 import re
 import time
 from collections import defaultdict
@@ -19,7 +20,7 @@ _FAST_SECONDS = 0.1
 _MAX_LIMIT = 64
 # Without a free core, concurrency only adds latency, so the minimum falls by this factor.
 _STARVATION_DIVISOR = 4
-# Commands that take this long are late in any order, so they keep their order of arrival.
+# Commands that always take this long are late in any order, so they keep their order of arrival.
 _SLOW_SECONDS = 1.0
 # A command is refused while it has this fraction of its timeout left.
 _RESERVED_TIMEOUT_FRACTION = 0.1
@@ -56,11 +57,11 @@ class _Gate:
         self._min_limit = min_limit
         self._cpu = cpu
         self._limit = float(min_limit)
-        self._mean_seconds = 0.0
+        self._min_seconds = math.inf
         self.running_count = 0
         self.waiters = Backlog[asyncio.Future[None]]()
 
-    async def enter(self, timeout: float) -> float:
+    async def enter(self, start_time: float, timeout: float) -> float:
         """Return the seconds in the queue."""
         if self.running_count < int(self._limit):
             self.running_count += 1
@@ -69,7 +70,7 @@ class _Gate:
             self.waiters.pop_oldest().set_exception(self._build_error("before its queue was full"))
         now, waiter = time.monotonic(), asyncio.Future[None]()
         timeout *= 1 - _RESERVED_TIMEOUT_FRACTION
-        self.waiters.add(waiter, now, timeout)
+        self.waiters.add(waiter, start_time, now + timeout)
         try:
             await asyncio.wait([waiter], timeout=timeout)
         except asyncio.CancelledError:
@@ -85,7 +86,7 @@ class _Gate:
         return time.monotonic() - now
 
     def leave(self, seconds: float) -> None:
-        self._mean_seconds += (seconds - self._mean_seconds) / 4
+        self._min_seconds = min(self._min_seconds, seconds)
         if seconds > _FAST_SECONDS:
             divisor = _STARVATION_DIVISOR if self._cpu.is_starved() else 1
             self._limit = max(self._limit - 1, self._min_limit / divisor, 1)
@@ -97,7 +98,7 @@ class _Gate:
         self.running_count -= 1
         while self.waiters and self.running_count < int(self._limit):
             self.running_count += 1
-            if self._mean_seconds > _SLOW_SECONDS:
+            if self._min_seconds > _SLOW_SECONDS:
                 self.waiters.pop_oldest().set_result(None)
             else:
                 self.waiters.pop_next(time.monotonic()).set_result(None)
@@ -118,7 +119,7 @@ class CommandGates:
 
     @asynccontextmanager
     async def admit_command(
-        self, user: str, command_class: Hashable, min_limit: int, timeout: float
+        self, user: str, command_class: Hashable, min_limit: int, start_time: float, timeout: float
     ) -> AsyncIterator[float]:
         """Yield the seconds that the command waited, or raise OverloadedError within `timeout`."""
         gates = self._gates[user]
@@ -127,12 +128,12 @@ class CommandGates:
         if (gate := gates.get(command_class)) is None:
             gate = gates[command_class] = _Gate(min_limit, self._cpu)
         try:
-            wait_seconds = await gate.enter(timeout)
-            start_time = time.monotonic()
+            wait_seconds = await gate.enter(start_time, timeout)
+            admission_time = time.monotonic()
             try:
                 yield wait_seconds
             finally:
-                gate.leave(time.monotonic() - start_time)
+                gate.leave(time.monotonic() - admission_time)
         finally:
             if not gate.running_count and gates.get(command_class) is gate:
                 del gates[command_class]

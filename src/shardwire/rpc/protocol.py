@@ -37,6 +37,8 @@ QUEUED_RESPONSE = b"HTTP/1.1 102 Queued\r\n\r\n"
 QUEUED_INTERVAL_SECONDS = 4.0
 # The seconds after which the caller no longer waits for the response.
 TIMEOUT_HEADER = "Shardwire-Timeout"
+# The seconds for which the call has already waited, in the client or at other nodes.
+AGE_HEADER = "Shardwire-Age"
 # Sent after another node has reported the catalog as unavailable. A node whose own catalog
 # requests are overdue then confirms that at once, so the client waits for only one timeout.
 CATALOG_FAILURE_HEADER = "Shardwire-Catalog-Failure"
