@@ -22,6 +22,7 @@ from shardwire.node import main
 from shardwire.store import BlockStore
 from shardwire.store.objects import unpack_blocks
 from shardwire.store.segment import MappedSegment
+from shardwire.transfer.receiver.copy_job import CopyJob
 
 _POLL_SECONDS = 0.01
 _FLIP_POLL_SECONDS = 0.2
@@ -49,6 +50,11 @@ def _install_copy_delay(switches: Switches) -> None:
         while switches.delays_copies:
             time.sleep(_POLL_SECONDS)
         return relocate_shard(*arguments)
+
+    # Each poll of the coordinator repeats this call.
+    @wrap_attribute(CopyJob, "set_stripes")
+    def copy_unless_delayed(set_stripes, job, sources):
+        set_stripes(job, () if switches.delays_copies else sources)
 
 
 def _install_bit_flips(switches: Switches) -> None:
