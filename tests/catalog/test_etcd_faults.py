@@ -6,8 +6,8 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from shardwire.adaptive_timeout import AdaptiveTimeout
 from shardwire.catalog import Entry, etcd_gateway
-from shardwire.catalog.adaptive_timeout import AdaptiveTimeout
 from shardwire.catalog.backend import ReadResult
 from shardwire.catalog.etcd_client import EtcdClient, EtcdRequest
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError

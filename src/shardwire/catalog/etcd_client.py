@@ -6,7 +6,7 @@ import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from shardwire.catalog.adaptive_timeout import AdaptiveTimeout
+from shardwire.adaptive_timeout import AdaptiveTimeout
 from shardwire.catalog.backend import REQUEST_TIMEOUT_SECONDS
 from shardwire.catalog.etcd_gateway import (
     EtcdError,

@@ -1,5 +1,7 @@
 """Streams one version of an array from the holders of its extents."""
 
+import os
+import random
 import threading
 import time
 import weakref
@@ -15,7 +17,7 @@ from shardwire.arrays.layout import MAX_EXTENT_ROWS
 from shardwire.arrays.messages import OpenReadRequest, ReadPinRequest, ReadPlan
 from shardwire.client.batch_reader import ClosingReader
 from shardwire.client.dictionaries import DictionaryRestorer, hide_dictionaries
-from shardwire.client.parallel import map_parallel
+from shardwire.client.parallel import Item, Result, map_parallel
 from shardwire.client.session import RELEASE_TIMEOUT_SECONDS, Session
 from shardwire.encoding import decode_batches
 from shardwire.encoding.tables import list_blocks
@@ -38,12 +40,17 @@ from shardwire.subset import Subset
 
 _FETCH_THREAD_COUNT = 12
 _COUNT_THREAD_COUNT = 8
+# Concurrent reads divide these. Hundreds of threads would only contend for the GIL.
+_PROCESS_THREAD_COUNT = 64
 _CHUNK_BYTES = 2 << 20
 # A read up to this size completes inside `open_reader`. Its first attempt takes no pin.
 EAGER_READ_BYTES = 4 << 20
-# Without progress, a read fails after this many attempts. The delays between them sum to 3.1 s.
+# Without progress, a read fails after this many attempts. Their delays sum to 3 to 5 s.
 _MAX_ATTEMPT_COUNT = 6
 _RETRY_DELAY_SECONDS = 0.05
+
+_running_scans: set[object] = set()
+os.register_at_fork(after_in_child=_running_scans.clear)
 
 
 class _VersionLostError(DataUnavailableError):
@@ -165,9 +172,10 @@ class _Scan:
         self._may_have_split = False
 
     def iterate_batches(self) -> Generator[pa.RecordBatch, None, None]:
-        progress_time, is_empty = time.monotonic(), True
+        progress_time, is_empty, token = time.monotonic(), True, object()
         while True:
             try:
+                _running_scans.add(token)
                 for batch in self._resume_batches():
                     yield batch
                     self._failure_count, progress_time, is_empty = 0, time.monotonic(), False
@@ -179,7 +187,9 @@ class _Scan:
                 is_timed_out = time.monotonic() - progress_time >= self._session.timeout
                 if is_timed_out or self._failure_count >= _MAX_ATTEMPT_COUNT:
                     raise
-            time.sleep(_RETRY_DELAY_SECONDS * 2**self._failure_count)
+            finally:
+                _running_scans.discard(token)
+            time.sleep(_RETRY_DELAY_SECONDS * 2**self._failure_count * random.uniform(1, 1.5))
             self._refresh_plan()
 
     def _set_plan(self, plan: ReadPlan) -> None:
@@ -221,13 +231,18 @@ class _Scan:
             for index in range(self._shard_index, len(shards))
             if shards[index].shard.row_count and index not in self._plan.excluded_indices
         ]
-        piece_lists = map_parallel(lambda s: self._list_pieces(*s), starts, _COUNT_THREAD_COUNT)
+        share = _PROCESS_THREAD_COUNT // max(1, len(_running_scans))
+        piece_lists = _map_in_threads(
+            lambda s: self._list_pieces(*s), starts, min(share, _COUNT_THREAD_COUNT)
+        )
         chunks = (
             (index, pieces)
             for (index, _), shard_pieces in zip(starts, piece_lists, strict=True)
             for pieces in _coalesce_pieces(shard_pieces)
         )
-        results = map_parallel(self._fetch_chunk, chunks, _FETCH_THREAD_COUNT, _measure_chunk)
+        results = _map_in_threads(
+            self._fetch_chunk, chunks, min(share, _FETCH_THREAD_COUNT), _measure_chunk
+        )
         for index, batches in results:
             if index != self._shard_index:
                 self._shard_index, self._row_index = index, 0
@@ -299,6 +314,17 @@ class _Scan:
             f"cannot read the shard with rows [{start}, {stop}) "
             f"of array {self._request.array!r}: {cause}"
         )
+
+
+def _map_in_threads(
+    function: Callable[[Item], Result],
+    items: Iterable[Item],
+    thread_count: int,
+    measure_item: Callable[[Item], float] = lambda item: 0,
+) -> Iterator[Result]:
+    if thread_count > 1:
+        return map_parallel(function, items, thread_count, measure_item)
+    return map(function, items)
 
 
 def _measure_chunk(chunk: tuple[int, list[Piece]]) -> int:

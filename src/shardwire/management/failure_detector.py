@@ -10,7 +10,7 @@ import random
 import time
 from collections.abc import Sequence
 
-from shardwire.catalog.adaptive_timeout import AdaptiveTimeout
+from shardwire.adaptive_timeout import AdaptiveTimeout
 from shardwire.cluster.members import Member
 from shardwire.cluster.messages import PING, PROBE_NODE, NodeProbeRequest
 from shardwire.context import ControlContext

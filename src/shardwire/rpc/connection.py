@@ -48,6 +48,18 @@ class Connection:
         self.stream.do_handshake()
         enable_blocking_calls(self.stream)
 
+    def continue_handshake(self) -> bool:
+        """Return False if it needs more bytes, so that a slow client occupies no thread."""
+        self.stream.setblocking(False)
+        try:
+            self.stream.do_handshake()
+        except ssl.SSLWantReadError:
+            return False
+        except ssl.SSLWantWriteError:
+            self.perform_handshake()
+        enable_blocking_calls(self.stream)
+        return True
+
     def limit_receive_window(self, byte_count: int | None) -> None:
         """Bound the bytes that the other end has in flight. None removes the bound."""
         if byte_count is not None:

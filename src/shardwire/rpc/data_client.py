@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from functools import partial
 from typing import Generic
 
+from shardwire.adaptive_timeout import AdaptiveTimeout
 from shardwire.errors import NodeUnreachableError
 from shardwire.model import NodeAddress
 from shardwire.rpc.buffers import Buffer
@@ -23,6 +24,7 @@ from shardwire.rpc.sockets import abort_socket, create_socket, get_round_trip_se
 from shardwire.rpc.suspects import Suspects
 
 _MIN_TIMEOUT_SECONDS = 0.001
+_MAX_RAISED_TIMEOUT_SECONDS = 4.0
 
 
 class CallHandle:
@@ -90,6 +92,8 @@ class DataClient:
     def __init__(self, credentials: Credentials) -> None:
         self.suspects = Suspects()
         self._credentials = credentials
+        # Slow handshakes show that links or cores are saturated. Each timeout would add one.
+        self._min_timeout = AdaptiveTimeout(_MIN_TIMEOUT_SECONDS, _MAX_RAISED_TIMEOUT_SECONDS)
         self._pool = ConnectionPool[Connection](lambda connection: connection.stream.close())
 
     def close(self) -> None:
@@ -169,7 +173,7 @@ class DataClient:
         while True:
             connection = pooled or self._create_connection(address, handle)
             try:
-                connection.timeout = max(timeout, _MIN_TIMEOUT_SECONDS)
+                connection.timeout = max(timeout, self._min_timeout.seconds)
                 handle._attach(connection.stream)
                 if pooled is None:
                     self._connect(connection, address)
@@ -190,9 +194,11 @@ class DataClient:
         return Connection(stream, tls=self._credentials.tls)
 
     def _connect(self, connection: Connection, address: NodeAddress) -> None:
+        start_time = time.monotonic()
         connection.stream.settimeout(connection.timeout)
         connection.stream.connect((address.host, address.data_port))
         connection.perform_handshake()
+        self._min_timeout.record_latency(time.monotonic() - start_time)
         if token := self._credentials.token:
             connection.send_frame(AUTHENTICATE.name, TokenMessage(token))
             decode_response(connection.receive_frame(), Empty)

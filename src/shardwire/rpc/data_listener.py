@@ -168,8 +168,8 @@ class DataListener:
         if not connection.has_handshake:
             if not is_connected(connection.stream):
                 return False
-            connection.perform_handshake()
-            connection.has_handshake = True
+            connection.has_handshake = connection.continue_handshake()
+            return True
         if connection.pending_result is not None:
             connection.pending_result = None
             connection.send_reply()

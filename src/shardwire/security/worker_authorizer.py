@@ -3,9 +3,10 @@
 import math
 import time
 from collections.abc import MutableMapping
+from concurrent.futures import Future
 from contextlib import suppress
 
-from cachetools import LRUCache
+from cachetools import LRUCache, TTLCache
 
 from shardwire.config import NodeConfig
 from shardwire.errors import DataUnavailableError, PermissionDeniedError
@@ -28,7 +29,10 @@ _MAX_TRACKED_GRANT_COUNT = 65_536
 class WorkerAuthorizer:
     def __init__(self, config: NodeConfig, credentials: NodeCredentials) -> None:
         self._control = ControlClient([config.address], credentials, _TOKEN_CHECK_TIMEOUT_SECONDS)
-        self._callers: dict[str, tuple[Caller, float]] = {}
+        # By token hash. Concurrent requests share a lookup, whose age counts from its start.
+        self._lookups: MutableMapping[str, Future[Caller]] = TTLCache(
+            math.inf, messages.PRINCIPAL_CACHE_SECONDS, time.monotonic
+        )
         # The latest record of each user, with the time at which its request started.
         self._users: dict[str, tuple[Principal, float]] = {}
         self._lock = create_short_lock()
@@ -38,16 +42,29 @@ class WorkerAuthorizer:
         )
 
     def authenticate_token(self, token: str) -> Caller:
-        token_hash, now = hash_token(token), time.monotonic()
-        caller, expiry_time = self._callers.get(token_hash, (None, now))
-        if caller is None or now >= expiry_time:
-            user = self._control.call(messages.VERIFY_TOKEN, TokenMessage(token))
-            caller = Caller(Access.USER, user.name, user.id)
-            with self._lock:
-                if now >= self._users.get(user.name, (user, now))[1]:
-                    self._users[user.name] = (user, now)
-                self._callers[token_hash] = (caller, now + messages.PRINCIPAL_CACHE_SECONDS)
-        return caller
+        token_hash = hash_token(token)
+        with self._lock:
+            try:
+                lookup, is_new = self._lookups[token_hash], False
+            except KeyError:
+                lookup, is_new = Future(), True
+                self._lookups[token_hash] = lookup
+        if is_new:
+            try:
+                lookup.set_result(self._verify_token(token))
+            except Exception as error:
+                lookup.set_exception(error)
+                with self._lock:
+                    self._lookups.pop(token_hash, None)
+        return lookup.result()
+
+    def _verify_token(self, token: str) -> Caller:
+        now = time.monotonic()
+        user = self._control.call(messages.VERIFY_TOKEN, TokenMessage(token))
+        with self._lock:
+            if now >= self._users.get(user.name, (user, now))[1]:
+                self._users[user.name] = (user, now)
+        return Caller(Access.USER, user.name, user.id)
 
     def recheck_read_grant(self, caller: Caller, array: str) -> None:
         """Raise PermissionDeniedError if the holder of a valid ticket has lost its grant."""
