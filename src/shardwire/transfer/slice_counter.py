@@ -103,11 +103,13 @@ class SliceCounter:
         if shard.shard.row_count and shard not in self._runs:
             cut_count = len(self._context.membership.list_members()) - 1
             run_count = _RUNS_PER_PART * cut_count // len(snapshot.shards)
+            counted_count = len({s.shard.node for s in snapshot.shards if s.shard.row_count})
             request = CountRequest(
                 snapshot.ticket,
                 shard,
                 max_piece_count=_MAX_INLINE_PIECE_COUNT,
                 max_run_count=min(max(run_count, MIN_RUN_COUNT), MAX_RUN_COUNT),
+                has_idle_holders=2 * counted_count < len(snapshot.addresses),
             )
             response = await self._request_count(snapshot, index, request)
             self._runs[shard], self.pieces[shard] = response.runs, response.pieces
