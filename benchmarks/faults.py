@@ -49,7 +49,7 @@ class Targets:
 
 @dataclass(frozen=True)
 class Scenario:
-    inject_fault: Callable[[Targets], object]
+    inject_fault: Callable[[Targets], object] | None = None
     allowed_seconds: float | None = None
     source_replicas: int = 2
     is_after_commit: bool = False
@@ -85,20 +85,20 @@ def cut_clusters(targets: Targets) -> None:
 
 REFERENCES = {2: "none", 1: "none-one-replica"}
 SCENARIOS = {
-    "none": Scenario(lambda t: None),
+    "none": Scenario(),
     "sender-lost": Scenario(lambda t: t.sender.kill(wipe=True), 1),
     "sender-paused": Scenario(lambda t: t.sender.pause(), 3),
     "sender-cut": Scenario(lambda t: t.sender.isolate(), 3),
     "receiver-restarted": Scenario(lambda t: restart_node(t.receiver), DOWNTIME_SECONDS + 3),
     "coordinator-restarted": Scenario(lambda t: restart_node(t.coordinator), DOWNTIME_SECONDS + 3),
-    "receiver-slow": Scenario(lambda t: None, slow_link_share=0.25),
+    "receiver-slow": Scenario(slow_link_share=0.25),
     "receiver-paused": Scenario(lambda t: t.receiver.pause()),
     "receiver-lost": Scenario(lambda t: t.receiver.kill(wipe=True)),
     "receiver-lost-after-commit": Scenario(
         lambda t: t.receiver.kill(wipe=True), is_after_commit=True
     ),
     "clusters-cut": Scenario(cut_clusters, FAILURE_STALL_TIMEOUT + 2, expects_failure=True),
-    "none-one-replica": Scenario(lambda t: None, source_replicas=1),
+    "none-one-replica": Scenario(source_replicas=1),
     "sender-restarted": Scenario(
         lambda t: restart_node(t.sender), DOWNTIME_SECONDS + 2, source_replicas=1
     ),
@@ -211,7 +211,8 @@ def run_scenario(
     start_time = time.monotonic()
     transfer = destination.pull(SOURCE_CLUSTER, SOURCE_ARRAY, name=RESULT_ARRAY, **options)
     fault_progress = math.inf if scenario.is_after_commit else arguments.progress
-    scenario.inject_fault(wait_for_targets(platform, transfer, fault_progress))
+    if scenario.inject_fault is not None:
+        scenario.inject_fault(wait_for_targets(platform, transfer, fault_progress))
     if scenario.expects_failure:
         seconds = measure_failure_delay(transfer)
         wait_until_empty(destination)

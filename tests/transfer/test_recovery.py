@@ -186,10 +186,11 @@ def build_counter_tables(random):
 def test_plan_covers_the_memory_that_the_pull_uses(clusters, build_tables):
     for index, table in enumerate(build_tables(np.random.default_rng(0))):
         clusters.mother.write("table", table, mode="append" if index else "create")
-    plan = clusters.lab.plan_pull("mother", "table", where="x % 10 < 3")
-    clusters.lab.pull("mother", "table", where="x % 10 < 3").wait(60, replicated=True)
-    # The source may have compacted the appends between the plan and the pull.
-    later_plan = clusters.lab.plan_pull("mother", "table", where="x % 10 < 3")
-    nodes = clusters.lab.get_status().nodes
-    for node, *receivers in zip(nodes, plan.receivers, later_plan.receivers, strict=True):
-        assert 0 < node.used_bytes <= max(receiver.required_bytes for receiver in receivers)
+    # A compaction of the source between the plan and the pull would change the slice's size.
+    stored_bytes = None
+    while stored_bytes != (stored_bytes := clusters.mother.describe("table").stored_bytes):
+        drop_all_and_assert_empty(clusters.lab)
+        plan = clusters.lab.plan_pull("mother", "table", where="x % 10 < 3")
+        clusters.lab.pull("mother", "table", where="x % 10 < 3").wait(60, replicated=True)
+    for node, receiver in zip(clusters.lab.get_status().nodes, plan.receivers, strict=True):
+        assert 0 < node.used_bytes <= receiver.required_bytes

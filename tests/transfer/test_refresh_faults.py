@@ -89,10 +89,12 @@ def test_reused_rows_outlive_a_drop_of_the_array(clusters, events):
     transfer = lab.refresh("events", where=NEW_WHERE, transfer_id="barrier.refresh")
     marker = get_marker_path(clusters, transfer.id)
     wait_until(marker.exists)
-    wait_until(lambda: transfer.get_status().replication_progress == 1)
-    used_bytes = sum(node.used_bytes for node in lab.get_status().nodes)
+    # Every node frees its share of this array in a collection pass that follows both drops.
+    lab.write("later", build_noise(3_000_000))
+    used_bytes = [node.used_bytes for node in lab.get_status().nodes]
     lab.drop("events")
-    wait_until(lambda: sum(node.used_bytes for node in lab.get_status().nodes) < used_bytes - 1e6)
+    lab.drop("later")
+    wait_until(lambda: all(n.used_bytes < used_bytes[n.node] - 8e6 for n in lab.get_status().nodes))
     marker.unlink()
 
     assert transfer.wait(replicated=True).reused_row_count > 300_000

@@ -59,7 +59,7 @@ class Platform:
         # Overlapping faults by (kind, target). A target is a node, "catalog" or "source".
         self.faults = Counter()
         self.coordinator = None
-        self.commit_time = math.inf
+        self.commit_time = self.confirmation_time = math.inf
         self.listeners = []
         self._queue, self._order = [], itertools.count()
 
@@ -172,11 +172,12 @@ class Platform:
         if ready_time is None or state.record.revision != self.catalog.record.revision:
             return
         expected_count = record.replicas if record.status.is_replicated else 1
+        is_linked = self.base and record.status.state != state.record.status.state
+        self.confirmation_time = ready_time - (_DETECTION_SECONDS if is_linked else 0.1)
         for shard in filter(lambda shard: shard.row_count, command.shards):
-            seconds = _DETECTION_SECONDS if self.base else 0.1
-            copy_count = self.receivers.count_copies(shard, ready_time - seconds)
+            copy_count = self.receivers.count_copies(shard, self.confirmation_time)
             assert copy_count, "rows without a holder were published"
-            assert self.base or copy_count >= expected_count, "a lost copy was confirmed"
+            assert copy_count >= expected_count, "a lost copy was confirmed"
 
     def _expire_timer(self, coordinator, wake_time):
         if wake_time == coordinator.timer_time:

@@ -28,8 +28,10 @@ class Extent(NamedTuple):
 class Manifest(NamedTuple):
     # The incarnations of its holders, by node.
     holders: dict
-    # For each stripe: its start, its extents and the nodes that it lists for them.
+    # Each stripe, its extents and the nodes that it lists for them.
     stripes: list
+    # Whether the nodes of the stripes with links have copied all of their extents.
+    is_replicated: bool
 
 
 def count_rows(extents):
@@ -118,6 +120,7 @@ class Receivers:
         self.tick_seconds = 0.1
         self.manifests = {}
         self.discarded_row_count = 0
+        self.peak_part_fraction = 0.0
 
     def handle_poll(self, node, request, wait_seconds, reply):
         platform, worker = self._platform, self._workers[node]
@@ -152,7 +155,7 @@ class Receivers:
             nodes = each.nodes
             if each.stripe.reuse and request.replicas > 1:
                 nodes = self._copy_reused(request, each, extents)
-            stripes.append((each.stripe.start, extents, nodes))
+            stripes.append((each.stripe, extents, nodes))
         holders = sorted({holder for _, _, nodes in stripes for holder in nodes})
         others = [n for n in holders if n != node and self._platform.is_running(n)]
         if 1 + len(others) < request.replicas:
@@ -160,7 +163,9 @@ class Receivers:
         incarnations = {
             n: self._workers[n].incarnation for n in [node, *others][: request.replicas]
         }
-        self.manifests[manifest_id := str(next(self._ids))] = Manifest(incarnations, stripes)
+        self.manifests[manifest_id := str(next(self._ids))] = Manifest(
+            incarnations, stripes, request.replicas > 1
+        )
         row_count = sum(each.stripe.row_count for each in request.stripes)
         assert row_count == sum(count_rows(extents) for _, extents, _ in stripes)
         sizes, copy_count = (row_count * ROW_BYTES,) * 2, min(len(each[2]) for each in stripes)
@@ -178,18 +183,17 @@ class Receivers:
             )
 
         counts = [count_holders(manifest.holders)]
-        for start, extents, nodes in manifest.stripes:
-            stored = [extent for extent in extents if extent.holders is None]
-            copy_count = sum(start in workers[node].reused_copies for node in nodes)
-            holder_count = sum(
-                workers[node].extents.get(start, [])[: len(stored)] == stored
-                or start in workers[node].reused_copies
-                or workers[node].wipe_time > wipe_time
-                for node in nodes
+        for stripe, extents, nodes in manifest.stripes:
+            holders = [workers[node] for node in nodes]
+            if stripe.reuse and manifest.is_replicated:
+                held = [stripe.start in worker.reused_copies for worker in holders]
+            else:
+                stored = [extent for extent in extents if extent.holders is None]
+                counts += [count_holders(extent.holders) for extent in extents if extent.holders]
+                held = [w.extents.get(stripe.start, [])[: len(stored)] == stored for w in holders]
+            counts.append(
+                sum(a or w.wipe_time > wipe_time for a, w in zip(held, holders, strict=True))
             )
-            counts += [holder_count] if stored else []
-            links = [extent for extent in extents if extent.holders and not copy_count]
-            counts += [count_holders(link.holders) for link in links]
         return min(counts)
 
     def _set_assignment(self, worker, request):
@@ -345,6 +349,12 @@ class Receivers:
             if row_count and (not digest or copied.get(stripe.start, digest) == digest):
                 size = count_rows(worker.extents.get(stripe.start, ())) * ROW_BYTES
                 statuses[stripe.start] = StripeStatus(row_count, digest, size)
+        for part in self._platform.catalog.record.parts:
+            row_count = sum(
+                statuses[s.start].row_count for s in part.stripes if s.start in statuses
+            )
+            fraction = row_count / max(1, part.stop - part.start)
+            self.peak_part_fraction = max(self.peak_part_fraction, fraction)
         serving_nodes, worker.serving_nodes = frozenset(worker.serving_nodes), set()
         return ReceiverStatus(
             incarnation=str(worker.incarnation),

@@ -146,9 +146,8 @@ class Schedule:
         if record is None:
             return
         pin = platform.source.pin
-        slice_bytes = record.status.row_count * ROW_BYTES
-        is_early = record.status.wire_bytes < 0.4 * slice_bytes / len(platform.workers)
-        if record.status.state != "committed" and pin and is_early and not platform.base:
+        is_early = platform.receivers.peak_part_fraction < 0.4
+        if record.status.state != "committed" and pin and is_early:
             assert pin.ttl < _OUTCOME_SECONDS, "a transfer that failed early keeps its pin"
         kinds = [fault for fault, _ in self.started_faults]
         if record.is_replicating and kinds == [faults.wipe_node]:
@@ -176,9 +175,8 @@ class Schedule:
         if record.needs_copies and not catalog.is_dropped:
             for shard in filter(lambda shard: shard.row_count, catalog.shards):
                 assert shard.copy_count == record.replicas, "a shard lacks copies"
-                if not kinds & {faults.wipe_node, faults.wipe_repeatedly} and not platform.base:
-                    copy_count = platform.receivers.count_copies(shard)
-                    assert copy_count == record.replicas, "copies were discarded"
+                copy_count = platform.receivers.count_copies(shard, platform.confirmation_time)
+                assert copy_count == record.replicas, "copies were discarded"
         return "replicated"
 
     def _may_fail(self):

@@ -16,7 +16,7 @@ from shardwire.scan.receiving import fetch_chunk
 from shardwire.store.lazy_allocation import LazyAllocation
 from shardwire.transfer.receiver.assembly import fetch_extents
 from shardwire.transfer.receiver.ledger import LedgerEntry, build_copy_entry
-from shardwire.transfer.receiver.messages import VerifiedStripe
+from shardwire.transfer.receiver.messages import MAX_POLL_SECONDS, VerifiedStripe
 from shardwire.transfer.receiver.reception import Reception
 from shardwire.transfer.receiver.scheduler import RETRY_SECONDS
 
@@ -49,6 +49,8 @@ class CopyJob(FetchJob):
         self._started_counts: Counter[int] = Counter()
         self._retry_times: dict[int, float] = {}
         self._seen_bytes: dict[CallHandle, int] = {}
+        # Until the first extent has measured the link, the tuner's effort may waste bytes.
+        self._probe_end_time = 0.0
 
     def set_stripes(self, sources: Iterable[VerifiedStripe]) -> None:
         """Copy those of `sources` that the ledger lacks. Seal no more extents of other stripes."""
@@ -69,7 +71,8 @@ class CopyJob(FetchJob):
                     for handle in self._copies.pop(start).handles:
                         handle.abort()
             self._copies = {s: _StripeCopy(each) for s, each in missing.items()} | self._copies
-            self.is_running = self.is_running or bool(missing)
+            if missing and not self.is_running:
+                self.is_running, self._probe_end_time = True, time.monotonic() + MAX_POLL_SECONDS
         if missing:
             pool.add_job(self)
 
@@ -81,6 +84,11 @@ class CopyJob(FetchJob):
             self._reception.pool.remove_job(self)
             self._reception.report_job_end()
             return None
+
+        def may_add_peer(copy: _StripeCopy) -> bool:
+            is_tuned = copy.entries is None or now >= self._probe_end_time
+            return is_tuned and self.stream_count < _MIN_PEER_COUNT
+
         own_node = self._reception.context.config.node
         copy, node = min(
             (
@@ -88,7 +96,7 @@ class CopyJob(FetchJob):
                 for copy in ready
                 for node in copy.source.nodes
                 if now >= self._retry_times.get(node, now)
-                and (has_free_stream or (not counts[node] and self.stream_count < _MIN_PEER_COUNT))
+                and (has_free_stream or (not counts[node] and may_add_peer(copy)))
             ),
             # Each receiver begins with its successor in the ring.
             key=lambda c: (counts[c[1]], self._started_counts[c[1]], c[1] < own_node, c[1]),
@@ -180,3 +188,4 @@ class CopyJob(FetchJob):
         context.traffic.record_received(context.config.cluster, chunk.sample.wire_bytes)
         with reception.pool.lock:
             reception.record_seal()
+            self._probe_end_time = 0.0
