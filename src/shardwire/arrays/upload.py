@@ -6,9 +6,9 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from shardwire.adaptive_timeout import AdaptiveTimeout
 from shardwire.arrays.messages import PUT_EXTENT, PutExtentRequest, StagedExtent
 from shardwire.arrays.placement import choose_holders
-from shardwire.catalog.adaptive_timeout import AdaptiveTimeout
 from shardwire.checksum import compute_checksum
 from shardwire.cluster.members import Member
 from shardwire.cluster.placement import MemoryLoads

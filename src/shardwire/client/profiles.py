@@ -49,7 +49,11 @@ def save_profile(profile: str | Path, contents: Profile) -> Path:
 
 
 def load_profile(profile: str | Path | None = None) -> Profile:
-    """Load `profile`, else $SHARDWIRE_PROFILE, else the only profile, else "default"."""
+    return load_toml(find_profile(profile), Profile)
+
+
+def find_profile(profile: str | Path | None = None) -> Path:
+    """Find `profile`, else $SHARDWIRE_PROFILE, else the only profile, else "default"."""
     names = list_profiles()
     fallback = names[0] if len(names) == 1 else DEFAULT_PROFILE
     profile = profile or os.environ.get(PROFILE_VARIABLE) or fallback
@@ -59,4 +63,4 @@ def load_profile(profile: str | Path | None = None) -> Profile:
             f"profile {str(profile)!r} does not exist at {path}: pass a profile or set "
             f"{PROFILE_VARIABLE} (saved profiles: {names}){suggest_name(str(profile), names)}"
         )
-    return load_toml(path, Profile)
+    return path
