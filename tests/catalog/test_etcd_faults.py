@@ -137,6 +137,25 @@ async def test_increments_are_exact_across_the_loss_of_the_leader(etcd, catalog,
     assert outcomes["acknowledged"] <= actual_count <= sum(outcomes.values())
 
 
+async def test_stalled_etcd_gets_few_requests_and_no_new_handshakes(etcd, catalog, monkeypatch):
+    async def run_requests():
+        requests = [catalog.transact({}, {f"key/{index}": b""}) for index in range(60)]
+        requests += [catalog.get(f"key/{index}") for index in range(60)]
+        return await asyncio.gather(*requests, return_exceptions=True)
+
+    pool, attempts = catalog.backend._gateway._pool, []
+    open_stream = pool._open_stream
+    monkeypatch.setattr(pool, "_open_stream", lambda url: attempts.append(url) or open_stream(url))
+    assert not any(isinstance(result, Exception) for result in await run_requests())
+    for member in etcd.members:
+        member.pause()
+    attempts.clear()
+
+    assert all(isinstance(result, Exception) for result in await run_requests())
+    # At most one handshake with each member is pending, and is renewed every 4 s.
+    assert len(attempts) <= 2 * len(etcd.members)
+
+
 async def test_write_without_quorum_is_unknown_only_if_a_member_may_have_it(etcd, catalog):
     await catalog.transact({}, {"key": b"initial"})
     for member in etcd.members[:2]:

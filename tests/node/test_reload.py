@@ -144,6 +144,17 @@ def test_pulls_and_scans_work_after_each_step_of_a_rotation(
     assert "certificate verify failed" in run_command("ls -p outdated.toml", 5)["message"]
 
 
+def test_open_client_follows_a_rotation(run_command, initialize_cluster, start_nodes):
+    initialize_cluster("mother", "mother", 7400)
+    client = shardwire.connect("mother/admin.toml")
+    for step in ("start", "issue"):
+        run_command(f"rotate-certificates mother {step}")
+    start_nodes("mother")
+    with client:
+        client.write("events", TABLE)
+        assert client.read("events").read_all() == TABLE
+
+
 def test_reload_during_the_imports_does_not_stop_a_node(initialize_cluster):
     initialize_cluster("mother", "mother", 7400)
     node = Node("mother")

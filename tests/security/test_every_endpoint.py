@@ -43,6 +43,7 @@ NODE_ONLY = [
     "cluster.collect_usage",
     "cluster.get_backup",
     "cluster.get_worker_usage",
+    "cluster.get_release",
     "cluster.ping",
     "cluster.ping_worker",
     "cluster.probe_node",

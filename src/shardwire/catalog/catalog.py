@@ -60,6 +60,8 @@ class Catalog:
         self._epoch_revision: int | None = None
         # Whether the latest answer from the backend showed a lost catalog.
         self.is_lost = False
+        # Whether this process created the node's state.
+        self.is_first_start = False
         self._rolled_back_identity: Identity | None = None
         self.commit_log = self._open_commit_log()
 
@@ -71,10 +73,13 @@ class Catalog:
         """
         path = state_directory / _STATE_FILE
         state = load_state_file(path, _RememberedState)
+        is_first_start = state is None
         if state is None:
             state = _RememberedState(await load_or_create_identity(backend, cluster), 0)
             await asyncio.to_thread(save_state_file, path, state)
-        return cls(backend, state, state_directory)
+        catalog = cls(backend, state, state_directory)
+        catalog.is_first_start = is_first_start
+        return catalog
 
     @property
     def cluster_uuid(self) -> str:

@@ -9,7 +9,8 @@ from shardwire.client.arguments import Timeout, convert_argument, require_instan
 from shardwire.client.arrays import ArrayCommands
 from shardwire.client.backups import BackupCommands
 from shardwire.client.cluster import ClusterCommands
-from shardwire.client.profiles import Profile, load_profile
+from shardwire.client.profile_credentials import ProfileCredentials
+from shardwire.client.profiles import Profile, find_profile, load_profile
 from shardwire.client.query import QueryCommands
 from shardwire.client.session import Session
 from shardwire.client.transfers import TransferCommands
@@ -24,12 +25,25 @@ class Client(
 ):
     """A thread-safe client of one cluster. A pickled client contains its credentials."""
 
-    def __init__(self, profile: Profile, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> None:
+    def __init__(
+        self,
+        profile: Profile,
+        timeout: float = DEFAULT_TIMEOUT_SECONDS,
+        profile_path: Path | None = None,
+    ) -> None:
+        """New connections trust the CA certificates that `profile_path` has at that time."""
+        self._profile_path = profile_path
         timeout = convert_argument("timeout", timeout, Timeout)
         self.profile = profile
         self.cluster = profile.credentials.cluster
         addresses = [parse_address(self.cluster, address) for address in profile.addresses]
-        self._session = Session(addresses, profile.credentials, timeout)
+        self._session = Session(
+            addresses,
+            ProfileCredentials(profile.credentials, profile_path)
+            if profile_path
+            else profile.credentials,
+            timeout,
+        )
 
     def close(self) -> None:
         """Close the pooled connections."""
@@ -41,8 +55,8 @@ class Client(
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    def __reduce__(self) -> tuple[type[Self], tuple[Profile, float]]:
-        return type(self), (self.profile, self._session.timeout)
+    def __reduce__(self) -> tuple[type[Self], tuple[Profile, float, Path | None]]:
+        return type(self), (self.profile, self._session.timeout, self._profile_path)
 
     def __repr__(self) -> str:
         return f"<shardwire.Client of cluster {self.cluster!r}>"
@@ -68,7 +82,10 @@ def connect(
     if isinstance(addresses, Iterable):
         addresses = [addresses] if isinstance(addresses, str) else list(addresses)
     seeds = convert_argument("addresses", addresses, tuple[str, ...] | None)
+    profile_path = None
     if seeds is None or credentials is None:
         saved = load_profile(profile)
+        if credentials is None:
+            profile_path = find_profile(profile).absolute()
         seeds, credentials = seeds or saved.addresses, credentials or saved.credentials
-    return Client(Profile(seeds, credentials), timeout)
+    return Client(Profile(seeds, credentials), timeout, profile_path)

@@ -15,7 +15,7 @@ from shardwire.limits import validate_name
 from shardwire.model import NodeAddress
 from shardwire.query.messages import QUERY
 from shardwire.rpc.control_client import ControlClient
-from shardwire.rpc.credentials import ClientCredentials
+from shardwire.rpc.credentials import Credentials
 from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.endpoint import Endpoint
 
@@ -27,7 +27,7 @@ RELEASE_TIMEOUT_SECONDS = 3.0
 
 class Session:
     def __init__(
-        self, addresses: Sequence[NodeAddress], credentials: ClientCredentials, timeout: float
+        self, addresses: Sequence[NodeAddress], credentials: Credentials, timeout: float
     ) -> None:
         self.timeout = timeout
         self._addresses = addresses

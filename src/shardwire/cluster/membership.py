@@ -63,19 +63,27 @@ class Membership(MemberView):
         live_nodes = (node for node, member in self._members.items() if member.is_alive)
         return next(live_nodes, None) == self._config.node
 
-    async def start(self) -> None:
-        """Announce this node. Without a catalog, the failure detector does so later."""
-        with suppress(CatalogUnavailableError, OutcomeUnknownError):
-            await self.register()
+    async def start(self, may_register: bool) -> None:
+        """Announce this node. If that is not possible yet, the failure detector does so later."""
+        if may_register:
+            with suppress(CatalogUnavailableError, OutcomeUnknownError):
+                await self.register()
         self.is_started = True
 
     async def register(self) -> None:
         key = _get_member_key(self._config.node)
         while True:
             entry = await self._catalog.get(key)
+            record = decode_record(entry.value, Member) if entry else None
+            is_new = self._catalog.is_first_start and self._registration_epoch is None
+            if record is not None and record.is_removed and not is_new:
+                raise InvalidRequestError(
+                    f"node {record.node} was removed from cluster {self._config.cluster!r}: "
+                    f"disable its service, or delete {self._config.state_directory} to add it again"
+                )
             # A node without a record has made no commits. Any other may have lost its log.
             await self._catalog.commit_log.start(await self._catalog.get_revision() if entry else 0)
-            is_draining = entry is not None and decode_record(entry.value, Member).is_draining
+            is_draining = record is not None and record.is_draining
             member = Member(self._config.address, self._config.failure_domain, True, is_draining)
             if await self._catalog.commit(
                 _build_update(replace(member, revision=entry.revision if entry else ABSENT))

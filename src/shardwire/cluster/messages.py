@@ -36,6 +36,16 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     unavailable_row_count: int = 0
 
 
+class Release(Struct, frozen=True, order=True):
+    """Nodes that differ in these could give different answers."""
+
+    shardwire: str
+    tzdata: str
+
+    def __str__(self) -> str:
+        return f"Shardwire {self.shardwire} with tzdata {self.tzdata}"
+
+
 class NodeProbeRequest(Struct, frozen=True):
     address: NodeAddress
 
@@ -98,7 +108,8 @@ GET_STATUS = Endpoint("cluster.get_status", Empty, ClusterStatus, Access.USER)
 DRAIN_NODE = Endpoint("cluster.drain_node", DrainRequest, DrainProgress, Access.USER)
 REMOVE_NODE = Endpoint("cluster.remove_node", NodeRequest, Empty, Access.USER)
 
-PING = Endpoint("cluster.ping", Empty, Empty, Access.NODE)
+PING = Endpoint("cluster.ping", Empty, Release, Access.NODE)
+GET_RELEASE = Endpoint("cluster.get_release", Empty, Release, Access.NODE)
 PING_WORKER = Endpoint("cluster.ping_worker", Empty, Empty, Access.NODE)
 PROBE_NODE = Endpoint("cluster.probe_node", NodeProbeRequest, Empty, Access.NODE)
 COLLECT_USAGE = Endpoint("cluster.collect_usage", UsageRequest, UsageReport, Access.NODE)

@@ -22,6 +22,7 @@ from shardwire.management.decommission import drain_node, remove_node
 from shardwire.management.failure_detector import PROBE_INTERVAL_SECONDS, FailureDetector
 from shardwire.management.rebalancing import Rebalancer
 from shardwire.management.recovery import GET_BACKUP, RESTORE_CATALOG, CatalogRecovery
+from shardwire.management.releases import OWN_RELEASE
 from shardwire.management.status import collect_status, refresh_node, report_usage
 from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.rpc.protocol import LIST_ADDRESSES, AddressList
@@ -66,9 +67,9 @@ async def _list_addresses(context: ControlContext) -> AddressList:
 
 
 def _start_failure_detection(context: ControlContext) -> None:
-    async def answer_ping(request: Empty, caller: Caller) -> Empty:
+    async def answer_ping(request: Empty, caller: Caller) -> messages.Release:
         context.worker.check_alive()
-        return request
+        return OWN_RELEASE
 
     async def poll_catalog() -> None:
         # Concurrent reads share one request.
@@ -80,6 +81,7 @@ def _start_failure_detection(context: ControlContext) -> None:
 
     detector = FailureDetector(context)
     context.server.register(messages.PING, answer_ping)
+    context.server.register(messages.GET_RELEASE, lambda *_: asyncio.sleep(0, OWN_RELEASE))
     context.server.register(
         messages.PROBE_NODE, lambda request, _: detector.ping_node(request.address)
     )

@@ -14,7 +14,14 @@ from shardwire.adaptive_timeout import AdaptiveTimeout
 from shardwire.cluster.members import Member
 from shardwire.cluster.messages import PING, PROBE_NODE, NodeProbeRequest
 from shardwire.context import ControlContext
-from shardwire.errors import NodeUnreachableError, OverloadedError
+from shardwire.errors import NodeUnreachableError, OverloadedError, ShardwireError
+from shardwire.management.releases import (
+    OTHER_PROTOCOL,
+    OWN_RELEASE,
+    check_release,
+    elect_release,
+    is_version_mismatch,
+)
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Empty
 
@@ -48,8 +55,19 @@ class FailureDetector:
 
     async def ping_node(self, address: NodeAddress) -> Empty:
         start_time = time.monotonic()
-        await self._context.rpc.call_control(address, PING, Empty(), timeout=_MAX_TIMEOUT_SECONDS)
+        try:
+            release = await self._context.rpc.call_control(
+                address, PING, Empty(), timeout=_MAX_TIMEOUT_SECONDS
+            )
+        except ShardwireError as error:
+            if not is_version_mismatch(error):
+                raise
+            release = OTHER_PROTOCOL
         self._timeout.record_latency(time.monotonic() - start_time)
+        if release != OWN_RELEASE and await elect_release(self._context) == OWN_RELEASE:
+            message = f"node {address.node} runs {release}, but most nodes run {OWN_RELEASE}"
+            logger.error("%s", message)
+            raise NodeUnreachableError(message)
         return Empty()
 
     async def probe_successors(self) -> None:
@@ -76,7 +94,11 @@ class FailureDetector:
         member = self._membership.get_member(self._address.node)
         is_reported_dead = member is not None and not member.is_alive
         self._failed_rejoin_count = self._failed_rejoin_count + 1 if is_reported_dead else 0
-        if not self._membership.is_registered or (is_reported_dead and await self._can_rejoin()):
+        if self._membership.is_registered and not is_reported_dead:
+            return
+        if await check_release(self._context) and (
+            not self._membership.is_registered or await self._can_rejoin()
+        ):
             await self._membership.register()
 
     async def _can_rejoin(self) -> bool:

@@ -17,6 +17,7 @@ from shardwire.cluster.membership import Membership
 from shardwire.config import NodeConfig
 from shardwire.context import ControlContext
 from shardwire.errors import CatalogUnavailableError
+from shardwire.management.releases import check_release
 from shardwire.node.logs import configure_logging
 from shardwire.node.reload import reload_config
 from shardwire.node.services import CONTROL_SERVICES
@@ -92,7 +93,7 @@ async def _serve(
         listener = context.server.listen(config.bind_host or config.host, config.control_port)
         serving = context.start_task(listener.serve_forever())
         supervising = context.start_task(supervisor.restart_on_failure(context.rpc))
-        await context.membership.start()
+        await context.membership.start(await check_release(context))
         logger.info("node is ready at %s:%d", config.host, config.control_port)
         if on_ready is not None:
             on_ready()

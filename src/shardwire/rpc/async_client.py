@@ -3,11 +3,11 @@
 import asyncio
 import ssl
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
-from contextlib import closing, suppress
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import closing, contextmanager, suppress
 from http import HTTPStatus
 
-from shardwire.errors import NodeUnreachableError, PermissionDeniedError
+from shardwire.errors import NodeUnreachableError, PermissionDeniedError, VersionMismatchError
 from shardwire.model import NodeAddress
 from shardwire.rpc import frames, http, protocol
 from shardwire.rpc.credentials import create_tls_context, get_server_name
@@ -65,7 +65,8 @@ class AsyncClient:
                 await self._check_trust(address, deadline)
             raise
         if status != HTTPStatus.OK:
-            raise protocol.decode_json(body, protocol.ErrorMessage).to_exception()
+            with _convert_mismatch(self._credentials, address, address.control_port, endpoint.name):
+                raise protocol.decode_json(body, protocol.ErrorMessage).to_exception()
         return protocol.decode_json(body, endpoint.response_type)
 
     async def call_data(
@@ -79,9 +80,10 @@ class AsyncClient:
         """Call a data endpoint that neither takes nor returns a payload."""
         content = frames.encode_frame(endpoint.name, request)
         try:
-            frame = await self._call_port(
-                address, address.data_port, endpoint.name, content, _read_frame, timeout
-            )
+            with _convert_mismatch(self._credentials, address, address.data_port, endpoint.name):
+                frame = await self._call_port(
+                    address, address.data_port, endpoint.name, content, _read_frame, timeout
+                )
         except NodeUnreachableError:
             self.suspects.add(address)
             raise
@@ -140,6 +142,19 @@ class AsyncClient:
         if (tcp_socket := writer.get_extra_info("socket")) is not None:
             set_socket_options(tcp_socket)
         return Stream(reader, writer)
+
+
+@contextmanager
+def _convert_mismatch(
+    credentials: NodeCredentials, address: NodeAddress, port: int, endpoint_name: str
+) -> Iterator[None]:
+    """A member with another protocol version is unreachable, so that calls go to other nodes."""
+    try:
+        yield
+    except VersionMismatchError as error:
+        if address.cluster != credentials.cluster or "protocol version" not in str(error):
+            raise
+        raise protocol.build_unreachable_error(address, port, endpoint_name, error) from error
 
 
 async def _connect(

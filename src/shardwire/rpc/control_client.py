@@ -21,6 +21,7 @@ from shardwire.errors import (
     OverloadedError,
     PermissionDeniedError,
     ShardwireError,
+    VersionMismatchError,
 )
 from shardwire.limits import MAX_LATE_COMMANDS_PER_PROCESS, MAX_REQUEST_BYTES, check_limit
 from shardwire.model import NodeAddress
@@ -182,12 +183,23 @@ class ControlClient:
     def _retry_call(self, call: _Call) -> bytes:
         failed: set[NodeAddress] = set()
         untrusted: set[NodeAddress] = set()
+        mismatched: set[NodeAddress] = set()
         retry_delay = _INITIAL_RETRY_DELAY_SECONDS
         refusal: OverloadedError | None = None
         while True:
             address = self._address
             try:
                 return self._attempt_call(address, call)
+            except VersionMismatchError as error:
+                # One node may have missed an upgrade.
+                mismatched.add(address)
+                if "protocol version" not in str(error):
+                    raise
+                if mismatched.issuperset(self._addresses) or time.monotonic() >= call.deadline:
+                    raise VersionMismatchError(
+                        f"{error}, by the node at {address.host}:{address.control_port}"
+                    ) from None
+                self._fail_over(mismatched)
             except RETRYABLE_ERRORS as error:
                 if isinstance(error.__cause__, ssl.SSLCertVerificationError):
                     untrusted.add(address)

@@ -95,6 +95,8 @@ class ControlServer:
         # Called after each request with the endpoint name, the seconds and the error's name.
         self.observers: list[Callable[[str, float, str | None], None]] = []
         self.routes: dict[str, HttpRoute] = {}
+        # Why this node serves no users or other clusters, if it does not.
+        self.refusal: str | None = None
         self._gates = CommandGates()
         self._credentials = credentials
         self._authenticate_token = authenticate_token
@@ -236,6 +238,8 @@ class ControlServer:
     ) -> tuple[HttpRoute, Caller]:
         caller = await self._authenticate(request, route is None or route.needs_catalog)
         self._table.assign_caller(stream, caller)
+        if self.refusal is not None and caller.kind is not Access.NODE:
+            raise NodeUnreachableError(self.refusal)
         if caller.kind is Access.USER:
             self._rate_limiter.admit_request(caller.name, time.monotonic())
         if route is None:

@@ -17,6 +17,9 @@ class Credentials(Protocol):
     """Implemented by ClientCredentials for users and by NodeCredentials for nodes."""
 
     @property
+    def cluster(self) -> str: ...
+
+    @property
     def token(self) -> str | None: ...
 
     @property

@@ -10,7 +10,7 @@ from functools import partial
 from typing import Generic
 
 from shardwire.adaptive_timeout import AdaptiveTimeout
-from shardwire.errors import NodeUnreachableError
+from shardwire.errors import NodeUnreachableError, VersionMismatchError
 from shardwire.model import NodeAddress
 from shardwire.rpc.buffers import Buffer
 from shardwire.rpc.connection import Connection
@@ -145,6 +145,11 @@ class DataClient:
         except OSError as error:
             if isinstance(error, TimeoutError):
                 self.suspects.add(address)
+            raise build_error(error) from error
+        except VersionMismatchError as error:
+            if address.cluster != self._credentials.cluster:
+                raise
+            # Another holder may have the right release.
             raise build_error(error) from error
         self.suspects.discard(address)
         reader = connection.open_payload(frame, handle._count_bytes)
