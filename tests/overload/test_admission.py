@@ -118,11 +118,12 @@ def test_command_stops_when_its_caller_disconnects_or_times_out(servers):
 def test_calls_that_time_out_on_a_stalled_node_share_one_handshake(servers, client, monkeypatch):
     connections, is_stalled, is_resumed = [], threading.Event(), threading.Event()
 
-    def open_connection(*arguments):
-        connections.append(None)
-        return ControlConnection(*arguments)
+    class CountedConnection(ControlConnection):
+        def __init__(self, *arguments):
+            connections.append(self)
+            super().__init__(*arguments)
 
-    monkeypatch.setattr(control_pool, "ControlConnection", open_connection)
+    monkeypatch.setattr(control_pool, "ControlConnection", CountedConnection)
     monkeypatch.setattr(control_pool, "CONNECT_TIMEOUT_SECONDS", TIMEOUT)
     servers.loop.call_soon_threadsafe(lambda: (is_stalled.set(), is_resumed.wait()))
     is_stalled.wait()
