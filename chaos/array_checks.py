@@ -5,8 +5,10 @@ a write of the same rows at the destination between the request and its commit.
 """
 
 import math
+import operator
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import partial
 
 from chaos import model
 from chaos.history import FINAL_CLIENT, History, Operation, Request, Violation
@@ -16,8 +18,8 @@ from chaos.subsets import SAMPLE_ARGUMENTS, select_subset
 from chaos.tables import SCHEMA
 from chaos.transfer_checks import TransferHistory, group_transfers
 
-_MUTATIONS = ("create", "append", "replace", "update", "delete", "drop")
-_OBSERVATIONS = ("read", "select", "query", "totals", "describe")
+_MUTATIONS = ("create", "append", "replace", "update", "delete", "drop", "restore")
+_OBSERVATIONS = ("read", "select", "query", "totals", "describe", "pin")
 _MAX_SAMPLE_DEVIATION = 0.01
 
 
@@ -33,6 +35,8 @@ def check_arrays(history: History) -> Iterator[Violation]:
             fraction = operation.response.row_count / request.operand
             if abs(fraction - SAMPLE_ARGUMENTS["sample"]) > _MAX_SAMPLE_DEVIATION:
                 yield Violation("P2", f"{SAMPLE_ARGUMENTS} selects {fraction:.3f} of the rows")
+    for key, array_operations in operations.items():
+        steps[key] += _build_version_steps(array_operations)
     for transfer in group_transfers(history):
         key = "destination", transfer.request.array
         delivery = _find_delivery(transfer, operations[key])
@@ -43,6 +47,8 @@ def check_arrays(history: History) -> Iterator[Violation]:
         source_steps += _build_snapshot_steps(transfer, delivery, sample)
     listings = [o for o in history.operations if o.response.names is not None]
     for (side, name), array_steps in steps.items():
+        if not name:
+            continue
         side_listings = [listing for listing in listings if listing.request.side == side]
         array_steps += _build_listing_steps(name, array_steps, side_listings)
         yield from _check_steps(f"{side}/{name}", array_steps)
@@ -69,6 +75,8 @@ def _check_steps(array: str, steps: list[Step]) -> Iterator[Violation]:
 
 def _build_steps(operation: Operation, sample: bytes) -> Iterator[Step]:
     kind, start, end = operation.request.kind, operation.start, operation.end
+    if kind == "restore" and operation.has_error("ArrayNotFoundError"):
+        return  # The error concerns the backup.
     if operation.has_error("ArrayNotFoundError", "ArrayExistsError"):
         is_absent = operation.has_error("ArrayNotFoundError")
         yield Step(operation, start, end, lambda state: (state is None) == is_absent)
@@ -87,6 +95,18 @@ def _build_steps(operation: Operation, sample: bytes) -> Iterator[Step]:
         yield Step(operation, start, end, lambda state: _is_response_possible(operation, state))
 
 
+def _build_version_steps(operations: list[Operation]) -> Iterator[Step]:
+    """The rows of a version were the array's at one instant of each pin or backup that names it."""
+    reads = defaultdict(dict)
+    for read in operations:
+        if read.request.kind == "read_pinned" and read.is_successful:
+            reads[read.request.version][read.response.contents] = read
+    for operation in operations:
+        if operation.request.kind in ("pin", "backup"):
+            for contents, read in reads[operation.response.version].items():
+                yield Step(read, operation.start, operation.end, partial(operator.eq, contents))
+
+
 def _select_slice(state: Contents | None, request: Request, sample: bytes) -> Contents | None:
     if state is None:
         return None
@@ -96,11 +116,11 @@ def _select_slice(state: Contents | None, request: Request, sample: bytes) -> Co
 
 def _is_response_possible(operation: Operation, state: Contents | None) -> bool:
     request, response = operation.request, operation.response
-    if request.kind in ("create", "replace"):
-        return state is None or request.kind == "replace"
+    if request.kind in ("create", "replace", "restore"):
+        return state is None or request.kind == "replace" or request.replace
     if state is None:
         return False
-    if request.kind == "describe":
+    if request.kind in ("describe", "pin"):
         return response.row_count == model.count_rows(state)
     selected = model.select_rows(state, request.selection)
     if request.kind in ("read", "select"):
@@ -132,6 +152,7 @@ def _find_delivery(transfer: TransferHistory, operations: list[Operation]) -> Op
     The workload reads an array before it refreshes it, and before it changes a pulled one.
     """
     start = transfer.pulls[0].start
+    operations = [operation for operation in operations if operation.request.kind != "read_pinned"]
     earlier = [operation for operation in operations if operation.start < start]
     known_ids = {transfer.request.id, *(operation.request.id for operation in earlier)}
     end = min(

@@ -3,12 +3,11 @@
 from collections.abc import Iterator
 
 from chaos.array_checks import check_arrays
+from chaos.balance_checks import check_balance
 from chaos.history import FINAL_CLIENT, REVOCATION_KINDS, History, Operation, Violation
 from chaos.latency_checks import check_latency
+from chaos.retention_checks import check_backups, check_pins
 from chaos.transfer_checks import check_transfers
-
-# After a fault has ended, a node may still be restoring its copies or pulling lost rows again.
-_RECOVERY_SECONDS = 10.0
 
 
 def check_history(history: History) -> list[Violation]:
@@ -19,6 +18,9 @@ def check_history(history: History) -> list[Violation]:
         *check_transfers(history),
         *check_latency(history),
         *_check_durability(history),
+        *check_pins(history),
+        *check_backups(history),
+        *check_balance(history),
         *_check_usage(history),
     ]
 
@@ -49,12 +51,7 @@ def _is_error_permitted(operation: Operation, history: History) -> bool:
         sides = {request.side, "source"} if request.subset else {request.side}
         return any(history.lacks_memory(start, end, side) for side in sides)
     if operation.has_error("DataUnavailableError", "OutcomeUnknownError"):
-        return any(
-            operation.client.startswith(fault.target)
-            if fault.role == "client"
-            else fault.outage_seconds > 0
-            for fault in history.list_faults(start - _RECOVERY_SECONDS, end)
-        )
+        return history.has_recent_outage(operation)
     return False
 
 

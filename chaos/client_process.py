@@ -12,6 +12,7 @@ import msgspec
 
 from chaos.history import PROBE_CLIENT, Violation, append_record
 from chaos.recorder import Recorder
+from chaos.retention_workload import RetentionWorkload
 from chaos.switches import install_payload_corruption, map_switches
 from chaos.workload import Workload, WorkloadConfig
 from shardwire.encoding import warm_up
@@ -83,11 +84,13 @@ def main() -> None:
     recorder = Recorder(client, directory, config.profiles, address_offset)
     request_loops = [Workload.run_requests] * config.thread_count
     request_loops += [Workload.run_small_requests, Workload.run_refreshes]
+    if config.retains_versions:
+        request_loops += [RetentionWorkload.run_pins, RetentionWorkload.run_backups]
     loops = [Workload.run_probes] if is_probe else request_loops
     stop = threading.Event()
     with ThreadPoolExecutor(len(loops)) as pool:
         futures = [
-            pool.submit(run_loop, Workload(config, recorder, index, stop))
+            pool.submit(run_loop, RetentionWorkload(config, recorder, index, stop))
             for index, run_loop in enumerate(loops)
         ]
         try:

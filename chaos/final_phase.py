@@ -46,6 +46,7 @@ def verify_and_drop_arrays(
         list(pool.map(partial(_resolve_transfer, recorder, deadline), pulls))
         for side in SIDES:
             _wait_for_repair(recorder, side, repair_timeout)
+            _restore_and_delete_backups(recorder, side)
             deadline = time.monotonic() + _RECOVERY_TIMEOUT
             listing = _execute_with_retry(recorder, deadline, Request("list", side))
             if not listing.is_successful:
@@ -66,6 +67,26 @@ def record_final_usage(
                 break
             time.sleep(_POLL_SECONDS)
         append_record(recorder.directory, "runner", Usage(side, baseline, usage))
+
+
+def _restore_and_delete_backups(recorder: Recorder, side: Side) -> None:
+    operations = [o for o in load_history(recorder.directory).operations if o.request.side == side]
+    reads = (o for o in operations if o.request.kind == "read_pinned" and o.is_successful)
+    contents = {read.request.version: read.response.contents for read in reads}
+    names = {o.request.array for o in operations if o.request.kind == "backup"}
+    for name in sorted(names & {backup.name for backup in recorder.clients[side].list_backups()}):
+        listing = recorder.execute(Request("list_backups", side, name))
+        for version, error in (listing.response.backups or {}).items():
+            if error is None and version in contents:
+                new_name = f"{name}_{version}"
+                recorder.execute(Request("verify_backup", side, name, version=version))
+                restore = Request("restore", side, new_name, contents=contents[version])
+                recorder.execute(replace(restore, source_array=name, version=version))
+                _read_and_drop_array(recorder, 0.0, side, new_name)
+        recorder.execute(Request("delete_backups", side, name))
+    # An acknowledged backup that no directory lists any more shows here.
+    for name in sorted(names):
+        recorder.execute(Request("list_backups", side, name))
 
 
 def _get_status(recorder: Recorder, side: Side) -> ClusterStatus:

@@ -29,6 +29,8 @@ _FULL_NODE_FRACTION = 0.9
 _FILLED_CLUSTER_FRACTION = 0.65
 _SAMPLE_MARGIN_SECONDS = 3.0
 _MAX_SAMPLE_AGE_SECONDS = 60.0
+# After a fault has ended, a node may still be restoring its copies or pulling lost rows again.
+RECOVERY_SECONDS = 10.0
 
 
 class Request(Struct, frozen=True, omit_defaults=True):
@@ -40,6 +42,10 @@ class Request(Struct, frozen=True, omit_defaults=True):
     operand: int = 0
     subset: Subset | None = None
     replicas: int | None = None
+    pin_id: str = ""
+    # A pinned version or that of a backup. With `is_newest`, the call must find it by itself.
+    version: str = ""
+    is_newest: bool = False
     # The remaining fields apply to pulls. A pull with a `refresh_id` is a refresh of `array`.
     refresh_id: str = ""
     # False if the refresh omits `where`, so that `selection` is that of the previous pull.
@@ -85,11 +91,14 @@ class Response(Struct, frozen=True, omit_defaults=True):
     # One bit for each row index.
     sample: bytes | None = None
     names: frozenset[str] | None = None
+    version: str | None = None
+    # The error of each listed backup, by version.
+    backups: dict[str, str | None] | None = None
     status: TransferStatus | None = None
     wire_bytes: int = 0
     resent_bytes: int = 0
+    # For diagnosis only: no check trusts the coordinator's own account of a stall.
     bottleneck: str | None = None
-    # For diagnosis only: no check trusts the coordinator's own stall timer.
     idle_seconds: float = 0.0
     # The exception's class and its base classes, most specific first.
     error_types: tuple[str, ...] = ()
@@ -138,7 +147,7 @@ class Fault(Struct, frozen=True, tag=True):
     is_triggered: bool = True
     # From the end of the calls that applied it to the start of those that undid it.
     effective_range: tuple[float, float] = (0.0, 0.0)
-    # The length of each outage of a flapping link.
+    # The length of each outage of a flapping or slow link, or of a slow worker.
     down_seconds: float | None = None
 
     @property
@@ -166,6 +175,8 @@ class Sample(Struct, frozen=True, tag=True):
     lost_row_count: int = 0
     # The one-minute load average of the runner's machine.
     load_per_core: float = 0.0
+    # By live node, without reservations.
+    node_fractions: dict[int, float] = {}
 
     @property
     def has_full_node(self) -> bool:
@@ -180,6 +191,12 @@ class Activity(Struct, frozen=True, tag=True):
 
     name: str
     round_count: int
+
+
+class Cap(Struct, frozen=True, tag=True):
+    """The limit that the runner set for each sender."""
+
+    bytes_per_second: float
 
 
 class Usage(Struct, frozen=True, tag=True):
@@ -198,7 +215,7 @@ class Violation(Struct, frozen=True, tag=True):
     is_timing: bool = False
 
 
-Record = Operation | Fault | Sample | Activity | Usage | Violation
+Record = Operation | Fault | Sample | Activity | Cap | Usage | Violation
 
 
 class History(Struct):
@@ -209,6 +226,7 @@ class History(Struct):
     violations: list[Violation] = []
     samples: list[Sample] = []
     activities: list[Activity] = []
+    caps: list[Cap] = []
     # The argument of the workload's writes and pulls.
     replicas: int | None = None
 
@@ -225,6 +243,14 @@ class History(Struct):
         self, start: float, end: float, kinds: Collection[str], side: Side | None = None
     ) -> bool:
         return any(fault.kind in kinds for fault in self.list_cluster_faults(start, end, side))
+
+    def has_recent_outage(self, operation: Operation) -> bool:
+        return any(
+            operation.client.startswith(fault.target)
+            if fault.role == "client"
+            else fault.outage_seconds > 0
+            for fault in self.list_faults(operation.start - RECOVERY_SECONDS, operation.end)
+        )
 
     def lacks_memory(self, start: float, end: float, side: Side) -> bool:
         """If no status was available around that time, those before and after must both agree."""
@@ -257,6 +283,6 @@ def load_history(directory: Path) -> History:
             records[type(record)].append(record)
     latest = {operation.id: operation for operation in records[Operation]}
     operations = sorted(latest.values(), key=lambda operation: operation.start)
-    others = (records[record_type] for record_type in (Fault, Usage, Violation, Sample, Activity))
+    others = (records[each] for each in (Fault, Usage, Violation, Sample, Activity, Cap))
     replicas = next(filter(None, (operation.request.replicas for operation in operations)), None)
     return History(operations, *others, replicas)

@@ -10,15 +10,17 @@ from pathlib import Path
 
 import shardwire
 from chaos.client_process import ClientProcess
-from chaos.history import SIDES, Fault, Side, Violation, append_record
+from chaos.history import RECOVERY_SECONDS, SIDES, Fault, Side, Violation, append_record
+from chaos.latency_checks import RECOVERED_SECONDS
 from chaos.node_faults import (
-    PERIODIC_KINDS,
+    DOWN_SECONDS,
     NodeFaults,
     PreconditionError,
     get_switches,
     interrupt_processes,
     set_switch,
 )
+from chaos.overload import Overload
 from chaos.profiles import Profile
 from chaos.schedule import PlannedFault, generate_sequences
 
@@ -60,7 +62,10 @@ class Injector:
                 try:
                     if profile.is_sequential:
                         self._node_faults.wait_for_stream(profile.workload.stall_timeout)
-                    self._inject_fault(plan)
+                    is_overload = plan.kind == "overload"
+                    fault = self._inject_overload(plan) if is_overload else self._inject_fault(plan)
+                    append_record(self._directory, "faults", fault)
+                    self._triggered += [fault] * fault.is_triggered
                     self._skipped.clear()
                 except PreconditionError:
                     self._skipped.append(plan)
@@ -74,7 +79,22 @@ class Injector:
             self._stop.set()
             raise
 
-    def _inject_fault(self, plan: PlannedFault) -> None:
+    def _inject_overload(self, plan: PlannedFault) -> Fault:
+        """Return only after the period in which P3 must hold again."""
+        side = "source" if plan.role == "sender" else "destination"
+        with ExitStack() as resources:
+            overload = Overload(self._platform, side, self._directory, resources)
+            start = time.monotonic()
+            with ExitStack() as undo:
+                overload.start_callers(undo)
+                time.sleep(plan.duration)
+            end = time.monotonic()
+            time.sleep(RECOVERY_SECONDS + RECOVERED_SECONDS)
+            if not overload.check_results():
+                raise PreconditionError
+        return Fault(plan.kind, plan.role, side, "all nodes", start, end, True, (start, end))
+
+    def _inject_fault(self, plan: PlannedFault) -> Fault:
         generator = random.Random(plan.seed)
         side, switches = generator.choice(SIDES), None
         with ExitStack() as undo:
@@ -100,15 +120,12 @@ class Injector:
             applied_time = time.monotonic()
             time.sleep(0 if plan.kind in _INSTANT_KINDS else plan.duration)
             effective_range = (applied_time, time.monotonic())
-        fault = Fault(
+        return Fault(
             *(plan.kind, plan.role, side, target, start, time.monotonic()),
             is_triggered=plan.kind not in (*_SWITCH_FIELDS, "flip_bits") or switches.is_triggered,
             effective_range=effective_range,
-            down_seconds=PERIODIC_KINDS[plan.kind][1] if plan.kind.startswith("flap") else None,
+            down_seconds=DOWN_SECONDS.get(plan.kind),
         )
-        append_record(self._directory, "faults", fault)
-        if fault.is_triggered:
-            self._triggered.append(fault)
 
     def _choose_members(self, kind: str, side: Side, generator: random.Random) -> list:
         etcd = self._platform.get_catalog(side)

@@ -5,10 +5,20 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from chaos import model
-from chaos.history import FINAL_CLIENT, PROBE_CLIENT, Fault, History, Operation, Violation
+from chaos.history import (
+    FINAL_CLIENT,
+    PROBE_CLIENT,
+    RECOVERY_SECONDS,
+    Fault,
+    History,
+    Operation,
+    Violation,
+)
 from chaos.transfer_checks import group_transfers
 
 LATENCY_LIMIT = 2.0
+# The period after an overload's recovery that is checked by itself.
+RECOVERED_SECONDS = 5.0
 _MAX_SMALL_ROW_COUNT = 500
 _QUORUM_KINDS = ("kill_quorum", "pause_quorum")
 _CLUSTER_OUTAGE_KINDS = (*_QUORUM_KINDS, "kill_leader", "pause_leader", "kill_all", "pause_all")
@@ -25,21 +35,26 @@ def check_latency(history: History) -> Iterator[Violation]:
             )
             yield Violation("P3", message, is_timing=True)
     yield from _check_quorum_errors(history)
+    yield from _check_overload_recovery(history)
 
 
 def group_latencies(history: History) -> dict[str, list[float]]:
     """Return the sorted latencies of each class of commands, with infinity for an error."""
     latencies = defaultdict(list)
     for name, operation in list_timed_operations(history):
-        # Other checks decide whether these errors are true.
-        is_answered = operation.is_successful or operation.has_error(
-            "ArrayNotFoundError",
-            "InsufficientMemoryError",
-            "PermissionDeniedError",
-            "TransferFailedError",
-        )
-        latencies[name].append(operation.end - operation.start if is_answered else math.inf)
+        latencies[name].append(_get_latency(operation))
     return {name: sorted(latencies[name]) for name in sorted(latencies)}
+
+
+def _get_latency(operation: Operation) -> float:
+    # Other checks decide whether these errors are true.
+    is_answered = operation.is_successful or operation.has_error(
+        "ArrayNotFoundError",
+        "InsufficientMemoryError",
+        "PermissionDeniedError",
+        "TransferFailedError",
+    )
+    return operation.end - operation.start if is_answered else math.inf
 
 
 def list_timed_operations(history: History) -> list[tuple[str, Operation]]:
@@ -52,10 +67,12 @@ def list_timed_operations(history: History) -> list[tuple[str, Operation]]:
             operations.append((f"commands at the {request.side}", operation))
         elif (request.side, request.array) in sent_arrays and _is_small(operation):
             operations.append(("commands on pulled source arrays", operation))
+    overloads = [fault for fault in history.faults if fault.kind == "overload"]
     return [
         (name, operation)
         for name, operation in operations
-        if not any(
+        if not any(_is_in_overload(fault, operation) for fault in overloads)
+        and not any(
             _prevents_answer(fault, operation, history)
             for fault in history.list_faults(operation.start, operation.end)
         )
@@ -73,6 +90,24 @@ def _is_small(operation: Operation) -> bool:
         and request.kind in ("describe", "totals", "append")
         and model.count_rows(request.contents) <= _MAX_SMALL_ROW_COUNT
     )
+
+
+def _is_in_overload(fault: Fault, operation: Operation) -> bool:
+    """The clusters of a local run share their cores, so an overload of one affects both."""
+    return fault.overlaps(operation.start - RECOVERY_SECONDS, operation.end)
+
+
+def _check_overload_recovery(history: History) -> Iterator[Violation]:
+    for fault in (fault for fault in history.faults if fault.kind == "overload"):
+        start = fault.end + RECOVERY_SECONDS
+        latencies = sorted(
+            _get_latency(operation)
+            for _, operation in list_timed_operations(history)
+            if start <= operation.start <= start + RECOVERED_SECONDS
+        )
+        if latencies and (latency := get_percentile(latencies, 99)) > LATENCY_LIMIT:
+            message = f"the p99 latency is {latency:.2f} s {RECOVERY_SECONDS} s after {fault}"
+            yield Violation("P3", message, is_timing=True)
 
 
 def _prevents_answer(fault: Fault, operation: Operation, history: History) -> bool:

@@ -45,4 +45,5 @@ def take_sample(client: shardwire.Client, side: Side) -> Sample:
         ),
         lost_row_count=status.lost_row_count,
         load_per_core=os.getloadavg()[0] / os.cpu_count(),
+        node_fractions={n.node: round(n.used_bytes / n.budget_bytes, 4) for n in nodes},
     )

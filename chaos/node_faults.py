@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import signal
 import socket
 import threading
@@ -29,7 +30,13 @@ PERIODIC_KINDS = {
     "flap_clusters": ("cut_clusters", 2.0, 1.0),
     "crash_loop": ("kill", 0.0, 2.0),
     "wipe_loop": ("wipe", 0.0, 2.0),
+    "slow_worker": ("pause_worker", 0.2, 0.05),
 }
+# The longest outage of the kinds that leave a node reachable at intervals.
+DOWN_SECONDS = {"flap": 2.0, "flap_clusters": 2.0, "slow_worker": 0.2, "slow_link": 0.2}
+_SLOW_LINK_MBIT = 4
+# A full queue delays each packet by 0.13 s.
+_SLOW_QUEUE_BYTES = 64 << 10
 _COMMIT_KINDS = ("wipe_committed", "lose_committed", "revoke_committed")
 # P6 covers the loss of one copy, so these wait until the previous loss has been repaired.
 _LOSS_KINDS = ("wipe", "wipe_two", "wipe_loop", "flip_bits", *_COMMIT_KINDS)
@@ -86,6 +93,12 @@ class NodeFaults:
             case "kill_worker":
                 os.kill(_wait_for_result(lambda: node.pids[1:])[0], signal.SIGKILL)
                 undo.callback(self._wait_for_worker, node)
+            case "pause_worker":
+                self._pause_worker(node, undo)
+            case "slow_link":
+                network, hosts = self._platform.network, [node.host.index]
+                undo.callback(network.set_link_rate, network.link_mbit, hosts=hosts)
+                network.set_link_rate(_SLOW_LINK_MBIT, hosts=hosts, queue_bytes=_SLOW_QUEUE_BYTES)
             case "skew_clock":
                 # The offset persists, so that later faults occur while clocks disagree.
                 get_switches(node).clock_offset = generator.choice(_CLOCK_OFFSETS)
@@ -127,6 +140,19 @@ class NodeFaults:
             if not node.is_running:
                 self._record_violation("error", f"{node} exited: {node.read_log()[-600:]}")
                 node.start()
+
+    def _pause_worker(self, node: LocalNode, undo: ExitStack) -> None:
+        """The control process may replace the worker meanwhile."""
+        pid = _wait_for_result(lambda: node.pids[1:])[0]
+
+        def send_signal(signal_number: int) -> None:
+            if pid in node.pids:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, signal_number)
+
+        send_signal(signal.SIGSTOP)
+        undo.callback(self._wait_for_worker, node)
+        undo.callback(send_signal, signal.SIGCONT)
 
     def _repeat_fault(
         self, kind: str, node: LocalNode, generator: random.Random, undo: ExitStack
@@ -199,7 +225,7 @@ class NodeFaults:
         undo.callback(self._wait_for_recovery, lambda: not switches.has_flipped_bits, "P6", cause)
 
     def _drain_node(self, node: LocalNode, undo: ExitStack) -> None:
-        """Erase the node's memory as soon as `drain_node` has returned."""
+        """Erase the node's memory and own backups as soon as `drain_node` has returned."""
         client, index = self._clients[node.config.cluster], node.config.node
         undo.callback(_call_with_retry, client.cancel_drain, index)
         try:
@@ -208,6 +234,8 @@ class NodeFaults:
             self._record_violation("error", f"the drain of {node} did not end: {error}")
         else:
             _wipe_node(node, undo)
+            if Path(node.config.backup_directory).name == str(index):
+                shutil.rmtree(node.config.backup_directory, ignore_errors=True)
 
     def _revoke_grant(self, undo: ExitStack) -> None:
         _acquire_lock(self._grant_lock, undo)

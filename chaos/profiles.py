@@ -10,6 +10,7 @@ _PROCESS_KINDS = ("kill", "pause", "kill_all")
 _LINK_KINDS = ("isolate", "cut", "cut_one_way", "cut_clusters", "reset")
 _CATALOG_KINDS = ("kill_leader", "pause_leader", "kill_quorum", "pause_quorum")
 _LOSS_KINDS = ("wipe", "wipe_committed")
+_WORKER_KINDS = ("kill_worker", "pause_worker")
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -26,6 +27,8 @@ class WorkloadOptions:
     fill_fraction: float = 0.0
     # Their sizes vary by this share. With equal sizes, any bias in placement accumulates.
     fill_jitter: float = 0.0
+    # Two more threads in each client hold pins, and create, restore and delete backups.
+    retains_versions: bool = False
 
 
 _LIGHT = WorkloadOptions(client_count=2, thread_count=2, max_row_count=60_000)
@@ -44,6 +47,8 @@ class Profile:
     duration_ranges: tuple[DurationRange, ...] = (*[_SHORT] * 29, _LONG)
     # One fault at a time in both clusters together, so that each outage has a known length.
     is_sequential: bool = False
+    # The processes of a run share this many cores. 0 means all.
+    core_count: int = 0
     # The background work that a run must show.
     required_activities: tuple[str, ...] = ()
     defects: tuple[str, ...] = ()
@@ -108,6 +113,35 @@ PROFILES = {
         fault_count=60,
         kinds=("flip_bits", "kill", "pause", "reset", "wipe"),
         workload=replace(_LIGHT, fill_fraction=0.005),
+    ),
+    "backups": Profile(
+        fault_count=100,
+        kinds=(*_PROCESS_KINDS, *_CATALOG_KINDS, *_LOSS_KINDS, *_WORKER_KINDS, "drain", "isolate"),
+        workload=replace(_LIGHT, fill_fraction=0.005, retains_versions=True),
+    ),
+    # Every third outage starts repair, and the node's return starts rebalancing.
+    "repairs": Profile(
+        destination_node_count=5,
+        node_memory_bytes=64 << 20,
+        fault_count=50,
+        kinds=("kill", "pause", "pause_worker", *_LOSS_KINDS),
+        duration_ranges=(_SHORT, _SHORT, (14.0, 23.0)),
+        required_activities=("rebalancing",),
+        workload=replace(_LIGHT, max_row_count=20_000, fill_fraction=0.5, retains_versions=True),
+    ),
+    "slow_nodes": Profile(
+        fault_count=50,
+        kinds=(*_WORKER_KINDS, "slow_worker", "slow_link", "wipe_committed"),
+        duration_ranges=(_SHORT, _SHORT, (4.0, 8.0), _SHORT, _SHORT, _LONG),
+        workload=replace(_LIGHT, max_row_count=150_000),
+    ),
+    "overload": Profile(
+        fault_count=5,
+        kinds=("overload",),
+        duration_ranges=((10.0, 12.0),),
+        is_sequential=True,
+        core_count=6,
+        workload=replace(_LIGHT, max_row_count=400_000),
     ),
     # No transfer or call may fail here, because these faults cause no outage.
     "no_outages": Profile(fault_count=60, kinds=("skew_clock",)),

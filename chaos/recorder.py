@@ -3,7 +3,7 @@
 import itertools
 import time
 from collections.abc import Mapping
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import msgspec
@@ -14,6 +14,7 @@ import shardwire
 from chaos import tables
 from chaos.history import Operation, Request, Response, Side, TransferStatus, append_record
 from chaos.model import TOTALS_SQL, format_assignments
+from chaos.retention_checks import BACKUP_KINDS
 from chaos.subsets import SAMPLE_ARGUMENTS, SUBSET_SUFFIX
 from shardwire import DataUnavailableError
 
@@ -31,6 +32,7 @@ class Recorder:
         self.directory = directory
         self.clients = {side: _connect(path, address_offset) for side, path in profiles.items()}
         self._sequence = itertools.count()
+        self._pins: dict[str, ExitStack] = {}
 
     def close(self) -> None:
         for client in self.clients.values():
@@ -41,15 +43,26 @@ class Recorder:
         operation = Operation(operation_id, self.name, request, time.monotonic())
         append_record(self.directory, self.name, operation)
         try:
-            response = _call_client(
-                self.clients[request.side], request, self.clients["source"].cluster
-            )
+            response = self._call_client(request)
         except Exception as error:
             error_types = tuple(base.__name__ for base in type(error).__mro__[:-2])
             response = Response(error_types=error_types, error=str(error))
         operation = replace(operation, end=time.monotonic(), response=response)
         append_record(self.directory, self.name, operation)
         return operation
+
+    def _call_client(self, request: Request) -> Response:
+        client = self.clients[request.side]
+        if request.kind == "pin":
+            pin = self._pins[request.pin_id] = ExitStack()
+            described = pin.enter_context(client.pin_version(request.array))
+            return Response(row_count=described.row_count, version=described.version)
+        if request.kind == "unpin":
+            self._pins.pop(request.pin_id).close()
+            return Response()
+        if request.kind in BACKUP_KINDS:
+            return _call_backup_command(client, request)
+        return _call_command(client, request, self.clients["source"].cluster)
 
 
 def _connect(profile: str, address_offset: int) -> shardwire.Client:
@@ -60,7 +73,30 @@ def _connect(profile: str, address_offset: int) -> shardwire.Client:
     return shardwire.connect(profile, addresses=rotated, timeout=_CLIENT_TIMEOUT)
 
 
-def _call_client(client: shardwire.Client, request: Request, source_cluster: str) -> Response:
+def _call_backup_command(client: shardwire.Client, request: Request) -> Response:
+    """A restore writes `array` from the backups of `source_array`."""
+    name, version = request.array, None if request.is_newest else request.version or None
+    match request.kind:
+        case "backup":
+            backup = client.create_backup(name)
+        case "verify_backup":
+            backup = client.verify_backup(name, version=version)
+        case "restore":
+            new_name = None if name == request.source_array else name
+            backup = client.restore_backup(
+                request.source_array, version=version, replace=request.replace, new_name=new_name
+            )
+        case "list_backups":
+            return Response(
+                backups={b.version: b.error for b in client.list_backups() if b.name == name}
+            )
+        case _:
+            client.delete_backups(name, version=version, keep=None if version else request.operand)
+            return Response()
+    return Response(version=backup.version)
+
+
+def _call_command(client: shardwire.Client, request: Request, source_cluster: str) -> Response:
     name, where = request.array, request.selection.format_sql()
     subset = request.subset.build_arguments() if request.subset else {}
     match request.kind:
@@ -82,9 +118,10 @@ def _call_client(client: shardwire.Client, request: Request, source_cluster: str
             return Response(row_count=client.update(name, assignments, where=where))
         case "delete":
             return Response(row_count=client.delete(name, where=where or "TRUE"))
-        case "read" | "select":
-            if request.kind == "read":
-                table = client.read(name, where=where, **subset).read_all()
+        case "read" | "read_pinned" | "select":
+            if request.kind != "select":
+                version = request.version or None
+                table = client.read(name, where=where, version=version, **subset).read_all()
             else:
                 table = client.query(f"SELECT * FROM {name} WHERE {where or 'TRUE'}")
             is_subset = subset or name.endswith(SUBSET_SUFFIX)

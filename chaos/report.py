@@ -6,6 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
 
+from chaos.balance_checks import measure_excesses
 from chaos.checker import check_history
 from chaos.history import FINAL_CLIENT, FINAL_STATES, SIDES, History, Violation, load_history
 from chaos.latency_checks import get_percentile, group_latencies
@@ -45,6 +46,8 @@ def _summarize_run(history: History) -> str:
         if fractions := sorted(s.used_fraction for s in history.samples if s.side == side):
             median = get_percentile(fractions, 50)
             parts.append(f"{side} {median:.0%} full (peak {fractions[-1]:.0%})")
+            excess = max((value for value, _ in measure_excesses(history, side)), default=0.0)
+            parts.append(f"fullest node +{excess:.1%}")
     return ", ".join(parts)
 
 

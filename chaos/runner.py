@@ -24,6 +24,7 @@ from chaos.history import (
     PROBE_CLIENT,
     SIDES,
     Activity,
+    Cap,
     Request,
     Side,
     Violation,
@@ -59,6 +60,7 @@ def run_workload(
         max_row_count=options.max_row_count,
         stall_timeout=options.stall_timeout,
         replicas=options.replicas or None,
+        retains_versions=options.retains_versions,
     )
     (directory / CONFIG_FILE).write_bytes(msgspec.json.encode(config))
     with closing(Recorder(FINAL_CLIENT, directory, profiles)) as recorder:
@@ -101,6 +103,8 @@ def run_local_seed(seed: int, directory: Path, profile: Profile) -> None:
     """Odd seeds leave payloads unencrypted, so that only checksums can detect corruption."""
     if os.geteuid() != 0:
         profile = replace(profile, kinds=tuple(set(profile.kinds) - set(NETWORK_KINDS)))
+    if profile.core_count:
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-profile.core_count :])
     with patch.dict(os.environ, {DEFECTS_VARIABLE: " ".join(profile.defects)}):
         platform = shardwire.LocalPlatform(
             {"source": profile.source_node_count, "destination": profile.destination_node_count},
@@ -113,12 +117,24 @@ def run_local_seed(seed: int, directory: Path, profile: Profile) -> None:
         )
     with platform:
         platform.connect("source").limit_destination("destination", node_mbit=profile.sender_mbit)
+        append_record(directory, "runner", Cap(profile.sender_mbit * 1e6 / 8))
+        if profile.workload.retains_versions:
+            _separate_backup_directories(platform, SIDES[seed // 2 % 2])
         profiles = {side: str(platform.get_profile_path(side)) for side in SIDES}
         try:
             with run_workload(seed, profiles, directory, profile.workload) as clients:
                 Injector(platform, clients, directory).inject_faults(seed, profile)
         finally:
             _check_logs(save_node_logs(platform, directory), directory, profile)
+
+
+def _separate_backup_directories(platform: shardwire.LocalPlatform, side: Side) -> None:
+    """The other cluster keeps its shared directory."""
+    for node in platform.list_nodes(side):
+        node.kill()
+        path = f"{node.config.backup_directory}/{node.config.node}"
+        node.config = msgspec.structs.replace(node.config, backup_directory=path)
+        node.start()
 
 
 def save_node_logs(platform: shardwire.LocalPlatform, directory: Path) -> dict[Path, str]:

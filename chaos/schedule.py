@@ -25,6 +25,10 @@ _NODE_WEIGHTS = {
     "flap": 1,
     "crash_loop": 1,
     "wipe_loop": 1,
+    "pause_worker": 3,
+    "slow_worker": 3,
+    "slow_link": 3,
+    "overload": 1,
 }
 _WEIGHTS_BY_ROLE = {
     "sender": _NODE_WEIGHTS
@@ -39,7 +43,10 @@ _WEIGHTS_BY_ROLE = {
     "client": {"kill": 2, "pause": 2, "corrupt": 1},
 }
 FAULT_KINDS = sorted({kind for weights in _WEIGHTS_BY_ROLE.values() for kind in weights})
-NETWORK_KINDS = ("isolate", "cut", "cut_one_way", "cut_clusters", "reset", "flap", "flap_clusters")
+NETWORK_KINDS = (
+    *("isolate", "cut", "cut_one_way", "cut_clusters"),
+    *("reset", "flap", "flap_clusters", "slow_link"),
+)
 
 # Each sequence has one active fault at a time, and all sequences run concurrently.
 # The values are the mean delays between faults, in seconds.

@@ -176,7 +176,8 @@ def _check_stalls(transfer: TransferHistory, history: History) -> Iterator[Viola
     """A status is current only while the destination's nodes and catalog are reachable.
 
     Only a new maximum is progress, so rows that are sent again do not count. Without a fault,
-    a short wait for the source's bandwidth cap is no stall.
+    a short wait that the configured cap explains is no stall. Nor is a wait for an overloaded
+    source.
     """
     statuses = [report.response.status for report in transfer.reports]
     positions = map(_get_position, transfer.reports)
@@ -186,16 +187,29 @@ def _check_stalls(transfer: TransferHistory, history: History) -> Iterator[Viola
         if not reports:
             continue
         start, end = reports[0].end, reports[-1].start
-        if (
-            all(report.response.bottleneck == "cap" for report in reports)
-            and end - start <= _MAX_CAP_WAIT_SECONDS
-            and not history.list_cluster_faults(start, end)
+        excess_seconds = end - start - transfer.request.stall_timeout - _MARGIN_SECONDS
+        faults = history.list_cluster_faults(start, end) if excess_seconds > 0 else []
+        if excess_seconds <= 0 or any(
+            fault.side == "destination" or fault.kind == "overload" for fault in faults
         ):
             continue
-        is_overdue = end - start > transfer.request.stall_timeout + _MARGIN_SECONDS
-        if is_overdue and not history.list_cluster_faults(start, end, "destination"):
+        may_wait = not faults and end - start <= _MAX_CAP_WAIT_SECONDS
+        if not may_wait or excess_seconds > _compute_cap_seconds(history, start, end):
             message = f"no progress for {end - start:.1f} s: {reports[-1].format_summary()}"
             yield Violation("P4", message, is_timing=True)
+
+
+def _compute_cap_seconds(history: History, start: float, end: float) -> float:
+    """Return how long one capped sender needs for all bytes that arrived in or just after a period.
+
+    A payload waits for the cap before it is sent.
+    """
+    byte_count = 0
+    for transfer in group_transfers(history):
+        before = [r.response.wire_bytes for r in transfer.reports if r.end <= start]
+        after = [r.response.wire_bytes for r in transfer.reports if r.end <= end + _MARGIN_SECONDS]
+        byte_count += max(after, default=0) - max(before, default=0)
+    return max((byte_count / cap.bytes_per_second for cap in history.caps), default=0.0)
 
 
 def _get_position(report: Operation) -> tuple:

@@ -49,6 +49,7 @@ class WorkloadConfig(Struct, frozen=True, kw_only=True):
     max_row_count: int
     stall_timeout: float
     replicas: int | None = None
+    retains_versions: bool = False
 
     def get_generation(self) -> int:
         return int((time.monotonic() - self.start_time) / _GENERATION_SECONDS)

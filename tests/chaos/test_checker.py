@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from chaos import model, tables
 from chaos.checker import check_history
 from chaos.history import (
+    Cap,
     Fault,
     History,
     Operation,
@@ -240,17 +241,19 @@ def build_slow_transfer(responses):
 
 
 @pytest.mark.parametrize(
-    ("bottleneck", "end", "faults", "expected"),
+    ("wire_bytes", "end", "faults", "expected"),
     [
-        ("cap", 18, [], []),
-        ("link", 18, [], ["P4"]),
-        ("cap", 30, [], ["P4"]),
-        ("cap", 18, [replace(CRASH, end=18)], ["P4"]),
+        (150, 18, [], []),
+        (50, 18, [], ["P4"]),
+        (5000, 30, [], ["P4"]),
+        (150, 18, [replace(CRASH, end=18)], ["P4"]),
     ],
 )
-def test_only_a_short_wait_for_the_cap_without_a_fault_is_exempt(bottleneck, end, faults, expected):
-    operations = build_slow_transfer({4: {"bottleneck": "cap"}, end: {"bottleneck": bottleneck}})
-    assert list_broken_promises(operations, faults=faults) == expected
+def test_only_a_short_wait_that_the_cap_explains_is_exempt(wire_bytes, end, faults, expected):
+    operations = build_slow_transfer({4: {"bottleneck": "cap"}, end: {"bottleneck": "cap"}})
+    arrival = Response(status=STREAMING, wire_bytes=wire_bytes)
+    operations.append(replace(build_report("wait", end + 0.5, None), response=arrival))
+    assert list_broken_promises(operations, faults=faults, caps=[Cap(100)]) == expected
 
 
 def test_bytes_beyond_the_size_of_the_slice_are_not_progress():

@@ -18,7 +18,7 @@ SMALL_WORKLOAD = {"client_count": 2, "thread_count": 2, "max_row_count": 20_000}
 
 
 def list_violations(history):
-    return [violation for violation in check_history(history) if not violation.is_timing]
+    return [violation for violation in check_history(history) if violation.promise != "P3"]
 
 
 def test_schedule_depends_only_on_seed_and_covers_every_kind():

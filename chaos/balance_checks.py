@@ -1,0 +1,34 @@
+"""Repair must leave no node more than 10 points fuller than the mean."""
+
+from collections.abc import Iterator
+from statistics import fmean
+
+from chaos.history import SIDES, History, Sample, Side, Violation
+
+MAX_EXCESS_FRACTION = 0.10
+# A node that has lost its copies counts again once it is this close to the mean of the others.
+_REFILLED_MARGIN = 0.03
+
+
+def check_balance(history: History) -> Iterator[Violation]:
+    for side in SIDES:
+        excesses = list(measure_excesses(history, side))
+        if violating := [item for item in excesses if item[0] > MAX_EXCESS_FRACTION]:
+            excess, sample = max(violating, key=lambda item: item[0])
+            message = f"in {len(violating)} statuses a node is up to {excess:.0%} above the mean"
+            yield Violation("P6", f"{message}: {sample}")
+
+
+def measure_excesses(history: History, side: Side) -> Iterator[tuple[float, Sample]]:
+    """The mean omits the nodes that a fault has emptied, because they are no fault of repair."""
+    refilling_nodes = set[int]()
+    for sample in (sample for sample in history.samples if sample.side == side):
+        faults = history.list_cluster_faults(sample.time - 1, sample.time, side)
+        targets = {int(fault.target) for fault in faults if fault.target.isdecimal()}
+        refilling_nodes |= targets
+        fractions = sample.node_fractions
+        if others := [value for node, value in fractions.items() if node not in refilling_nodes]:
+            limit = fmean(others) - _REFILLED_MARGIN
+            refilling_nodes -= {n for n, value in fractions.items() if value >= limit} - targets
+        if counted := [value for node, value in fractions.items() if node not in refilling_nodes]:
+            yield max(fractions.values()) - fmean(counted), sample
