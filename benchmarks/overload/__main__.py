@@ -208,9 +208,12 @@ class Experiment:
         self.client.write("settings", load.generate_table(0, 100), mode="replace")
         schema = load.generate_table(0, 1).schema
         with ExitStack() as resources:
-            pools = [resources.enter_context(self.create_pool([])) for _ in self.pools * 2]
+            pools = [
+                resources.enter_context(self.create_pool([]))
+                for _ in range(2 * len(self.client_cores))
+            ]
             write = resources.enter_context(self.client.begin_write("loaded", schema, count))
-            start_time, futures = self.start_open_loop([(40, 25)])
+            start_time, futures = self.start_open_loop([(40, 40)])
             arguments = (start_time + 2, self.client.profile, write.handle)
             loaders = [
                 pool.submit(

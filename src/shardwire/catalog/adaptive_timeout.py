@@ -1,3 +1,0 @@
-"""Moved to shardwire.adaptive_timeout."""
-
-from shardwire.adaptive_timeout import AdaptiveTimeout as AdaptiveTimeout
