@@ -86,6 +86,20 @@ def _install_bit_flips(switches: Switches) -> None:
         threading.Thread(target=flip_on_request, args=(store,), daemon=True).start()
 
 
+def _install_object_log(switches: Switches) -> None:
+    def log_on_request(store: BlockStore) -> None:
+        while not switches.logs_objects:
+            time.sleep(_FLIP_POLL_SECONDS)
+        if objects := store.describe_objects(store.list_object_ids()):
+            logger.warning("remaining objects: %s", objects)
+        switches.logs_objects = False
+
+    @wrap_attribute(BlockStore, "__init__")
+    def start_thread(initialize, store, *arguments):
+        initialize(store, *arguments)
+        threading.Thread(target=log_on_request, args=(store,), daemon=True).start()
+
+
 def _iterate_blocks(store: BlockStore) -> Iterator[tuple[str, np.ndarray, int]]:
     """Yield each object ID, writable block and recorded checksum. The store verifies nothing."""
     for object_id in store.list_object_ids():
@@ -126,6 +140,7 @@ def _run_node_with_faults(run_node, config, **options) -> None:
     _install_full_memory(switches)
     _install_copy_delay(switches)
     _install_bit_flips(switches)
+    _install_object_log(switches)
     _log_activities()
     if config.tls:
         _log_corruption()

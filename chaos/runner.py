@@ -33,6 +33,7 @@ from chaos.history import (
 from chaos.injector import Injector
 from chaos.model import generate_batch
 from chaos.monitor import record_samples, take_sample
+from chaos.node_faults import get_switches
 from chaos.profiles import Profile, WorkloadOptions
 from chaos.recorder import Recorder
 from chaos.schedule import NETWORK_KINDS
@@ -40,6 +41,7 @@ from chaos.workload import WorkloadConfig
 
 ERROR_MARKERS = ("Traceback (most recent call last)", "Fatal Python error")
 _LINK_MBIT = 1000
+_LOG_TIMEOUT = 5.0
 _STATIC_ROW_COUNT = 400_000
 # No array grows beyond this multiple of max_row_count.
 _MAX_GROWTH_FACTOR = 16
@@ -124,8 +126,19 @@ def run_local_seed(seed: int, directory: Path, profile: Profile) -> None:
         try:
             with run_workload(seed, profiles, directory, profile.workload) as clients:
                 Injector(platform, clients, directory).inject_faults(seed, profile)
+            _log_remaining_objects(platform)
         finally:
             _check_logs(save_node_logs(platform, directory), directory, profile)
+
+
+def _log_remaining_objects(platform: shardwire.LocalPlatform) -> None:
+    """The logs then identify a leak."""
+    switches = [get_switches(node) for side in SIDES for node in platform.list_nodes(side)]
+    for each in switches:
+        each.logs_objects = True
+    deadline = time.monotonic() + _LOG_TIMEOUT
+    while any(each.logs_objects for each in switches) and time.monotonic() < deadline:
+        time.sleep(_LOG_TIMEOUT / 100)
 
 
 def _separate_backup_directories(platform: shardwire.LocalPlatform, side: Side) -> None:

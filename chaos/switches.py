@@ -20,6 +20,8 @@ class Switches(ctypes.Structure):
         ("delays_copies", ctypes.c_bool),
         # The runner sets it to corrupt stored blocks. The target clears it once none is corrupt.
         ("has_flipped_bits", ctypes.c_bool),
+        # The target logs the objects in its store, and clears it.
+        ("logs_objects", ctypes.c_bool),
         # Set by the target when a fault has changed the result of a call.
         ("is_triggered", ctypes.c_bool),
     )
