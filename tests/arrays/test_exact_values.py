@@ -142,6 +142,7 @@ def test_max_has_type_of_fixed_size_binary_argument(client):
         (pd.Series(np.array([b"a\0b"], "S4")), pa.array([b"a\0b"])),
         (np.ma.array([b"a\0b", b"c"], mask=[0, 1]), pa.array([b"a\0b", None])),
         (np.array([5, "NaT"], "m8[10s]"), pa.array([50, None], pa.duration("s"))),
+        (np.ma.array([5, 6], "M8[10s]", mask=[0, 1]), pa.array([50, None], pa.timestamp("s"))),
         (np.array([5], "M8[m]"), pa.array([300], pa.timestamp("s"))),
         (np.array([3], "M8[2D]"), pa.array([6], pa.date32())),
         ([np.datetime64(7, "10s"), None], pa.array([70, None], pa.timestamp("s"))),

@@ -3,6 +3,7 @@
 import os
 import shutil
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
@@ -230,6 +231,36 @@ def test_restored_pull_with_keys_can_be_refreshed():
         assert lab.refresh("events").wait(30).row_count == 3
 
 
+def remove_node(platform, index):
+    client, node = platform.connect("lab"), platform.get_node("lab", index)
+    client.drain_node(index)
+    node.kill(wipe=True)
+    wait_until(partial(attempt_node_removal, client, index))
+    shutil.rmtree(node.config.backup_directory)
+
+
+@pytest.mark.parametrize("replicas", [1, 2])
+def test_backup_keeps_its_copies_through_a_rolling_replacement(tmp_path, replicas):
+    table = generate_table(3_000_000)
+    with start_platform({"lab": 3}) as platform:
+        assign_backup_directories(platform, tmp_path)
+        client = platform.connect("lab")
+        client.write("events", table, replicas=replicas)
+        client.create_backup("events")
+        client.drop("events")
+        for _ in range(3):
+            platform.add_node("lab")
+        assign_backup_directories(platform, tmp_path)
+
+        for index in (0, 1, 3):
+            remove_node(platform, index)
+
+        copy_counts = Counter(path.name for path in tmp_path.glob("*/events/objects/*/*"))
+        assert min(copy_counts.values()) >= replicas
+        client.restore_backup("events")
+        assert client.read("events").read_all().equals(table)
+
+
 def test_backup_survives_the_removal_of_drained_nodes_and_their_disks(tmp_path):
     table = generate_table(2_000_000)
     with start_platform({"lab": 4}) as platform:
@@ -238,10 +269,7 @@ def test_backup_survives_the_removal_of_drained_nodes_and_their_disks(tmp_path):
         client.write("events", table)
         backup = client.create_backup("events")
         for index in (3, 2):
-            client.drain_node(index)
-            platform.get_node("lab", index).kill(wipe=True)
-            wait_until(partial(attempt_node_removal, client, index))
-            shutil.rmtree(tmp_path / f"node-{index}")
+            remove_node(platform, index)
         assert client.list_backups() == [backup]
         client.write("events", table[:1], mode="replace")
         client.delete_backups("events", version=client.create_backup("events").version)
@@ -368,3 +396,18 @@ def test_restore_undoes_an_update_in_a_full_cluster(new_name):
         client.restore_backup("events", replace=True, new_name=new_name)
 
         assert client.read(new_name or "events").read_all().equals(table)
+
+
+def test_restore_replaces_copies_with_undetected_corruption():
+    table = generate_table(300_000)
+    with start_platform({"lab": 1}) as platform:
+        client, node = platform.connect("lab"), platform.get_node("lab", 0)
+        client.write("events", table)
+        client.create_backup("events")
+        with open(Path(node.config.store_directory, "segment"), "r+b") as file:
+            memory = np.memmap(file)
+        memory[100 * 4096 : 900 * 4096 : 100 * 4096] ^= 1
+
+        client.restore_backup("events", replace=True)
+
+        assert client.read("events").read_all().equals(table)

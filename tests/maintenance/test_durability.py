@@ -165,7 +165,7 @@ def test_repair_of_several_arrays_fills_no_node_far_beyond_the_mean():
         client, table = platform.connect("mother"), generate_table(1_000_000)
         for index in range(4):
             client.write(f"even_{index}", table)
-        client.write_shards("uneven", [table[:0], table] + [table[:0]] * 4, replicas=1)
+        client.write_shards("uneven", [table[:0], table[:600_000]] + [table[:0]] * 4, replicas=1)
         initial_bytes = list_used_bytes(client)
 
         client.drain_node(4)

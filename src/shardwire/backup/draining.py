@@ -38,9 +38,10 @@ async def _copy_array_backups(context: ControlContext, array: str, node: int) ->
             begin = messages.BackupRequest(array, location.backup_id)
             await run_on_nodes(context, messages.BEGIN_BACKUP, begin, targets)
             await check_backup(context, location, targets, Check.RETAIN, draining_node=node)
-            if not targets & location.nodes:
+            # A node's own drain copies only the backups whose record it has.
+            if new_nodes := targets - location.nodes:
                 record = await read_record(context, location)
                 write = messages.WriteRecordRequest(array, location.backup_id, record)
-                await run_on_nodes(context, messages.WRITE_RECORD, write, targets)
+                await run_on_nodes(context, messages.WRITE_RECORD, write, new_nodes)
             backups.append(location.backup)
     return backups

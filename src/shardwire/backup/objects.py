@@ -134,6 +134,9 @@ class ObjectFiles:
     def _load_object(self, request: LoadObjectsRequest, path: Path, object_id: str) -> None:
         store, intent_id = self._context.store, request.target.intent_id
         new_id = derive_object_id(object_id, request.target.id_salt)
+        # This marks a copy that became corrupt since its last use, so the file replaces it.
+        with suppress(DataUnavailableError), store.open(new_id) as stored:
+            stored.verify_blocks()
         if store.retag(new_id, intent_id):
             return
         header = _read_header(path, object_id)

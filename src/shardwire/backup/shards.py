@@ -1,6 +1,6 @@
 """Directs the nodes that save, check or load the objects of one shard."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 
 import numpy as np
@@ -26,6 +26,8 @@ from shardwire.manifest.storage import decode_manifest, read_manifest, save_mani
 from shardwire.manifest.table import Manifest
 from shardwire.model import Extent, Shard
 from shardwire.rpc.endpoint import Empty
+
+_CheckJobs = ObjectJobs[messages.CheckObjectsRequest]
 
 
 def save_shard(context: WorkerContext, request: ShardBackupRequest, lease: Lease) -> int:
@@ -62,27 +64,15 @@ def check_group(context: WorkerContext, request: CheckGroupRequest, lease: Lease
         holders |= _list_holders(request.shard, manifest)
     subject = f"a backup of array {request.array!r} is incomplete"
 
-    def create_jobs(source_node: int | None = None) -> ObjectJobs[messages.CheckObjectsRequest]:
-        arguments = request.array, request.backup_id, request.check, request.nonce, source_node
+    def create_jobs(check: Check, source_node: int | None) -> _CheckJobs:
+        arguments = request.array, request.backup_id, check, request.nonce, source_node
         build_request = partial(messages.CheckObjectsRequest, *arguments)
         return ObjectJobs(context, messages.CHECK_OBJECTS, build_request, lease)
 
-    jobs = create_jobs()
-    if (source_node := request.draining_node) is not None:
-        jobs.run_round((source_node, object_id) for object_id in holders)
-        if jobs.node_errors:
-            raise jobs.node_errors[source_node]
-        targets, copies = {}, create_jobs(source_node)
-        for index, (object_id, nodes) in enumerate(holders.items()):
-            if jobs.confirmed_nodes[object_id]:
-                candidates = sorted(request.nodes.difference(nodes) or request.nodes)
-                targets[object_id] = candidates[index % len(candidates)]
-        copies.run_round((node, object_id) for object_id, node in targets.items())
-        for object_id, node in targets.items():
-            # A file that the source cannot supply intact was of no use there either.
-            if node in copies.node_errors:
-                copies.require_confirmation(object_id, [node], DataUnavailableError, subject)
+    if request.draining_node is not None:
+        _copy_files(create_jobs, holders, request.draining_node, request.nodes)
         return Empty()
+    jobs = create_jobs(request.check, None)
     jobs.exclude_nodes({node for nodes in holders.values() for node in nodes} - request.nodes)
     jobs.run_on_holders(holders)
     for causes in jobs.failures.values() if request.check is Check.CONTENT else ():
@@ -97,6 +87,36 @@ def check_group(context: WorkerContext, request: CheckGroupRequest, lease: Lease
         nodes = (*holders[object_id], *request.nodes)
         jobs.require_confirmation(object_id, nodes, CorruptDataError, subject)
     return Empty()
+
+
+def _copy_files(
+    create_jobs: Callable[[Check, int | None], _CheckJobs],
+    holders: Mapping[str, Sequence[int]],
+    source_node: int,
+    nodes: frozenset[int],
+) -> None:
+    """Give each file of `source_node` to a node that lacks it, unless enough of `nodes` have it."""
+    found, copies = create_jobs(Check.HEADER, None), create_jobs(Check.RETAIN, source_node)
+    found.run_round((source_node, object_id) for object_id in holders)
+    pending = {
+        object_id: sorted(
+            nodes, key=lambda node: (node in saved, (node + index) % (max(nodes) + 1))
+        )
+        for index, (object_id, saved) in enumerate(holders.items())
+        if found.confirmed_nodes[object_id]
+    }
+    # Earlier drains have put files on other nodes than the manifest names.
+    while pending and not found.node_errors and not copies.node_errors:
+        targets = [(candidates.pop(0), object_id) for object_id, candidates in pending.items()]
+        found.run_round(targets)
+        # This also protects the files that a target already has.
+        copies.run_round(targets)
+        for node, object_id in targets:
+            has_enough = len(found.confirmed_nodes[object_id]) > len(holders[object_id])
+            if node in found.failures[object_id] or has_enough or not pending[object_id]:
+                del pending[object_id]
+    for error in (found.node_errors | copies.node_errors).values():
+        raise error
 
 
 def load_shard(context: WorkerContext, request: LoadShardRequest, lease: Lease) -> StagedShard:

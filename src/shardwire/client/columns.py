@@ -66,7 +66,10 @@ def _has_interior_zero(values: NDArray[Any]) -> bool:
 
 def _convert_time_unit(values: NDArray[Any]) -> NDArray[Any]:
     """Arrow ignores the 10 of `datetime64[10s]`, and lets days wrap around at 32 bits."""
-    unit, _ = np.datetime_data(values.dtype)
+    values, (unit, _) = (
+        np.ma.filled(values, values.dtype.type("NaT")),
+        np.datetime_data(values.dtype),
+    )
     unit = _ARROW_UNITS.get(unit, unit)
     if values.dtype.kind == "m" and unit == "D":
         unit = "s"
@@ -76,7 +79,7 @@ def _convert_time_unit(values: NDArray[Any]) -> NDArray[Any]:
     is_exact = converted.astype(values.dtype) == values
     if unit == "D":
         is_exact &= converted.view(np.int64) == converted.view(np.int64).astype(np.int32)
-    if not np.ma.filled(is_exact | np.isnat(values), True).all():
+    if not (is_exact | np.isnat(values)).all():
         raise ValueError(f"a value of type {values.dtype} is out of range")
     return converted
 
