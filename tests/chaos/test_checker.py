@@ -84,10 +84,41 @@ def list_broken_promises(operations, **records):
     return sorted({violation.promise for violation in check_history(history)})
 
 
+def build_version_call(kind, start, **fields):
+    operation = build_call(kind, start, start + 1, **fields)
+    changes = {"pin_id": "pin", "version": "v1", "operand": 0, "replace": True}
+    return replace(operation, request=replace(operation.request, **changes))
+
+
+def build_pin(**read_fields):
+    return [
+        CREATE,
+        build_version_call("pin", 2, version="v1", row_count=8),
+        build_call("replace", 4, 5, written=NEW),
+        build_version_call("read_pinned", 6, **read_fields),
+        build_version_call("unpin", 8),
+    ]
+
+
+def build_restore(contents=OLD, version="v1", **fields):
+    return [
+        *build_pin(contents=OLD),
+        build_call("backup", 3, 3.5, version="v1"),
+        build_version_call("restore", 10, written=OLD, version=version, **fields),
+        build_call("read", 12, 13, contents=contents),
+    ]
+
+
 CREATE = build_call("create", 0, 1, written=OLD)
 CRASH = Fault("kill", "sender", "source", "0", 1, 2.5)
 UNKNOWN_APPEND = build_call("append", 2, 3, written=NEW, raised="OutcomeUnknownError")
+OVERLOAD = Fault("overload", "sender", "source", "all nodes", 0, 10)
 PERMITTED_HISTORIES = {
+    "pin and restore": build_restore(),
+    "slow command 9 s after an overload": [
+        OVERLOAD,
+        build_call("list", 19, 25, client="probe", names=frozenset()),
+    ],
     "transfer": build_transfer(),
     "refresh": build_refresh(NEW),
     "totals": [CREATE, build_call("totals", 2, 3, totals=(8, 28, 0, 0, OLD[0].id, 7))],
@@ -109,6 +140,23 @@ PERMITTED_HISTORIES = {
     ],
 }
 VIOLATING_HISTORIES = {
+    "P1 pinned version has newer rows": build_pin(contents=NEW),
+    "P1 restore has other rows": build_restore(NEW),
+    "P3 one of many commands is slow 11 s after an overload": [
+        OVERLOAD,
+        build_call("list", 21, 25, client="probe", names=frozenset()),
+        *(build_call("list", t, t + 1, client="probe", names=frozenset()) for t in range(30, 230)),
+    ],
+    "P6 pinned version is gone": build_pin(raised="ArrayNotFoundError"),
+    "P6 pinned version stays unreadable": [CRASH, *build_pin(raised="DataUnavailableError")],
+    "P6 restore takes another backup": build_restore(version="v0"),
+    "P6 backup is gone": build_restore(NEW, raised="ArrayNotFoundError"),
+    "P6 backup is not listed": [*build_restore(), build_call("list_backups", 20, 21, backups={})],
+    "P6 deleted backup is listed": [
+        *build_restore(),
+        build_version_call("delete_backups", 15),
+        build_call("list_backups", 20, 21, backups={"v1": None}),
+    ],
     "P1 stale read": [
         CREATE,
         build_call("append", 2, 3, written=NEW),
@@ -297,6 +345,18 @@ def test_pull_that_has_its_reservation_must_fit():
 def test_pull_must_not_be_accepted_without_a_grant():
     fault = Fault("revoke", "sender", "source", "0", 1, 5, effective_range=(1.5, 4))
     assert list_broken_promises(build_transfer(), faults=[fault]) == ["error"]
+
+
+@pytest.mark.parametrize(
+    ("fractions", "expected"),
+    [([0.0, 0.8, 0.8, 0.85], []), ([0.0, 0.79, 0.79, 0.96], ["P6"]), ([0.8, 0, 0.8, 0.8], ["P6"])],
+)
+def test_no_node_is_far_above_the_mean_of_those_that_kept_their_copies(fractions, expected):
+    samples = [
+        Sample("source", time, node_fractions=dict(enumerate(values)))
+        for time, values in ((2, [0.0, 0.7, 0.7, 0.7]), (30, fractions))
+    ]
+    assert list_broken_promises([CRASH], samples=samples) == expected
 
 
 def test_status_with_lost_rows_violates_p6():
