@@ -76,7 +76,7 @@ class ReadService:
         await authorize_array(self._context, caller, "read", request.array)
         await acquire_pin(
             self._context.catalog,
-            _get_pin_id(request, caller),
+            request.get_pin_id(caller.name),
             request.array,
             version_id=request.version_id,
             ttl=messages.LEASE_TTL_SECONDS,
@@ -87,7 +87,7 @@ class ReadService:
 
     async def close_read(self, request: ReadPinRequest, caller: Caller) -> Empty:
         await authorize_array(self._context, caller, "read", request.array)
-        await release_pin(self._context.catalog, _get_pin_id(request, caller))
+        await release_pin(self._context.catalog, request.get_pin_id(caller.name))
         return Empty()
 
     async def _load_version(self, request: OpenReadRequest, caller: Caller) -> Version:
@@ -130,8 +130,3 @@ def _select_shards(version: Version, shard_index: int | None) -> slice:
             f"shard={shard_index} is out of range: array {version.array!r} has {shard_count} shards"
         )
     return slices[shard_index]
-
-
-def _get_pin_id(request: ReadPinRequest, caller: Caller) -> str:
-    """The ID contains the user's name, so one user cannot release another's pin."""
-    return f"read:{caller.name}:{request.read_id}"

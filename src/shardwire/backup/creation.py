@@ -1,11 +1,12 @@
 """Coordinates a backup: pin a version, save its shards, and then write the record."""
 
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
-from shardwire.arrays.messages import LEASE_RENEWAL_SECONDS, LEASE_TTL_SECONDS
-from shardwire.arrays.pins import acquire_pin, release_pin
+from shardwire.arrays.leases import get_lease
+from shardwire.arrays.messages import LEASE_TTL_SECONDS
+from shardwire.arrays.pins import PIN_PREFIX, acquire_pin, release_pin
 from shardwire.backup import messages
 from shardwire.backup.directory import describe_backup
 from shardwire.backup.inventory import (
@@ -16,7 +17,6 @@ from shardwire.backup.inventory import (
 )
 from shardwire.backup.messages import Backup, BackupRecord, CreateRequest, KeyObject
 from shardwire.backup.operations import retry_step
-from shardwire.cluster.periodic import run_periodically
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
 from shardwire.errors import ConflictError, DataUnavailableError, ShardwireError
@@ -43,7 +43,8 @@ class _Creation:
     async def run(self) -> Backup:
         context, request = self._context, self._request
         version = await self._pin_version()
-        renewal = context.start_task(run_periodically(self._pin_version, LEASE_RENEWAL_SECONDS))
+        lease = ExitStack()
+        lease.enter_context(get_lease(context).hold_record(PIN_PREFIX + self._pin_id))
         try:
             earlier_ids = (await load_inventory(context, request.array)).backup_ids
             if newest_id := await load_newest_id(context, request.array):
@@ -53,7 +54,7 @@ class _Creation:
             backup_id = f"{max(times):017}-{get_original_id(version.id)}"
             return await retry_step(lambda: self._write_backup(backup_id), request.timeout_seconds)
         finally:
-            renewal.cancel()
+            lease.close()
             with suppress(ShardwireError):
                 await release_pin(context.catalog, self._pin_id)
 

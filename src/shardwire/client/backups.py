@@ -4,11 +4,10 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from shardwire.arrays.messages import RENEW_INTENT, Identifier, MutationRequest
+from shardwire.arrays.messages import Identifier, MutationRequest
 from shardwire.backup import messages
 from shardwire.backup.messages import Backup
 from shardwire.client.arguments import convert_argument
-from shardwire.client.lease import start_renewal
 from shardwire.client.session import Session
 from shardwire.errors import OutcomeUnknownError, ShardwireError
 from shardwire.limits import validate_name
@@ -71,7 +70,7 @@ class BackupCommands:
         request = messages.RestoreRequest(
             name, intent.intent_id, session.timeout, version, replace, new_name
         )
-        stop_event = start_renewal(lambda: session.control.call(RENEW_INTENT, intent))
+        stop_renewal = session.lease.hold_record(intent)
         try:
             return self._run_operation(messages.RESTORE_BACKUP, request)[0]
         except (ShardwireError, KeyboardInterrupt) as error:
@@ -84,7 +83,7 @@ class BackupCommands:
                 ) from error
             raise
         finally:
-            stop_event.set()
+            stop_renewal()
 
     def delete_backups(
         self, name: str, *, version: str | None = None, keep: int | None = None

@@ -9,9 +9,9 @@ from cachetools import LRUCache
 
 from shardwire.arrays import records
 from shardwire.arrays.commit_queue import get_commit_queue
+from shardwire.arrays.commit_routing import choose_commit_node
 from shardwire.arrays.expiry import RETIREMENT_DELAY_SECONDS
 from shardwire.arrays.layout import MAX_EXTENT_BYTES
-from shardwire.arrays.mutations import choose_commit_node
 from shardwire.arrays.pins import list_pins
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
