@@ -5,7 +5,9 @@ from msgspec.structs import replace
 
 from shardwire.arrays import records
 from shardwire.arrays.expiry import TOMBSTONE_TTL_SECONDS, RecordExpiry
+from shardwire.arrays.leases import LEASE_PREFIX, hash_key
 from shardwire.arrays.pins import TOMBSTONE_PREFIX, acquire_pin, list_pins, release_pin
+from shardwire.catalog import encode_record
 from shardwire.errors import ArrayNotFoundError, CatalogUnavailableError
 from shardwire.model import Shard, Version
 
@@ -182,12 +184,30 @@ async def prepare_write(catalog):
     return publication | records.build_close_intent("intent", revision)
 
 
+async def renew_by_lease(catalog, key):
+    await catalog.transact({}, {f"{LEASE_PREFIX}0": encode_record([hash_key(key)])})
+
+
+async def test_lease_renews_only_the_records_that_it_lists(catalog, expiry):
+    key, other_key = map(records.get_intent_key, ("listed", "other"))
+    for intent_id in ("listed", "other"):
+        await catalog.commit(records.build_open_intent(intent_id, "array", TTL))
+    for _ in range(3):
+        await expiry.advance_time(TTL - 1)
+        await renew_by_lease(catalog, key)
+    assert [bool(entry) for entry in await catalog.get_many([key, other_key])] == [True, False]
+
+    await expiry.advance_time(TTL)
+    assert await catalog.get(key) is None
+
+
 async def test_writer_can_neither_commit_nor_renew_after_its_intent_expired(catalog, expiry):
     publication = await prepare_write(catalog)
 
     await expiry.advance_time(TTL)
 
-    assert not await records.renew_intent(catalog, "intent")
+    await renew_by_lease(catalog, records.get_intent_key("intent"))
+    assert await catalog.get(records.get_intent_key("intent")) is None
     assert await catalog.commit(publication) is None
 
 

@@ -14,7 +14,6 @@ from shardwire.arrays.records import (
     build_close_intent,
     build_open_intent,
     get_intent_key,
-    renew_intent,
 )
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
@@ -71,12 +70,6 @@ async def load_intents(catalog: Catalog, array: str, intent_ids: Sequence[str]) 
 def build_commit_intent(array: str, intent_id: str, revision: int, receipt: Receipt) -> Transaction:
     record = Transaction(puts={_get_receipt_key(array, intent_id): encode_record(receipt)})
     return build_close_intent(intent_id, revision) | record
-
-
-async def renew_open_intent(catalog: Catalog, intent: MutationRequest) -> bool:
-    """Like `renew_intent`, but only for an intent on the array that the request names."""
-    states = await load_intents(catalog, intent.array, [intent.intent_id])
-    return bool(states.open_revisions) and await renew_intent(catalog, intent.intent_id)
 
 
 async def abort_intent(catalog: Catalog, intent: MutationRequest) -> Receipt | None:

@@ -216,11 +216,3 @@ def build_close_intent(intent_id: str, revision: int | None = None) -> Transacti
     """Delete the intent. A commit passes `revision`, so that it fails after an abort."""
     key = get_intent_key(intent_id)
     return Transaction({} if revision is None else {key: revision}, deletes=[key])
-
-
-async def renew_intent(catalog: Catalog, intent_id: str) -> bool:
-    """Restart the intent's ttl. Return False if it was closed or aborted."""
-    while entry := await catalog.get(get_intent_key(intent_id)):
-        if await catalog.transact({entry.key: entry.revision}, {entry.key: entry.value}):
-            return True
-    return False

@@ -12,6 +12,7 @@ import numpy as np
 from cachetools import TTLCache
 
 from shardwire.arrays.messages import ShardProof, StagedShard
+from shardwire.cluster.tasks import run_all
 from shardwire.context import WorkerContext
 from shardwire.encoding import NO_ROWS, Selections
 from shardwire.errors import DataUnavailableError
@@ -27,7 +28,6 @@ from shardwire.query.scatter import Scatter
 from shardwire.rpc.data_server import DataCall
 from shardwire.scan.dispatcher import BatchResult, Indices
 from shardwire.scan.engine import Scan, ShardScan, get_engine, uses_arrow
-from shardwire.scan.failover import run_all
 from shardwire.scan.messages import ExtentBatch
 from shardwire.scan.scheduler import LOCAL_TENANT
 from shardwire.scan.selection import select_rows
