@@ -10,6 +10,7 @@ import pyarrow as pa
 import pytest
 
 import shardwire
+from tests.polling import wait_until
 
 NODE_COUNT = 4
 ROW_COUNT = 400_000
@@ -53,6 +54,16 @@ def platform():
     with shardwire.LocalPlatform(
         {"lab": NODE_COUNT}, preload=["tests.overload.call_log"]
     ) as result:
+        client = result.connect("lab")
+        client.write("probe", generate_table(0, ROW_COUNT))
+
+        def has_checked_stores():
+            """Until then, `describe` asks the holders for lost rows."""
+            with count_events(result) as counts:
+                client.describe("probe")
+            return not counts["call losses.check_shard"]
+
+        wait_until(has_checked_stores)
         yield result
 
 
