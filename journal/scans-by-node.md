@@ -46,3 +46,19 @@ timeouts above 16 calls.
 Local requests now weigh as much as all other tenants together. The prototype multiplied the others'
 weights by four while a request was new, which needed another constant and left long scans at a
 thirteenth of the CPU time.
+
+## A hot shard
+
+On 64 machines, an idle aggregate of the newest 1% still took 460 ms, nearly as long as a full scan.
+A model explained it: 17 local nodes with 8 threads each, a shard of 668 extents, and tasks that sleep
+for a given time a row instead of computing. The first estimate of a row's cost was 2 ns. So only half
+of the holders got an offer at once, and the leader started two batches of 61 extents that nobody
+could take from it. Median ms of three warm queries:
+
+| Cost of a row | Before | First batches of one extent a thread, and offers after them | Also no offer below one extent a thread | Ideal |
+|---|---|---|---|---|
+| 60 ns | 723 | 336 | 263 | 154 |
+| 15 ns | 230 | 145 | 107 | 39 |
+| 2 ns | 54 | 66 | 64 | 5 |
+
+The cheapest scans lose the 10 ms of that first measurement.

@@ -110,14 +110,8 @@ class Dispatcher:
     async def run(self, run_batch: RunBatch, has_idle_holders: bool = False) -> None:
         """Return once a result has been accepted for each extent that is not in `is_done`.
 
-        With `has_idle_holders`, the batches beyond the local ones are offered at once.
+        With `has_idle_holders`, offers start as soon as the first batch has measured the cost.
         """
-        if has_idle_holders:
-            batch_count = min(
-                int(self._costs.sum() / self._workload.get_batch_cost()),
-                len(self._costs) // self._workload.get_min_batch_size(),
-            )
-            self._offer_balance = max(0, batch_count - 2 * _LOCAL_BATCH_COUNT)
         try:
             while not self.is_done.all():
                 if self._workload.is_admitted():
@@ -135,9 +129,18 @@ class Dispatcher:
                 for task in finished:
                     if task in self._batches:
                         await self._finish_batch(task)
+                if finished and has_idle_holders:
+                    has_idle_holders = False
+                    self._offer_balance += max(0, self._count_batches() - 2 * _LOCAL_BATCH_COUNT)
         finally:
             for task in self._batches:
                 discard_task(task)
+
+    def _count_batches(self) -> int:
+        costs, workload = self._costs[~self.is_done], self._workload
+        return int(
+            min(costs.sum() / workload.get_batch_cost(), len(costs) / workload.get_min_batch_size())
+        )
 
     def _get_poll_seconds(self, now: float) -> float:
         return min(max(POLL_SECONDS, (now - self._start_time) / 2), _MAX_POLL_SECONDS)
@@ -161,7 +164,8 @@ class Dispatcher:
         suspects = self._list_suspects()
         is_overdue = self._find_overdue(suspects, now)
         nodes, is_all_local = self._is_held.keys(), is_local.all()
-        offer_size = np.count_nonzero(is_pending) // (len(nodes) + 1) + 1
+        offer_size = int(np.count_nonzero(is_pending)) // (len(nodes) + 1) + 1
+        offer_size = max(offer_size, self._workload.get_min_batch_size())
         for node in sorted(nodes - set(batch_counts), key=self._decline_counts.__getitem__):
             may_offer = node in self._helpers or self._poll_count + self._offer_balance > 0
             if is_all_local and not may_offer and node != local_node:

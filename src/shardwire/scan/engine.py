@@ -33,7 +33,8 @@ _TASK_SECONDS = 0.008
 _EXTENT_OVERHEAD_ROWS = 8192
 # Bounds a task whose rows cost far more than earlier ones did, and the size of its bitmaps.
 _MIN_SECONDS_PER_ROW = 2.5e-10
-_INITIAL_SECONDS_PER_ROW = 2e-9
+# The first tasks have about one full extent, because a batch cannot be divided once it has started.
+_INITIAL_SECONDS_PER_ROW = 1.5e-8
 _INITIAL_ARROW_SECONDS_PER_ROW = 1e-7
 # A scan is long once it has used all cores for this time. Only a few of a tenant run at once.
 _LONG_SCAN_SECONDS = 0.25
