@@ -38,8 +38,8 @@ from shardwire.encoding import encode_batch
 
 SCENARIOS = ("idle", "slices", "sustained")
 COMPARED_SHARE = 0.06
-# Of a destination's memory, with two copies.
-LARGE_PULL_FILL, SMALL_PULL_FILL = 0.8, 0.3
+# Of a destination's memory, with two copies, before scattering widens the ascending columns.
+LARGE_PULL_FILL, SMALL_PULL_FILL = 0.7, 0.3
 MAX_PULLED_SHARE = 0.5
 LOSS_SECONDS = 60
 MILESTONE = 0.9

@@ -56,19 +56,26 @@ class Worker:
 
 
 def accept_workers(host: str, port: int, key: bytes, worker_count: int) -> list[Worker]:
-    workers: list[Worker] = []
-    with socket.create_server((host, port), backlog=worker_count) as listener:
+    def authenticate_worker(stream: socket.socket, ip_address: str) -> Worker:
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection = Connection(stream.detach())
+        deliver_challenge(connection, key)
+        answer_challenge(connection, key)
+        return Worker(ip_address, int(connection.recv_bytes()), connection)
+
+    futures = []
+    with (
+        socket.create_server((host, port), backlog=worker_count) as listener,
+        ThreadPoolExecutor(64) as pool,
+    ):
         listener.settimeout(CONNECT_TIMEOUT)
-        while len(workers) < worker_count:
+        while len(futures) < worker_count:
             try:
                 stream, (ip_address, _) = listener.accept()
             except TimeoutError:
-                raise TimeoutError(f"{len(workers)} of {worker_count} workers connected") from None
-            connection = Connection(stream.detach())
-            deliver_challenge(connection, key)
-            answer_challenge(connection, key)
-            workers.append(Worker(ip_address, int(connection.recv_bytes()), connection))
-    return workers
+                raise TimeoutError(f"{len(futures)} of {worker_count} workers connected") from None
+            futures.append(pool.submit(authenticate_worker, stream, ip_address))
+    return [future.result() for future in futures]
 
 
 class WorkerPool:

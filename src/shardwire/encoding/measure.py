@@ -106,6 +106,9 @@ MAX_MERGED_ROWS, MAX_MERGED_BYTES = 1 << 19, 12 << 20
 _MIN_RANGE_SAVING = 0.02
 # The same for dictionaries and exceptions in bits per value, since many columns may have them.
 _MIN_TABLE_SAVING_BITS = 2.0
+# Both thresholds are at least this share of a row, divided by the square of the column count.
+_NARROW_TABLE_SAVING = 5.0
+_MAX_NARROW_TABLE_SAVING = 0.06
 _MIN_SAMPLE_SIZE = 256
 _PREFETCHED_BLOCK_COUNT = 32
 _FIRST_VALUE_WORD = HEADER_WORDS + count_stream_words(0, 0) + STREAM_HEADER_WORDS
@@ -120,6 +123,7 @@ class _Piece(NamedTuple):
     deviation: float
     # In bits per value.
     min_saving: float
+    min_table_saving: float
 
 
 class _Scratch(NamedTuple):
@@ -195,7 +199,7 @@ def _bound_numbers(
 
     min_saving = piece.min_saving
     if exception_count * exception_width > _MIN_TABLE_SAVING_BITS * count:
-        min_saving = min(min_saving, _MIN_TABLE_SAVING_BITS)
+        min_saving = piece.min_table_saving
     minimum, maximum, used_width, used_count, start = INT64_MAX, INT64_MIN, 0, 0, 0
     while len(bitmap) and (
         max(width - used_width, 0) * count + (exception_count - used_count) * exception_width
@@ -320,7 +324,7 @@ def _measure_block(block: Words, piece: _Piece, scratch: _Scratch) -> tuple[int,
     fixed_words = HEADER_WORDS + count_streams(block) * _STREAM_OVERHEAD_WORDS
     if block[KIND] == STRING:
         prefix_bytes, entry_count, entry_bytes = _measure_prefixes(
-            block, bitmap, count, min(piece.min_saving, _MIN_TABLE_SAVING_BITS), scratch
+            block, bitmap, count, piece.min_table_saving, scratch
         )
         suffix_bytes, width = _measure_suffixes(block, bitmap, count, scratch)
         if piece.stride == 1:
@@ -383,9 +387,11 @@ def _measure_piece(
     for column in range(column_count):
         extent_bytes += table.entries[extent, column, SIZE]
     deviation = _measure_deviation(bitmap, stride) if stride != 1 else 0.0
-    piece = _Piece(
-        bitmap, count, stride, deviation, _MIN_RANGE_SAVING * 8 * extent_bytes / row_count
-    )
+    row_bits = 8 * extent_bytes / row_count
+    min_bits = row_bits * min(_NARROW_TABLE_SAVING / column_count**2, _MAX_NARROW_TABLE_SAVING)
+    min_saving = max(_MIN_RANGE_SAVING * row_bits, min_bits)
+    min_table_saving = max(min(min_saving, _MIN_TABLE_SAVING_BITS), min_bits)
+    piece = _Piece(bitmap, count, stride, deviation, min_saving, min_table_saving)
     for column in range(column_count):
         if column % _PREFETCHED_BLOCK_COUNT == 0:
             words[0] = _prefetch_headers(table, extent, column)

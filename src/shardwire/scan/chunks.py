@@ -66,6 +66,7 @@ class ChunkHeader(Struct, frozen=True, kw_only=True):
 
     # The sender's other requests, from all receivers.
     load: int = 0
+    core_count: int = 0
     # The cap on the destination, if it has one.
     bytes_per_second: float | None = None
     # Set if the request is deferred. The caller repeats it after this time, or on another holder.

@@ -121,6 +121,7 @@ def _receive_payload(
         stored_bytes=len(output),
         round_trip_seconds=call.get_round_trip_seconds(),
         queue_seconds=call.response.queue_seconds,
+        sender_core_count=call.response.core_count,
         sender_seconds=call.response.compute_seconds,
         receive_seconds=end_time - start_time,
         receive_cpu_seconds=time.thread_time() - start_cpu_seconds,

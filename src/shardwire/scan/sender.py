@@ -133,6 +133,7 @@ class Sender:
                 call.resources.push(resources.pop_all())
             return ChunkHeader(
                 load=self._gate.get_load() - 1,
+                core_count=self._context.config.core_count,
                 content=content,
                 block_sizes=block_sizes.tobytes(),
                 checksum=compute_chunk_checksum(request, content, table),

@@ -20,6 +20,8 @@ _MAX_CHUNK_SECONDS = 1.0
 PROBE_CHUNK_BYTES = 512 << 10
 # Fixed costs dominate a smaller chunk, and a rate limiter passes it as one burst.
 _MIN_SAMPLE_BYTES = 160 << 10
+# Bounds the bytes that are requested with an estimate, so that one wrong sample costs little.
+_REQUESTED_BYTES_PER_SAMPLED_BYTE = 2
 _SAMPLE_WEIGHT = 0.3
 # Waits for a core also lower a rate sample, so the estimate falls only over this much link time.
 _RATE_DECAY_SECONDS = 0.025
@@ -32,6 +34,8 @@ _WINDOW_ROUND_TRIP_COUNT = 4
 _MIN_WINDOW_BYTES = 16 << 10
 # The requests that may be in the kernels of either end, or wait for a core.
 _REQUESTS_PER_CORE = 2
+# Fewer keep the slower end busy, because the sender does most of the work.
+_COMPUTING_REQUESTS_PER_CORE = 1.5
 # A stream moves one socket buffer in each round trip, so a long path needs more streams.
 _ROUND_TRIP_SECONDS_PER_STREAM = 0.00025
 _MAX_PATH_STREAM_COUNT = 24
@@ -70,6 +74,7 @@ class ChunkSample:
     round_trip_seconds: float
     # The wait for one of the sender's slots.
     queue_seconds: float = 0.0
+    sender_core_count: int = 0
     # Both include waits for a core.
     sender_seconds: float
     receiver_seconds: float = 0.0
@@ -169,15 +174,17 @@ class LinkTuner:
         with self._lock:
             # The minimum excludes queueing, which would enlarge the window that caused it.
             self._round_trip_seconds = min(self._round_trip_seconds, sample.round_trip_seconds)
-            max_streams = compute_max_streams(self._core_count, self._round_trip_seconds)
+            # A sender does more work for each row, so its further cores need requests too.
+            core_count = min(max(self._core_count, sample.sender_core_count), 2 * self._core_count)
+            max_streams = compute_max_streams(core_count, self._round_trip_seconds)
             self._sampled_bytes += sample.wire_bytes
             is_small = min(sample.stored_bytes, self._sampled_bytes) < _MIN_SAMPLE_BYTES
             if is_small or not sample.link_seconds:
                 # A part that has only small chunks is bound by latency.
                 self.stream_limit = min(self.stream_limit + self._is_probing, max_streams)
                 return
-            self._is_probing = False
             self._update_link_rate(sample)
+            self._is_probing = False
             self._adjust_window(sample)
             self._adjust_streams(sample, max_streams)
             self._adjust_effort(sample)
@@ -188,7 +195,8 @@ class LinkTuner:
         link_seconds = sample.link_seconds * max(1 - cpu_share, 1 / self._core_count)
         rate = self._total_rate.add_sample(sample.wire_bytes, link_seconds)
         old_weight = math.exp(-sample.receive_seconds / _RATE_DECAY_SECONDS)
-        self._link_rate = rate * max(1.0, self._link_rate / rate) ** old_weight
+        old_rate = rate if self._is_probing else self._link_rate
+        self._link_rate = rate * max(1.0, old_rate / rate) ** old_weight
 
     def _adjust_window(self, sample: ChunkSample) -> None:
         stream_rate = self._stream_rate.add_sample(sample.wire_bytes, sample.receive_seconds)
@@ -205,7 +213,10 @@ class LinkTuner:
         self.stream_limit = min(target_count, self._regular_stream_limit + 2)
         self._regular_stream_limit = self.stream_limit
         rate = min(self._link_rate, self.max_bytes_per_second)
-        target_bytes = rate * _TARGET_CHUNK_SECONDS if self.stream_limit == target_count else 0
+        target_bytes = min(
+            rate * _TARGET_CHUNK_SECONDS,
+            _REQUESTED_BYTES_PER_SAMPLED_BYTE * self._sampled_bytes / target_count,
+        )
         max_bytes = max(rate * _MAX_CHUNK_SECONDS, PROBE_CHUNK_BYTES)
         self.chunk_bytes = int(min(max(target_bytes, MIN_CHUNK_BYTES), max_bytes))
         self._regular_chunk_bytes = self.chunk_bytes
@@ -220,7 +231,7 @@ class LinkTuner:
         slowdown = self._slowdown.add_sample(compute_seconds, nominal_seconds)
         inflation = self._inflation.add_sample(sample.wire_bytes, nominal_bytes)
         link_rate = min(self._link_rate, self.max_bytes_per_second) / inflation
-        request_count = _REQUESTS_PER_CORE * self._core_count
+        request_count = _COMPUTING_REQUESTS_PER_CORE * self._core_count
         stored_rates = [
             min(link_rate / wire_share, request_count / (slowdown * seconds_per_byte))
             for wire_share, seconds_per_byte in zip(_WIRE_SHARES, _SECONDS_PER_BYTE, strict=True)

@@ -1,6 +1,7 @@
 import pytest
 
 from shardwire.scan.tuning import ChunkSample, LinkClock, LinkTuner
+from tests.scan.path_model import Path, measure_rate
 
 SECONDS_PER_BYTE = (0.2e-9, 3e-9, 3.5e-9, 6e-9, 7e-9)
 WIRE_SHARES = (1, 0.7, 0.65, 0.6, 0.55)
@@ -29,12 +30,37 @@ def create_tuner(link_rate, core_count=2, **conditions):
     return tuner
 
 
+@pytest.mark.parametrize("previous_rate", [None, 6e6, 12e9])
 @pytest.mark.parametrize(
-    ("link_rate", "core_count", "slowdown", "expected_effort"),
-    [(6e6, 2, 1, 4), (25e6, 2, 24, 2), (1e9, 2, 1, 1), (1.25e9, 64, 1, 4), (12e9, 16, 1, 0)],
+    ("path", "seconds", "min_share"),
+    [
+        (Path(1.25e6), 30, 0.97),
+        (Path(6e6), 10, 0.95),
+        (Path(25e6), 5, 0.95),
+        (Path(125e6), 2, 0.93),
+        (Path(125e6, burst_bytes=1 << 20), 2, 0.9),
+        (Path(200e6, round_trip_seconds=0.002), 1.5, 0.87),
+        (Path(1e9, core_count=8, round_trip_seconds=0.04), 10, 0.8),
+        (Path(1.25e9), 2, 0.95),
+        (Path(1.25e9, core_count=8), 1, 0.9),
+        (Path(1.25e9, core_count=16), 0.5, 0.75),
+        (Path(1.25e9, core_count=16, burst_bytes=1 << 20), 0.5, 0.7),
+        (Path(3e9, core_count=64), 5, 0.7),
+        (Path(12e9, core_count=16), 0.5, 0.88),
+    ],
 )
-def test_effort_follows_the_bottleneck(link_rate, core_count, slowdown, expected_effort):
-    assert create_tuner(link_rate, core_count, slowdown=slowdown).start_request() == expected_effort
+def test_throughput_is_near_that_of_the_best_effort(path, seconds, min_share, previous_rate):
+    tuner = LinkTuner(path.core_count)
+    if previous_rate:
+        measure_rate(tuner, Path(previous_rate, path.core_count), 1)
+    assert measure_rate(tuner, path, seconds) >= min_share * path.compute_best_rate()
+
+
+def test_one_wrong_probe_decides_the_effort_of_few_bytes():
+    tuner = create_tuner(12e9, 16)
+    tuner.start_probe()
+    receive_chunk(tuner, 30e9)
+    assert tuner.stream_limit * tuner.chunk_bytes < 100e6
 
 
 def test_streams_grow_with_the_cores_that_the_link_needs():
