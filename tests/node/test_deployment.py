@@ -107,3 +107,13 @@ def test_operator_adds_drains_and_moves_nodes(run_command, start_process, hosts,
     run_command(f"add-node mother {hosts[0]} --port 7404 --replace 1")
     with start_node(1, 7404)[1] as client:
         assert client.read("events").read_all() == TABLE
+
+
+def test_nodes_of_one_host_share_a_failure_domain(run_command):
+    command = "init mother --hosts a,b --etcd-hosts e --memory 1GB --nodes-per-host"
+    assert "at least 1" in run_command(f"{command} 0", expected_code=2)["message"]
+    run_command(f"{command} 2")
+
+    configs = [load_config(f"mother/node-{node}/node.toml") for node in range(4)]
+    actual = [(each.failure_domain, each.control_port, each.core_count) for each in configs]
+    assert actual == [("a", 7400, 2), ("b", 7400, 2), ("a", 7402, 2), ("b", 7402, 2)]

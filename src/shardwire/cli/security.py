@@ -15,9 +15,13 @@ from shardwire.cli.command import (
 )
 from shardwire.cli.output import format_table, print_result
 from shardwire.client.profiles import Profile, load_profile, save_profile
+from shardwire.config import ALL_CORES
+from shardwire.errors import InvalidRequestError
 from shardwire.security.principals import PERMISSIONS
 from shardwire.security.tokens import get_token_id, hash_token
 
+# With a GIL, processes of this size use a host's cores as well as one free-threaded process does.
+_SHARED_HOST_CORE_COUNT = 2
 _ROTATION_INSTRUCTIONS = {
     "start": "Give cluster.toml to trusted clusters, for `shardwire trust --rotated`, and put its "
     "ca_certificate in every user's profile. Then run the step `issue`.",
@@ -52,6 +56,7 @@ def _register_provisioning_commands(commands: Commands) -> None:
     add("cluster")
     add("--hosts", type=parse_names, required=True, help="comma-separated, one for each node")
     add("--memory", type=parse_byte_count, required=True, help="memory budget of each node")
+    add("--nodes-per-host", type=int, default=1, help="two-core nodes, for Python with a GIL")
     add("--preallocate", action="store_true", help="keep each budget resident, on dedicated hosts")
     add("--etcd-hosts", type=parse_names, default=[], help="default: SQLite, for one host only")
     add("--port", type=int, default=7400, help="control port; the next is the data port")
@@ -103,9 +108,13 @@ def _register_user_commands(commands: Commands) -> None:
 def initialize_cluster(arguments: argparse.Namespace) -> None:
     from shardwire.security import provisioning
 
+    if (nodes_per_host := arguments.nodes_per_host) < 1:
+        raise InvalidRequestError(f"--nodes-per-host must be at least 1, not {nodes_per_host}")
     layout = provisioning.ClusterLayout(
         cluster=arguments.cluster,
-        hosts=arguments.hosts,
+        # Consecutive shards then go to different hosts.
+        hosts=arguments.hosts * nodes_per_host,
+        core_count=_SHARED_HOST_CORE_COUNT if nodes_per_host > 1 else ALL_CORES,
         port=arguments.port,
         etcd_hosts=arguments.etcd_hosts,
         etcd_port=arguments.etcd_port,

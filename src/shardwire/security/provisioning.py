@@ -66,6 +66,7 @@ class ClusterLayout:
     # A relative path is in each node's directory.
     backup_directory: str
     bind_host: str | None = None
+    core_count: int = ALL_CORES
 
 
 def initialize_cluster(
@@ -210,7 +211,7 @@ def _write_node_files(
         failure_domain=seed.host,
         memory_bytes=layout.memory_bytes,
         preallocate=layout.preallocate,
-        core_count=ALL_CORES,
+        core_count=layout.core_count,
         store_directory=_get_store_directory(layout.store_root, layout.cluster, node),
         state_directory="state",
         backup_directory=layout.backup_directory,
