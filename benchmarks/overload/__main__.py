@@ -157,6 +157,12 @@ class Experiment:
         time.sleep(start_time + 5 - time.monotonic())
         self.run_disturbance(name)
         samples = self.collect_samples(futures)
+        if self.arguments.verbose:
+            for command in COMMAND_WEIGHTS:
+                matches = [sample for sample in samples if sample.command == command]
+                windows = [select_samples(matches, start_time + t, 5) for t in range(0, 30, 5)]
+                p99s = [round(compute_p99(window), 2) for window in windows if window]
+                print(f"    {command}: p99 of each 5 s {p99s}")
         before, during, after = (
             compute_p99(select_samples(samples, start_time + offset, seconds))
             for offset, seconds in ((0, 4), (5, DISTURBANCE_SECONDS), (25, 5))

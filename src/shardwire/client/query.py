@@ -72,10 +72,13 @@ class QueryCommands:
         return self._mutate_array(name, mutation)
 
     def _mutate_array(self, name: str, mutation: messages.Mutation) -> int:
-        intent_id = self._session.open_intent(name)
-        request = messages.MutateRequest(name, intent_id, mutation, self._resolve_timeout(None))
+        timeout = self._resolve_timeout(None)
         endpoint = messages.DELETE if mutation.assignments is None else messages.UPDATE
-        return self._session.commit_intent(endpoint, request).row_count
+        return self._session.run_mutation(
+            name,
+            endpoint,
+            lambda intent_id: messages.MutateRequest(name, intent_id, mutation, timeout),
+        ).row_count
 
     def _resolve_timeout(self, timeout: float | None) -> float:
         timeout = convert_argument("timeout", timeout, Timeout | None)

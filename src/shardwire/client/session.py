@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -72,13 +72,28 @@ class Session:
         validate_name("array", array)
         return self.control.call(messages.OPEN_INTENT, ArrayRequest(array)).intent_id
 
-    def commit_intent(self, endpoint: Endpoint[Mutation, Receipt], request: Mutation) -> Receipt:
+    def run_mutation(
+        self,
+        array: str,
+        endpoint: Endpoint[Mutation, Receipt],
+        build_request: Callable[[str], Mutation],
+    ) -> Receipt:
+        """Open an intent, and commit the request that `build_request` returns for its ID."""
+        start_time = time.monotonic()
+        return self.commit_intent(endpoint, build_request(self.open_intent(array)), start_time)
+
+    def commit_intent(
+        self,
+        endpoint: Endpoint[Mutation, Receipt],
+        request: Mutation,
+        command_time: float | None = None,
+    ) -> Receipt:
         """Send a mutation. Any error but OutcomeUnknownError means that it never takes effect."""
         start_time = time.monotonic()
         request = replace(request, suspects=self.data.suspects.list_keys())
         stop_renewal = self.lease.hold_record(MutationRequest(request.array, request.intent_id))
         try:
-            return self._resolve_mutation(endpoint, request)
+            return self._resolve_mutation(endpoint, request, command_time)
         except ShardwireError as error:
             if time.monotonic() - start_time < messages.RECEIPT_TTL_SECONDS:
                 raise
@@ -96,10 +111,10 @@ class Session:
         return self.control.call(messages.ABORT_INTENT, request, timeout=timeout).receipt
 
     def _resolve_mutation(
-        self, endpoint: Endpoint[Mutation, Receipt], request: Mutation
+        self, endpoint: Endpoint[Mutation, Receipt], request: Mutation, command_time: float | None
     ) -> Receipt:
         try:
-            return self.control.call(endpoint, request, is_mutation=True)
+            return self.control.call(endpoint, request, is_mutation=True, start_time=command_time)
         except OutcomeUnknownError as error:
             try:
                 receipt = self.abort_intent(request)

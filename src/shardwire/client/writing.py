@@ -70,12 +70,15 @@ def write_array(
     source = open_source(data)
     if mode == "append" and (rows := _encode_inline_rows(source.batches)):
         schema = serialize_schema(source.schema)
-        request = messages.AppendRowsRequest(
-            name, session.open_intent(name), schema, replicas, rows
-        )
         # A staged write waits for memory to be freed.
         with suppress(InsufficientMemoryError):
-            session.commit_intent(messages.APPEND_ROWS, request)
+            session.run_mutation(
+                name,
+                messages.APPEND_ROWS,
+                lambda intent_id: messages.AppendRowsRequest(
+                    name, intent_id, schema, replicas, rows
+                ),
+            )
             return
     with OpenWrite(session, name, source.schema, mode, replicas) as write:
         stager = write.stager

@@ -135,11 +135,13 @@ class ControlClient:
         *,
         timeout: float | None = None,
         is_mutation: bool = False,
+        start_time: float | None = None,
     ) -> Response:
         """Call `endpoint` on any node, retrying for at most `timeout` seconds.
 
         With is_mutation=True, raises OutcomeUnknownError if an attempt may have taken effect
-        and no later attempt got an answer.
+        and no later attempt got an answer. `start_time` is that of the command, if this call is not
+        its first.
         """
         body = protocol.encode_json(request)
         check_limit("request size in bytes", len(body), MAX_REQUEST_BYTES)
@@ -147,6 +149,7 @@ class ControlClient:
         call = _Call(
             endpoint.name, body, deadline, _INITIAL_INACTIVITY_TIMEOUT_SECONDS, is_mutation
         )
+        call.start_time = start_time or call.start_time
         cluster = self._address.cluster
         if endpoint.name in self._sheddable_names:
             _check_backlog(cluster)
