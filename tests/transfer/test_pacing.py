@@ -6,6 +6,7 @@ import pytest
 
 import shardwire
 from shardwire.transfer.coordinator import pacing
+from tests.polling import wait_until
 from tests.transfer.support import (
     assert_array_equal,
     build_noise,
@@ -70,3 +71,16 @@ def test_queued_pulls_keep_their_snapshots_and_can_end_early():
         for transfer in queued:
             assert_array_equal(lab, transfer.wait(60).request.name, table[:10])
         drop_all_and_assert_empty(mother, lab)
+
+
+def test_100_long_pulls_all_start_with_the_default_slots():
+    table = build_noise(30_000)
+    with shardwire.LocalPlatform({"mother": 1, "lab": 1}, core_count=1) as platform:
+        mother, lab = platform.connect("mother"), platform.connect("lab")
+        mother.write("events", table)
+        with throttle_transfers(mother, node_mbit=1):
+            transfers = [lab.pull("mother", "events", name=f"t{index}") for index in range(100)]
+            wait_until(lambda: all(each.state != "counting" for each in lab.list_transfers()))
+        for transfer in transfers:
+            transfer.wait(60)
+        assert_array_equal(lab, "t99", table)

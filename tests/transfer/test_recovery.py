@@ -141,17 +141,18 @@ def test_drain_waits_for_a_pull_that_writes_to_the_node(clusters):
     clusters.lab.cancel_drain(2)
 
 
-def test_receiver_that_keeps_restarting_empty_is_replaced(clusters):
-    with throttle_transfers(clusters.mother, node_mbit=24):
+def test_receiver_that_restarts_empty_three_times_is_replaced(clusters):
+    with throttle_transfers(clusters.mother, node_mbit=8):
         transfer = clusters.lab.pull("mother", "noise", replicas=1)
-        wait_for_progress(transfer, 0.01)
-        receiver = clusters.platform.get_node("lab", (transfer.last_status.coordinator + 1) % 4)
-        end_time = time.monotonic() + 60
-        while transfer.get_status().state == "streaming":
-            assert time.monotonic() < end_time
+        index = (transfer.last_status.coordinator + 1) % 4
+        receiver = clusters.platform.get_node("lab", index)
+        for _ in range(3):
+            # The coordinator assigns rows only once it has seen the store's incarnation.
+            wait_until(lambda: clusters.lab.get_status().nodes[index].used_bytes > 0)
             receiver.kill(wipe=True)
             receiver.start()
-            time.sleep(1)
+        wait_until(lambda: clusters.lab.get_status().nodes[index].reserved_bytes > 0)
+        assert transfer.get_status().state == "streaming"
     transfer.wait(60)
     receiver.kill(wipe=True)
     assert_array_equal(clusters.lab, "noise", build_noise(ROW_COUNT))

@@ -53,7 +53,9 @@ class SliceCounter:
     async def count_shards(self, snapshot: Snapshot) -> list[tuple[Size, ...]]:
         """Return each shard's runs of selected rows, up to `snapshot.limit` rows in all."""
         indices, limit = range(len(snapshot.shards)), snapshot.limit
-        tasks = [asyncio.create_task(self._count_shard(snapshot, index)) for index in indices]
+        owners = {each.shard.node for each in snapshot.shards if each.shard.row_count}
+        is_narrow = 2 * len(owners) < len(snapshot.addresses)
+        tasks = [asyncio.create_task(self._count_shard(snapshot, i, is_narrow)) for i in indices]
         shard_runs: list[tuple[Size, ...]] = [()] * len(tasks)
         try:
             row_count = 0
@@ -98,18 +100,19 @@ class SliceCounter:
         await run_all(map(size_stripes, {stripe.holders[0] for stripe in stripes}))
         return sizes
 
-    async def _count_shard(self, snapshot: Snapshot, index: int) -> tuple[Size, ...]:
+    async def _count_shard(
+        self, snapshot: Snapshot, index: int, has_idle_holders: bool
+    ) -> tuple[Size, ...]:
         shard = snapshot.shards[index]
         if shard.shard.row_count and shard not in self._runs:
             cut_count = len(self._context.membership.list_members()) - 1
             run_count = _RUNS_PER_PART * cut_count // len(snapshot.shards)
-            counted_count = len({s.shard.node for s in snapshot.shards if s.shard.row_count})
             request = CountRequest(
                 snapshot.ticket,
                 shard,
                 max_piece_count=_MAX_INLINE_PIECE_COUNT,
                 max_run_count=min(max(run_count, MIN_RUN_COUNT), MAX_RUN_COUNT),
-                has_idle_holders=2 * counted_count < len(snapshot.addresses),
+                has_idle_holders=has_idle_holders,
             )
             response = await self._request_count(snapshot, index, request)
             self._runs[shard], self.pieces[shard] = response.runs, response.pieces
