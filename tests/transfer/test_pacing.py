@@ -1,7 +1,9 @@
 """The queue of the pulls that a destination node has accepted but not started."""
 
 import asyncio
+from collections import Counter
 
+import psutil
 import pytest
 
 import shardwire
@@ -73,14 +75,23 @@ def test_queued_pulls_keep_their_snapshots_and_can_end_early():
         drop_all_and_assert_empty(mother, lab)
 
 
-def test_100_long_pulls_all_start_with_the_default_slots():
-    table = build_noise(30_000)
+@pytest.mark.parametrize("row_count", [30_000, 300_000])
+def test_100_capped_pulls_with_the_default_slots(row_count):
+    """Pulls that end within their slots run in sequence. Longer ones all start."""
+    table = build_noise(row_count)
     with shardwire.LocalPlatform({"mother": 1, "lab": 1}, core_count=1) as platform:
         mother, lab = platform.connect("mother"), platform.connect("lab")
         mother.write("events", table)
+        worker = psutil.Process(platform.get_node("lab", 0).pids[-1])
+
+        def has_advanced():
+            states = Counter(each.last_status.state for each in lab.list_transfers())
+            return states["committed"] >= 6 or not states["counting"]
+
         with throttle_transfers(mother, node_mbit=1):
             transfers = [lab.pull("mother", "events", name=f"t{index}") for index in range(100)]
-            wait_until(lambda: all(each.state != "counting" for each in lab.list_transfers()))
+            wait_until(has_advanced)
+            assert worker.num_threads() < 70
         for transfer in transfers:
             transfer.wait(60)
         assert_array_equal(lab, "t99", table)

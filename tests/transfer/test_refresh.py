@@ -98,13 +98,15 @@ def test_compaction_on_both_sides_keeps_rows_reusable(clusters):
     wait_until(lambda: all(shard.is_clean for shard in load_version(mother, "events").shards))
     wait_until(lambda: count_extents(mother, "events") < source_extent_count + 12)
     extent_count = count_extents(lab, "slice")
-    # The rows of one append are one span, so the delete makes no other row move again.
-    deleted_count = lab.delete("slice", where=f"event_id BETWEEN {ROW_COUNT} AND {ROW_COUNT + 99}")
+    # The rows of one append are one span, which moves again if it has lost a row.
+    where = f"event_id BETWEEN {ROW_COUNT} AND {ROW_COUNT + 99}"
+    span_row_count = lab.read("slice", where=where).read_all().num_rows
+    lab.delete("slice", where=f"event_id BETWEEN {ROW_COUNT} AND {ROW_COUNT + 20}")
     wait_until(lambda: count_extents(lab, "slice") < extent_count - 8)
 
     status = refresh_slice(clusters)
 
-    assert status.row_count - status.reused_row_count == deleted_count > 0
+    assert status.row_count - status.reused_row_count == span_row_count
 
 
 def test_selections_with_equal_counts_and_ends_are_distinguished(clusters):

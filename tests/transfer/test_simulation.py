@@ -66,7 +66,7 @@ def test_simulation_detects_an_ignored_loss_of_linked_rows(monkeypatch):
     pytest.fail("no schedule lost rows")
 
 
-@pytest.mark.parametrize("seed", [4409, 4935, 19284, 22178, 65884])
+@pytest.mark.parametrize("seed", [4409, 4935, 19284, 22178, 27518, 43594, 52771, 65884])
 def test_schedule_that_once_left_replication_stuck(seed):
     assert run_schedule(seed) == "replicated"
 

@@ -8,7 +8,6 @@ from itertools import accumulate, chain, pairwise
 
 from msgspec.structs import replace
 
-from shardwire.arrays.layout import MIN_EXTENT_BYTES
 from shardwire.arrays.placement import SCATTER_WIDTH
 from shardwire.errors import DataUnavailableError, InvalidRequestError
 from shardwire.planning import compute_partition, intersect_range
@@ -19,6 +18,8 @@ from shardwire.transfer.receiver.messages import Part, Stripe
 
 # Covers the page rounding of a manifest, or of the short extents at the end of a source shard.
 MARGIN_BYTES = 4 * PAGE_BYTES
+# Smaller stripes cut many source extents, which are otherwise sent as stored.
+MIN_STRIPE_BYTES = 3_500_000
 # A stripe's end moves by up to this fraction of its rows, so that it cuts no source extent.
 _MAX_SHIFT = 1 / 8
 # Each owner costs a pull about ten calls, so a slice up to this logical size has only a few.
@@ -128,10 +129,10 @@ def assign_parts(
     costs = [run.logical_bytes for run in sizes.runs] if partition == "bytes" else row_counts
     bounds, parts = pairwise(compute_partition(row_counts, costs, weights)), []
     for node, rows in zip(nodes, bounds, strict=True):
-        count = min(SCATTER_WIDTH, sizes.estimate_bytes(*rows) // MIN_EXTENT_BYTES)
+        count = min(SCATTER_WIDTH, sizes.estimate_bytes(*rows) // MIN_STRIPE_BYTES)
         # Each other node then holds equally many of the part's stripes.
-        width = min(count, len(usable_nodes) - 1)
-        count = count // width * width if width else 1
+        width = max(1, min(count, len(usable_nodes) - 1))
+        count = max(1, count // width * width) if len(nodes) > 1 else 1
         parts.append(Part(node, *rows, tuple(sizes.build_stripes(*rows, count, node))))
     return tuple(parts)
 

@@ -2,6 +2,8 @@
 
 import itertools
 import math
+from collections import Counter
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -121,6 +123,7 @@ class Receivers:
         self.manifests = {}
         self.discarded_row_count = 0
         self.peak_part_fraction = 0.0
+        self._peak_row_counts = Counter()
 
     def handle_poll(self, node, request, wait_seconds, reply):
         platform, worker = self._platform, self._workers[node]
@@ -324,18 +327,24 @@ class Receivers:
                 raise errors.DataUnavailableError("an extent has no copy")
         lacking = [e for e in extents if len(e.holders or ()) < request.replicas]
         for node in dict.fromkeys([verified.nodes[0], *stripe.holders, *range(len(workers))]):
-            is_usable = self._platform.is_running(node) and node not in request.excluded_nodes
-            if is_usable and node not in self._platform.catalog.drained_nodes:
+            worker, platform = workers[node], self._platform
+            excluded_nodes = request.excluded_nodes | platform.catalog.drained_nodes
+            if (
+                len(nodes) == request.replicas
+                or node in excluded_nodes
+                or not platform.is_running(node)
+            ):
+                continue
+            with suppress(errors.InsufficientMemoryError):
+                if stripe.start not in worker.reused_copies and node in stripe.holders:
+                    byte_count = min(stripe.stored_bytes, count_rows(lacking) * ROW_BYTES)
+                    held_count = count_rows(worker.extents.get(stripe.start, ()))
+                    worker.allocate_bytes(max(0, byte_count - held_count * ROW_BYTES))
+                worker.reused_copies.add(stripe.start)
                 nodes.append(node)
-        if len(nodes := tuple(nodes[: request.replicas])) < request.replicas:
+        if len(nodes) < request.replicas:
             raise errors.DataUnavailableError("no other failure domain is available")
-        for node in nodes:
-            if stripe.start not in workers[node].reused_copies and node in stripe.holders:
-                byte_count = min(stripe.stored_bytes, count_rows(lacking) * ROW_BYTES)
-                held_count = count_rows(workers[node].extents.get(stripe.start, ()))
-                workers[node].allocate_bytes(max(0, byte_count - held_count * ROW_BYTES))
-            workers[node].reused_copies.add(stripe.start)
-        return nodes
+        return tuple(nodes)
 
     def _get_status(self, worker):
         if (assignment := worker.assignment) is None:
@@ -349,10 +358,10 @@ class Receivers:
             if row_count and (not digest or copied.get(stripe.start, digest) == digest):
                 size = count_rows(worker.extents.get(stripe.start, ())) * ROW_BYTES
                 statuses[stripe.start] = StripeStatus(row_count, digest, size)
+        for start, status in statuses.items():
+            self._peak_row_counts[start] = max(self._peak_row_counts[start], status.row_count)
         for part in self._platform.catalog.record.parts:
-            row_count = sum(
-                statuses[s.start].row_count for s in part.stripes if s.start in statuses
-            )
+            row_count = sum([self._peak_row_counts[stripe.start] for stripe in part.stripes])
             fraction = row_count / max(1, part.stop - part.start)
             self.peak_part_fraction = max(self.peak_part_fraction, fraction)
         serving_nodes, worker.serving_nodes = frozenset(worker.serving_nodes), set()

@@ -16,6 +16,7 @@ from shardwire.transfer.coordinator import (
 from shardwire.transfer.coordinator.attempt import RENEWAL_SECONDS, Assembly, Attempt, Holdings
 from shardwire.transfer.coordinator.events import OWNER_KEY, RECORD_KEY
 from shardwire.transfer.coordinator.holdings import update_holdings
+from shardwire.transfer.receiver.messages import MIN_POLL_SECONDS
 
 # The pin's extension overlaps this much streaming. A cut after it leaves a long-lived pin.
 _NEARLY_DELIVERED_SECONDS = 0.3
@@ -64,7 +65,10 @@ def _is_nearly_delivered(attempt: Attempt) -> bool:
     # In a short transfer most nodes have not reported yet, but are as far as the first to finish.
     reporting_nodes = {node for node, each in delivery.receivers.items() if each.status.stripes}
     missing = [(s, delivery.pullers.get(s.start, s.holders[0])) for s in delivery.holdings.missing]
-    if reporting_nodes.difference(node for _, node in missing):
+    is_short = (
+        attempt.now - timers.phase_start_time < MIN_POLL_SECONDS and attempt.record.epoch == 1
+    )
+    if is_short and reporting_nodes.difference(node for _, node in missing):
         missing = [(s, node) for s, node in missing if attempt.get_status(node).incarnation]
     missing_row_count = 0
     for stripe, node in missing:

@@ -24,7 +24,7 @@ from shardwire.transfer.coordinator import events, reporting, reservations
 from shardwire.transfer.coordinator.attempt import RENEWAL_SECONDS, RETRY_SECONDS, Attempt, Holdings
 from shardwire.transfer.coordinator.events import COUNT_KEY, RECORD_KEY, SliceCount
 from shardwire.transfer.coordinator.holdings import list_usable_holders
-from shardwire.transfer.holders import add_holders, compute_free_bytes, fit_holders
+from shardwire.transfer.holders import Parts, add_holders, compute_free_bytes, fit_holders
 from shardwire.transfer.messages import Snapshot
 from shardwire.transfer.receiver.messages import MAX_POLL_SECONDS, Stripe
 from shardwire.transfer.records import TransferRecord
@@ -178,10 +178,19 @@ def revise_plan(attempt: Attempt, holdings: Holdings) -> None:
 
     parts = map_stripes(record.parts, set_known_size)
     reachable_nodes = [n for n in _list_usable_nodes(attempt) if n not in holdings.silent_nodes]
-    nodes = [node for node in reachable_nodes if node not in holdings.unusable_nodes]
-    free_bytes = compute_free_bytes(parts, reservations.get_capacities(attempt, nodes))
-    list_counted = partial(list_usable_holders, attempt, holdings)
-    revised = add_holders(parts, free_bytes, members, record.replicas, math.inf, list_counted)
+
+    def add_holders_except(excluded: frozenset[int]) -> Parts:
+        capacities = reservations.get_capacities(attempt, sorted({*reachable_nodes} - excluded))
+        list_counted = partial(
+            list_usable_holders, attempt, holdings._replace(unusable_nodes=excluded)
+        )
+        free_bytes = compute_free_bytes(parts, capacities)
+        return add_holders(parts, free_bytes, members, record.replicas, math.inf, list_counted)
+
+    if (revised := add_holders_except(holdings.unusable_nodes)) == parts:
+        # A node that has often restarted empty is better than none.
+        unreliable_nodes = set(filter(attempt.is_unreliable, reachable_nodes))
+        revised = add_holders_except(holdings.unusable_nodes - unreliable_nodes)
     if revised != parts:
         _save_plan(attempt, replace(record, parts=revised))
     elif len({members[node].failure_domain for node in reachable_nodes}) < record.replicas:

@@ -20,8 +20,9 @@ from shardwire.transfer.receiver.messages import MAX_POLL_SECONDS, VerifiedStrip
 from shardwire.transfer.receiver.reception import Reception
 from shardwire.transfer.receiver.scheduler import RETRY_SECONDS
 
-# All receivers copy at once. With this many peers each, few links idle while others are contended.
-_MIN_PEER_COUNT = 8
+# All receivers copy at once. With more peers than streams, few links idle while others are
+# contended. A slow link gets fewer, because each request lengthens its queue.
+_PEERS_PER_STREAM, _MAX_PEER_COUNT = 2, 8
 
 
 @dataclass(eq=False)
@@ -84,10 +85,11 @@ class CopyJob(FetchJob):
             self._reception.pool.remove_job(self)
             self._reception.report_job_end()
             return None
+        peer_count = min(_PEERS_PER_STREAM * self.tuner.stream_limit + 1, _MAX_PEER_COUNT)
 
         def may_add_peer(copy: _StripeCopy) -> bool:
             is_tuned = copy.entries is None or now >= self._probe_end_time
-            return is_tuned and self.stream_count < _MIN_PEER_COUNT
+            return is_tuned and self.stream_count < peer_count
 
         own_node = self._reception.context.config.node
         copy, node = min(

@@ -11,6 +11,7 @@ from shardwire.arrays.placement import SCATTER_WIDTH
 from shardwire.cluster.members import Member
 from shardwire.scan.messages import Size
 from shardwire.transfer.assignment import (
+    MIN_STRIPE_BYTES,
     SliceSizes,
     assign_parts,
     choose_owners,
@@ -32,7 +33,7 @@ from shardwire.transfer.reuse.messages import LinkedRun, Match, Reuse
 # Below this fraction of reusable rows, a first pull's layout is worth more than the savings.
 _MIN_REUSED_FRACTION = 0.25
 # A stripe of new rows needs its own requests, which fewer stored bytes do not repay.
-_MIN_STRIPE_BYTES = 128 << 10
+_MIN_GAP_BYTES = 128 << 10
 
 
 def plan_parts(
@@ -131,8 +132,9 @@ class _PartBuilder:
             rows: sizes.estimate_bytes(*rows)
             for rows in zip(bounds[::2], bounds[1::2], strict=True)
         }
-        width = min(SCATTER_WIDTH, len(self._nodes))
-        stripe_bytes = max(_MIN_STRIPE_BYTES, sum(gaps.values()) / width)
+        gap_bytes = sum(gaps.values())
+        count = min(SCATTER_WIDTH, max(len(self._nodes), gap_bytes // MIN_STRIPE_BYTES))
+        stripe_bytes = max(_MIN_GAP_BYTES, gap_bytes / count)
         stripes = linked + [
             stripe
             for rows, size in gaps.items()
@@ -150,10 +152,7 @@ class _PartBuilder:
                     self.held_bytes[run.node] -= int(size)
                     continue
                 self._surplus_bytes[node] -= size
-            if (
-                not groups
-                or self._sizes.estimate_bytes(groups[-1][-1][2], start) >= _MIN_STRIPE_BYTES
-            ):
+            if not groups or self._sizes.estimate_bytes(groups[-1][-1][2], start) >= _MIN_GAP_BYTES:
                 groups.append([])
             groups[-1].append((run, start, stop))
         return [self._build_linked_stripe(group, node) for group in groups]
