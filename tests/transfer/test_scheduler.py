@@ -132,6 +132,18 @@ def test_short_runs_replace_an_owner_that_serves_other_pulls(owner_load, expecte
     assert {fetch.holder for fetch in fetches} == expected_holders
 
 
+def test_short_runs_do_not_replace_an_owner_if_all_nodes_are_busy():
+    pieces = [build_piece(index, 20_000, (0, 1 + index % 60)) for index in range(2000)]
+    scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0, is_sender_bound=False)
+    holders = []
+    for _ in range(40):
+        fetch = scheduler.start_fetch(0, 1 << 20, stream_count=10)
+        scheduler.record_load(fetch, 12, 0)
+        scheduler.complete_fetch(fetch)
+        holders.append(fetch.holder)
+    assert holders.count(0) >= 35
+
+
 def test_second_copies_replace_a_slow_owner():
     pieces = [build_piece(index, 100_000, (0, 1 + index)) for index in range(3)]
     scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0, is_sender_bound=False)

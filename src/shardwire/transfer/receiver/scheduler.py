@@ -81,14 +81,16 @@ class _Holder:
     retry_time: float = -math.inf
     # The holder's requests from other parts, when it last replied.
     reported_load: int = 0
-    report_time: float = 0.0
+    report_time: float = -math.inf
 
-    def estimate_load(self, now: float) -> int:
-        """An old report decays, so that a holder that has become idle is asked again."""
-        if not self.reported_load:
-            return self.fetch_count
-        half_life_count = (now - self.report_time) / _LOAD_HALF_LIFE_SECONDS
-        return self.fetch_count + round(self.reported_load * math.pow(0.5, half_life_count))
+    def estimate_load(self, now: float, typical_load: float = 0.0) -> int:
+        """An old report decays to typical_load, so that a holder that has become idle is asked."""
+        weight = _get_report_weight(now - self.report_time)
+        return self.fetch_count + round(weight * self.reported_load + (1 - weight) * typical_load)
+
+
+def _get_report_weight(age_seconds: float) -> float:
+    return math.pow(0.5, age_seconds / _LOAD_HALF_LIFE_SECONDS)
 
 
 @dataclass
@@ -156,6 +158,8 @@ class ChunkScheduler:
         self.remaining_row_count = sum(task.stop - task.start for task in tasks)
         self._pending_bytes = 0
         self._tasks = list(tasks)
+        # The mean of recent reports from senders of second copies, and the last one's time.
+        self._typical_load, self._typical_load_time = 0.0, now
         placements = dict.fromkeys(task.piece.holders for task in tasks)
         self._holders = {node: _Holder(node) for nodes in placements for node in nodes}
         # Keyed by the node, and whether it owns the tasks.
@@ -183,8 +187,11 @@ class ChunkScheduler:
     def start_fetch(self, now: float, chunk_bytes: int, stream_count: int = 1) -> Fetch | None:
         """Choose up to about chunk_bytes of stored data from the holder with the lowest cost."""
         # An even plan gives an owner at most one other receiver, so more load is other pulls'.
-        is_contended = any(owner.reported_load > stream_count for owner in self._owners)
-        ranks = self._rank_queues(now, is_contended)
+        # If all nodes are that busy, short runs of second copies would only add requests.
+        typical_load = self._typical_load * _get_report_weight(now - self._typical_load_time)
+        max_owner_load = max(stream_count, _LOAD_TOLERANCE * typical_load)
+        is_contended = any(owner.reported_load > max_owner_load for owner in self._owners)
+        ranks = self._rank_queues(now, is_contended, typical_load)
         if not ranks:
             return None
         (tier, _, _), queue = ranks[0]
@@ -211,6 +218,9 @@ class ChunkScheduler:
         """Record the number of other requests that the holder had when it replied."""
         holder = self._holders[fetch.holder]
         holder.reported_load, holder.report_time = max(0, load + 1 - holder.fetch_count), now
+        if fetch.holder != fetch.tasks[0].piece.holders[0]:
+            self._typical_load = (self._typical_load + holder.reported_load) / 2
+            self._typical_load_time = now
 
     def penalize_holder(self, node: int, now: float) -> None:
         """Treat a slow holder as a heavily loaded one."""
@@ -273,18 +283,19 @@ class ChunkScheduler:
                 self._enqueue_task(task)
 
     def _rank_queues(
-        self, now: float, is_contended: bool
+        self, now: float, is_contended: bool, typical_load: float
     ) -> list[tuple[tuple[int, float, int], _Queue]]:
         """Return the usable queues, best first, with their (tier, cost, negated backlog)."""
         ranks = []
-        for queue in self._queues.values():
+        for (_, is_owner), queue in self._queues.items():
             holder = queue.holder
             is_suspect = now < holder.suspect_until
             if now < holder.retry_time or (is_suspect and holder.fetch_count):
                 continue
             if task := queue.peek_task():
                 # Rounding leaves the choice among similar costs to the backlog.
-                cost = float(round((holder.estimate_load(now) + 1) * queue.get_cost(is_contended)))
+                load = holder.estimate_load(now, 0 if is_owner else typical_load)
+                cost = float(round((load + 1) * queue.get_cost(is_contended)))
                 tier = 2 * is_suspect + bool(task.fetches)
                 ranks.append(((tier, cost, -queue.backlog_bytes), queue))
         ranks.sort(key=itemgetter(0))
