@@ -119,8 +119,11 @@ def test_revoked_grant_withholds_lost_rows_but_keeps_them(clusters, committed):
         clusters.mother.drop("noise")
         with pytest.raises(shardwire.DataUnavailableError, match="no read grant"):
             committed.transfer.wait(60, replicated=True)
-        committed.receiver.kill(wipe=True)
-        committed.receiver.start()
+        # These are both holders of one stripe, which either may have received first.
+        for index in (1, 2):
+            node_index = (committed.transfer.last_status.coordinator + index) % 4
+            clusters.platform.get_node("lab", node_index).kill(wipe=True)
+            clusters.platform.get_node("lab", node_index).start()
         committed.resume_replication()
         with pytest.raises(shardwire.DataUnavailableError):
             clusters.platform.connect("lab", timeout=2).read("noise").read_all()

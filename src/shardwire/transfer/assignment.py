@@ -141,7 +141,7 @@ def apply_grouped_sizes(parts: Sequence[Part], sizes: GroupedSizes) -> tuple[Par
     """Group each stripe that then needs less memory."""
 
     def apply_size(stripe: Stripe) -> Stripe:
-        size = sizes.get((stripe.start, stripe.stop), stripe.stored_bytes) + MARGIN_BYTES
+        size = sizes.get((stripe.start, stripe.stop), stripe.stored_bytes)
         is_smaller = not stripe.reuse and size < stripe.stored_bytes
         return replace(stripe, stored_bytes=size, is_grouped=True) if is_smaller else stripe
 

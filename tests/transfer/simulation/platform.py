@@ -12,7 +12,7 @@ from shardwire import errors
 from shardwire.arrays.placement import is_writable
 from shardwire.cluster.membership import CHANGE_KEY
 from shardwire.transfer.coordinator import events
-from shardwire.transfer.coordinator.attempt import RENEWAL_SECONDS, Attempt
+from shardwire.transfer.coordinator.attempt import Attempt
 from shardwire.transfer.coordinator.state import apply_events, continue_checkpoint, create_state
 from shardwire.transfer.receiver.messages import MIN_POLL_SECONDS
 from shardwire.transfer.reuse.messages import LinkedRun, Match, Reuse
@@ -23,8 +23,6 @@ CALL_TIMEOUT_SECONDS = 2.0
 MAX_LATENCY_SECONDS = 0.01
 WATCH_SECONDS = 0.8
 _BASE_EXTENTS_PER_NODE = 4
-# A reservation's reply, or its timeout, shows a lost holder of links within this time.
-_DETECTION_SECONDS = RENEWAL_SECONDS + CALL_TIMEOUT_SECONDS + 0.1
 _CATALOG_WRITES = (events.SaveRecord, events.SaveCheckpoint, events.DeleteRecord)
 
 
@@ -172,8 +170,7 @@ class Platform:
         if ready_time is None or state.record.revision != self.catalog.record.revision:
             return
         expected_count = record.replicas if record.status.is_replicated else 1
-        is_linked = self.base and record.status.state != state.record.status.state
-        self.confirmation_time = ready_time - (_DETECTION_SECONDS if is_linked else 0.1)
+        self.confirmation_time = ready_time - 0.1
         for shard in filter(lambda shard: shard.row_count, command.shards):
             copy_count = self.receivers.count_copies(shard, self.confirmation_time)
             assert copy_count, "rows without a holder were published"

@@ -171,6 +171,9 @@ class Receivers:
         )
         row_count = sum(each.stripe.row_count for each in request.stripes)
         assert row_count == sum(count_rows(extents) for _, extents, _ in stripes)
+        if request.replicas == 1:
+            linked = (extent.holders or () for _, extents, _ in stripes for extent in extents)
+            holders = sorted(set(holders).union(*linked))
         sizes, copy_count = (row_count * ROW_BYTES,) * 2, min(len(each[2]) for each in stripes)
         placement = (tuple(incarnations), tuple(holders), copy_count)
         return Shard(request.owner, row_count, *sizes, manifest_id, *placement)
