@@ -62,3 +62,25 @@ could take from it. Median ms of three warm queries:
 | 2 ns | 54 | 66 | 64 | 5 |
 
 The cheapest scans lose the 10 ms of that first measurement.
+
+## The leader's event loop
+
+Beside pulls, four such aggregates a second then collapsed on 64 machines once the hot shard's owner
+was destroyed: p50 52 s, with no machine above 70% and the next manifest holder using 1.2 cores at
+normal priority. The model reproduced it. A query took about 90 remote batches of 8 extents, and each
+cost the leader's single event loop about 1 ms.
+
+A remote batch now grows to the holder's share of the remaining extents. A batch is repeated only if it
+is also three times slower than the scan's other batches, so an overload causes no repeats. Shards of a
+lost owner go to different manifest holders. The first change accounts for these figures, at 20 ns a
+row with 17 nodes on five shared cores:
+
+| | Batches a query | Busiest worker, CPU ms a query | Idle ms | Queries/s, 16 callers |
+|---|---|---|---|---|
+| Before | 90 | 203 | 275 | 3.9 |
+| After | 37 | 73, 91 | 140, 160 | 7.8, 9.9 |
+| Owner lost, before | 92 | 108 | 201 | 6.4 |
+| Owner lost, after | 20 | 52, 58 | 100, 112 | 10.7, 11.2 |
+
+Sending the shard's second holders one share each from the coordinator would need no leader. It was not
+built: the coordinator cannot tell a point query from a large one without the manifest.

@@ -113,3 +113,29 @@ def test_error_separates_missing_copies_from_unreachable_holders():
 
     assert raised.value.indices.tolist() == [30]
     assert raised.value.node_errors == {1: "connection refused"}
+
+
+@pytest.mark.parametrize("suspects", [(), (17,)])
+def test_leader_of_a_hot_shard_sends_each_holder_few_batches(suspects):
+    first_holder, batch_counts = 17 if suspects else 0, Counter()
+    holders = np.array([[first_holder, 1 + index // 8 % 16] for index in range(640)], np.int32)
+
+    async def run_node(node, indices, is_offer):
+        batch_counts[node] += 1
+        await asyncio.sleep(0.01 * len(indices))
+
+    assert len(dispatch_extents(holders, run_node, suspects)) >= 16
+    assert sum(batch_counts.values()) - batch_counts[0] <= 4 * 16
+
+
+def test_batches_that_are_all_slow_are_not_repeated():
+    holders = np.array([[1 + index % 4, 1 + (index + 1) % 4] for index in range(400)], np.int32)
+    run_counts = Counter()
+
+    async def run_node(node, indices, is_offer):
+        run_counts.update(indices.tolist())
+        await asyncio.sleep(0.5)
+
+    dispatch_extents(holders, run_node)
+
+    assert set(run_counts.values()) == {1}

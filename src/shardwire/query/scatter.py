@@ -83,7 +83,9 @@ class Scatter:
             self.finish_call(result[0])
 
         owners = [shard.node] if shard.node in shard.extent_holders else []
-        nodes = dict.fromkeys([*owners, *shard.manifest_holders])
+        # The shards of a lost owner have the same other holders, and must not all go to the first.
+        others = sorted(shard.manifest_holders, key=lambda node: hash((node, start_row)))
+        nodes = dict.fromkeys([*owners, *others])
         try:
             result = await call_any_holder(nodes, call_holder, self.peers.is_suspect, accept_result)
         except OverloadedError:

@@ -7,9 +7,10 @@ first result wins.
 
 import asyncio
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterator
 from dataclasses import dataclass
+from statistics import median_high
 from typing import Any, Protocol
 
 import numpy as np
@@ -28,7 +29,9 @@ POLL_SECONDS = 0.025
 _LOCAL_BATCH_COUNT = 2
 # Each offer that a holder accepts permits this many offers to further holders.
 _OFFER_GROWTH = 4
-# A batch is overdue after this multiple of its expected time.
+# A remote batch costs the leader's event loop about 1 ms, so it can have this many local ones.
+_MAX_REMOTE_FACTOR = 16
+# A batch is overdue after this multiple of its expected time, and of the other batches' median.
 _HEDGE_FACTOR = 3
 # Each poll permits an offer. The interval grows, so that slow scans do not add to an overload.
 _MAX_POLL_SECONDS = 0.5
@@ -106,6 +109,7 @@ class Dispatcher:
         self._offer_balance = 0
         self._decline_counts = Counter[int]()
         self._helpers: set[int] = set()
+        self._recent_seconds = deque([0.0], maxlen=len(nodes))
 
     async def run(self, run_batch: RunBatch, has_idle_holders: bool = False) -> None:
         """Return once a result has been accepted for each extent that is not in `is_done`.
@@ -163,9 +167,10 @@ class Dispatcher:
 
         suspects = self._list_suspects()
         is_overdue = self._find_overdue(suspects, now)
+        if not (is_pending | is_overdue).any():
+            return
         nodes, is_all_local = self._is_held.keys(), is_local.all()
-        offer_size = int(np.count_nonzero(is_pending)) // (len(nodes) + 1) + 1
-        offer_size = max(offer_size, self._workload.get_min_batch_size())
+        share_size = int(np.count_nonzero(is_pending)) // len(nodes) + 1
         for node in sorted(nodes - set(batch_counts), key=self._decline_counts.__getitem__):
             may_offer = node in self._helpers or self._poll_count + self._offer_balance > 0
             if is_all_local and not may_offer and node != local_node:
@@ -179,31 +184,40 @@ class Dispatcher:
                 is_candidate = is_held & is_overdue
             is_required = is_candidate if node == local_node else is_candidate & ~is_local
             if len(indices := np.flatnonzero(is_required)):
-                batch = self._build_batch(node, indices)
+                batch = self._build_batch(node, indices, 2 * share_size)
             elif may_offer and len(indices := np.flatnonzero(is_candidate)):
                 self._offer_balance -= node not in self._helpers
-                batch = self._build_batch(node, indices[::-1][:offer_size], is_offer=True)
+                batch = self._build_batch(node, indices[::-1], share_size, is_offer=True)
             else:
                 continue
             is_pending[batch.indices] = is_overdue[batch.indices] = False
             yield batch
 
     def _find_overdue(self, suspects: Collection[int], now: float) -> NDArray[np.bool_]:
-        is_overdue = ~self.is_done & (self._run_counts > 0)
+        overdue_counts = np.zeros_like(self._run_counts)
+        # An overload delays all batches, and repeating them would add to it.
+        min_seconds = _HEDGE_FACTOR * max(POLL_SECONDS, median_high(self._recent_seconds))
         for batch in self._batches.values():
-            # A local batch is late if the CPUs are saturated, and repeating it adds to their load.
-            seconds = _MAX_POLL_SECONDS if batch.node == self._local_node else POLL_SECONDS
-            seconds += self._workload.estimate_seconds(self._costs[batch.indices])
-            is_slow = now - batch.start_time > _HEDGE_FACTOR * seconds
-            is_silent = batch.node in suspects and batch.node != self._local_node
-            if not is_silent and (self._workload.has_side_effects or not is_slow):
-                is_overdue[batch.indices] = False
-        return is_overdue
+            is_local, seconds = batch.node == self._local_node, now - batch.start_time
+            is_slow = seconds > min_seconds and not self._workload.has_side_effects
+            if is_slow:
+                expected_seconds = self._workload.estimate_seconds(self._costs[batch.indices])
+                expected_seconds += _MAX_POLL_SECONDS if is_local else POLL_SECONDS
+                is_slow = seconds > _HEDGE_FACTOR * expected_seconds
+            if is_slow or (batch.node in suspects and not is_local):
+                overdue_counts[batch.indices] += 1
+        return np.asarray((overdue_counts > 0) & (overdue_counts == self._run_counts))
 
-    def _build_batch(self, node: int, indices: Indices, is_offer: bool = False) -> _Batch:
-        """Return a batch with the first of `indices`."""
+    def _build_batch(
+        self, node: int, indices: Indices, share_size: int = 0, is_offer: bool = False
+    ) -> _Batch:
+        """Return a batch with the first of `indices`. A remote one grows to `share_size`."""
         size = int(self._costs[indices].cumsum().searchsorted(self._workload.get_batch_cost())) + 1
-        size = max(size, self._workload.get_min_batch_size())
+        size = max(size, min_size := self._workload.get_min_batch_size())
+        if is_offer:
+            size = min(size, max(share_size, min_size))
+        if node != self._local_node and not self._workload.has_side_effects:
+            size = max(size, min(share_size, _MAX_REMOTE_FACTOR * size))
         return _Batch(node, np.sort(indices[:size]), is_offer, time.monotonic())
 
     def _remove_batch(self, task: asyncio.Task[BatchResult]) -> _Batch:
@@ -229,6 +243,8 @@ class Dispatcher:
             self._node_errors[batch.node] = str(error)
             self._remove_holder(batch.node, np.flatnonzero(~self.is_done))
             return
+        if batch.node != self._local_node:
+            self._recent_seconds.append(time.monotonic() - batch.start_time)
         if batch.is_offer:
             self._helpers.add(batch.node)
             self._offer_balance += _OFFER_GROWTH
