@@ -1,4 +1,4 @@
-"""Analyse a pulled array with Dask. Each task reads one shard from the node that holds it."""
+"""Analyse a pulled array with Dask. Each task reads a row range that one node stores."""
 
 from functools import partial
 
@@ -9,15 +9,19 @@ import shardwire
 from shardwire.sample_data import generate_events
 
 
-def read_shard(client: shardwire.Client, name: str, version: str, index: int) -> pd.DataFrame:
-    return client.read(name, shard=index, version=version).read_pandas()
+def read_rows(client: shardwire.Client, name: str, version: str, rows: range) -> pd.DataFrame:
+    return client.read(name, rows=rows, version=version).read_pandas()
 
 
 def read_dask_frame(client: shardwire.Client, pinned: shardwire.ArrayDescription) -> dd.DataFrame:
-    """Return one partition for each shard. Compute the frame while the version is pinned."""
+    """Compute the frame while the version is pinned.
+
+    With dask.distributed, restrict each task to its partition's `hosts` to read without a network.
+    """
+    partitions = client.list_partitions(pinned.name, version=pinned.version)
     return dd.from_map(
-        partial(read_shard, client, pinned.name, pinned.version),
-        range(len(pinned.shards)),
+        partial(read_rows, client, pinned.name, pinned.version),
+        [partition.rows for partition in partitions] or [range(0)],
         meta=pinned.schema.empty_table().to_pandas(),
     )
 

@@ -8,7 +8,9 @@ from __future__ import annotations
 import time
 from collections.abc import Iterable, Sequence
 from contextlib import AbstractContextManager
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Annotated, Any
+
+from msgspec import Meta
 
 from shardwire.arrays import messages
 from shardwire.arrays.messages import ArrayRequest, MutationRequest, OpenReadRequest, WriteMode
@@ -24,6 +26,7 @@ if TYPE_CHECKING:
     import pyarrow as pa
 
     from shardwire.client.description import ArrayDescription
+    from shardwire.client.partitions import Partition
     from shardwire.client.staged_write import ShardResult, StagedWrite, WriteHandle
 
 
@@ -143,6 +146,18 @@ class ArrayCommands:
             )
         version = self._session.control.call(messages.DESCRIBE_ARRAY, ArrayRequest(name))
         return describe_version(version)
+
+    def list_partitions(
+        self, name: str, *, version: str | None = None, target_bytes: int = 128_000_000
+    ) -> list[Partition]:
+        """Return row ranges that tile the version in order, each with the nodes that store it."""
+        from shardwire.client.partitions import list_partitions
+
+        validate_name("array", name)
+        version = convert_argument("version", version, str | None)
+        target_bytes = convert_argument("target_bytes", target_bytes, Annotated[int, Meta(ge=1024)])
+        request = OpenReadRequest(name, None, None, version, None)
+        return list_partitions(self._session, request, target_bytes)
 
     def pin_version(self, name: str) -> AbstractContextManager[ArrayDescription]:
         """Return a context manager that describes the current version, and keeps it readable.

@@ -1,14 +1,17 @@
 """The result of `Client.describe`."""
 
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from itertools import accumulate, starmap
 
 import pyarrow as pa
 
 from shardwire.arrays.messages import DescribedVersion
+from shardwire.catalog.serialization import decode_record
 from shardwire.client.dictionaries import hide_dictionaries
 from shardwire.model import get_original_id
 from shardwire.schema import deserialize_schema
+from shardwire.transfer.reuse.messages import PullRecord
 
 
 @dataclass(frozen=True)
@@ -20,6 +23,23 @@ class ShardDescription:
     stop: int
     logical_bytes: int
     stored_bytes: int
+
+
+@dataclass(frozen=True)
+class SourceDescription:
+    """The last pull or refresh of an array."""
+
+    cluster: str
+    array: str
+    version: str | None
+    columns: list[str] | None
+    where: str | None
+    rows: range | None
+    key_columns: list[str] | None
+    sample: float | None
+    seed: int
+    limit: int | None
+    pulled_at: datetime
 
 
 @dataclass(frozen=True)
@@ -37,6 +57,25 @@ class ArrayDescription:
     lost_ranges: list[range]
     # The rows whose remaining holders are unreachable, and may return with them.
     unavailable_ranges: list[range]
+    # None unless the array was pulled.
+    source: SourceDescription | None
+
+
+def _describe_source(pull: PullRecord) -> SourceDescription:
+    spec, subset = pull.spec, pull.spec.subset
+    return SourceDescription(
+        cluster=spec.source_cluster,
+        array=spec.source_array,
+        version=pull.source_version and get_original_id(pull.source_version),
+        columns=None if spec.columns is None else list(spec.columns),
+        where=spec.where,
+        rows=None if subset.rows is None else range(*subset.rows),
+        key_columns=None if subset.keys is None else list(subset.keys.columns),
+        sample=subset.sample,
+        seed=subset.seed,
+        limit=subset.limit,
+        pulled_at=datetime.fromtimestamp(pull.statement_time, UTC),
+    )
 
 
 def describe_version(version: DescribedVersion) -> ArrayDescription:
@@ -61,4 +100,5 @@ def describe_version(version: DescribedVersion) -> ArrayDescription:
         ],
         lost_ranges=list(starmap(range, version.lost_ranges)),
         unavailable_ranges=list(starmap(range, version.unavailable_ranges)),
+        source=_describe_source(decode_record(version.pull, PullRecord)) if version.pull else None,
     )

@@ -29,7 +29,7 @@ from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS, ObjectIds
 from shardwire.maintenance.repair import MAX_CONCURRENT_SHARDS
 from shardwire.maintenance.snapshot import CatalogSnapshot
 from shardwire.model import Shard, Version
-from shardwire.rpc.endpoint import Caller
+from shardwire.rpc.endpoint import Access, Caller
 from shardwire.store.ranges import merge_ranges
 
 
@@ -61,7 +61,10 @@ async def describe_array(
         load_current_version(context, caller, request.array), _load_hints(context)
     )
     losses = await _find_losses(context, version, hints)
-    return DescribedVersion(**asdict(replace(version, pull=b"")), **asdict(losses))
+    if caller.kind is not Access.USER:
+        # The filter can contain values of a third cluster.
+        version = replace(version, pull=b"")
+    return DescribedVersion(**asdict(version), **asdict(losses))
 
 
 async def find_current_losses(

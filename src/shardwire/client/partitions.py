@@ -1,0 +1,70 @@
+"""Divides a version into row ranges that one node stores, so that tasks can run beside them."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from itertools import accumulate, groupby, pairwise
+
+from shardwire.arrays import messages
+from shardwire.arrays.layout import partition_sizes
+from shardwire.client.parallel import map_parallel
+from shardwire.client.session import Session
+from shardwire.cluster.members import Member
+from shardwire.scan.fetch import list_pieces
+from shardwire.scan.messages import Piece, SignedShard
+from shardwire.scan.pieces import get_piece_row_count
+
+_LISTING_THREAD_COUNT = 8
+
+
+@dataclass(frozen=True)
+class Partition:
+    rows: range
+    logical_bytes: int
+    # The nodes that store all of `rows`, and their hosts. A read asks the first.
+    nodes: list[int]
+    hosts: list[str]
+
+
+def list_partitions(
+    session: Session, request: messages.OpenReadRequest, target_bytes: int
+) -> list[Partition]:
+    plan = session.control.call(messages.OPEN_READ, request)
+    members = {member.node: member for member in plan.members}
+    addresses = {node: member.address for node, member in members.items()}
+    suspects = {node for node, member in members.items() if not member.is_alive}
+
+    def divide_shard(task: tuple[SignedShard, int]) -> list[Partition]:
+        pieces = list_pieces(session.data, addresses, plan.ticket, task[0], suspects=suspects)
+        return list(divide_pieces(pieces, task[1], members, target_bytes))
+
+    start_rows = accumulate((signed.shard.row_count for signed in plan.shards), initial=0)
+    tasks = zip(plan.shards, start_rows, strict=False)
+    parts = map_parallel(divide_shard, tasks, _LISTING_THREAD_COUNT)
+    return [partition for part in parts for partition in part]
+
+
+def divide_pieces(
+    pieces: Sequence[Piece], start_row: int, members: Mapping[int, Member], target_bytes: int
+) -> Iterator[Partition]:
+    """Cut where the first live holder changes, and between extents unless one is too large."""
+
+    def list_holders(piece: Piece) -> list[int]:
+        holders = [node for node in piece.holders if node in members]
+        return [node for node in holders if members[node].is_alive] or holders
+
+    for _, group in groupby(pieces, lambda piece: list_holders(piece)[:1]):
+        run = list(group)
+        sizes = [piece.logical_bytes for piece in run]
+        for indices in partition_sizes(
+            sizes, min(len(run), max(1, round(sum(sizes) / target_bytes)))
+        ):
+            if not (part := run[indices]):
+                continue
+            nodes = [n for n in list_holders(part[0]) if all(n in each.holders for each in part)]
+            hosts = list(dict.fromkeys(members[node].address.host for node in nodes))
+            row_count, byte_count = sum(map(get_piece_row_count, part)), sum(sizes[indices])
+            count = min(row_count, max(1, round(byte_count / target_bytes)))
+            for start, stop in pairwise(row_count * index // count for index in range(count + 1)):
+                rows = range(start_row + start, start_row + stop)
+                yield Partition(rows, byte_count * len(rows) // row_count, nodes, hosts)
+            start_row += row_count
