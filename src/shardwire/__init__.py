@@ -29,7 +29,7 @@ from shardwire.errors import (
     WaitTimeoutError,
 )
 
-__version__ = "0.3.0"
+__version__ = "0.4.0"
 __all__ = [
     "ArrayDescription",
     "ArrayExistsError",
