@@ -39,8 +39,9 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
 class Release(Struct, frozen=True, order=True):
     """Nodes that differ in these could give different answers."""
 
-    shardwire: str
-    tzdata: str
+    # The defaults describe a node whose heartbeat has no release.
+    shardwire: str = "(0.3.0 or earlier)"
+    tzdata: str = "(unknown)"
 
     def __str__(self) -> str:
         return f"Shardwire {self.shardwire} with tzdata {self.tzdata}"

@@ -13,13 +13,13 @@ import shardwire
 from shardwire.cluster.members import Member
 from shardwire.cluster.messages import GET_RELEASE, Release
 from shardwire.context import ControlContext
-from shardwire.errors import ShardwireError, VersionMismatchError
+from shardwire.errors import InvalidRequestError, ShardwireError, VersionMismatchError
 from shardwire.rpc.endpoint import Empty
 
 logger = logging.getLogger(__name__)
 
 OWN_RELEASE = Release(shardwire.__version__, importlib.metadata.version("tzdata"))
-OTHER_PROTOCOL = Release("(another protocol version)", "(unknown)")
+OTHER_PROTOCOL = Release("(another protocol version)")
 _SAMPLE_SIZE = 6
 _TIMEOUT_SECONDS = 0.5
 
@@ -32,6 +32,9 @@ async def elect_release(context: ControlContext) -> Release:
             return await context.rpc.call_control(
                 member.address, GET_RELEASE, Empty(), timeout=_TIMEOUT_SECONDS
             )
+        except InvalidRequestError:
+            # The node lacks the endpoint.
+            return Release()
         except ShardwireError as error:
             return OTHER_PROTOCOL if is_version_mismatch(error) else None
 

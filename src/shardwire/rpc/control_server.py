@@ -339,7 +339,8 @@ def _send_heartbeats(request: web.BaseRequest, call: ControlCall) -> Iterator[No
         nonlocal timer, queued_time
         if request.transport is None or request.transport.is_closing():
             return
-        if not call.is_queued:
+        # A caller that sends no age does not know the longer interval either.
+        if not (call.is_queued and protocol.AGE_HEADER in request.headers):
             request.transport.write(protocol.HEARTBEAT_RESPONSE)
         elif loop.time() - queued_time >= protocol.QUEUED_INTERVAL_SECONDS:
             # Frequent heartbeats would make a long queue cost more than the running commands.
