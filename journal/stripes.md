@@ -79,7 +79,10 @@ of 90% and saw the commit first. With the slow receiver, 0.9 to 1.9% of the byte
 - **A refresh that needed 7% of the memory failed with 20% free,** because all new rows went to the
   owner whose expired rows are freed only after the commit. Such an owner is now left out of their holders.
 - **A flapping link kept a capped pull alive.** No request failed, and each deferral restarted the stall
-  timer. A deferral is now no progress for 5 s after an unanswered request.
+  timer. Ignoring deferrals for 5 s after an unanswered request then failed a chaos pull 2.7 s after
+  its links had healed. In those 5 s a wait now pauses the timer, so only the outages add up.
+- **The steps after the last row were no progress,** so pulls with `stall_timeout=0.5` failed at 100%
+  on a busy machine. Each manifest, and the confirmation, now counts once.
 
 ## Simulation
 

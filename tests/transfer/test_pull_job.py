@@ -1,5 +1,6 @@
 """How a receiver retries, and what it reports as progress, which resets the stall timer."""
 
+import time
 from queue import Queue
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -61,6 +62,17 @@ def test_a_deferral_between_the_outages_of_a_flapping_link_is_not_progress(recei
     wait_until(lambda: "does not respond" in (receiver.reception.fault or ""))
     receiver.request.record_header(ChunkHeader(retry_seconds=0.1, is_throttled=True))
     assert receiver.reception.progress_time is None
+
+
+def test_waits_after_an_outage_pause_the_stall_timer(receiver):
+    reception, now = receiver.reception, time.monotonic() + 100
+    with reception.pool.lock:
+        reception.progress_time = now
+        for outage_end_time in (now + 2, now + 5):
+            reception.record_silence("no response", outage_end_time - 1)
+            reception.record_wait(outage_end_time)
+            reception.record_wait(outage_end_time + 1)
+        assert reception.progress_time == pytest.approx(now + 2)
 
 
 def test_rows_that_failed_verification_are_retried_without_compression(receiver, caplog):

@@ -48,6 +48,8 @@ def record_shard(attempt: Attempt, command: events.AssembleShard, shard: Shard |
     publication, key = attempt.publication, (command.part_index, command.request.replicas)
     if (assembly := publication.assemblies.get(key)) and assembly.request is command.request:
         publication.assemblies = {**publication.assemblies, key: assembly._replace(shard=shard)}
+        if shard is not None:
+            attempt.record_step(key)
 
 
 def record_failure(attempt: Attempt, command: events.AssembleShard) -> None:

@@ -172,6 +172,8 @@ class Publication(Struct):
     ready_time: float | None = None
     is_delivered: bool = False
     has_tried_commit: bool = False
+    # The steps between the last rows and a publication that have counted as progress.
+    finished_steps: frozenset[object] = frozenset()
     # The version's shards: empty until they are known, and None once it is deleted.
     shards: tuple[Shard, ...] | None = ()
     # See StoredTransfer.
@@ -250,6 +252,12 @@ class Attempt(Struct, kw_only=True):
         timers, time = self.timers, self.now - age_seconds
         if timers.interruption_count < MAX_REPEAT_COUNT and time > timers.progress_time:
             timers.progress_time, timers.has_progressed = time, True
+
+    def record_step(self, step: object) -> None:
+        """Record a step toward a publication. Its repetition is no progress."""
+        if step not in self.publication.finished_steps:
+            self.publication.finished_steps |= {step}
+            self.record_activity(0.0)
 
     def record_loss(self, node: int) -> None:
         counts = self.nodes.loss_counts

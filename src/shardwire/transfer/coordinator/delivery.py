@@ -38,6 +38,7 @@ def stream_and_commit(attempt: Attempt) -> None:
     if shards is None or not has_second_copy or publication.grant_conditions is None:
         publication.ready_time = None
     elif attempt.can_issue(RECORD_KEY):
+        attempt.record_step("ready")
         _commit_if_confirmed(attempt, holdings, assemblies, shards)
     dispatch.dispatch_stripes(attempt, holdings)
     _authorize_owner(attempt)
@@ -86,6 +87,7 @@ def _commit_if_confirmed(
     if snapshot is None or not assembling.confirm_holders(attempt, holdings, assemblies):
         return
     attempt.publication.has_tried_commit = True
+    attempt.record_step("confirmed")
     attempt.finish_phase("commit")
     verified = holdings.verified.items()
     statuses = [attempt.get_status(each.nodes[0]).stripes[start] for start, each in verified]

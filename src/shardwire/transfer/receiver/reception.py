@@ -40,8 +40,10 @@ class Reception:
         self.progress_time: float | None = None
         self.fault: str | None = None
         self.is_full = False
-        # Until this time, a wait is not progress.
+        # Until this time, a wait only pauses the stall timer.
         self._degraded_time = -math.inf
+        # The latest wait, unless a request has gone unanswered since.
+        self._wait_time: float | None = None
         self._peak_unsealed_bytes: Counter[object] = Counter()
 
     def record_seal(self) -> None:
@@ -57,10 +59,13 @@ class Reception:
         """A wait for a thread, a healthy sender or the operator's cap is no stall."""
         if now > self._degraded_time:
             self.progress_time = now
+        elif self._wait_time and self.progress_time and self._degraded_time < math.inf:
+            self.progress_time = min(now, self.progress_time + now - self._wait_time)
+        self._wait_time = now
 
     def record_silence(self, fault: str, now: float) -> None:
-        """On a flapping link no request may fail, but the waits between outages are a stall."""
-        self.fault = fault
+        """On a flapping link no request may fail, but its outages add up to a stall."""
+        self.fault, self._wait_time = fault, None
         self._degraded_time = max(self._degraded_time, now + FETCH_TIMEOUT_SECONDS)
 
     def record_fault(self, error: Exception, prefix: str = "") -> None:
