@@ -9,23 +9,31 @@ varied by 2x. The counts come from wrappers in every process. No run was alterna
 
 ## Result
 
-`python -m benchmarks.overload`. The idle host had 16 nodes on 4 cores, and ran before commands were
-ordered by their age at the client. The shared host had 8 nodes on 2 cores.
+`python -m benchmarks.overload`. The idle host had 16 nodes on 4 cores. Its second figures are from the
+final code, and its first from before commands were ordered by their age at the client. The shared host had 8 nodes on 2 cores.
 
 | Case | Target | Measured |
 |---|---|---|
-| Three times capacity, *idle host* | goodput 90% | **73%** of 590 a second |
-| 500 closed-loop callers, *idle host* | 90% | **87%**, no errors |
+| Three times capacity, *idle host* | goodput 90% | **73%** of 590 a second; **53%** of 544 |
+| 500 closed-loop callers, *idle host* | 90% | **87%**; 115%. No errors |
 | p99 before, and 10 s after CPU hogs, *idle host* | normal | 0.09, 0.07 s |
 | The same for a slow etcd | normal | 0.17, 0.16 s |
 | The same for a paused commit node | normal | 0.09, 0.14 s; 1.0 s during the pause |
 | The same for a 5x burst from 3 processes; from 8 on the *idle host* | normal | 0.08, **12.7 s**; 0.10, **15.7 s** |
 | 1,000 loaders, 8 nodes on all 7 cores | all succeed, others' p99 2 s | all in 38 s, 1.5 s |
+| The same, 16 nodes on 12 cores of the *idle host* | | all in 20 s, 1.2 s |
 | 200 appends a second, 64 nodes, 60 s, *idle host* | p99 0.5 s, flat | 0.07 to 0.10 s |
 
 After a burst the cluster serves its backlog at capacity. That took about 20 s, and new writes were
 slow meanwhile. With one client process, whose backlog is bounded, queries were at 0.02 s again 9 s
 after a 4x burst.
+
+Goodput at three times capacity fell between the two runs, and the cause is not known.
+
+`benchmarks.concurrency --scenario pulls unshaped scans --gigabytes 2` ran once on the idle host,
+with 176 nodes on 32 cores, which waited for their hypervisor for 116 CPU s. `pulls` came first, so its
+connections were new, and source queries and updates had a p99 of **5.4 and 7.6 s**. Every class was
+within 1.3 s in `unshaped`, and within 1.9 s in `scans`.
 
 ## What each step gained
 

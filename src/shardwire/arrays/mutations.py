@@ -7,7 +7,6 @@ from typing import NamedTuple
 from shardwire.arrays import intents
 from shardwire.arrays.access import build_not_found_error
 from shardwire.arrays.commit_routing import Mutation, get_commit_router
-from shardwire.arrays.commit_routing import choose_commit_node as choose_commit_node
 from shardwire.arrays.leases import get_lease
 from shardwire.arrays.messages import Receipt, WriteTicket
 from shardwire.arrays.pins import list_pins
