@@ -44,3 +44,15 @@ repair intent, which protects the new copies.
 Draining one of four nodes beside three writers that pause for 20 ms, with and without rebasing (one
 run each, a shared machine, 48 MB): 3.4 against 8.9 s beside appends, and 3.0 against 4.4 s beside
 updates. Starvation itself needs larger shards, and was not reproduced.
+
+## Copies that were committed after they were gone
+
+A chaos run lost 1,848 rows: a rebalancing ran while two nodes were wiped 0.2 s apart, after the status
+had reported no missing copy. It was not reproduced. Reading the code found two ways to publish a
+manifest that names a copy which no longer exists, and both are closed.
+
+1. The commit did not compare the members' revision. A target could restart empty after the last check,
+   and report from an older snapshot that it lacked nothing. The commit now compares that revision, and
+   a node's first collection pass waits for its registration.
+2. Equal requests join one job, and an array's repairs all use one intent ID. A new attempt could take
+   the result of a cancelled one whose copies had been freed. Each request now has an attempt ID.

@@ -411,3 +411,41 @@ def test_restore_replaces_copies_with_undetected_corruption():
         client.restore_backup("events", replace=True)
 
         assert client.read("events").read_all().equals(table)
+
+
+def test_restore_reads_the_files_of_a_draining_node(tmp_path):
+    table = generate_table(300_000)
+    with start_platform({"lab": 3}) as platform:
+        assign_backup_directories(platform, tmp_path)
+        client = platform.connect("lab")
+        client.write_shards("events", [table, table[:0], table[:0]], replicas=1)
+        client.create_backup("events")
+        client.drop("events")
+        client.drain_node(0)
+        for index in (1, 2):
+            shutil.rmtree(tmp_path / f"node-{index}")
+        restart_empty(platform, "lab", [0, 1, 2])
+
+        client.restore_backup("events")
+
+        platform.get_node("lab", 0).kill(wipe=True)
+        assert client.read("events").read_all().equals(table)
+
+
+def test_verification_counts_copies_on_any_node(tmp_path):
+    with start_platform({"lab": 3}) as platform:
+        assign_backup_directories(platform, tmp_path)
+        client = platform.connect("lab")
+        client.write("events", generate_table(1_000_000))
+        backup = client.create_backup("events")
+        client.drop("events")
+        platform.add_node("lab")
+        assign_backup_directories(platform, tmp_path)
+        client.drain_node(0)
+        for path in tmp_path.glob("node-0/events/objects/*/*"):
+            path.unlink()
+        assert client.verify_backup("events") == backup
+
+        (path := max(tmp_path.glob("node-1/events/objects/*/*"), key=os.path.getsize)).unlink()
+        with pytest.raises(shardwire.CorruptDataError, match=path.name):
+            client.verify_backup("events")

@@ -66,7 +66,8 @@ def test_manifests_of_written_appended_pulled_and_restored_arrays_outlive_two_no
     mother.write("appended", table[:10])
     for start in range(10, 1_000_000, 100_000):
         mother.write("appended", table.slice(start, 100_000), mode="append")
-    lab.write("source", table)
+    # A part needs several stripes to have more than two holders.
+    lab.write("source", generate_table(5_000_000))
     mother.pull("lab", "source", name="pulled").wait(replicated=True)
     mother.create_backup("written")
     assert_manifests_outlive_two_nodes(mother, "written")

@@ -7,6 +7,7 @@ import pytest
 
 from shardwire.errors import OverloadedError
 from shardwire.maintenance import jobs
+from shardwire.maintenance.messages import CopyRequest
 
 
 @pytest.fixture
@@ -48,3 +49,17 @@ def test_job_that_is_not_polled_loses_its_lease(monkeypatch, runner):
     may_finish.set()
     with pytest.raises(OverloadedError, match="not polled"):
         leases.get().require_valid()
+
+
+def test_later_attempt_does_not_take_the_result_of_an_abandoned_one(monkeypatch, runner):
+    monkeypatch.setattr(jobs, "JOB_POLL_SECONDS", 0.01)
+    requests, may_finish = [], threading.Event()
+    poll_job = register_job(lambda request, lease: (requests.append(request), may_finish.wait()))
+    first, second = (CopyRequest("repair/events", (), True) for _ in range(2))
+    assert runner.run(poll_job(first)).result is None
+    may_finish.set()
+
+    while runner.run(poll_job(second)).result is None:
+        pass
+
+    assert len(requests) == 2

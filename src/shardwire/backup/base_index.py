@@ -24,14 +24,14 @@ class BaseIndex:
     def __init__(self, store: BlockStore) -> None:
         self._store = store
         self._lock = threading.Lock()
-        self._operation_id = ""
+        self._attempt_id = ""
         # The checksums in sorted order, the object of each, and the objects' IDs.
         self._index = np.empty(0, np.int64), np.empty(0, np.int32), list[str]()
 
-    def update_index(self, operation_id: str) -> None:
-        """Index the store once for each restore, which `operation_id` identifies."""
+    def update_index(self, attempt_id: str) -> None:
+        """Index the store once for each attempt to restore, which `attempt_id` identifies."""
         with self._lock:
-            if operation_id == self._operation_id:
+            if attempt_id == self._attempt_id:
                 return
             object_ids, rows = [], [np.empty(0, np.int64)]
             for object_id in self._store.list_object_ids():
@@ -43,9 +43,9 @@ class BaseIndex:
             checksums = np.concatenate(rows)
             owners = np.arange(len(object_ids), dtype=np.int32).repeat(list(map(len, rows[1:])))
             order = checksums.argsort()
-            self._index, self._operation_id = (
+            self._index, self._attempt_id = (
                 (checksums[order], owners[order], object_ids),
-                operation_id,
+                attempt_id,
             )
 
     def find_base(self, checksums: list[int]) -> str | None:

@@ -148,7 +148,8 @@ class CheckObjectsRequest(BackupRequest, frozen=True):
 
 
 class RestoreTarget(Struct, frozen=True):
-    operation_id: str
+    # Keeps a request from joining the job of an earlier attempt, whose objects may have been freed.
+    attempt_id: str
     intent_id: str
     # Not empty if the objects get other IDs, because the array gets another name.
     id_salt: str

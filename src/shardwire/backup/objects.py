@@ -119,7 +119,7 @@ class ObjectFiles:
 
     def load_objects(self, request: LoadObjectsRequest, lease: Lease) -> ObjectResults:
         directory, failures = get_array_directory(self._context.config, request.array), {}
-        self._bases.update_index(request.target.operation_id)
+        self._bases.update_index(request.target.attempt_id)
 
         def load_object(object_id: str) -> None:
             lease.require_valid()

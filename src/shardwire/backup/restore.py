@@ -52,6 +52,8 @@ async def restore_backup(
     async def load_and_publish() -> None:
         if await _load_commit_base(context, request) is None:
             return
+        await context.membership.refresh()
+        member_revision = context.membership.revision
         version = await _load_version(context, request, record, intent.id)
         receipt = Receipt(version.id, location.backup.row_count)
         while base := await _load_commit_base(context, request):
@@ -59,7 +61,7 @@ async def restore_backup(
             await catalog.commit(
                 records.build_publish(state, version)
                 | intents.build_commit_intent(array, request.operation_id, revision, receipt)
-                | await intent.load_fence()
+                | await intent.load_copy_fence(member_revision)
                 | await context.authorizer.fence_grants(caller.name, caller.user_id, grants)
             )
 
@@ -89,9 +91,8 @@ async def _load_version(
 ) -> Version:
     array, operation_id = request.array, request.operation_id
     target = RestoreTarget(
-        operation_id, intent_id, "" if request.new_name == array else operation_id
+        generate_id(), intent_id, "" if request.new_name == array else operation_id
     )
-    await context.membership.refresh()
     members = [member for member in context.membership.list_members() if not member.is_draining]
     nodes = list_writable_nodes(context)
     replicas = min(record.version.replicas, len({member.failure_domain for member in members}))

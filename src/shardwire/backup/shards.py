@@ -75,17 +75,28 @@ def check_group(context: WorkerContext, request: CheckGroupRequest, lease: Lease
     jobs = create_jobs(request.check, None)
     jobs.exclude_nodes({node for nodes in holders.values() for node in nodes} - request.nodes)
     jobs.run_on_holders(holders)
-    for causes in jobs.failures.values() if request.check is Check.CONTENT else ():
-        for node in request.record_nodes.intersection(causes):
-            raise CorruptDataError(f"node {node}: {causes[node]}")
+    required_counts = dict.fromkeys(holders, 1)
+    if request.check is Check.CONTENT:
+        for object_id, causes in jobs.failures.items():
+            failure_count = len(request.record_nodes.intersection(causes))
+            required_counts[object_id] = max(
+                1, len(jobs.confirmed_nodes[object_id]) + failure_count
+            )
+
+    def list_missing(object_ids: Iterable[str]) -> list[str]:
+        return [key for key in object_ids if len(jobs.confirmed_nodes[key]) < required_counts[key]]
+
     # A drain may have copied the files, or the directories may have moved to other nodes.
-    missing = {object_id for object_id in holders if not jobs.confirmed_nodes[object_id]}
+    missing = list_missing(sorted(holders))
     for node in sorted(request.nodes):
-        jobs.run_round((node, key) for key in sorted(missing) if node not in holders[key])
-        missing = {object_id for object_id in missing if not jobs.confirmed_nodes[object_id]}
-    for object_id in sorted(missing):
+        jobs.run_round((node, key) for key in missing if node not in holders[key])
+        missing = list_missing(missing)
+    for object_id in missing:
         nodes = (*holders[object_id], *request.nodes)
         jobs.require_confirmation(object_id, nodes, CorruptDataError, subject)
+        causes = jobs.failures[object_id]
+        node = min(request.record_nodes.intersection(causes, holders[object_id]))
+        raise CorruptDataError(f"node {node}: {causes[node]}")
     return Empty()
 
 
@@ -128,10 +139,12 @@ def load_shard(context: WorkerContext, request: LoadShardRequest, lease: Lease) 
         for extent in _list_section(context, request.array, section)
     ]
     members = context.directory.list_members()
-    domains = {member.node: member.failure_domain for member in members if is_writable(member)}
+    # A draining node may have a file that no other has. Repair then moves that copy.
+    domains = {member.node: member.failure_domain for member in members if member.is_alive}
+    writable = {member.node for member in members if is_writable(member)}
     candidates = {}
     for index, extent in enumerate(extents):
-        saved = [node for node in extent.holders if node in domains]
+        saved = [node for node in extent.holders if node in writable]
         existing = saved if request.keeps_holders else ()
         chosen = choose_holders(
             members, request.owner, index, len(extents), request.replicas, existing
@@ -148,7 +161,7 @@ def load_shard(context: WorkerContext, request: LoadShardRequest, lease: Lease) 
     if not request.keeps_holders:
         # The copies that are still in memory stay there, because a full cluster cannot move them.
         shared = create_jobs(requires_base=True)
-        shared.run_round((n, each.id) for each in extents for n in each.holders if n in domains)
+        shared.run_round((n, each.id) for each in extents for n in each.holders if n in writable)
         for extent_id, nodes in shared.confirmed_nodes.items():
             candidates[extent_id][:0] = nodes
     jobs = create_jobs(requires_base=False)

@@ -22,7 +22,7 @@ from shardwire.arrays.records import GARBAGE_KEY, RETIREMENT_GRACE_SECONDS
 from shardwire.catalog.backend import KeyRange
 from shardwire.cluster.placement import get_metadata_copy_count
 from shardwire.context import ControlContext
-from shardwire.errors import ShardwireError
+from shardwire.errors import CatalogUnavailableError, ShardwireError
 from shardwire.maintenance.messages import (
     COLLECT,
     GET_STORE_STATE,
@@ -134,6 +134,9 @@ class CollectionLoop:
         catalog, rpc = self._context.catalog, self._context.rpc
         address = self._context.config.address
         completed = self._completed_request
+        if self._process_id is None and not self._context.membership.is_registered:
+            # Until then, a relocation can still commit copies that this node lost in its restart.
+            raise CatalogUnavailableError("the node has not registered yet")
         state = await rpc.call_data(
             address, GET_STORE_STATE, Empty(), timeout=_WORKER_TIMEOUT_SECONDS
         )

@@ -1,5 +1,6 @@
 """Intents whose ID is reused, and which one holder at a time keeps open."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from enum import IntEnum
@@ -8,9 +9,11 @@ from typing import TypeVar
 from shardwire.arrays.records import Intent, build_close_intent, get_intent_key
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT
+from shardwire.cluster.membership import CHANGE_KEY
 from shardwire.cluster.periodic import wait_with_checks
 from shardwire.errors import (
     CatalogUnavailableError,
+    ConflictError,
     OutcomeUnknownError,
     OverloadedError,
     ShardwireError,
@@ -74,6 +77,16 @@ class ExclusiveIntent:
         if entry is None or entry.value != self._value:
             raise OverloadedError(f"intent {self.id!r} expired, or was taken over")
         return Transaction({self._key: entry.revision})
+
+    async def load_copy_fence(self, member_revision: int) -> Transaction:
+        """Also require the members' revision from before the copies were made.
+
+        A target that has restarted since may have lost them, and reported that it lacks nothing.
+        """
+        fence, change = await asyncio.gather(self.load_fence(), self._catalog.get(CHANGE_KEY))
+        if (change.revision if change else ABSENT) != member_revision:
+            raise ConflictError("a node failed, returned, joined or began to drain")
+        return fence | Transaction({CHANGE_KEY: member_revision})
 
     async def renew_during(
         self, work: Awaitable[Result], check: Callable[[], None] = lambda: None

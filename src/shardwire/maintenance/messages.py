@@ -2,9 +2,9 @@
 
 from typing import Generic, TypeVar
 
-from msgspec import Struct
+from msgspec import Struct, field
 
-from shardwire.model import Shard
+from shardwire.model import Shard, generate_id
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 
 # A job's endpoint answers within the poll interval, so a longer silence indicates a fault.
@@ -89,7 +89,15 @@ class ObjectIds(Struct, frozen=True):
     ids: list[str]
 
 
-class CopyRequest(Struct, frozen=True):
+class _Attempt(Struct, frozen=True, kw_only=True):
+    """Equal requests join one job. Intent IDs are reused, so that must end with the attempt: the
+    copies of an earlier one may have been freed.
+    """
+
+    attempt_id: str = field(default_factory=generate_id)
+
+
+class CopyRequest(_Attempt, frozen=True):
     intent_id: str
     copies: tuple[Copy, ...]
     is_background: bool
@@ -122,7 +130,7 @@ class DeficitRequest(Struct, frozen=True):
     excluded_nodes: frozenset[int]
 
 
-class RelocateRequest(Struct, frozen=True):
+class RelocateRequest(_Attempt, frozen=True):
     intent_id: str
     shard: Shard
     replicas: int
@@ -138,7 +146,7 @@ class RelocateRequest(Struct, frozen=True):
     may_share: bool = False
 
 
-class RebaseRequest(Struct, frozen=True):
+class RebaseRequest(_Attempt, frozen=True):
     """Applies finished relocations to a shard that a writer has made of the relocated ones."""
 
     intent_id: str

@@ -2,8 +2,9 @@
 
 import asyncio
 import logging
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -43,6 +44,7 @@ async def commit_replacements(
     planned: Version,
     replacements: Mapping[Shard, Shard],
     intent: ExclusiveIntent,
+    member_revision: int,
     *,
     is_in_place: bool,
 ) -> bool:
@@ -64,7 +66,8 @@ async def commit_replacements(
             return await run_job(context, relocations[0][1].manifest_holders, REBASE_SHARD, request)
         return shard
 
-    applied, current = await _commit_shards(catalog, array, pending, intent, is_in_place)
+    load_fence = partial(intent.load_copy_fence, member_revision)
+    applied, current = await _commit_shards(catalog, array, pending, load_fence, is_in_place)
     has_progress = bool(applied)
     pending = {old: new for old, new in pending.items() if old not in applied}
     for _ in range(_MAX_REBASE_COUNT):
@@ -74,7 +77,7 @@ async def commit_replacements(
         known_shards.update(results, results.values())
         if not (rebased := select_replacements(array, results)):
             break
-        applied, current = await _commit_shards(catalog, array, rebased, intent, is_in_place)
+        applied, current = await _commit_shards(catalog, array, rebased, load_fence, is_in_place)
         has_progress |= bool(applied)
         owners = {shard.node for shard in rebased.keys() - applied}
         pending = {old: new for old, new in pending.items() if old.node in owners}
@@ -85,12 +88,12 @@ async def _commit_shards(
     catalog: Catalog,
     array: str,
     replacements: Mapping[Shard, Shard],
-    intent: ExclusiveIntent,
+    load_fence: Callable[[], Awaitable[Transaction]],
     is_in_place: bool,
 ) -> tuple[set[Shard], tuple[Shard, ...]]:
     """Return the shards that were replaced, and those of the current version."""
     while True:
-        state, fence = await asyncio.gather(load_array(catalog, array), intent.load_fence())
+        state, fence = await asyncio.gather(load_array(catalog, array), load_fence())
         if state.version is None:
             return set(), ()
         if not (applied := replacements.keys() & state.version.shards):

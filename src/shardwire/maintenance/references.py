@@ -68,6 +68,7 @@ class ReferenceTracker:
             local = self._shards.get(manifest_id) or self._add_shard(manifest_id, shard, sequence)
             if local.shard != shard:
                 # Repair has given the same manifest other holders.
+                self.candidate_ids.update(self._store.filter_present(local.copies))
                 local = self._add_shard(manifest_id, shard, local.first_sequence)
             local.selections = selections
             if not local.is_resolved:

@@ -141,8 +141,9 @@ class RepairLoop:
         self, array: str, intent: ExclusiveIntent, usable_nodes: frozenset[int]
     ) -> bool:
         """Repair each version of the array once. Return whether any shard was relocated."""
-        catalog = self._context.catalog
-        snapshot = await self._reader.read_snapshot()
+        catalog, membership = self._context.catalog, self._context.membership
+        snapshot, _ = await asyncio.gather(self._reader.read_snapshot(), membership.refresh())
+        member_revision = membership.revision
         repairable = self._list_repairable(snapshot, usable_nodes)
         records = [record for record in repairable if record.version.array == array]
         if not records:
@@ -155,13 +156,19 @@ class RepairLoop:
         for record in records:
             if get_version_key(array, record.version.id) not in snapshot.retired_keys:
                 await commit_replacements(
-                    self._context, record.version, replacements, intent, is_in_place=True
+                    self._context,
+                    record.version,
+                    replacements,
+                    intent,
+                    member_revision,
+                    is_in_place=True,
                 )
         for record in records:
             if not replacements.keys().isdisjoint(record.version.shards):
                 # If the version is still current, this fails on its revision.
                 relocated = replace_shards(record.version, replacements)
                 await catalog.commit(
-                    build_relocate(relocated, record.revision) | await intent.load_fence()
+                    build_relocate(relocated, record.revision)
+                    | await intent.load_copy_fence(member_revision)
                 )
         return True

@@ -197,17 +197,16 @@ class Rebalancer:
         revision = context.membership.revision
 
         def check_members() -> None:
-            # A target that has restarted may have lost its new copies.
             if context.membership.revision != revision:
                 raise OverloadedError("a node failed, returned, joined or began to drain")
 
         try:
             await intent.open()
             results = await intent.renew_during(run_relocations(context, requests), check_members)
-            await context.membership.refresh()
-            check_members()
             replacements = select_replacements(array, results)
-            commit = commit_replacements(context, version, replacements, intent, is_in_place=False)
+            commit = commit_replacements(
+                context, version, replacements, intent, revision, is_in_place=False
+            )
             if await intent.renew_during(commit, check_members):
                 self._retry_seconds = 0.0
         except ShardwireError as error:
