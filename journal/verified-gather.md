@@ -95,6 +95,8 @@ Arrow terms now read verified private copies, and `gather_extent` verifies each 
 reading it. `gather_chunk` verifies only before: a second pass at 60 GB/s is calculated to add 6% to
 30% of the sensor table. Its window is the time that one column takes, or 512 KiB of small blocks.
 
+Superseded in 0.4.0 by [verified copies](verified-copies.md).
+
 ## Wire effort 1
 
 At 30% of the sensor table, effort 1 saved 3.8 bytes a row for 82 ms per source GB, and effort 2
