@@ -72,7 +72,9 @@ of 90% and saw the commit first. With the slow receiver, 0.9 to 1.9% of the byte
 - **The first copies used a stale compression effort** if the last replication had run on a faster
   link. Other peers now wait for one extent. The gain is within the noise of the runs above.
 - **Stripes of 1.9 MB** cut two thirds of their source extents, which are then gathered instead of
-  sent as stored. That is the slower whole-table row. The minimum is now 3.5 MB.
+  sent as stored. That is the slower whole-table row. The minimum is now 3.5 MB, whose gain for that
+  row is not measured. With it, on a shared machine and 29 MB a receiver, equal links took 6.5 s and a
+  receiver at a quarter of the rate 7.6 and 7.3 s.
 - **Replicated over visible stays at 2.1 to 2.2.** The copies are as many bytes as the rows, their
   acknowledgements share the links, and the fullest node has 2% more than the mean. The shares of
   these causes were not measured.
@@ -83,6 +85,21 @@ of 90% and saw the commit first. With the slow receiver, 0.9 to 1.9% of the byte
   its links had healed. In those 5 s a wait now pauses the timer, so only the outages add up.
 - **The steps after the last row were no progress,** so pulls with `stall_timeout=0.5` failed at 100%
   on a busy machine. Each manifest, and the confirmation, now counts once.
+
+## 100 refreshes
+
+`python -m benchmarks.refresh`, seeds 1 and 2, on a shared machine whose load varied, so the times
+are indicative. Flight's full transfer took 8.5 s. Times are medians of three, and the rest the worst.
+
+| 1% new and 1% expired | First days | After 100 days |
+|---|---|---|
+| Seconds | 0.45, 0.41 | 0.48, 0.59 |
+| Share of a full pull's bytes on all links | 1.9%, 1.9% | **3.2%, 4.4%** |
+| Extra memory | 1.7%, 1.7% | 1.6%, 1.5% |
+| Fullest node over emptiest | 1.05, 1.05 | 1.02, 1.02 |
+
+The same number of rows moved. The destination received 2.8% a day on average, compaction included, so
+compaction during the measured refresh is the suspect for the worst days. That is not established.
 
 ## Simulation
 
