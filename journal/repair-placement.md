@@ -48,7 +48,7 @@ updates. Starvation itself needs larger shards, and was not reproduced.
 ## Copies that were committed after they were gone
 
 A chaos run lost 1,848 rows: a rebalancing ran while two nodes were wiped 0.2 s apart, after the status
-had reported no missing copy. It was not reproduced. Reading the code found two ways to publish a
+had reported no missing copy. That run was not reproduced. Reading the code found two ways to publish a
 manifest that names a copy which no longer exists, and both are closed.
 
 1. The commit did not compare the members' revision. A target could restart empty after the last check,
@@ -56,3 +56,4 @@ manifest that names a copy which no longer exists, and both are closed.
    a node's first collection pass waits for its registration.
 2. Equal requests join one job, and an array's repairs all use one intent ID. A new attempt could take
    the result of a cancelled one whose copies had been freed. Each request now has an attempt ID.
+   An interrupted rebalancing reproduced this one without any fault: 8.4 MB of copies were missing.

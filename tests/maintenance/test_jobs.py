@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from shardwire.errors import OverloadedError
+from shardwire.errors import ConflictError
 from shardwire.maintenance import jobs
 from shardwire.maintenance.messages import CopyRequest
 
@@ -47,7 +47,7 @@ def test_job_that_is_not_polled_loses_its_lease(monkeypatch, runner):
     poll_job = register_job(lambda request, lease: (leases.put(lease), may_finish.wait()))
     assert runner.run(poll_job("copy")).result is None
     may_finish.set()
-    with pytest.raises(OverloadedError, match="not polled"):
+    with pytest.raises(ConflictError, match="not polled"):
         leases.get().require_valid()
 
 

@@ -75,7 +75,7 @@ class ExclusiveIntent:
         """Return a comparison that holds until the next renewal, expiry or takeover."""
         entry = await self._catalog.get(self._key)
         if entry is None or entry.value != self._value:
-            raise OverloadedError(f"intent {self.id!r} expired, or was taken over")
+            raise ConflictError(f"intent {self.id!r} expired, or was taken over")
         return Transaction({self._key: entry.revision})
 
     async def load_copy_fence(self, member_revision: int) -> Transaction:

@@ -9,7 +9,7 @@ from typing import TypeVar
 from shardwire.cluster.calls import PeerCaller
 from shardwire.cluster.jobs import JobTable
 from shardwire.context import ControlContext, WorkerContext
-from shardwire.errors import NodeUnreachableError, OverloadedError
+from shardwire.errors import ConflictError, NodeUnreachableError
 from shardwire.maintenance.messages import JOB_POLL_SECONDS, JOB_POLL_TIMEOUT_SECONDS, JobResponse
 from shardwire.rpc.endpoint import Endpoint
 from shardwire.threads import create_bulk_pool
@@ -30,7 +30,7 @@ class Lease:
 
     def require_valid(self) -> None:
         if self.is_expired():
-            raise OverloadedError(f"the job was not polled for {LEASE_SECONDS} s; retry")
+            raise ConflictError(f"the job was not polled for {LEASE_SECONDS} s; retry")
 
 
 def register_job(

@@ -10,7 +10,7 @@ from shardwire.arrays.records import (
 )
 from shardwire.cluster.placement import is_writable
 from shardwire.context import ControlContext
-from shardwire.errors import OverloadedError, ShardwireError
+from shardwire.errors import ConflictError, ShardwireError
 from shardwire.maintenance.collection import MAX_REVISION_AGE_SECONDS
 from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority, get_copy_intent_id
 from shardwire.maintenance.publication import (
@@ -120,7 +120,7 @@ class RepairLoop:
 
         def check_nodes() -> None:
             if self._list_usable_nodes() != usable_nodes:
-                raise OverloadedError("a node failed, returned, joined or began to drain")
+                raise ConflictError("a node failed, returned, joined or began to drain")
 
         async def run_rounds() -> None:
             for _ in range(_MAX_ROUND_COUNT):

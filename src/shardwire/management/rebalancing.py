@@ -17,7 +17,7 @@ from shardwire.cluster.members import Member
 from shardwire.cluster.placement import is_writable
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
-from shardwire.errors import DataUnavailableError, OverloadedError, ShardwireError
+from shardwire.errors import ConflictError, DataUnavailableError, OverloadedError, ShardwireError
 from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority, get_copy_intent_id
 from shardwire.maintenance.health import needs_repair
 from shardwire.maintenance.jobs import run_job
@@ -198,7 +198,7 @@ class Rebalancer:
 
         def check_members() -> None:
             if context.membership.revision != revision:
-                raise OverloadedError("a node failed, returned, joined or began to drain")
+                raise ConflictError("a node failed, returned, joined or began to drain")
 
         try:
             await intent.open()
