@@ -112,6 +112,10 @@ so a discard of published rows is detected. Of 80,000 schedules, eight failed:
 | 2 | A refresh cut a large gap into too few stripes to fit. | Up to 16, as in a first pull. |
 | 3 | The model: its measure of an early failure, and its copies of reused rows. | The model. |
 
+A later run of 40,000 pulls passed, and a refresh showed one more fault. A node adopted a link again
+from another holder, its digest stayed the same, and the manifest that named only the lost holder was
+committed. A link's holders are now part of the digest.
+
 ## Costs
 
 - `transfer/` grew from 7,464 to about 8,240 lines. Delegates, successors and rounds were smaller than

@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from shardwire.errors import CorruptDataError, StaleEpochError
-from shardwire.model import NodeAddress
+from shardwire.model import Extent, NodeAddress
 from shardwire.store import BlockStore
 from shardwire.transfer.receiver import assigned_work, messages, worker
 from shardwire.transfer.receiver.ledger import Ledger, LedgerEntry
@@ -124,6 +124,16 @@ def test_stripe_that_a_copy_will_replace_is_not_reported_as_complete(receiver, j
         status = assign_stripes(receiver, pulls=frozenset(), copies=copies)
         assert status.stripes[0].digest == expected
     receiver.reserve_memory(messages.ReserveRequest(FENCE, 0, has_ended=True), None)
+
+
+def test_digest_changes_with_the_holders_of_a_link(store):
+    def get_digest(holders):
+        ledger = Ledger(store, "intent", 0)
+        ledger.load_stripes(STRIPES)
+        ledger.add_links([(0, Extent("link", 6, 8, 8, holders))], {})
+        return ledger.get_digest(0)
+
+    assert get_digest((1, 2)) == get_digest((2, 1)) != get_digest((1,))
 
 
 def test_ledger_resumes_from_extents_that_neither_overlap_nor_cross_stripes(store):

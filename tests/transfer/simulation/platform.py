@@ -49,6 +49,7 @@ class Platform:
         self.receivers = Receivers(self, rows_per_second)
         self.count_seconds = random.choice([0.01, 0.3])
         self.assembly_seconds = random.choice([0.0, 0.0, 0.3])
+        self._replicas = catalog.record.replicas
         self.base = list(self._generate_base()) if catalog.record.status.request.replace else []
         # By base extent, the incarnations of the nodes that have linked it.
         self.links = {}
@@ -117,7 +118,7 @@ class Platform:
         bounds = itertools.pairwise(row_count * index // count for index in range(count + 1))
         for index, rows in enumerate(bounds):
             owner = index // _BASE_EXTENTS_PER_NODE
-            holders = random.sample(nodes, self.catalog.record.replicas)
+            holders = random.sample(nodes, self._replicas)
             if owner not in holders and random.random() >= moved_share:
                 holders[0] = owner
             if rows[0] < rows[1] and random.random() < kept_share:
@@ -131,7 +132,7 @@ class Platform:
             self.links[extent] = {node: self.workers[node].incarnation for node in holders}
             if holders:
                 size = (stop - start) * ROW_BYTES
-                missing_bytes = size * (len(holders) < self.catalog.record.replicas)
+                missing_bytes = size * (len(holders) < self._replicas)
                 runs[owner].append(LinkedRun(*extent[:3], stop - start, size, 0, missing_bytes))
                 sizes[owner].update(dict.fromkeys(holders, size))
         return Reuse(tuple(Match(tuple(runs[node]), sizes[node]) for node in runs), True)

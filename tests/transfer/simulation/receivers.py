@@ -111,7 +111,8 @@ class Worker:
     def get_digest(self, stripe):
         extents = self.list_extents(stripe.start)
         is_complete = count_rows(extents) == stripe.row_count
-        return hash(tuple(extent[:2] for extent in extents)) if is_complete else 0
+        identities = ((e.id, e.row_count, *sorted(e.holders or ())) for e in extents)
+        return hash(tuple(identities)) if is_complete else 0
 
 
 class Receivers:

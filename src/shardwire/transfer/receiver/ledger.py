@@ -97,7 +97,9 @@ class _StripeRows:
         return StripeStatus(row_count, 0 if self.missing else digest % (1 << 62) + 1, *others)
 
     def _add_totals(self, item: _Item, sign: int) -> None:
-        extent, digest = item.extent, compute_checksum(item.extent.id.encode())
+        # A manifest lists a link with the holders that the ledger names, so they count too.
+        extent, holders = item.extent, sorted(item.extent.holders) if item.is_link else ""
+        digest = compute_checksum(f"{extent.id}{holders}".encode())
         stored_bytes, reused_count = (
             (0, extent.row_count) if item.is_link else (extent.stored_bytes, 0)
         )
