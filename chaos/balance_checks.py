@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from statistics import fmean
 
-from chaos.history import SIDES, History, Sample, Side, Violation
+from chaos.history import RECOVERY_SECONDS, SIDES, History, Sample, Side, Violation
 
 MAX_EXCESS_FRACTION = 0.10
 # A node that has lost its copies counts again once it is this close to the mean of the others.
@@ -23,7 +23,8 @@ def measure_excesses(history: History, side: Side) -> Iterator[tuple[float, Samp
     """The mean omits the nodes that a fault has emptied, because they are no fault of repair."""
     refilling_nodes = set[int]()
     for sample in (sample for sample in history.samples if sample.side == side):
-        faults = history.list_cluster_faults(sample.time - 1, sample.time, side)
+        # A node that returns after repair still has its old copies for a few seconds.
+        faults = history.list_cluster_faults(sample.time - RECOVERY_SECONDS, sample.time, side)
         targets = {int(fault.target) for fault in faults if fault.target.isdecimal()}
         refilling_nodes |= targets
         fractions = sample.node_fractions
