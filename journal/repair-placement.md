@@ -53,7 +53,8 @@ manifest that names a copy which no longer exists, and both are closed.
 
 1. The commit did not compare the members' revision. A target could restart empty after the last check,
    and report from an older snapshot that it lacked nothing. The commit now compares that revision, and
-   a node's first collection pass waits for its registration.
+   a node reports its missing copies only from a pass after its registration. Delaying the whole first
+   pass instead leaked a failed restore's objects, which a lost manifest might have listed.
 2. Equal requests join one job, and an array's repairs all use one intent ID. A new attempt could take
    the result of a cancelled one whose copies had been freed. Each request now has an attempt ID.
    An interrupted rebalancing reproduced this one without any fault: 8.4 MB of copies were missing.

@@ -22,7 +22,7 @@ from shardwire.arrays.records import GARBAGE_KEY, RETIREMENT_GRACE_SECONDS
 from shardwire.catalog.backend import KeyRange
 from shardwire.cluster.placement import get_metadata_copy_count
 from shardwire.context import ControlContext
-from shardwire.errors import CatalogUnavailableError, ShardwireError
+from shardwire.errors import ShardwireError
 from shardwire.maintenance.messages import (
     COLLECT,
     GET_STORE_STATE,
@@ -68,6 +68,7 @@ class CollectionLoop:
         # The intents that were open when the worker started may commit copies that it has lost.
         self._process_id: str | None = None
         self._inherited_intents: frozenset[str] = frozenset()
+        self._has_registered = False
 
     async def poll_catalog(self) -> None:
         snapshot = await self._context.catalog.read([KeyRange(GARBAGE_KEY)])
@@ -134,9 +135,7 @@ class CollectionLoop:
         catalog, rpc = self._context.catalog, self._context.rpc
         address = self._context.config.address
         completed = self._completed_request
-        if self._process_id is None and not self._context.membership.is_registered:
-            # Until then, a relocation can still commit copies that this node lost in its restart.
-            raise CatalogUnavailableError("the node has not registered yet")
+        self._has_registered |= self._context.membership.is_registered
         state = await rpc.call_data(
             address, GET_STORE_STATE, Empty(), timeout=_WORKER_TIMEOUT_SECONDS
         )
@@ -153,7 +152,7 @@ class CollectionLoop:
         if state.process_id != self._process_id:
             self._process_id, self._inherited_intents = state.process_id, snapshot.open_intents
         self._inherited_intents &= snapshot.open_intents
-        request = self._build_request(state, snapshot)
+        request = replace(self._build_request(state, snapshot), has_registered=self._has_registered)
         if request != completed:
             response = await rpc.call_data(
                 address, COLLECT, request, timeout=_WORKER_TIMEOUT_SECONDS

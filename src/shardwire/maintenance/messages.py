@@ -66,6 +66,8 @@ class CollectRequest(Struct, frozen=True, kw_only=True):
     held_key_digests: frozenset[str] = frozenset()
     # The keys of all other versions, which are deleted within seconds.
     expiring_versions: frozenset[str] = frozenset()
+    # Until the node has registered, a relocation can commit copies that it lost in its restart.
+    has_registered: bool = True
 
 
 class CollectResponse(Struct, frozen=True):

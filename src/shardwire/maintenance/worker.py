@@ -53,7 +53,7 @@ def register_worker(context: WorkerContext) -> None:
     ) -> messages.CollectResponse:
         nonlocal corrupt_count
         # Read first, so that the result includes everything that a finished scrub has found.
-        is_unverified = scrubber.suspects_corruption
+        is_unverified = scrubber.suspects_corruption or not request.has_registered
         result = collector.collect_garbage(request)
         previous_count, corrupt_count = corrupt_count, collector.get_state().corrupt_count
         if corrupt_count and not previous_count:
