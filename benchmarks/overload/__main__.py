@@ -10,7 +10,7 @@ import os
 import subprocess
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -51,6 +51,17 @@ def select_samples(samples, start_time, seconds):
     return [sample for sample in samples if start_time <= sample.due_time < start_time + seconds]
 
 
+def print_outcomes(samples):
+    start_time = min(sample.due_time for sample in samples)
+    counts = defaultdict(Counter)
+    for sample in samples:
+        outcome = "late" if sample.seconds > PROMISE_SECONDS else "in time"
+        end_second = int(sample.due_time + sample.seconds - start_time)
+        counts["failed" if sample.error else outcome][end_second] += 1
+    for outcome, each in sorted(counts.items()):
+        print(f"    {outcome}, by second of the answer: {[each[t] for t in range(max(each) + 1)]}")
+
+
 class Experiment:
     def __init__(self, resources, arguments):
         self.arguments, self.missed_count, self._capacity = arguments, 0, None
@@ -78,6 +89,7 @@ class Experiment:
         self.pools = [
             resources.enter_context(self.create_pool(clients)) for _ in range(self.process_count)
         ]
+        self.generator_pids = [pool.submit(os.getpid).result() for pool in self.pools]
         self.collect_samples(self.start_closed_loops(4 * self.process_count, 5)[1])
 
     def create_pool(self, clients):
@@ -106,6 +118,7 @@ class Experiment:
             "control": [node.pids[0] for node in self.nodes],
             "workers": [node.pids[-1] for node in self.nodes],
             "etcd": [member.pid for member in self.etcd_members],
+            "generators": self.generator_pids,
         }
         before = {name: get_cpu_seconds(each) for name, each in pids.items()}
         samples = [sample for future in futures for sample in future.result()]
@@ -144,6 +157,8 @@ class Experiment:
         }.items():
             samples = self.collect_samples(start_load()[1])
             share = compute_goodput(samples, seconds) / capacity
+            if self.arguments.verbose:
+                print_outcomes(samples)
             error_count = sum(bool(sample.error) for sample in samples)
             self.report(
                 share >= 0.9, f"{name}: goodput {share:.0%} of capacity, {error_count} errors"
@@ -158,6 +173,7 @@ class Experiment:
         self.run_disturbance(name)
         samples = self.collect_samples(futures)
         if self.arguments.verbose:
+            print_outcomes(samples)
             for command in COMMAND_WEIGHTS:
                 matches = [sample for sample in samples if sample.command == command]
                 windows = [select_samples(matches, start_time + t, 5) for t in range(0, 30, 5)]
