@@ -29,7 +29,7 @@ MAX_CONNECTIONS_PER_USER = 4096
 MAX_REQUESTS_PER_SECOND = 2000
 # Of one user and class, at one node.
 MAX_QUEUED_COMMANDS = 2048
-# Queries and changes that one client process has waiting for one cluster.
+# A client process sheds load once this many of its commands to one cluster are late.
 MAX_LATE_COMMANDS_PER_PROCESS = 512
 MAX_LEASED_RECORDS_PER_USER = 16_384
 

@@ -2,14 +2,15 @@
 
 import asyncio
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
 
 from shardwire.errors import NodeUnreachableError, OverloadedError
-from shardwire.rpc import control_client, control_pool
-from shardwire.rpc.backlog import LATE_SECONDS, Backlog
+from shardwire.rpc import control_pool, shedding
+from shardwire.rpc.backlog import LATE_SECONDS, STALE_SECONDS, Backlog
 from shardwire.rpc.control_client import ControlClient
 from shardwire.rpc.control_connection import ControlConnection
 from shardwire.rpc.gates import get_statement_shape
@@ -54,6 +55,7 @@ def servers(tmp_path):
 
 @pytest.fixture
 def client(servers):
+    shedding.commands_by_cluster.clear()
     arguments = [servers.address], servers.user_credentials, TIMEOUT
     with closing(ControlClient(*arguments, sheddable_names=[GATED.name])) as client:
         yield client
@@ -86,19 +88,81 @@ def test_command_that_is_not_admitted_in_time_reports_overload(client, start_slo
         client.call(GATED, Text("slow"), timeout=3)
 
 
-def test_process_with_a_late_backlog_refuses_only_new_commands(
+def test_process_with_a_late_backlog_sheds_only_its_own_waiting_commands(
     servers, client, start_slow_calls, monkeypatch
 ):
-    monkeypatch.setattr(control_client, "MAX_LATE_COMMANDS_PER_PROCESS", 4)
-    calls = start_slow_calls(4)
-    monkeypatch.setattr(control_client, "LATE_SECONDS", 0)
-    with pytest.raises(OverloadedError, match="4 commands of this process"):
-        client.call(GATED, Text("fast"))
-    assert client.call(ECHO, Text()) == Text()
+    running_calls = start_slow_calls(LIMIT)
+    other_client = ControlClient([servers.address], servers.user_credentials, TIMEOUT)
+    with closing(other_client), ThreadPoolExecutor(5) as pool:
+        other_call = pool.submit(other_client.call, GATED, Text("slow"))
+        calls = [pool.submit(client.call, GATED, Text("slow")) for _ in range(4)]
+        wait_until(lambda: servers.arrival_count >= LIMIT + 5)
+        time.sleep(STALE_SECONDS)
+        assert client.call(GATED, Text("fast")) == Text("fast")
+        assert not any(call.done() for call in calls)
 
-    servers.may_finish.set()
-    assert all(call.result() for call in calls)
-    assert client.call(GATED, Text("fast")) == Text("fast")
+        monkeypatch.setattr(shedding, "MAX_LATE_COMMANDS_PER_PROCESS", LIMIT + 4)
+        assert client.call(GATED, Text("fast")) == Text("fast")
+        errors = [call.exception() for call in calls]
+        servers.may_finish.set()
+
+    assert all(isinstance(error, OverloadedError) and "was shed" in str(error) for error in errors)
+    assert [call.result() for call in (*running_calls, other_call)] == [Text("slow")] * (LIMIT + 1)
+    wait_until(lambda: not shedding.commands_by_cluster[servers.address.cluster].is_shedding())
+
+
+def test_commands_that_wait_for_a_connection_are_shed(servers, client, monkeypatch):
+    may_connect = threading.Event()
+
+    class DelayedConnection(ControlConnection):
+        def __init__(self, *arguments):
+            may_connect.wait(TIMEOUT)
+            super().__init__(*arguments)
+
+    monkeypatch.setattr(control_pool, "ControlConnection", DelayedConnection)
+    monkeypatch.setattr(shedding, "MAX_LATE_COMMANDS_PER_PROCESS", 1)
+    with ThreadPoolExecutor(3) as pool:
+        other_call = pool.submit(client.call, ECHO, Text())
+        stale_call = pool.submit(client.call, GATED, Text("fast"), is_mutation=True)
+        wait_until(lambda: sum(len(each._backlogs) for each in client._pools.copy().values()) == 2)
+        time.sleep(STALE_SECONDS)
+        new_call = pool.submit(client.call, GATED, Text("fast"))
+        with pytest.raises(OverloadedError, match="was shed"):
+            stale_call.result()
+        may_connect.set()
+
+    assert (other_call.result(), new_call.result()) == (Text(), Text("fast"))
+    assert servers.arrival_count == 1
+
+
+def test_change_that_may_have_taken_effect_is_not_shed(servers, client, monkeypatch):
+    endpoint, attempts = declare_endpoint("ambiguous"), []
+
+    async def lose_first_reply(request, caller):
+        attempts.append(request)
+        if len(attempts) == 1:
+            raise NodeUnreachableError("the reply was lost")
+        return request
+
+    servers.control.register(endpoint, lose_first_reply)
+    monkeypatch.setattr(shedding, "MAX_LATE_COMMANDS_PER_PROCESS", 0)
+    start_time = time.monotonic() - STALE_SECONDS
+    assert client.call(endpoint, Text(), is_mutation=True, start_time=start_time) == Text()
+
+
+def test_refusal_is_reported_if_the_last_attempt_times_out(servers, client):
+    endpoint, attempts = declare_endpoint("refused"), []
+
+    async def refuse_first_attempt(request, caller):
+        attempts.append(request)
+        if len(attempts) == 1:
+            raise NodeUnreachableError("the node runs another release")
+        await asyncio.sleep(TIMEOUT)
+
+    servers.control.register(endpoint, refuse_first_attempt)
+    client.call(ECHO, Text())
+    with pytest.raises(NodeUnreachableError, match="another release"):
+        client.call(endpoint, Text(), timeout=1)
 
 
 def test_command_stops_when_its_caller_disconnects_or_times_out(servers):

@@ -59,7 +59,7 @@ class Session:
                 self.timeout,
                 discovers_members=True,
                 suspects=data.suspects,
-                sheddable_names=(QUERY.name, messages.OPEN_INTENT.name),
+                sheddable_names=(QUERY.name, messages.OPEN_INTENT.name, messages.LIST_ARRAYS.name),
             )
             self._clients_by_pid.setdefault(pid, (control, data, ClientLease(control)))
         return self._clients_by_pid[pid]

@@ -9,6 +9,8 @@ Item = TypeVar("Item")
 
 # A command that has waited this long is late whatever happens, so newer ones go first.
 LATE_SECONDS = 0.5
+# A client process that sheds load gives up its waiting commands at this age.
+STALE_SECONDS = 2 * LATE_SECONDS
 _MAX_STARVATION_SECONDS = 30.0
 
 
@@ -38,6 +40,10 @@ class Backlog(Generic[Item]):
         del self._items[bisect_left(self._items, self._keys[item], key=self._keys.__getitem__)]
         del self._keys[item]
         return item
+
+    def list_stale(self, now: float) -> list[Item]:
+        cutoff = now - STALE_SECONDS, 0, 0.0
+        return self._items[: bisect_left(self._items, cutoff, key=self._keys.__getitem__)]
 
     def pop_oldest(self) -> Item:
         return self.remove(self._items[0])

@@ -5,7 +5,6 @@ import os
 import random
 import ssl
 import time
-from collections import defaultdict
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -26,12 +25,13 @@ from shardwire.errors import (
 from shardwire.limits import MAX_LATE_COMMANDS_PER_PROCESS, MAX_REQUEST_BYTES, check_limit
 from shardwire.model import NodeAddress
 from shardwire.rpc import protocol
-from shardwire.rpc.backlog import LATE_SECONDS
+from shardwire.rpc.backlog import STALE_SECONDS
 from shardwire.rpc.control_connection import ControlConnection
 from shardwire.rpc.control_pool import ControlPool
 from shardwire.rpc.credentials import Credentials
 from shardwire.rpc.endpoint import Empty, Endpoint, Request, Response
 from shardwire.rpc.pool import ConnectionPool
+from shardwire.rpc.shedding import ProcessCommands, commands_by_cluster
 from shardwire.rpc.suspects import Suspects
 
 # Four heartbeat intervals. It grows after each timeout, so an overloaded cluster still answers.
@@ -60,6 +60,22 @@ class _Call:
     may_have_executed: bool = False
     catalog_failure_count: int = 0
     start_time: float = field(default_factory=time.monotonic)
+    # Set if the process may give up this call.
+    commands: ProcessCommands | None = None
+    pool: ControlPool | None = None
+
+    def get_shedder(self) -> ProcessCommands | None:
+        """A change that may have taken effect is never shed: its caller needs the outcome."""
+        return None if self.is_mutation and self.may_have_executed else self.commands
+
+    def check_shedding(self, error: ShardwireError) -> None:
+        shedder, age = self.get_shedder(), time.monotonic() - self.start_time
+        if shedder is not None and shedder.is_shedding() and age >= STALE_SECONDS:
+            raise OverloadedError(
+                f"{self.endpoint_name} was shed after {age:.3g} s ({error}), because this process "
+                f"reached {MAX_LATE_COMMANDS_PER_PROCESS} late commands: use fewer threads, or "
+                "retry later"
+            ) from error
 
     def get_timeout(self, is_queued: bool = False) -> float:
         """Return the timeout for the next socket operation."""
@@ -69,23 +85,6 @@ class _Call:
         return min(
             self.inactivity_timeout + is_queued * protocol.QUEUED_INTERVAL_SECONDS, remaining
         )
-
-
-# The sheddable calls of this process, by cluster.
-_commands = defaultdict[str, set[_Call]](set)
-os.register_at_fork(after_in_child=_commands.clear)
-
-
-def _check_backlog(cluster: str) -> None:
-    """Refuse a new command instead of letting a backlog grow that would outlast the overload."""
-    if len(_commands[cluster]) >= MAX_LATE_COMMANDS_PER_PROCESS:
-        cutoff = time.monotonic() - LATE_SECONDS
-        count = sum(call.start_time < cutoff for call in _commands[cluster].copy())
-        if count >= MAX_LATE_COMMANDS_PER_PROCESS:
-            raise OverloadedError(
-                f"the command was not sent, because {count} commands of this process already wait "
-                f"for cluster {cluster!r}: use fewer threads, or retry later"
-            )
 
 
 class ControlClient:
@@ -150,10 +149,9 @@ class ControlClient:
             endpoint.name, body, deadline, _INITIAL_INACTIVITY_TIMEOUT_SECONDS, is_mutation
         )
         call.start_time = start_time or call.start_time
-        cluster = self._address.cluster
-        if endpoint.name in self._sheddable_names:
-            _check_backlog(cluster)
-            _commands[cluster].add(call)
+        if endpoint.name in self._sheddable_names or start_time is not None:
+            call.commands = commands_by_cluster[self._address.cluster]
+            call.commands.add_command(call)
         try:
             content = self._retry_call(call)
         except (DataUnavailableError, PermissionDeniedError) as error:
@@ -163,7 +161,8 @@ class ControlClient:
                 ) from error
             raise
         finally:
-            _commands[cluster].discard(call)
+            if call.commands is not None:
+                call.commands.remove_command(call)
         if time.monotonic() >= self._discovery_time:
             self._discover_members()
         return protocol.decode_json(content, endpoint.response_type)
@@ -188,7 +187,7 @@ class ControlClient:
         untrusted: set[NodeAddress] = set()
         mismatched: set[NodeAddress] = set()
         retry_delay = _INITIAL_RETRY_DELAY_SECONDS
-        refusal: OverloadedError | None = None
+        refusal: ShardwireError | None = None
         while True:
             address = self._address
             try:
@@ -208,10 +207,12 @@ class ControlClient:
                     untrusted.add(address)
                     if untrusted.issuperset(self._addresses):
                         raise PermissionDeniedError(str(error)) from error
+                call.check_shedding(error)
                 if refusal is not None and time.monotonic() >= call.deadline:
-                    # The overload used up the time that this attempt lacked.
+                    # The refused attempts used up the time that this one lacked.
                     raise refusal from error
-                refusal = error if isinstance(error, OverloadedError) else None
+                is_refusal = isinstance(error, OverloadedError | NodeUnreachableError)
+                refusal = error if is_refusal and error.__cause__ is None else None
                 failed.add(address)
                 if failed.issuperset(self._addresses) or isinstance(error, OverloadedError):
                     failed = {address}
@@ -260,17 +261,32 @@ class ControlClient:
     def _exchange(self, address: NodeAddress, call: _Call) -> tuple[int, bytes]:
         # A forked child has none of its parent's threads.
         key = address, os.getpid()
-        pool = self._pools.get(key) or self._pools.setdefault(
-            key, ControlPool(address, self._credentials, self._idle)
+        pool = call.pool = self._pools.get(key) or self._pools.setdefault(
+            key,
+            ControlPool(
+                address,
+                self._credentials,
+                self._idle,
+                commands_by_cluster[address.cluster].is_shedding,
+            ),
         )
+        shedder = call.get_shedder()
         connection = pool.acquire(
-            call.endpoint_name, call.start_time, call.deadline, call.inactivity_timeout
+            call.endpoint_name,
+            call.start_time,
+            call.deadline,
+            call.inactivity_timeout,
+            shedder is not None,
         )
         now = time.monotonic()
         headers = self._headers | {
             protocol.TIMEOUT_HEADER: f"{call.deadline - now:.3f}",
             protocol.AGE_HEADER: f"{now - call.start_time:.3f}",
         }
+        if shedder is not None:
+            headers[protocol.PROCESS_HEADER] = shedder.id
+            if shedder.is_shedding():
+                headers[protocol.SHED_HEADER] = "1"
         if call.catalog_failure_count:
             headers[protocol.CATALOG_FAILURE_HEADER] = "1"
         try:

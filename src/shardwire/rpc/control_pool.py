@@ -12,6 +12,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from shardwire.errors import OverloadedError
 from shardwire.model import NodeAddress
 from shardwire.rpc.backlog import Backlog
 from shardwire.rpc.control_connection import ControlConnection
@@ -29,6 +30,7 @@ class _Waiter:
     inactivity_timeout: float
     # The pool's count of silent seconds when the call began to wait.
     start_seconds: float
+    is_sheddable: bool
     result: ControlConnection | Exception | None = None
     is_done: threading.Event = field(default_factory=threading.Event)
 
@@ -41,10 +43,12 @@ class ControlPool:
         address: NodeAddress,
         credentials: Credentials,
         idle: ConnectionPool[ControlConnection],
+        is_shedding: Callable[[], bool],
     ) -> None:
         self._address = address
         self._credentials = credentials
         self._idle = idle
+        self._is_shedding = is_shedding
         self._lock = threading.Condition(threading.Lock())
         # Both by endpoint name.
         self._busy_counts = Counter[str]()
@@ -55,14 +59,19 @@ class ControlPool:
         self._silent_seconds = self._answer_seconds = 0.0
 
     def acquire(
-        self, endpoint_name: str, start_time: float, deadline: float, inactivity_timeout: float
+        self,
+        endpoint_name: str,
+        start_time: float,
+        deadline: float,
+        inactivity_timeout: float,
+        is_sheddable: bool,
     ) -> ControlConnection:
         """A waiting thread is not woken to check the time: hundreds would contend for the GIL."""
         while True:
             with self._lock:
                 if (connection := self._idle.acquire(self._address)) is None:
                     waiter, now = (
-                        _Waiter(inactivity_timeout, self._silent_seconds),
+                        _Waiter(inactivity_timeout, self._silent_seconds, is_sheddable),
                         time.monotonic(),
                     )
                     self._backlogs[endpoint_name].add(waiter, start_time, deadline)
@@ -96,6 +105,15 @@ class ControlPool:
                 self._start_opening()
             else:
                 self._assign_connection(connection)
+
+    def shed_stale_calls(self) -> None:
+        with self._lock:
+            for backlog in self._backlogs.values():
+                for waiter in backlog.list_stale(time.monotonic()):
+                    if waiter.is_sheddable:
+                        backlog.remove(waiter)
+                        waiter.result = OverloadedError("no connection to the node was idle")
+                        waiter.is_done.set()
 
     def _choose_endpoint(self) -> str | None:
         """Prefer the endpoint with the fewest connections, so slow calls do not block others."""
@@ -131,6 +149,10 @@ class ControlPool:
                 if self._choose_endpoint() is None:
                     self._has_thread = False
                     return
+                # In an overload, another connection adds only a handshake and latency.
+                if self._is_shedding() and not self._is_starved():
+                    pause_seconds = _MAX_PAUSE_SECONDS
+                    continue
             pause_seconds = _PAUSE_FACTOR * self._open_connection()
 
     def _open_connection(self) -> float:

@@ -50,6 +50,7 @@ class ControlCall:
     start_time: float
     deadline: float
     connection: HttpConnection
+    process_id: str | None = None
     is_queued: bool = False
 
     def get_remaining_seconds(self) -> float:
@@ -158,7 +159,7 @@ class ControlServer:
         timeout = min(timeout, call.get_remaining_seconds())
         call.is_queued = True
         async with self._gates.admit_command(
-            caller.name, command_class, min_limit, call.start_time, timeout
+            caller.name, command_class, min_limit, call.start_time, timeout, call.process_id
         ) as seconds:
             call.is_queued = False
             yield seconds
@@ -187,6 +188,7 @@ class ControlServer:
                 start_time - _get_seconds(request, protocol.AGE_HEADER, "0"),
                 start_time + _get_seconds(request, protocol.TIMEOUT_HEADER, "inf"),
                 connection,
+                request.headers.get(protocol.PROCESS_HEADER),
             )
             current_call.set(call)
             with _send_heartbeats(request, call):
@@ -242,6 +244,10 @@ class ControlServer:
             raise NodeUnreachableError(self.refusal)
         if caller.kind is Access.USER:
             self._rate_limiter.admit_request(caller.name, time.monotonic())
+        if protocol.SHED_HEADER in request.headers and (
+            process_id := current_call.get().process_id
+        ):
+            self._gates.shed_stale_commands(caller.name, process_id)
         if route is None:
             version = request.path.removeprefix("/v").partition("/")[0]
             if version.isdecimal():

@@ -52,6 +52,10 @@ class _CpuMonitor:
         return self._is_starved
 
 
+class _Waiter(asyncio.Future[None]):
+    process_id: str | None
+
+
 class _Gate:
     def __init__(self, min_limit: int, cpu: _CpuMonitor) -> None:
         self._min_limit = min_limit
@@ -59,16 +63,17 @@ class _Gate:
         self._limit = float(min_limit)
         self._min_seconds = math.inf
         self.running_count = 0
-        self.waiters = Backlog[asyncio.Future[None]]()
+        self.waiters = Backlog[_Waiter]()
 
-    async def enter(self, start_time: float, timeout: float) -> float:
+    async def enter(self, start_time: float, timeout: float, process_id: str | None) -> float:
         """Return the seconds in the queue."""
         if self.running_count < int(self._limit):
             self.running_count += 1
             return 0.0
         if len(self.waiters) >= limits.MAX_QUEUED_COMMANDS:
             self.waiters.pop_oldest().set_exception(self._build_error("before its queue was full"))
-        now, waiter = time.monotonic(), asyncio.Future[None]()
+        now, waiter = time.monotonic(), _Waiter()
+        waiter.process_id = process_id
         timeout *= 1 - _RESERVED_TIMEOUT_FRACTION
         self.waiters.add(waiter, start_time, now + timeout)
         try:
@@ -84,6 +89,11 @@ class _Gate:
             raise self._build_error(f"within {timeout:.3g} s")
         waiter.result()
         return time.monotonic() - now
+
+    def shed_stale_commands(self, process_id: str) -> None:
+        for waiter in self.waiters.list_stale(time.monotonic()):
+            if waiter.process_id == process_id:
+                self.waiters.remove(waiter).set_exception(self._build_error("before it was shed"))
 
     def leave(self, seconds: float) -> None:
         self._min_seconds = min(self._min_seconds, seconds)
@@ -117,9 +127,19 @@ class CommandGates:
         self._gates = defaultdict[str, dict[Hashable, _Gate]](dict)
         self._cpu = _CpuMonitor()
 
+    def shed_stale_commands(self, user: str, process_id: str) -> None:
+        for gate in self._gates.get(user, {}).values():
+            gate.shed_stale_commands(process_id)
+
     @asynccontextmanager
     async def admit_command(
-        self, user: str, command_class: Hashable, min_limit: int, start_time: float, timeout: float
+        self,
+        user: str,
+        command_class: Hashable,
+        min_limit: int,
+        start_time: float,
+        timeout: float,
+        process_id: str | None,
     ) -> AsyncIterator[float]:
         """Yield the seconds that the command waited, or raise OverloadedError within `timeout`."""
         gates = self._gates[user]
@@ -128,7 +148,7 @@ class CommandGates:
         if (gate := gates.get(command_class)) is None:
             gate = gates[command_class] = _Gate(min_limit, self._cpu)
         try:
-            wait_seconds = await gate.enter(start_time, timeout)
+            wait_seconds = await gate.enter(start_time, timeout, process_id)
             admission_time = time.monotonic()
             try:
                 yield wait_seconds

@@ -39,6 +39,10 @@ QUEUED_INTERVAL_SECONDS = 4.0
 TIMEOUT_HEADER = "Shardwire-Timeout"
 # The seconds for which the call has already waited, in the client or at other nodes.
 AGE_HEADER = "Shardwire-Age"
+# Identifies the client process of a command that the process may give up.
+PROCESS_HEADER = "Shardwire-Process"
+# Asks the node to refuse the stale commands of that process that wait for admission.
+SHED_HEADER = "Shardwire-Shed"
 # Sent after another node has reported the catalog as unavailable. A node whose own catalog
 # requests are overdue then confirms that at once, so the client waits for only one timeout.
 CATALOG_FAILURE_HEADER = "Shardwire-Catalog-Failure"
