@@ -264,10 +264,15 @@ class _Query:
         scan_id: str | None,
     ) -> ResultReference:
         results, loop = self._service.results, asyncio.get_running_loop()
+        scan = self._get_scan()
 
         def publish_table() -> ResultReference:
             reference = results.publish_table(build_table(), reader, scan_id)
             if reference.holder is not None:
+                # A cancellation during build_table did not find this result.
+                if scan_id is not None and scan.job.is_cancelled:
+                    results.discard_result(reference.result_id)
+                    scan.job.require_active()
                 discard_result = partial(results.discard_result, reference.result_id)
                 loop.call_soon_threadsafe(loop.call_later, ttl_seconds, discard_result)
             return reference
@@ -275,7 +280,7 @@ class _Query:
         # The expressions of a final result can be costly whatever the size of the state.
         if scan_id is not None and states.byte_count <= _MAX_LOOP_BYTES:
             return publish_table()
-        return await self._get_scan().run_task(publish_table)
+        return await scan.run_task(publish_table)
 
 
 async def _scan_prefix(
