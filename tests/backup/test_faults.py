@@ -449,3 +449,19 @@ def test_verification_counts_copies_on_any_node(tmp_path):
         (path := max(tmp_path.glob("node-1/events/objects/*/*"), key=os.path.getsize)).unlink()
         with pytest.raises(shardwire.CorruptDataError, match=path.name):
             client.verify_backup("events")
+
+
+def test_verification_expects_no_files_of_a_node_that_was_down(tmp_path):
+    with start_platform({"lab": 3}) as platform:
+        assign_backup_directories(platform, tmp_path)
+        client = platform.connect("lab")
+        client.write("events", generate_table(1_000_000))
+        platform.get_node("lab", 1).kill()
+        backup = client.create_backup("events")
+        platform.get_node("lab", 1).start()
+        client.drop("events")
+        wait_until(lambda: count_live_nodes(client) == 3)
+
+        client.drain_node(2)
+
+        assert client.verify_backup("events") == backup

@@ -97,7 +97,8 @@ class _Creation:
 
         members = tuple(m.node for m in context.membership.list_members() if not m.is_draining)
         keys = await self._save_keys(backup_id, version.key_digest, nodes)
-        record = BackupRecord(version, members, self._written_bytes, keys)
+        absent = tuple(m.node for m in context.membership.list_members() if m.node not in nodes)
+        record = BackupRecord(version, members, self._written_bytes, keys, absent)
         commit = messages.WriteRecordRequest(array, backup_id, record)
         confirmed = await run_on_nodes(context, messages.WRITE_RECORD, commit, nodes)
         if silent_nodes := sorted(nodes - confirmed.keys()):

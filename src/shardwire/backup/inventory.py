@@ -149,11 +149,12 @@ async def check_backup(
     """Raise DataUnavailableError unless `nodes` have all files that a restore needs."""
     record, nonce = await read_record(context, location), generate_id()
     array, backup_id = location.backup.name, location.backup_id
+    record_nodes = location.nodes.difference(record.absent_nodes)
 
     async def check_group(shard: Shard | None) -> None:
         keys = None if shard else record.keys
         request = messages.CheckGroupRequest(
-            array, backup_id, shard, keys, check, nodes, location.nodes, nonce, draining_node
+            array, backup_id, shard, keys, check, nodes, record_nodes, nonce, draining_node
         )
         runners = sorted(nodes, key=lambda node: not shard or node != shard.node)
         await run_job(context, runners, messages.CHECK_GROUP, request)

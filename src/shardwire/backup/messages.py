@@ -46,6 +46,8 @@ class BackupRecord(Struct, frozen=True):
     nodes: tuple[int, ...]
     written_bytes: int
     keys: KeyObject | None = None
+    # The members that were down, and so saved no files. A drain can give them the record later.
+    absent_nodes: tuple[int, ...] = ()
 
 
 class OperationRequest(Struct, frozen=True):
@@ -131,7 +133,7 @@ class CheckGroupRequest(BackupRequest, frozen=True):
     shard: Shard | None
     keys: KeyObject | None
     check: Check
-    # The reachable nodes, and those of them that have the backup's record.
+    # The reachable nodes, and those of them that took part in the backup.
     nodes: frozenset[int]
     record_nodes: frozenset[int]
     nonce: str
