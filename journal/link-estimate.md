@@ -17,7 +17,11 @@ rate, for a new tuner and for one that last saw 100 Gbit/s. These are simulated,
 | 25 Gbit/s, 64, 1 s | 0.66, 0.47 | 0.64, 0.66 | 0.68, 0.60 | 0.59, 0.62 |
 
 The second column allowed four requested bytes for each sampled one, and the later ones allow two.
-With 64 cores the model stays near 0.73 even over 5 s; the cause was not found.
+
+With 64 cores the model stayed at 0.57 to 0.73 over 5 s. Most samples come from times when many
+payloads share the link, and their long receive times lowered the stream limit until the link idled.
+The receive time now counts as at most that of the intended number of payloads, which gives 0.81 to
+0.86. Varying the model's chunk sizes instead gave only 0.74.
 
 On separate machines (8 sources with 4 cores, 22 receivers with 2, six pulls at once), before these
 changes, the mean time of a pull in three rounds:

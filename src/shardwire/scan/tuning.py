@@ -207,7 +207,10 @@ class LinkTuner:
     def _adjust_streams(self, sample: ChunkSample, max_streams: int) -> None:
         """By Little's law, the requests outside the link are proportional to their time there."""
         payload_count = 1 + math.sqrt(self._link_rate / _BASE_LINK_RATE)
-        ratio = self._streams_per_payload.add_sample(sample.service_seconds, sample.receive_seconds)
+        other_seconds = sample.service_seconds - sample.receive_seconds
+        # Most samples come from times with many payloads, which must not lower the count.
+        seconds = min(sample.receive_seconds, payload_count * sample.link_seconds)
+        ratio = self._streams_per_payload.add_sample(seconds + other_seconds, seconds)
         target_count = min(math.ceil(payload_count * ratio), max_streams)
         # Slow start: few bytes depend on the first estimates.
         self.stream_limit = min(target_count, self._regular_stream_limit + 2)
