@@ -10,7 +10,7 @@ varied by 2x. The counts come from wrappers in every process. No run was alterna
 ## Result
 
 `python -m benchmarks.overload`. The idle host had 16 nodes on 4 cores. Its second figures are from the
-final code, and its first from before commands were ordered by their age at the client. The shared host had 8 nodes on 2 cores.
+code before shedding, and its first from before commands were ordered by their age at the client. The shared host had 8 nodes on 2 cores.
 
 | Case | Target | Measured |
 |---|---|---|
@@ -28,12 +28,60 @@ After a burst the cluster serves its backlog at capacity. That took about 20 s, 
 slow meanwhile. With one client process, whose backlog is bounded, queries were at 0.02 s again 9 s
 after a 4x burst.
 
-Goodput at three times capacity fell between the two runs, and the cause is not known.
+These figures predate [shedding](#shedding-stale-commands), which was not run on the idle host.
 
 `benchmarks.concurrency --scenario pulls unshaped scans --gigabytes 2` ran once on the idle host,
 with 176 nodes on 32 cores, which waited for their hypervisor for 116 CPU s. `pulls` came first, so its
 connections were new, and source queries and updates had a p99 of **5.4 and 7.6 s**. Every class was
 within 1.3 s in `unshaped`, and within 1.9 s in `scans`.
+
+## Shedding stale commands
+
+**The limit was the cluster.** At three times capacity the nodes' two cores were 98% and 99% busy in
+two runs, and the generators' cores 25% and 21%. The capacity went to the wrong commands: answers in
+time fell to zero after 7 to 9 s, while 200 to 400 late ones a second continued. The bound of 512 late
+commands refused new commands and kept old ones. It also counted neither listings nor the second call
+of a change. Those probably filled the generator's 800 threads, behind whose queue every command is
+late. When that happens varies, which may explain 73% against 53%; the two commits were not compared.
+
+A process that reaches the bound now gives up its commands that have waited 1 s, in its pools and at
+the nodes' gates. Shared host, 8 nodes on 2 cores, three generators, in this order:
+
+| Run | Capacity | Goodput at 3x | 500 callers | p99 before, and 10 s after a burst | Errors in the burst |
+|---|---|---|---|---|---|
+| New | 260 | 135% | 99% | 0.13, 0.10 s | 1,440 |
+| Old | 320 | 115% | 95% | 0.13, **12.3 s** | 836 |
+| New | 306 | 144% | **80%** | 0.13, 0.21 s | 2,696 |
+| Old | 260 | 101% | 99% | 0.08, **5.6 s** | 0 |
+
+The old code also met the goodput target here, so only the recovery is a clear gain. A burst that
+leaves a process below the bound is still served in full, and recovers no sooner.
+
+Goodput exceeds 100% because cheap listings survive best. It says little about changes: with 12 nodes
+on 3 cores, only 5 to 12% of the answered appends were in time during the overload. They are admitted,
+and then take up to 20 s. The commit node probably gets no more CPU time than any other process. The
+500 callers never reach the bound, and had no errors.
+
+| Attempt, with two generators | Goodput at 3x | p99 10 s after a burst | Verdict |
+|---|---|---|---|
+| None | 59% | 1.55 s | |
+| Shed until 5 s after the last refusal | 110% | 0.15 s | Refusals sustained it: 500 callers then got 1,120 errors |
+| Shed while recent commands become late | 89% | 0.18 s | Kept, with 1 s of hysteresis |
+
+With 16 nodes on 2 cores that still gave 72%. Every connection admits another command, and the pools
+kept growing. Variants, alternated on one cluster of 12 nodes on 3 cores, with four generators on 2 cores:
+
+| Variant | Goodput at 3x | Capacity | Handshakes |
+|---|---|---|---|
+| Shedding alone | 52%, 91% | 365, 397 | 1,441, 1,283 |
+| While shedding, connect only for an endpoint without a connection (kept) | 139%, 151% | 327, 315 | 803, 923 |
+| The same after any handshake that was 30 ms slow | 105%, 144% | 452, 306 | 1,099, 810 |
+| That, with a bound of 128 | 153% | 440 | 984 |
+
+The capacities differ, and the generators may have been saturated at the higher ones, so the gain is
+only indicative. The last two variants would affect batch users, who never shed.
+
+The cost: a process with over 512 threads now loses most of its waiting commands instead of a few new ones.
 
 ## What each step gained
 
