@@ -172,3 +172,95 @@ show whether the check of its rows had finished.
   `benchmarks.aging full`.
 - Not started: 2,002 columns, `nycflights`, MPI on the other tables and filters, LZ4 peers at
   10 Gbit/s, `benchmarks.aging aged`, `benchmarks.interfaces` and `benchmarks.repair`.
+
+## Summaries that the manual of 0.3.0 published
+
+### Roofline
+
+The sender's CPUs are the limit. [Single-core measurements](chunk-path.md#rooflines) give
+these CPU seconds for each logical GB of a scattered 30%:
+
+| | Sender | Receiver |
+|---|---|---|
+| Reading the source once | 0.05 | |
+| Kernels, encryption and sockets on one core, without the count | 0.6 | 0.19 |
+| Measured on 2 cores, free-threaded | 0.79 | 0.31 |
+| Measured on 16 cores, free-threaded | 1.31 | 0.50 |
+
+### Projection for 3 TB
+
+This is not a measurement. From 64 nodes onto 24, each sender provides 47 GB and each receiver takes
+125 GB, which are 37 GB as stored and 20 GB at the highest compression. At the 9.5 GB/s measured
+between two 16-core nodes, a sender needs 5 s. A receiver needs 13 s at that rate, or 4 s if it can
+keep 16 cores busy. Scaling to 64 cores is unmeasured, so no further gain is assumed.
+
+| Links | Link bound, compressed | Link bound, as stored | Projection, as stored |
+|---|---|---|---|
+| 10 Gbit/s | 16 s | 30 s | 30 s |
+| 25 Gbit/s | 6.5 s | 12 s | 12 to 13 s |
+| 100 Gbit/s | 1.6 s | 3 s | 5 to 13 s |
+
+### Counts
+
+`python -m benchmarks.filters`: 6 GB on 4 cores, medians of five runs in ms. The target is DuckDB's
+time for the first five rows, and three times the first row for keys. `plan_pull` also takes a pin
+and sizes every column.
+
+| Filter | DuckDB | `plan_pull` | `query` |
+|---|---|---|---|
+| One integer | 28 | **56** | **36** |
+| One float32 | 35 | **58** | 29 |
+| Two comparisons | 44 | **66** | **50** |
+| `IN`, 3 integers | 81 | 56 | 40 |
+| `IN`, 3 strings | 179 | 76 | 59 |
+| `IN`, 25,000 integers | 594 | 245 | 153 |
+| 100,000 sensor IDs as `keys` | 269 | 126 | |
+| 100,000 pairs as `keys` | 300 | **174** | |
+
+### Cost of a fault
+
+`python -m benchmarks.faults --repeats 2 --platforms 4` pulls 5.9 GB, 64 → 24, at 10 Mbit/s, in
+33.3 to 33.7 s without a fault. Faults occur at 90%, and a restart follows 2 s of downtime.
+
+| Fault | Added seconds | Limit | Resent |
+|---|---|---|---|
+| Sender's machine lost | 0.67, 0.38 | 1 | 0.09% |
+| Sender paused | 0.62, 0.33 | 3 | 0.09% |
+| Sender cut off | 0.01, 0.14 | 3 | 0.03% |
+| Sender restarted, `replicas=1` | 0.01, 0.13 | 4 | 0.00% |
+| Receiver restarted | 1.61, 2.09 | 5 | 0.12% |
+| Coordinator restarted | 2.67, 2.28 | 5 | 0.07% |
+| Receiver's machine lost ([one run, loaded machine](lost-receiver-cost.md)) | 10.7 | | |
+| Receiver's machine lost after commit | | | 4.2%, its share |
+
+With `stall_timeout=5`, a cut or the loss of all holders fails the pull after 5.2 to 5.6 s.
+
+### Commands on one saturated machine
+
+`python -m benchmarks.concurrency` runs 176 nodes and 13 etcd clusters on 32 vCPUs. These are the
+worst p99 of any side in seconds, from [one round](scans-under-saturation.md) on a machine
+with other load; rounds differ by about 2x. The target is 2 s.
+
+| Beside twelve pulls | Query | Append | Update | 100-row pull |
+|---|---|---|---|---|
+| With full scans | **3.1** | 1.4 | **3.3** | **4.6** |
+| The first pulls after a start | **3.2** | **4.0** | **8.3** | **7.0** |
+
+With `python -m benchmarks.queries --pulls 200` on 10 vCPUs, all pulls were replicated in 13.5 s, no
+process had more than 52 threads, and the slowest query took 0.3 s. On a loaded machine, the last
+request of such a burst was accepted after **2.3 to 5.5 s**.
+
+### Aged clusters
+
+Rows with ‡ come from a machine with other load.
+
+| Benchmark | Measure | Result | Target |
+|---|---|---|---|
+| `aging appends`, 64 one-core VMs | etcd after 25 minutes of 200 appends a second, beside pulls | 63 MB, flat | 500 MB |
+| | p99 of those appends, by interval | **0.5 to 12.7 s** | Flat |
+| `aging aged` ‡ | CPU time and wire bytes after 1,500 appends, over a bulk load | 1.08x, 1.005x | 1.2x, 1.05x after 30,000 |
+| `aging points` ‡ | CPU time of a one-row query and update at 13,000 extents, over 130 | 1.04x, 1.05x | 2x |
+| `repair` ‡ | Speed beside a slow pull, and under full load, over idle | 0.80 to 0.81; **0.29** to 0.52 | 0.8; 0.3 |
+| | Usage after growing from 4 nodes to 6 | Within 2% of even | 10% |
+| `backup`, four VMs | A backup's rate over the disks' own | **56%** | 80% |
+| | Restoring 3 GB after a power loss | 5.0 s | |
