@@ -237,3 +237,60 @@ No run returned a wrong, partial or duplicate row, or lost one.
   size. A gap needs full samples on both sides within 60 s, in a cluster that started filled.
 - A worker that its supervisor restarts lacks the in-process faults. After cause 7, the runner
   therefore also reported that the node kept its corrupt copies. This is not fixed.
+
+## The redesign after release 0.3.0
+
+A model that wrote none of the redesign extended the runner and reviewed the changed tests.
+
+### Decisions
+
+- The switch that delays a pull's copies still patched relocation, which transfers no longer use. It
+  now also patches the receivers' copy job.
+- Pins, backups, overload and slow nodes got four new profiles, so the old ones keep their schedules.
+- The stall check no longer reads `bottleneck`. A wait may exceed the limit by the bytes that all
+  transfers received meanwhile, divided by the configured cap. The bounds of 15 s and no fault remain.
+  Waits during an overload are exempt, because a wait for a busy sender is documented as progress.
+- The balance check applies to every status, whatever the cause of an excess.
+- The short seed in `tests/chaos` ignores only P3. On two cores shared with two busy loops and other
+  runs, it passed 4 times of 6. A pull with `stall_timeout=0.5` failed once, and a worker took 95 s to
+  restart once. Both checks applied before too, and the restored stall check never failed. The test
+  cannot be both strict and reliable on such a machine, and it stays strict.
+
+### Runs
+
+"Dedicated" is a 32-vCPU sandbox that ran nothing else. Seven or eight concurrent profiles still
+load it to over 3 runnable threads per core at times. "Shared" is six cores of a busy machine, where
+P3 proves nothing. The p99 is the worst of the four classes, over all profiles of a run.
+
+| Commit | Machine | Command | Faults | p99 | Violations |
+|---|---|---|---|---|---|
+| 6b8b4dd to 4468c88 | Shared | 14 runs of 9 profiles | | | Cause 2. On starved cores, two failed pulls at `stall_timeout=0.5`, and one pin whose reads timed out for 70 s. |
+| d058c13 | Dedicated | `suite --jobs 7 --first-seed 25753` | 1,261 | 1.17 s | Causes 1 to 7 |
+| 9c87036 | Dedicated | `flapping` and `repairs`, seeds 25755, 25763, 3 and 4 | 264 | 1.38 s | Causes 2 and 8. P3 three times for new pulls, 2.1 to 2.2 s. |
+| 9c87036 | Both | `main-job` | | | 0; 91% full |
+| a267b6b | Shared | `backups` 25762, `three_replicas` 25760 | 264 | | Cause 9 |
+| a267b6b, Python 3.14t | Dedicated, but its vCPUs waited 5,300 s for the host | `suite --jobs 8 --first-seed 25753` | 1,257 | 2.96 s | Causes 7 and 9. P3 33 times. A time limit ended `overload` before its final phase, so its history is undecided. |
+
+### Findings
+
+| | Symptom | Cause | State |
+|---|---|---|---|
+| 1 | 1,848 rows were lost after a wipe that followed `under_replicated_bytes=0`. | Inferred: rebalancing named a copy that was gone. An equal request joined an abandoned attempt's job, whose copies had been freed; a delayed relocation reproduced that. Nor did the commit compare the members. | Fixed in fd7072b |
+| 2 | Repaired manifests stayed after all arrays were dropped. | A node that stopped being a holder of a manifest forgot its copy. | Fixed in fd7072b |
+| 3 | A restore raised `CorruptDataError` during a drain. | It did not read the draining node's files. | Fixed in fd7072b |
+| 4 | `verify_backup` failed after a drained node returned empty. | It ignored the files that the drain had moved. | Fixed in fd7072b |
+| 5 | A pull failed 2.7 s after its links stopped flapping. | Waits for the cap between outages counted as a stall. | Fixed in 9c87036 |
+| 6 | A stall was reported 0.7 and 0.9 s later than the limit and its margin. | Inferred: waits for the cap, and for a start slot, count as progress until a call fails. | Open |
+| 7 | On busy cores, pulls with `stall_timeout=0.5` failed at `progress=1`. | Assembly and commit were no progress. They count since 9c87036, but a single step can exceed 0.5 s. | Open in part |
+| 8 | `wire_bytes` stood still for up to 6.6 s next to a fault, at `stall_timeout=0.5`. | A payload waits for the cap before its first byte, which takes seconds at 2 Mbit/s. | Open |
+| 9 | `verify_backup` raises `CorruptDataError` for a backup that restores. | A holder that was down during the backup gets its record later, and is then expected to have files. | Fixed in 129870a, except for a holder that fails during the backup |
+
+Reading the code found two more, both fixed. Replacing nodes one by one destroyed a backup, because
+a node that had received files had no record, so its own drain skipped them. And two drains could
+put both copies of a file on one node.
+
+### Mistakes in the checker
+
+- The balance check first reported excesses of 11.5 to 12.6 points in three runs. Each time a returned
+  node had counted as refilled, and had then freed its replaced copies and lowered the mean. A node
+  now counts again only 10 s after its fault. The limit is unchanged; the largest excess since is 9.6.
