@@ -64,7 +64,8 @@ destinations with 2 cores. The pulls move 153 GB, 42 on the wire, with new filte
 | Plain sockets; their median receiver | 2.47; 1.39 | 1.92; 1.37 |
 
 Flight returned about 2% too many rows for two pulls in its last round, which ended the run. The
-cause was not found. Every round of Shardwire was exact. The last pull was visible after 5.7 to 5.9 s
+probable cause is a race in the check, which could count one process's rows twice; it now takes a lock.
+ Every round of Shardwire was exact. The last pull was visible after 5.7 to 5.9 s
 and replicated after 8.7 to 8.8 s; in the first round, 7.2 and 10.7 s. The mean count took 1.1 to 1.5 s.
 
 With commands there were no errors. The source's p99 was 4.3 s for aggregates, 2.6 to 3.2 s for full
@@ -75,3 +76,17 @@ updates and at most 1.1 s otherwise. Each class had only 3 to 203 samples a roun
 
 `benchmarks.metadata --only pulls` at `72d1987`, on one such machine with 8 cores: all twelve pulls
 committed within 36 s, and a query beside them took 9 ms at the median, 32 at p99 and 190 at most.
+
+## The gather with verified copies
+
+`benchmarks.gather` on an otherwise idle machine with 32 AMD EPYC cores and Python 3.11. CPU ms per
+logical GB of the source, with sizing, as medians of three passes in one run of each commit.
+
+| Table | 6%: 0.3.0 → `c1faa5f` | 30% |
+|---|---|---|
+| Meters | 50 → 67 | 125 → 121 |
+| Events | 65 → 51 | 211 → 134 |
+| Text | 102 → 103 | 180 → 175 |
+
+The events figures include cheaper sizing of narrow tables, which saves 17 and 8 ms. Runs of this
+benchmark differ by more than most of these differences.
