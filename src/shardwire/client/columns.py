@@ -66,10 +66,8 @@ def _has_interior_zero(values: NDArray[Any]) -> bool:
 
 def _convert_time_unit(values: NDArray[Any]) -> NDArray[Any]:
     """Arrow ignores the 10 of `datetime64[10s]`, and lets days wrap around at 32 bits."""
-    values, (unit, _) = (
-        np.ma.filled(values, values.dtype.type("NaT")),
-        np.datetime_data(values.dtype),
-    )
+    values = np.ma.filled(values, np.array("NaT", values.dtype).flat[0])
+    unit, _ = np.datetime_data(values.dtype)
     unit = _ARROW_UNITS.get(unit, unit)
     if values.dtype.kind == "m" and unit == "D":
         unit = "s"
