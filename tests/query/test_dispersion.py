@@ -65,6 +65,9 @@ def test_count_if_counts_only_true(client):
 
     sql = "SELECT count_if(flag), count(flag), count_if(NULL), count_if(true) FROM t"
     assert query_rows(client, sql) == [(2, 3, 0, 4)]
+    assert query_rows(client, "SELECT countif(flag) FROM t WHERE x > 4") == [(0,)]
+    with pytest.raises(shardwire.InvalidRequestError, match="not supported"):
+        client.query("SELECT count_if(flag, flag) FROM t")
     for output in ("count_if(x)", "stddev(flag)"):
         with pytest.raises(shardwire.InvalidRequestError, match="type mismatch"):
             client.query(f"SELECT {output} FROM t")

@@ -45,6 +45,9 @@ class _Parser(DuckDBParser):
         "NOW": exp.CurrentTimestamp.from_arg_list,
         "DATE_PART": _build_extract,
         "DATEPART": _build_extract,
+        # sqlglot 30.44 drops extra arguments, and adds DuckDB's NULL for no rows. Ours returns 0.
+        "COUNT_IF": exp.CountIf.from_arg_list,
+        "COUNTIF": exp.CountIf.from_arg_list,
     }
 
 
