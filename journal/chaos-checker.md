@@ -270,6 +270,10 @@ P3 proves nothing. The p99 is the worst of the four classes, over all profiles o
 | 9c87036 | Both | `main-job` | | | 0; 91% full |
 | a267b6b | Shared | `backups` 25762, `three_replicas` 25760 | 264 | | Cause 9 |
 | a267b6b, Python 3.14t | Dedicated, but its vCPUs waited 5,300 s for the host | `suite --jobs 8 --first-seed 25753` | 1,257 | 2.96 s | Causes 7 and 9. P3 33 times. A time limit ended `overload` before its final phase, so its history is undecided. |
+| 59b6eeb, Python 3.14t | Shared | `overload` 25765 | 5 | | 0 |
+| d17cd45, Python 3.14t | Shared | `backups` 25762, `repairs` 25763 | 154 | | Causes 10 and 12. P3 three times. |
+| d17cd45 | Shared | `operations` 42, `slow_nodes` 43 | 151 | | P3 twice |
+| d17cd45 | Dedicated, but its vCPUs waited 3,070 s for the host | Seven profiles, seed 32341 | 614 | 3.30 s | Causes 10 and 11. Eight failed pulls under `overload`; the three that were inspected had `stall_timeout=0.5`. P3 20 times. |
 
 ### Findings
 
@@ -284,6 +288,9 @@ P3 proves nothing. The p99 is the worst of the four classes, over all profiles o
 | 7 | On busy cores, pulls with `stall_timeout=0.5` failed at `progress=1`. | Assembly and commit were no progress. They count since 9c87036, but a single step can exceed 0.5 s. | Open in part |
 | 8 | `wire_bytes` stood still for up to 6.6 s next to a fault, at `stall_timeout=0.5`. | A payload waits for the cap before its first byte, which takes seconds at 2 Mbit/s. | Open |
 | 9 | `verify_backup` raises `CorruptDataError` for a backup that restores. | A holder that was down during the backup gets its record later, and is then expected to have files. | Fixed in 129870a, except for a holder that fails during the backup |
+| 10 | In `repairs`, a node was 16 points above the mean for 3 and 9 statuses. | Unknown. In one case the others were even, at 53 to 57%, and the node was at 77%. | Open |
+| 11 | Three of five overloads missed P3 after 10 s. After one, small queries timed out for 21 s. | Unknown. The host withheld CPU time, and two other runs recovered every time. | Open |
+| 12 | One read failed after 20 s with a broken pipe, with no fault in the checker's window. | Unknown | Open |
 
 Reading the code found two more, both fixed. Replacing nodes one by one destroyed a backup, because
 a node that had received files had no record, so its own drain skipped them. And two drains could
@@ -293,4 +300,4 @@ put both copies of a file on one node.
 
 - The balance check first reported excesses of 11.5 to 12.6 points in three runs. Each time a returned
   node had counted as refilled, and had then freed its replaced copies and lowered the mean. A node
-  now counts again only 10 s after its fault. The limit is unchanged; the largest excess since is 9.6.
+  now counts again only 10 s after its fault. The limit is unchanged.
