@@ -90,3 +90,30 @@ logical GB of the source, with sizing, as medians of three passes in one run of 
 
 The events figures include cheaper sizing of narrow tables, which saves 17 and 8 ms. Runs of this
 benchmark differ by more than most of these differences.
+
+## One sender and one receiver
+
+`d4d4fa2` on an idle 32-core machine with Python 3.11: `benchmarks.transfer --preset one-to-one
+--gigabytes 6 --slice scattered-30 --warmups 1 --no-scan`. Seconds: (first) alone / alternating.
+
+| Table | System | Seconds | Count, ms |
+|---|---|---|---|
+| Meters | Shardwire | (1.14) 0.86 0.85 0.89 / 0.74 0.85 0.92 | 86 to 146 |
+| | `flight-dict` | (1.55) 0.24 0.24 0.22 / 0.23 0.28 0.29 | |
+| Events | Shardwire | (0.82) 0.79 0.72 0.88 / 0.65 0.73 0.71 | 69 to 108 |
+| | `flight-polars-dict` | (0.27) 0.28 0.27 0.27 / 0.30 0.29 0.30 | |
+| Events | 0.3.0, with its own benchmark | (0.76) 0.39 0.60 | 30 to 62 |
+
+The old benchmark repeats its filter, so its warm runs use cached selections and the comparison is not
+equal. A regression is still likely. Only about six of the 32 cores were busy. A trace of the tuner showed
+efforts of mostly 1 to 4 on the unshaped link, rate estimates of 0.2 to 2.7 GB/s, and chunks of 4 or 8 MB where
+it asked for up to 21. Waits for the GIL probably count as link time. No fix was tried.
+
+## Overload, simulation and sqlglot
+
+- `benchmarks.overload --scenarios goodput burst` at `d4d4fa2`, same machine, one run: capacity 748 a
+  second, goodput 80% at three times that and 146% with 500 callers. A burst's p99 was 0.10 s before,
+  12.2 s during and 0.36 s from 10 s after, with 458 refusals.
+- 100,000 simulated schedules at `0e85826` had no violation.
+- A fresh installation got sqlglot 30.44, which marks `count_if` as NULL for no rows, so every use was
+  refused. The parser now builds that call itself.
