@@ -118,6 +118,13 @@ def get_recorded_dictionary(field: pa.Field) -> pa.Array | None:
     return pa.array(values, pa.large_binary())
 
 
+def remove_recorded_dictionary(field: pa.Field) -> pa.Field:
+    metadata = dict(field.metadata or {})
+    if metadata.pop(DICTIONARY_METADATA_KEY, None) is None:
+        return field
+    return pa.field(field.name, field.type, field.nullable, metadata or None)
+
+
 def serialize_schema(schema: pa.Schema) -> bytes:
     """Return the schema, metadata included, as a zstd-compressed Arrow IPC message."""
     message = schema.serialize()

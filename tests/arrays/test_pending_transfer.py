@@ -19,7 +19,7 @@ TABLE = build_table(20)
 def set_pending_transfer(platform, lab, array_name, tmp_path):
     def set_transfer_id(transfer_id):
         async def update_version(catalog):
-            version_id = (await records.require_array(catalog, array_name)).id
+            version_id = (await records.load_array(catalog, array_name)).version.id
             version, revision = await records.load_version(catalog, array_name, version_id)
             version = replace(version, pending_transfer=transfer_id)
             assert await catalog.commit(records.build_relocate(version, revision))

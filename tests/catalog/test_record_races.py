@@ -217,7 +217,7 @@ async def test_commit_defeats_an_intent_expiry_in_flight(catalog, expiry):
 
     await expiry.advance_time(TTL)
 
-    assert (await records.require_array(catalog, "events")).id == "v2"
+    assert (await records.load_array(catalog, "events")).version.id == "v2"
 
 
 async def test_publication_fails_after_its_base_version_was_relocated(catalog):

@@ -83,7 +83,7 @@ async def test_whole_record_of_an_earlier_release_loads_and_gets_a_successor(cat
     key = records.get_version_key("events", old.id)
     await catalog.transact({}, {"arrays/events": pointer, key: encode_record(old)})
 
-    assert await records.require_array(catalog, "events") == old
+    assert (await records.load_array(catalog, "events")).version == old
     puts = await publish_version(catalog, new)
     assert await load_without_cache(catalog, new) == new
     # An earlier release must not mistake the differences for all shards.

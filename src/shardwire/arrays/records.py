@@ -17,8 +17,7 @@ from msgspec.structs import replace
 from shardwire.arrays.version_records import PartKeys, decode_version, encode_version, get_part_keys
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
-from shardwire.errors import ArrayNotFoundError, CorruptDataError
-from shardwire.limits import suggest_name
+from shardwire.errors import CorruptDataError
 from shardwire.model import Shard, Version
 
 ARRAY_PREFIX = "arrays/"
@@ -119,15 +118,6 @@ async def load_array(catalog: Catalog, name: str) -> ArrayState:
         if KeyRange(prefix + version_id) in candidates:
             raise CorruptDataError(f"array {name!r} refers to the missing version {version_id}")
         candidates = [KeyRange(prefix + version_id), newest]
-
-
-async def require_array(catalog: Catalog, name: str) -> Version:
-    """Return the current version, or raise ArrayNotFoundError with the nearest name."""
-    version = (await load_array(catalog, name)).version
-    if version is None:
-        suggestion = suggest_name(name, await list_array_names(catalog))
-        raise ArrayNotFoundError(f"array {name!r} does not exist{suggestion}")
-    return version
 
 
 async def load_version(catalog: Catalog, array: str, version_id: str) -> tuple[Version, int] | None:

@@ -11,6 +11,7 @@ from shardwire.errors import InvalidRequestError
 from shardwire.schema import (
     DICTIONARY_METADATA_KEY,
     get_recorded_dictionary,
+    remove_recorded_dictionary,
 )
 from shardwire.zstd import compress_frame
 
@@ -51,11 +52,7 @@ def record_dictionaries(schema: pa.Schema, batch: pa.RecordBatch, is_append: boo
 
 def hide_dictionaries(schema: pa.Schema) -> pa.Schema:
     for index in list_dictionary_indices(schema):
-        field = schema[index]
-        metadata = dict(field.metadata or {})
-        if metadata.pop(DICTIONARY_METADATA_KEY, None):
-            field = pa.field(field.name, field.type, field.nullable, metadata or None)
-            schema = schema.set(index, field)
+        schema = schema.set(index, remove_recorded_dictionary(schema[index]))
     return schema
 
 

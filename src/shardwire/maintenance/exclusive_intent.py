@@ -26,6 +26,10 @@ _TTL_SECONDS = 15.0
 _RENEWAL_INTERVAL_SECONDS = 2.0
 
 
+def build_members_changed_error() -> ConflictError:
+    return ConflictError("a node failed, returned, joined or began to drain")
+
+
 class Priority(IntEnum):
     REBALANCING = 0
     REPAIR = 1
@@ -85,7 +89,7 @@ class ExclusiveIntent:
         """
         fence, change = await asyncio.gather(self.load_fence(), self._catalog.get(CHANGE_KEY))
         if (change.revision if change else ABSENT) != member_revision:
-            raise ConflictError("a node failed, returned, joined or began to drain")
+            raise build_members_changed_error()
         return fence | Transaction({CHANGE_KEY: member_revision})
 
     async def renew_during(

@@ -10,9 +10,14 @@ from shardwire.arrays.records import (
 )
 from shardwire.cluster.placement import is_writable
 from shardwire.context import ControlContext
-from shardwire.errors import ConflictError, ShardwireError
+from shardwire.errors import ShardwireError
 from shardwire.maintenance.collection import MAX_REVISION_AGE_SECONDS
-from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority, get_copy_intent_id
+from shardwire.maintenance.exclusive_intent import (
+    ExclusiveIntent,
+    Priority,
+    build_members_changed_error,
+    get_copy_intent_id,
+)
 from shardwire.maintenance.publication import (
     commit_replacements,
     replace_shards,
@@ -120,7 +125,7 @@ class RepairLoop:
 
         def check_nodes() -> None:
             if self._list_usable_nodes() != usable_nodes:
-                raise ConflictError("a node failed, returned, joined or began to drain")
+                raise build_members_changed_error()
 
         async def run_rounds() -> None:
             for _ in range(_MAX_ROUND_COUNT):

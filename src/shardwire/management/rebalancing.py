@@ -17,8 +17,13 @@ from shardwire.cluster.members import Member
 from shardwire.cluster.placement import is_writable
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
-from shardwire.errors import ConflictError, DataUnavailableError, OverloadedError, ShardwireError
-from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority, get_copy_intent_id
+from shardwire.errors import DataUnavailableError, OverloadedError, ShardwireError
+from shardwire.maintenance.exclusive_intent import (
+    ExclusiveIntent,
+    Priority,
+    build_members_changed_error,
+    get_copy_intent_id,
+)
 from shardwire.maintenance.health import needs_repair
 from shardwire.maintenance.jobs import run_job
 from shardwire.maintenance.messages import (
@@ -198,7 +203,7 @@ class Rebalancer:
 
         def check_members() -> None:
             if context.membership.revision != revision:
-                raise ConflictError("a node failed, returned, joined or began to drain")
+                raise build_members_changed_error()
 
         try:
             await intent.open()

@@ -16,6 +16,7 @@ from shardwire.rpc.buffers import Buffer, merge_buffers
 from shardwire.rpc.payload import PayloadReader, send_payload
 from shardwire.rpc.protocol import SERVER_INACTIVITY_TIMEOUT_SECONDS
 from shardwire.rpc.sockets import (
+    TLS_RECORD_BYTES,
     abort_socket,
     clear_receive_window,
     get_receive_buffer_bytes,
@@ -25,7 +26,6 @@ from shardwire.rpc.sockets import (
 
 _DELIVERY_POLL_SECONDS = 0.05
 _MAX_WINDOW_REDUCTION = 16
-_TLS_RECORD_BYTES = 16 << 10
 # From linux/tcp.h. Some builds of Python do not define it.
 _TCP_NOTSENT_LOWAT = 25
 
@@ -144,7 +144,7 @@ class Connection:
         return content
 
     def _read_record(self, output: memoryview) -> int:
-        record = self._unread or memoryview(self.stream.read(_TLS_RECORD_BYTES))
+        record = self._unread or memoryview(self.stream.read(TLS_RECORD_BYTES))
         if not record:
             raise ConnectionResetError("connection closed")
         count = min(len(output), len(record))

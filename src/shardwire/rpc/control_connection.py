@@ -12,9 +12,8 @@ from shardwire.model import NodeAddress
 from shardwire.rpc.credentials import Credentials, get_server_name
 from shardwire.rpc.http import HEAD_END, encode_request, parse_head
 from shardwire.rpc.protocol import QUEUED_RESPONSE
-from shardwire.rpc.sockets import create_socket
+from shardwire.rpc.sockets import TLS_RECORD_BYTES, create_socket
 
-_TLS_RECORD_BYTES = 16 << 10
 _WAIT_SECONDS = 0.25
 
 
@@ -108,6 +107,6 @@ class ControlConnection:
             self._stream.settimeout(seconds)
 
     def _receive_record(self) -> bytes:
-        if not (record := self._stream.recv(_TLS_RECORD_BYTES)):
+        if not (record := self._stream.recv(TLS_RECORD_BYTES)):
             raise ConnectionResetError("connection closed")
         return record

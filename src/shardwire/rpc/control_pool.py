@@ -34,6 +34,10 @@ class _Waiter:
     result: ControlConnection | Exception | None = None
     is_done: threading.Event = field(default_factory=threading.Event)
 
+    def set_result(self, result: ControlConnection | Exception) -> None:
+        self.result = result
+        self.is_done.set()
+
 
 class ControlPool:
     """Thread-safe. The connections to one node."""
@@ -111,9 +115,9 @@ class ControlPool:
             for backlog in self._backlogs.values():
                 for waiter in backlog.list_stale(time.monotonic()):
                     if waiter.is_sheddable:
-                        backlog.remove(waiter)
-                        waiter.result = OverloadedError("no connection to the node was idle")
-                        waiter.is_done.set()
+                        backlog.remove(waiter).set_result(
+                            OverloadedError("no connection to the node was idle")
+                        )
 
     def _choose_endpoint(self) -> str | None:
         """Prefer the endpoint with the fewest connections, so slow calls do not block others."""
@@ -126,9 +130,7 @@ class ControlPool:
             self._idle.release(self._address, connection)
             return
         self._busy_counts[name] += 1
-        waiter = self._backlogs[name].pop_next(time.monotonic())
-        waiter.result = connection
-        waiter.is_done.set()
+        self._backlogs[name].pop_next(time.monotonic()).set_result(connection)
 
     def _is_starved(self) -> bool:
         name = self._choose_endpoint()
@@ -187,6 +189,4 @@ class ControlPool:
         with self._lock:
             for backlog in self._backlogs.values():
                 for waiter in list(filter(has_failed, backlog)):
-                    backlog.remove(waiter)
-                    waiter.result = error
-                    waiter.is_done.set()
+                    backlog.remove(waiter).set_result(error)

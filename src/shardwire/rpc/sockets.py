@@ -8,6 +8,7 @@ from functools import cache
 from shardwire.errors import InvalidRequestError
 from shardwire.rpc.hosts import resolve_host
 
+TLS_RECORD_BYTES = 16 << 10
 _LISTEN_BACKLOG = 4096
 _DEFAULT_WINDOW_BYTES = 64 << 10
 _BUFFER_WINDOW_COUNT = 8

@@ -14,7 +14,7 @@ from shardwire.encoding.jit import Words
 from shardwire.encoding.tables import OFFSET, BlockTable, select_all_rows
 from shardwire.scan.chunks import MAX_CHUNK_LOGICAL_BYTES, MAX_CHUNK_RANGE_COUNT
 from shardwire.scan.messages import Piece
-from shardwire.scan.pieces import get_piece_row_count, slice_piece
+from shardwire.scan.pieces import get_piece_row_count
 
 # Both ends must list the same groups, so these are part of the protocol.
 MAX_GROUP_BYTES = 16 << 20
@@ -45,7 +45,7 @@ def _cut_pieces(pieces: Iterable[Piece]) -> Iterator[Piece]:
         row_count = get_piece_row_count(piece)
         count = min(piece.stored_bytes // _MAX_PIECE_BYTES + 1, row_count)
         for start, stop in pairwise(row_count * index // count for index in range(count + 1)):
-            yield slice_piece(piece, start, stop)
+            yield piece.slice_rows(start, stop)
 
 
 def merge_group(

@@ -19,9 +19,6 @@ def count_rows(ranges: Sequence[RowRange]) -> int:
     return sum([rows.stop - rows.start for rows in ranges])
 
 
-slice_piece = Piece.slice_rows
-
-
 def select_pieces(pieces: Sequence[Piece], start: int, stop: int | None) -> tuple[Piece, ...]:
     """Return rows [start, stop) of consecutive pieces. None means the end."""
     offsets = [0, *accumulate(map(get_piece_row_count, pieces))]
@@ -34,7 +31,7 @@ def slice_pieces(
     """Like select_pieces, given the pieces' row offsets. It gets only the overlapping pieces."""
     stop = offsets[-1] if stop is None else min(stop, offsets[-1])
     return tuple(
-        slice_piece(get_piece(index), first - offsets[index], last - offsets[index])
+        get_piece(index).slice_rows(first - offsets[index], last - offsets[index])
         for index, first, last in intersect_range(offsets, max(start, 0), stop)
     )
 

@@ -9,17 +9,14 @@ from shardwire.arrays.read_service import ReadService
 from shardwire.context import ControlContext
 from shardwire.maintenance.losses.control import describe_array
 from shardwire.rpc.endpoint import Caller, Empty
-from shardwire.schema import DICTIONARY_METADATA_KEY, deserialize_schema, serialize_schema
+from shardwire.schema import deserialize_schema, remove_recorded_dictionary, serialize_schema
 from shardwire.transfer.source_client import SourceClient
 
 
 def _remove_values(version: messages.DescribedVersion) -> messages.DescribedVersion:
     """Remove what derives from row values: bounds, recorded dictionaries and the keys' digest."""
-    schema, fields = deserialize_schema(version.schema), []
-    for field in schema:
-        items = (field.metadata or {}).items()
-        metadata = {key: value for key, value in items if key != DICTIONARY_METADATA_KEY}
-        fields.append(pa.field(field.name, field.type, field.nullable, metadata or None))
+    schema = deserialize_schema(version.schema)
+    fields = map(remove_recorded_dictionary, schema)
     return replace(
         version,
         schema=serialize_schema(pa.schema(fields, schema.metadata)),

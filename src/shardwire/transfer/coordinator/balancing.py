@@ -18,7 +18,7 @@ _RESTART_FACTOR = 2
 def measure_missing_bytes(status: ReceiverStatus, stripes: Iterable[Stripe]) -> float:
     byte_count = 0.0
     for stripe in stripes:
-        row_count = _count_rows(status, stripe) + status.arriving_row_counts.get(stripe.start, 0)
+        row_count = status.get_row_count(stripe) + status.arriving_row_counts.get(stripe.start, 0)
         byte_count += stripe.stored_bytes * max(0.0, 1 - row_count / stripe.row_count)
     return byte_count
 
@@ -33,7 +33,7 @@ def choose_pullers(attempt: Attempt, holdings: Holdings) -> dict[int, list[Strip
         is_lost = is_unusable and node in holdings.silent_nodes
         # A refresh of a moving window gives all new rows to one owner.
         load = loads[node] if count and count.reuse.matches and not stripe.reuse else 0
-        return is_lost, is_unusable, -_count_rows(attempt.get_status(node), stripe), load
+        return is_lost, is_unusable, -attempt.get_status(node).get_row_count(stripe), load
 
     for stripe in holdings.missing:
         node = previous.get(stripe.start)
@@ -74,7 +74,7 @@ def _move_stripes(
         if (end := ends[node]) == math.inf:
             return end, True, stripe.start
         status = attempt.get_status(node)
-        is_started = stripe.start in status.arriving_row_counts or _count_rows(status, stripe) > 0
+        is_started = stripe.start in status.arriving_row_counts or status.get_row_count(stripe) > 0
         may_restart = is_started and node == stripe.holders[0] and _is_own_limit(status)
         if stripe.reuse or (is_started and not may_restart):
             return None
@@ -100,8 +100,3 @@ def _is_own_limit(status: ReceiverStatus) -> bool:
     """Return whether the node's link or CPU limits it. A slow source would limit a helper too."""
     seconds = status.limit_seconds
     return max(seconds, key=seconds.__getitem__, default=None) in ("link", "receiver_cpu")
-
-
-def _count_rows(status: ReceiverStatus, stripe: Stripe) -> int:
-    stripe_status = status.stripes.get(stripe.start)
-    return stripe_status.row_count if stripe_status else 0

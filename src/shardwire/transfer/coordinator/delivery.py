@@ -71,10 +71,10 @@ def _is_nearly_delivered(attempt: Attempt) -> bool:
     )
     if is_short and reporting_nodes.difference(node for _, node in missing):
         missing = [(s, node) for s, node in missing if attempt.get_status(node).incarnation]
-    missing_row_count = 0
-    for stripe, node in missing:
-        status = attempt.get_status(node).stripes.get(stripe.start)
-        missing_row_count += stripe.row_count - (status.row_count if status else 0)
+    missing_row_count = sum(
+        stripe.row_count - attempt.get_status(node).get_row_count(stripe)
+        for stripe, node in missing
+    )
     row_count = attempt.record.status.row_count - missing_row_count
     seconds = attempt.now - timers.start_time
     return seconds * missing_row_count < _NEARLY_DELIVERED_SECONDS * row_count

@@ -7,6 +7,7 @@ If two nodes have done so, the published extents prevail, and the other node cop
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
+from shardwire.cluster.placement import place_copies
 from shardwire.transfer.assignment import list_stripes
 from shardwire.transfer.coordinator import reservations
 from shardwire.transfer.coordinator.attempt import Attempt, Holdings
@@ -59,11 +60,7 @@ def _compute_holdings(attempt: Attempt, base: Holdings, unreliable: frozenset[in
     copies, unplaced, unreplicated = defaultdict(list), set(), set()
 
     def choose_domains(nodes: Iterable[int]) -> list[int]:
-        chosen: dict[str, int] = {}
-        for node in nodes:
-            if member := attempt.members.get(node):
-                chosen.setdefault(member.failure_domain, node)
-        return list(chosen.values())[:replicas]
+        return place_copies(filter(None, map(attempt.members.get, nodes)), replicas)
 
     for stripe in list_stripes(attempt.record.parts):
         start, usable = stripe.start, list_usable_holders(attempt, base, stripe)

@@ -156,6 +156,10 @@ class ReceiverStatus(Struct, frozen=True, array_like=True):
     # The nodes whose copies have arrived since the previous status.
     serving_nodes: frozenset[int] = frozenset()
 
+    def get_row_count(self, stripe: Stripe) -> int:
+        status = self.stripes.get(stripe.start)
+        return status.row_count if status else 0
+
     def count_rows(self) -> int:
         return sum([each.row_count for each in self.stripes.values()])
 

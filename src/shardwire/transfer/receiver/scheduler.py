@@ -13,7 +13,7 @@ from operator import itemgetter
 
 from shardwire.scan.chunks import MAX_CHUNK_LOGICAL_BYTES, MAX_CHUNK_RANGE_COUNT
 from shardwire.scan.messages import Piece
-from shardwire.scan.pieces import get_piece_row_count, slice_piece
+from shardwire.scan.pieces import get_piece_row_count
 from shardwire.scan.tuning import COALESCED_BYTES, compute_coalesced_bytes
 
 RETRY_SECONDS = 0.2
@@ -137,7 +137,7 @@ def build_tasks(
                 position = remaining[0][1]
                 continue
             end = min(remaining[0][0], stop) if remaining else stop
-            task = Task(position, slice_piece(piece, position - start, end - start))
+            task = Task(position, piece.slice_rows(position - start, end - start))
             if tasks and tasks[-1].stop == position:
                 tasks[-1].successor = task
             tasks.append(task)
@@ -324,10 +324,10 @@ class ChunkScheduler:
             return
         head_count = max(1, row_count // divisor)
         self._add_backlog(task, -1)
-        tail = slice_piece(task.piece, head_count, row_count)
+        tail = task.piece.slice_rows(head_count, row_count)
         task.successor = Task(task.start + head_count, tail, task.successor)
         task.successor.has_failed_verification = task.has_failed_verification
-        task.piece = slice_piece(task.piece, 0, head_count)
+        task.piece = task.piece.slice_rows(0, head_count)
         self._add_backlog(task, 1)
         self._enqueue_task(task.successor)
         self._tasks.append(task.successor)
