@@ -136,7 +136,7 @@ def commit_without_comparing_grants(monkeypatch):
     [
         (omit_timeout_after_commit, "has no outcome"),
         (count_resent_rows_as_progress, "has no outcome"),
-        (keep_manifests_of_lost_holders, "without a holder|a lost copy|stay unreadable|is active"),
+        (keep_manifests_of_lost_holders, "is active after the last fault"),
         (never_move_stripes, "rows stay unreadable"),
         (extend_pin_when_streaming_starts, "keeps its pin"),
         (release_second_copy_without_force, "lost their pin"),
