@@ -28,7 +28,8 @@ After a burst the cluster serves its backlog at capacity. That took about 20 s, 
 slow meanwhile. With one client process, whose backlog is bounded, queries were at 0.02 s again 9 s
 after a 4x burst.
 
-These figures predate [shedding](#shedding-stale-commands), which was not run on the idle host.
+These figures predate [shedding](#shedding-stale-commands), whose one run on the idle host is in
+[the figures of 0.4.0](figures-of-0.4.0.md#overload-simulation-and-sqlglot).
 
 `benchmarks.concurrency --scenario pulls unshaped scans --gigabytes 2` ran once on the idle host,
 with 176 nodes on 32 cores, which waited for their hypervisor for 116 CPU s. `pulls` came first, so its
@@ -130,6 +131,10 @@ Twelve nodes, sequential commands, net of idle work. CPU time is the sum of thre
 
 200 appends a second on 64 nodes cost 8 ms each. Half of an idle append's writes open its intent.
 Removing that write needs a fence against duplicates that outlive their receipt, and was not built.
+
+The etcd gateway now uses the nodes' `StreamPool` and `rpc/http.py` in place of an aiohttp session. That
+bounds a node's connections to a member at 12, and keeps them through timeouts. The gain of this change
+alone was not measured.
 
 ## Very slow links
 
