@@ -13,6 +13,12 @@ from shardwire.local import fork_server
 from tests.template_process import ForkedServer
 
 
+def pytest_addoption(parser):
+    parser.addoption(
+        "--controls", action="store_true", help="also run the control cases of tests/defects"
+    )
+
+
 def pytest_configure(config):
     config.addinivalue_line("markers", "requires_root: creates network namespaces")
     config.addinivalue_line(
