@@ -661,11 +661,6 @@ def test_usage_error_is_json(client, name, tmp_path, options):
     control="date_trunc('day', time AT TIME ZONE 'Asia/Tokyo') AT TIME ZONE 'Asia/Tokyo'",
     third_argument="date_trunc('day', time, 'Asia/Tokyo')",
 )
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO4: date_trunc ignores its zone argument",
-)
 def test_date_trunc_applies_or_refuses_time_zone(client, name, day):
     """Q1, Q12: the third argument is PostgreSQL's. Ignoring it deletes other rows."""
     times = [datetime(2026, 1, 1, hour, tzinfo=UTC) for hour in (1, 20)]
@@ -704,11 +699,6 @@ def test_typed_literal_equals_that_of_duckdb(client, name, expression, expected)
     two_directions="ORDER BY x ASC DESC",
     clause_order="LIMIT 3 WHERE x > 1",
     empty_group_by="GROUP BY",
-)
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO21: Malformed and unlisted syntax runs",
 )
 def test_malformed_sql_is_refused(client, name, clause):
     """Q1: unlisted syntax raises InvalidRequestError."""

@@ -148,7 +148,7 @@ def test_statistics_decide_blocks_without_decoding(monkeypatch, where, expected_
         ("value IN (SELECT 1)", "subquery is not supported"),
         ("sum(value) > 1", "aggregate function is not allowed"),
         ("site[1] = 'a'", "subscripts are not supported"),
-        ("trim(LEADING 'a' FROM site) = ''", "is not supported in"),
+        ("trim(LEADING 'a' FROM site) = ''", "'a' is not supported at line 1"),
         ("x" * (MAX_FILTER_LENGTH + 1), "filter length"),
         ("(" * 5000 + "is_alarm" + ")" * 5000, "depth"),
         ("NOT " * 5000 + "is_alarm", "depth"),

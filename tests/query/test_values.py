@@ -69,7 +69,7 @@ def test_query_returns_exact_result(mother, sql, expected):
         ("SELECT id FROM t ORDER BY 'id' DESC", "has no effect"),
         ("SELECT id FROM t ORDER BY -1", "has no effect"),
         ("SELECT count(*) FROM t GROUP BY 'level'", "has no effect"),
-        ("SELECT max() FROM t", "needs an argument"),
+        ("SELECT max() FROM t", "max is not supported with 0 arguments"),
         ("SELECT '0xFFFFFFFF'::INT FROM t", "cannot convert '0xFFFFFFFF'"),
     ],
 )

@@ -1,6 +1,7 @@
 """Parses SQL text within limits on its length, depth and parsing work."""
 
 import sys
+from collections.abc import Callable
 
 from sqlglot import exp
 from sqlglot.dialects.duckdb import DuckDB
@@ -9,6 +10,7 @@ from sqlglot.parsers.duckdb import DuckDBParser
 from sqlglot.tokenizer_core import Token, TokenType
 
 from shardwire.errors import InvalidRequestError
+from shardwire.expressions.grammar import check_grammar
 from shardwire.expressions.literal_lists import tokenize_sql
 from shardwire.limits import MAX_FILTER_DEPTH, check_limit
 from shardwire.statement_time import split_time
@@ -27,6 +29,11 @@ _FEATURE_NAMES: dict[type[exp.Expr], str] = {
     exp.BitwiseNot: "operator ~ (use NOT for conditions)",
     exp.Var: "keyword",
 }
+_UNSUPPORTED_NODES = (
+    *(exp.Window, exp.Anonymous, exp.Filter, exp.Rollup),
+    *(exp.BitwiseAnd, exp.BitwiseOr, exp.BitwiseNot),
+)
+_COMPARISONS = (exp.EQ, exp.NEQ, exp.LT, exp.LTE, exp.GT, exp.GTE)
 
 # The parser is recursive, and the default limit ends it well before MAX_FILTER_DEPTH.
 sys.setrecursionlimit(
@@ -51,8 +58,13 @@ class _Parser(DuckDBParser):
     }
 
 
-def parse_sql(text: str, kind: str, max_length: int) -> exp.Expr:
-    """Parse one expression or statement. `kind` names it in errors, for example "filter"."""
+def parse_sql(
+    text: str, kind: str, max_length: int, check_tree: Callable[[exp.Expr], None] | None = None
+) -> exp.Expr:
+    """Parse one expression or statement. `kind` names it in errors, for example "filter".
+
+    `check_tree` runs before the grammar check, whose errors name only a token.
+    """
     text, bound_time = split_time(text)
     check_limit(f"{kind} length", len(text), max_length)
     try:
@@ -73,6 +85,10 @@ def parse_sql(text: str, kind: str, max_length: int) -> exp.Expr:
             f"{kind} {_truncate_text(text)!r} has {len(statements)} statements, expected 1"
         )
     _check_tree_depth(statements[0], kind)
+    if check_tree:
+        check_tree(statements[0])
+    _check_constructs(statements[0])
+    check_grammar(tokens, kind)
     if bound_time:
         for node in statements[0].find_all(exp.CurrentDate, exp.CurrentTimestamp):
             node.meta[BOUND_TIME_KEY] = bound_time
@@ -123,6 +139,17 @@ def _check_nesting(tokens: list[Token], kind: str) -> None:
             raise InvalidRequestError(
                 f"lists, structs and subscripts are not supported: {token.text!r} "
                 f"at line {token.line}, column {token.col} of the {kind}"
+            )
+
+
+def _check_constructs(root: exp.Expr) -> None:
+    for node in root.walk():
+        if isinstance(node, _UNSUPPORTED_NODES) or (isinstance(node, exp.Query) and node.parent):
+            raise build_unsupported_error(node)
+        if isinstance(node, _COMPARISONS) and isinstance(node.parent, _COMPARISONS):
+            raise InvalidRequestError(
+                f"chained comparisons are not supported: {quote_sql(node.parent)}; "
+                "use AND or parentheses"
             )
 
 

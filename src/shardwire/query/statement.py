@@ -2,6 +2,8 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
+from typing import cast
 
 import pyarrow as pa
 from sqlglot import exp
@@ -53,25 +55,28 @@ class Statement:
 
 
 def parse_select(sql: str) -> exp.Select:
-    select = parse_sql(sql, "query", MAX_QUERY_LENGTH)
+    return cast(exp.Select, parse_sql(sql, "query", MAX_QUERY_LENGTH, partial(_check_select, sql)))
+
+
+def _check_select(sql: str, select: exp.Expr) -> None:
     if not isinstance(select, exp.Select):
         keyword = select.key if isinstance(select, exp.Query) else sql.split()[0][:32]
         raise InvalidRequestError(f"{keyword.upper()} is not supported: a query is one SELECT")
     for clause, value in select.args.items():
         if value and clause not in _SUPPORTED_CLAUSES:
             raise InvalidRequestError(f"{clause.rstrip('s_').upper()} is not supported in a query")
-    for node in select.find_all(exp.Query, exp.Window, exp.Anonymous):
-        if node is not select:
-            raise build_unsupported_error(node)
     if not select.args.get("from_") or not select.expressions:
         raise InvalidRequestError("a query needs a select list and FROM with an array name")
     table = select.args["from_"].this
+    if isinstance(table, exp.Query):
+        raise build_unsupported_error(table)
     if not isinstance(table, exp.Table) or not isinstance(table.this, exp.Identifier):
         raise InvalidRequestError(f"{quote_sql(table)} is not supported: FROM needs an array name")
     check_arguments(table, "this", "db", "catalog", "alias")
     if alias := table.args.get("alias"):
         check_arguments(alias, "this")
-    return select
+    if distinct := select.args.get("distinct"):
+        check_arguments(distinct)
 
 
 def get_array_name(select: exp.Select) -> str:
@@ -82,8 +87,6 @@ def resolve_statement(select: exp.Select, schema: pa.Schema) -> Statement:
     """Resolve the names in `select`, which is modified, against the schema of its array."""
     scope = _Scope(select, schema)
     clauses = select.args
-    if distinct := clauses.get("distinct"):
-        check_arguments(distinct)
     where = scope.resolve_names(clauses["where"].this) if clauses.get("where") else None
     keys = scope.resolve_group_keys(clauses["group"]) if clauses.get("group") else []
     having = None
@@ -95,7 +98,7 @@ def resolve_statement(select: exp.Select, schema: pa.Schema) -> Statement:
     return Statement(
         aliases=scope.aliases,
         outputs=scope.outputs,
-        is_distinct=bool(distinct),
+        is_distinct=bool(clauses.get("distinct")),
         where=where,
         group_keys=keys if is_aggregated else None,
         having=having,
