@@ -120,11 +120,6 @@ def test_single_column_csv_gets_no_extra_row(client, name, tmp_path, part):
     coalesce="coalesce(level, 'low')",
     case="CASE WHEN id >= 0 THEN level END",
 )
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO3: coalesce and CASE make ordered categories compare as text",
-)
 def test_ordered_dictionary_is_never_compared_as_text(client, name, operand):
     """Q6: only a cast to VARCHAR asks for alphabetical order, in which 'high' < 'medium'."""
     levels = pd.Categorical(["low", "medium", "high"], LEVELS, ordered=True)

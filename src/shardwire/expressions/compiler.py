@@ -130,7 +130,11 @@ class Compiler:
     def check_sortable(self, node: exp.Expr) -> None:
         """Refuse to order the values of an ordered dictionary, which are evaluated as text."""
         node = node.unnest()
-        for index in self._resolver.list_matches(node.name) if isinstance(node, exp.Column) else ():
+        if not isinstance(node, exp.Column):
+            for result in _list_conditional_results(node):
+                self.check_sortable(result)
+            return
+        for index in self._resolver.list_matches(".".join(part.name for part in node.parts)):
             data_type = self.schema.field(index).type
             if pa.types.is_dictionary(data_type) and data_type.ordered:
                 raise InvalidRequestError(
@@ -344,6 +348,17 @@ def split_terms(node: exp.Expr, connective: type[exp.Expr]) -> list[exp.Expr]:
         else:
             terms.append(node)
     return terms
+
+
+def _list_conditional_results(node: exp.Expr) -> list[exp.Expr]:
+    """Return the operands whose values `node` can return unchanged."""
+    match node:
+        case exp.Coalesce() | exp.Nullif():
+            return [node.this, *node.expressions]
+        case exp.Case():
+            results = [branch.args["true"] for branch in node.args["ifs"]]
+            return [*results, node.args.get("default") or exp.Null()]
+    return []
 
 
 def _count_months(node: exp.Expr) -> int | None:

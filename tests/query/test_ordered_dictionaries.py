@@ -1,0 +1,34 @@
+"""Ordered categories are never ordered as text without a cast."""
+
+import pyarrow as pa
+import pytest
+
+from shardwire.errors import InvalidRequestError
+from shardwire.query.plan import compile_query
+from shardwire.schema import serialize_schema
+
+SCHEMA = serialize_schema(pa.schema({"level": pa.dictionary(pa.int8(), pa.string(), ordered=True)}))
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "nullif(level, 'low')",
+        "ifnull(NULL, (level))",
+        "CASE WHEN level IS NULL THEN 'low' ELSE coalesce(level, 'high') END",
+    ],
+)
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT * FROM a WHERE {} BETWEEN 'low' AND 'medium'",
+        "SELECT {} AS key FROM a GROUP BY key ORDER BY 1",
+        "SELECT {} AS key FROM a GROUP BY key HAVING key > 'low'",
+        "SELECT min({}) FROM a",
+        "SELECT greatest('low', {}) FROM a",
+    ],
+)
+def test_conditional_result_is_ordered_only_after_a_cast(template, expression):
+    compile_query(template.format(f"({expression})::VARCHAR"), SCHEMA)
+    with pytest.raises(InvalidRequestError, match="ordered dictionary"):
+        compile_query(template.format(expression), SCHEMA)
