@@ -135,11 +135,6 @@ def test_ordered_dictionary_is_never_compared_as_text(client, name, operand):
     least="least('2026-01-02', now())",
     cast="date(time)::TIMESTAMPTZ",
 )
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO7: least and casts bypass the guard against times without an offset",
-)
 def test_time_without_offset_is_refused_beside_local_zone(client, name, bound):
     """Q8: 05:00 in Tokyo is not before that day's midnight."""
     times = pa.array([datetime(2026, 1, 1, 20, tzinfo=UTC)], pa.timestamp("us", "Asia/Tokyo"))

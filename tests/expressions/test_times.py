@@ -196,6 +196,12 @@ ZONED_COLUMNS = {
         "x - TIMESTAMP '2026-01-01'",
         "x < on_day",
         "x = naive",
+        "x < naive::TIMESTAMPTZ + INTERVAL 1 MONTH - INTERVAL 1 HOUR",
+        "x < coalesce(naive, '2026-01-01 00:00Z')",
+        "x < CASE WHEN utc IS NULL THEN '2026-01-01' ELSE utc END",
+        "x < nullif(date_trunc('hour', on_day::TIMESTAMPTZ), utc)",
+        "x::TIMESTAMPTZ < '2026-01-01'",
+        "x < date_trunc('day', TIMESTAMPTZ '2026-01-01 05:00+09:00')",
     ],
 )
 def test_time_without_offset_is_refused_next_to_a_zoned_column(sql):
@@ -220,6 +226,8 @@ def test_time_without_offset_is_refused_next_to_a_zoned_column(sql):
         "date(x) = '2026-01-01'",
         "epoch(x - '2025-12-31 14:00Z') = 3600",
         "(x = NULL) IS NULL",
+        "x = naive::TIMESTAMPTZ::TIMESTAMP AT TIME ZONE 'UTC'",
+        "x = coalesce(NULL::DATE, utc) AND hour(x::TIMESTAMPTZ) = 0",
     ],
 )
 def test_unambiguous_time_is_accepted(sql):

@@ -1,6 +1,7 @@
 """Implicit and explicit type conversions. A value that does not fit is an error."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 from decimal import Decimal
 
 import pyarrow as pa
@@ -48,7 +49,11 @@ def build_cast(operand: Expression, target: pa.DataType) -> Expression:
     operand = interpret_string_literal(operand, get_kind(target))
     if {get_kind(operand.type), get_kind(target)} not in _CONVERTIBLE_KINDS:
         raise OperandError(f"type mismatch: cannot convert {operand.type} to {target}")
-    return build_call(lambda values: convert_array(values, target), target, operand)
+    result = build_call(lambda values: convert_array(values, target), target, operand)
+    gains_zone = (
+        get_kind(operand.type) is Kind.TIME and get_zone(target) and not get_zone(operand.type)
+    )
+    return replace(result, assumes_utc=True) if gains_zone else result
 
 
 def coerce_operand(operand: Expression, target: pa.DataType) -> Expression:

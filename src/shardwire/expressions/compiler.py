@@ -1,7 +1,6 @@
 """Type-checks a syntax tree and turns it into an Expression. Unknown syntax is refused."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import replace
 from functools import cache, partial
 
 import pyarrow as pa
@@ -315,6 +314,9 @@ class Compiler:
         operand, target = self.compile_node(node.this), _parse_type(node.to)
         if node.this.is_string and pa.types.is_time(target):
             return interpret_string_literal(operand, Kind.TIME_OF_DAY)
+        if get_zone(target) and (zone := get_zone(operand.type)):
+            # TIMESTAMPTZ names no zone, so the operand keeps its own.
+            target = pa.timestamp(target.unit, zone)
         if operand.constant is None or not pa.types.is_timestamp(target):
             return build_cast(operand, target)
         operand = interpret_string_literal(operand, Kind.TIME)
@@ -323,9 +325,7 @@ class Compiler:
             has_nanoseconds = target.unit == "us" and get_unit(operand.type) == 1
             unit = "ns" if has_nanoseconds else target.unit
             target = pa.timestamp(unit, target.tz or get_zone(operand.type))
-        result = build_cast(operand, target)
-        assumes_utc = target.tz and not get_zone(operand.type)
-        return replace(result, assumes_utc=True) if assumes_utc else result
+        return build_cast(operand, target)
 
 
 def check_comparable(expression: Expression, node: exp.Expr) -> None:

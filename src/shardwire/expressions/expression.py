@@ -1,6 +1,6 @@
 """The compiled form of an expression, and its basic constructors."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from typing import Concatenate, ParamSpec
@@ -9,7 +9,13 @@ import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions.conditions import FALSE, NULL, OPAQUE, TRUE, Condition, InRanges
-from shardwire.expressions.data_types import Kind, OperandError, get_kind, view_physical_values
+from shardwire.expressions.data_types import (
+    Kind,
+    OperandError,
+    get_kind,
+    get_zone,
+    view_physical_values,
+)
 from shardwire.expressions.masks import pack_mask
 from shardwire.expressions.rows import Rows
 from shardwire.limits import MAX_VALUE_BYTES, check_limit
@@ -27,7 +33,7 @@ class Expression:
     column_index: int | None = None
     # The form in which the filter kernel evaluates a boolean expression.
     condition: Condition = OPAQUE
-    # Set for a TIMESTAMPTZ constant that was written without an offset.
+    # Set for a time with a zone that was computed from one without an offset.
     assumes_utc: bool = False
 
     @property
@@ -62,9 +68,9 @@ def build_call(
 
     At least one argument of `function` is an array. The others may be scalars.
     """
+    assumes_utc = bool(get_zone(result_type)) and any(each.assumes_utc for each in operands)
     if all(operand.constant is not None for operand in operands):
         result = build_constant(function(*(pa.repeat(each.constant, 1) for each in operands))[0])
-        assumes_utc = any(operand.assumes_utc for operand in operands)
         return replace(result, assumes_utc=True) if assumes_utc else result
 
     def evaluate(rows: Rows) -> pa.Array:
@@ -72,7 +78,15 @@ def build_call(
             *[each.evaluate(rows) if each.constant is None else each.constant for each in operands]
         )
 
-    return Expression(result_type, evaluate)
+    return Expression(result_type, evaluate, assumes_utc=assumes_utc)
+
+
+def build_choice(
+    alternatives: Sequence[Expression], evaluate: Callable[[Rows], pa.Array]
+) -> Expression:
+    """Build an expression that has the value of one of `alternatives`, which share a type."""
+    assumes_utc = any(each.assumes_utc for each in alternatives)
+    return Expression(alternatives[0].type, evaluate, assumes_utc=assumes_utc)
 
 
 def build_predicate(function: Callable[[pa.Array], pa.Array], operand: Expression) -> Expression:

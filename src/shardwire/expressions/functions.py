@@ -15,6 +15,7 @@ from shardwire.expressions.data_types import OperandError, build_decimal_type, w
 from shardwire.expressions.expression import (
     Expression,
     build_call,
+    build_choice,
     build_null,
     require_comparable,
     reuse_operand,
@@ -75,7 +76,7 @@ def _build_extreme(is_better: Callable[..., pa.Array], *operands: Expression) ->
     def evaluate(rows: Rows) -> pa.Array:
         return reduce(select_values, (each.evaluate(rows) for each in values))
 
-    return values[0] if values[0].type == pa.null() else Expression(values[0].type, evaluate)
+    return values[0] if values[0].type == pa.null() else build_choice(values, evaluate)
 
 
 def _build_regex_search(

@@ -13,6 +13,7 @@ from shardwire.expressions.conditions import And, IsNotNull, IsTrue, Not, Or
 from shardwire.expressions.expression import (
     Expression,
     build_call,
+    build_choice,
 )
 from shardwire.expressions.masks import find_true_rows
 from shardwire.expressions.rows import Rows
@@ -74,7 +75,7 @@ def build_case(conditions: Sequence[Expression], results: Sequence[Expression]) 
         permutation[np.concatenate([*branch_indices, remaining])] = np.arange(rows.row_count)
         return pa.concat_arrays(branch_values).take(permutation)
 
-    return Expression(results[0].type, evaluate)
+    return build_choice(results, evaluate)
 
 
 def build_coalesce(*operands: Expression) -> Expression:
@@ -84,4 +85,4 @@ def build_coalesce(*operands: Expression) -> Expression:
         # Arrow changes a negative decimal scale to zero.
         return reduce(pc.coalesce, (each.evaluate(rows) for each in values)).cast(values[0].type)
 
-    return Expression(values[0].type, evaluate)
+    return build_choice(values, evaluate)

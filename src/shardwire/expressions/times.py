@@ -46,7 +46,11 @@ def build_time_part(unit: str, operand: Expression) -> Expression:
 def build_time_truncation(unit: str, operand: Expression) -> Expression:
     period = _normalize_unit(unit, calendar.MONTHS_PER_PERIOD | calendar.SECONDS_PER_PERIOD)
     time = _require_timestamp(operand)
-    return build_call(partial(calendar.truncate_times, period=period), time.type, time)
+    result = build_call(partial(calendar.truncate_times, period=period), time.type, time)
+    # Like current_date, the midnight before now() is that of UTC, which the text never named.
+    is_instant = time.constant is not None and time.type.tz == "UTC"
+    is_midnight = period not in ("hour", "minute", "second")
+    return replace(result, assumes_utc=True) if is_instant and is_midnight else result
 
 
 def count_months(count: str, unit: str) -> int | None:
@@ -71,8 +75,7 @@ def build_at_time_zone(operand: Expression, zone: Expression) -> Expression:
     load_zone(name)
     zoned_type = pa.timestamp(time.type.unit, name)
     if time.type.tz:
-        local = build_cast(build_cast(time, zoned_type), pa.timestamp(time.type.unit))
-        return replace(local, assumes_utc=False)
+        return build_cast(build_cast(time, zoned_type), pa.timestamp(time.type.unit))
     return build_call(partial(calendar.convert_from_local, target=zoned_type), zoned_type, time)
 
 
