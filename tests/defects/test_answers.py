@@ -26,11 +26,6 @@ def client(platform):
     "comment",
     [pytest.param("sensor 0 or", id="trailing_or"), pytest.param("sensor 0", id="control")],
 )
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="VA1: A comment that ends in 'or' changes the filter",
-)
 def test_comment_does_not_change_selected_rows(platform, client, comment):
     columns = {"site": np.repeat([1, 2], 30), "sensor": np.tile(np.arange(30), 2)}
     client.write("events", columns, mode="replace")

@@ -7,6 +7,7 @@ terms like `OR (a = 1 AND b = 2)` becomes `OR (a, b) IN (1, 2, ...)`, with all r
 import re
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import pyarrow as pa
@@ -70,12 +71,15 @@ def _find_lists(text: str) -> Iterator[_LiteralList]:
 
 def tokenize_sql(text: str, dialect: Dialect) -> list[Token]:
     lists: dict[int, str] = {}
+    run_starts: set[int] = set()
     masked_text, position = "", 0
     for start, stop, values, names in sorted(_find_lists(text)):
         if start < position or len(values) < _MIN_VALUE_COUNT:
             continue
         prefix, suffix = (f"({','.join(names)}) IN (", ")") if names else ("", "")
         masked_text += text[position:start] + prefix
+        if names:
+            run_starts.add(len(masked_text) - len(prefix))
         lists[len(masked_text)], position = _ROW_MARK * bool(names) + ", ".join(values), stop
         # A blank string keeps the lines and columns of later tokens.
         lines = text[start + len(prefix) + 1 : stop - len(suffix) - 1].split("\n")
@@ -88,7 +92,10 @@ def tokenize_sql(text: str, dialect: Dialect) -> list[Token]:
                 token.start in lists
             ):
                 token.token_type, token.text = TokenType.NUMBER, lists.pop(token.start)
-        if not lists:
+        run_starts -= {
+            token.start for keyword, token in pairwise(tokens) if keyword.token_type is TokenType.OR
+        }
+        if not lists and not run_starts:
             return tokens
     # The text is invalid, or a match was inside a string, a name or a comment.
     return list(dialect.tokenize(text))
