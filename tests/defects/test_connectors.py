@@ -666,11 +666,6 @@ def test_date_trunc_applies_or_refuses_time_zone(client, name, day):
     offset=("DATE '2026-01-01 23:00:00-05:00'", date(2026, 1, 1)),
     cast=("DATE '2026-01-01'::VARCHAR", "2026-01-01"),
 )
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO15: Typed literals give another date or type",
-)
 def test_typed_literal_equals_that_of_duckdb(client, name, expression, expected):
     """Q1: the syntax is DuckDB's."""
     assert duckdb.sql(f"SELECT {expression}").fetchall() == [(expected,)]

@@ -46,6 +46,7 @@ def build_cast(operand: Expression, target: pa.DataType) -> Expression:
         return operand
     if operand.is_null or operand.type == pa.null():
         return build_null(target)
+    _check_date_literal(operand, target)
     operand = interpret_string_literal(operand, get_kind(target))
     if {get_kind(operand.type), get_kind(target)} not in _CONVERTIBLE_KINDS:
         raise OperandError(f"type mismatch: cannot convert {operand.type} to {target}")
@@ -58,6 +59,7 @@ def build_cast(operand: Expression, target: pa.DataType) -> Expression:
 
 def coerce_operand(operand: Expression, target: pa.DataType) -> Expression:
     """Convert implicitly, which is only possible within one kind."""
+    _check_date_literal(operand, target)
     operand = interpret_string_literal(operand, get_kind(target))
     require_kind(operand, get_kind(target))
     check_time_zones([operand], get_local_zone(target))
@@ -67,6 +69,15 @@ def coerce_operand(operand: Expression, target: pa.DataType) -> Expression:
             f"add AT TIME ZONE '{zone}' for its local time, or AT TIME ZONE 'UTC'"
         )
     return build_cast(operand, target)
+
+
+def _check_date_literal(operand: Expression, target: pa.DataType) -> None:
+    is_parsed = pa.types.is_string(operand.type) and pa.types.is_date(target)
+    if is_parsed and get_zone(interpret_string_literal(operand, Kind.TIME).type):
+        raise OperandError(
+            "a date has no offset, and the written day may differ from that in UTC: "
+            "write YYYY-MM-DD, or use AT TIME ZONE"
+        )
 
 
 def build_assignment(operand: Expression, stored_type: pa.DataType) -> Expression:

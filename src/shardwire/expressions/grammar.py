@@ -177,6 +177,9 @@ class _GrammarChecker:
             if self._types[self._index] in DuckDBParser.TYPE_TOKENS:
                 self._check_type()
                 if self._match_type(TokenType.STRING):
+                    # sqlglot would apply this cast to the string, before the literal's type.
+                    if self._words[self._index] == "::":
+                        self._refuse_token("; put the typed literal in parentheses")
                     return
             self._index = start_index
             self._check_name()
