@@ -83,11 +83,6 @@ def test_update_rounds_float_nearest_to_tie_away_from_zero(client, value, expect
     "dividend",
     [pytest.param("sum(x)", id="bare_sum"), pytest.param("sum(x)::BIGINT", id="control")],
 )
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="VA3: sum(x) // n is refused",
-)
 def test_integer_sum_supports_integer_division(client, dividend):
     client.write("sizes", {"x": [1000, 2000, 3000]}, mode="replace")
     assert client.query(f"SELECT {dividend} // 1024 FROM sizes")[0].to_pylist() == [5]

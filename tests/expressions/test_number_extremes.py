@@ -252,3 +252,10 @@ def test_greatest_and_least_skip_null_and_nan():
         assert evaluate_sql(f"{name}(x, NULL, y)", **columns).to_pylist() == [2, 2, 1, None, 3]
     assert evaluate_sql("greatest(x, 'b')", x=["a", "é", None]).to_pylist() == ["b", "é", "b"]
     assert evaluate_sql("least(x, true)", x=[False, None]).to_pylist() == [False, True]
+
+
+@pytest.mark.parametrize("dividend", [7, -7, -(2**63), 10**38 - 1])
+def test_integer_division_of_decimals_truncates(dividend):
+    x = pa.array([dividend] * 4, pa.decimal128(38, 0))
+    expected = [int(Fraction(dividend, 2)), -dividend, None, None]
+    assert evaluate_sql("x // y", x=x, y=pa.array([2, -1, 0, None])).to_pylist() == expected

@@ -17,7 +17,7 @@ from shardwire.expressions.data_types import (
     widen_to_decimal,
 )
 from shardwire.expressions.expression import Expression, build_call, build_null, require_kind
-from shardwire.expressions.rounding import compute_decimal_remainders
+from shardwire.expressions.rounding import compute_decimal_quotients, compute_decimal_remainders
 
 
 def _divide_or_null(name: str, dividend: pa.Array, divisor: pa.Array) -> pa.Array:
@@ -25,7 +25,8 @@ def _divide_or_null(name: str, dividend: pa.Array, divisor: pa.Array) -> pa.Arra
     divisor = pc.if_else(is_zero, pa.scalar(None, divisor.type), divisor)
     if pa.types.is_decimal(divisor.type):
         row_count = len(divisor if isinstance(divisor, pa.Array) else dividend)
-        return compute_decimal_remainders(
+        compute = compute_decimal_remainders if name == "remainder" else compute_decimal_quotients
+        return compute(
             *(
                 each if isinstance(each, pa.Array) else pa.repeat(each, row_count)
                 for each in (dividend, divisor)
@@ -58,7 +59,9 @@ def build_arithmetic(symbol: str, left: Expression, right: Expression) -> Expres
         return _build_inferred_call(_EXACT_FUNCTIONS[symbol], *unify_operands([left, right]))
     left, right = _promote_integer(left, right), _promote_integer(right, left)
     common_type = find_common_type([left.type, right.type])
-    if symbol == "//" and not pa.types.is_integer(common_type):
+    # The sum of integers is a decimal of scale 0.
+    is_wide_integer = pa.types.is_decimal(common_type) and common_type.scale == 0
+    if symbol == "//" and not (pa.types.is_integer(common_type) or is_wide_integer):
         raise OperandError(
             f"type mismatch: // needs a common integer type, got {left.type} and {right.type}"
         )

@@ -46,20 +46,33 @@ def rescale_decimals(values: pa.Array, target: pa.DataType) -> pa.Array:
 
 def compute_decimal_remainders(dividends: pa.Array, divisors: pa.Array) -> pa.Array:
     """Both arguments have the same type and length. No divisor is zero."""
+    return _divide_decimals(
+        "remainder", lambda x, y: x - y * int(Fraction(x, y)), dividends, divisors
+    )
+
+
+def compute_decimal_quotients(dividends: pa.Array, divisors: pa.Array) -> pa.Array:
+    """Truncate toward zero. The arguments are as for the remainders, and have scale 0."""
+    return _divide_decimals("divide_checked", lambda x, y: int(Fraction(x, y)), dividends, divisors)
+
+
+def _divide_decimals(
+    kernel_name: str, divide: Callable[[int, int], int], dividends: pa.Array, divisors: pa.Array
+) -> pa.Array:
     data_type, operands = dividends.type, (view_scale(dividends, 0), view_scale(divisors, 0))
     try:
-        remainders = pc.remainder(*(operand.cast(pa.int64()) for operand in operands))
+        results = pc.call_function(kernel_name, [operand.cast(pa.int64()) for operand in operands])
     except pa.ArrowInvalid:
-        remainders = pa.array(
+        results = pa.array(
             (
-                None if x is None or y is None else abs(int(x)) % abs(int(y)) * (-1 if x < 0 else 1)
+                None if x is None or y is None else divide(int(x), int(y))
                 for x, y in zip(*(operand.to_pylist() for operand in operands), strict=True)
             ),
             operands[0].type,
         )
     else:
-        remainders = remainders.cast(pa.decimal128(19)).cast(operands[0].type)
-    return remainders.view(data_type)
+        results = results.cast(pa.decimal128(19)).cast(operands[0].type)
+    return results.view(data_type)
 
 
 def round_floats(values: pa.Array, scale: int) -> pa.Array:
