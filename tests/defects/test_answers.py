@@ -91,11 +91,6 @@ def test_integer_sum_supports_integer_division(client, dividend):
 @pytest.mark.parametrize(
     "operand", [pytest.param("'n/a'", id="constant"), pytest.param("text", id="control")]
 )
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="VA4: CASE does not guard a failing constant",
-)
 def test_case_guards_failing_cast(client, operand):
     client.write("labels", {"text": ["n/a"]}, mode="replace")
     sql = f"SELECT CASE WHEN {operand} = 'n/a' THEN 0 ELSE {operand}::INT END FROM labels"

@@ -259,3 +259,13 @@ def test_integer_division_of_decimals_truncates(dividend):
     x = pa.array([dividend] * 4, pa.decimal128(38, 0))
     expected = [int(Fraction(dividend, 2)), -dividend, None, None]
     assert evaluate_sql("x // y", x=x, y=pa.array([2, -1, 0, None])).to_pylist() == expected
+
+
+@pytest.mark.parametrize(
+    "constant", ["'n/a'::INT + 1", "'n/a'::DATE", "9223372036854775807 + 1", "300::TINYINT"]
+)
+def test_constant_in_case_fails_only_if_a_row_takes_its_branch(constant):
+    sql = f"CASE WHEN x > 0 THEN {constant} END"
+    assert evaluate_sql(sql, x=pa.array([0])).to_pylist() == [None]
+    with pytest.raises(InvalidRequestError):
+        evaluate_sql(sql, x=pa.array([0, 1]))

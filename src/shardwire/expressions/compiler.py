@@ -35,6 +35,8 @@ from shardwire.expressions.expression import (
     build_column,
     build_constant,
     build_null,
+    defer_folding_errors,
+    fold_constant,
     require_comparable,
     reuse_operand,
 )
@@ -179,8 +181,11 @@ class Compiler:
                 escape = strings.get_string_constant(compile_node(node.expression))
                 return self._build_like(node.this, escape)
             case exp.Case():
-                return self._build_case(node)
+                with defer_folding_errors():
+                    return self._build_case(node)
             case exp.Cast() if not isinstance(node, exp.TryCast):
+                if node.this.unnest().is_string:
+                    return fold_constant(partial(self._build_cast, node), _parse_type(node.to))
                 return self._build_cast(node)
             case exp.Extract():
                 return times.build_time_part(node.name, compile_node(node.expression))

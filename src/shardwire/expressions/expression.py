@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from contextvars import ContextVar
 from dataclasses import dataclass, replace
 from typing import Concatenate, ParamSpec
 
@@ -21,6 +22,7 @@ from shardwire.expressions.rows import Rows
 from shardwire.limits import MAX_VALUE_BYTES, check_limit
 
 Parameters = ParamSpec("Parameters")
+_defers_errors = ContextVar("defers_errors", default=False)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -70,7 +72,12 @@ def build_call(
     """
     assumes_utc = bool(get_zone(result_type)) and any(each.assumes_utc for each in operands)
     if all(operand.constant is not None for operand in operands):
-        result = build_constant(function(*(pa.repeat(each.constant, 1) for each in operands))[0])
+        result = fold_constant(
+            lambda: build_constant(
+                function(*(pa.repeat(each.constant, 1) for each in operands))[0]
+            ),
+            result_type,
+        )
         return replace(result, assumes_utc=True) if assumes_utc else result
 
     def evaluate(rows: Rows) -> pa.Array:
@@ -79,6 +86,32 @@ def build_call(
         )
 
     return Expression(result_type, evaluate, assumes_utc=assumes_utc)
+
+
+@contextmanager
+def defer_folding_errors() -> Iterator[None]:
+    """Make the constants that are compiled in this block fail only if a row needs them."""
+    token = _defers_errors.set(True)
+    try:
+        yield
+    finally:
+        _defers_errors.reset(token)
+
+
+def fold_constant(build: Callable[[], Expression], result_type: pa.DataType) -> Expression:
+    try:
+        return build()
+    except (pa.ArrowInvalid, OperandError) as error:
+        if not _defers_errors.get():
+            raise
+        message = str(error)
+
+    def evaluate(rows: Rows) -> pa.Array:
+        if rows.row_count:
+            raise pa.ArrowInvalid(message)
+        return pa.nulls(0, result_type)
+
+    return Expression(result_type, evaluate)
 
 
 def build_choice(
