@@ -50,11 +50,6 @@ def test_comment_does_not_change_selected_rows(platform, client, comment):
         pytest.param(pa.float64(), 2, [2.675, 1.115], [2.68, 1.12], id="control"),
     ],
 )
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="VA2: Ties round against the documented rule, and updates store that value",
-)
 def test_float_nearest_to_tie_rounds_away_from_zero(
     client, data_type, digit_count, values, expected
 ):
@@ -66,11 +61,6 @@ def test_float_nearest_to_tie_rounds_away_from_zero(
 @pytest.mark.parametrize(
     ("value", "expected"),
     [pytest.param(1.005, "1.01", id="inexact_product"), pytest.param(2.675, "2.68", id="control")],
-)
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="VA2: Ties round against the documented rule, and updates store that value",
 )
 def test_update_rounds_float_nearest_to_tie_away_from_zero(client, value, expected):
     columns = {"x": [value], "price": pa.nulls(1, pa.decimal128(9, 2))}

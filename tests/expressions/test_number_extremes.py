@@ -62,14 +62,16 @@ def list_fractions(array):
     return [None if value is None else Fraction(value) for value in array.to_pylist()]
 
 
-def list_roundings(value, scale):
-    """Round half away from zero. The float that is nearest to a tie may count as that tie."""
+def list_roundings(value, scale, data_type):
+    """Round half away from zero. The float that is nearest to a tie counts as that tie."""
     unit = Fraction(10) ** -scale * (-1 if value < 0 else 1)
     quotient = Fraction(value) / unit
-    results = {math.floor(quotient + Fraction(1, 2)) * unit}
-    if isinstance(value, float) and float((math.floor(quotient) + Fraction(1, 2)) * unit) == value:
-        results.add(math.ceil(quotient) * unit)
-    return results
+    if isinstance(value, float):
+        candidates = [float((math.floor(quotient) + Fraction(half, 2)) * unit) for half in (0, 1)]
+        truncated, tie = pa.array(candidates, data_type).to_pylist()
+        if truncated != value == tie:
+            return {math.ceil(quotient) * unit}
+    return {math.floor(quotient + Fraction(1, 2)) * unit}
 
 
 def assert_results(sql, values, list_expected):
@@ -90,7 +92,9 @@ def test_cast_to_decimal(data_type):
     for precision, scale in DECIMAL_PARAMETERS:
 
         def list_expected(value, scale=scale, limit=10 ** (precision - scale)):
-            return {result for result in list_roundings(value, scale) if abs(result) < limit}
+            return {
+                result for result in list_roundings(value, scale, data_type) if abs(result) < limit
+            }
 
         assert_results(
             f"x::DECIMAL({precision},{scale})", generate_values(data_type), list_expected
@@ -103,7 +107,9 @@ def test_cast_to_integer(data_type):
 
         def list_expected(value, target=target):
             minimum, maximum = get_physical_range(target)
-            results = {round(value)} if isinstance(value, float) else list_roundings(value, 0)
+            results = (
+                {round(value)} if isinstance(value, float) else list_roundings(value, 0, data_type)
+            )
             return {result for result in results if minimum <= result <= maximum}
 
         assert_results(f"x::{name}", generate_values(data_type), list_expected)
@@ -173,7 +179,7 @@ def test_rounding_functions(data_type):
         assert_results(
             f"round(x, {scale})",
             values,
-            lambda value, scale=scale: fit_results(list_roundings(value, scale)),
+            lambda value, scale=scale: fit_results(list_roundings(value, scale, data_type)),
         )
     assert_results("floor(x)", values, lambda value: {math.floor(Fraction(value))})
     assert_results("ceil(x)", values, lambda value: {math.ceil(Fraction(value))})

@@ -1,6 +1,7 @@
 """Exact rounding, rescaling and parsing of numbers, where Arrow's kernels return wrong digits."""
 
 import math
+from collections.abc import Callable
 from fractions import Fraction
 
 import numpy as np
@@ -77,28 +78,31 @@ def _divide_decimals(
 
 def round_floats(values: pa.Array, scale: int) -> pa.Array:
     """Return the floats that are nearest to the values rounded to `scale` fraction digits."""
-    numbers = _unpack_floats(values)
-    integers, is_exact = _scale_floats(numbers, scale)
+    numbers, dtype = _unpack_floats(values), f"float{values.type.bit_width}"
+    integers, is_exact = _scale_floats(numbers, scale, dtype)
     with np.errstate(all="ignore"):
         rounded = integers / float(10**scale) if scale > 0 else integers * float(10**-scale)
     # From 2**54 on, rounding moves a value by less than half the distance to the next float.
     is_changed = np.abs(integers) < 2.0**54
     rounded = np.where(is_changed, rounded, numbers)
     for index in np.flatnonzero(is_changed & ~is_exact):
-        rounded[index] = float(_scale_float(numbers[index], scale) / Fraction(10) ** scale)
+        rounded[index] = float(_scale_float(numbers[index], scale, dtype) / Fraction(10) ** scale)
     return pc.if_else(values.is_valid(), pa.array(rounded), None).cast(values.type)
 
 
 def convert_floats_to_decimals(values: pa.Array, target: pa.DataType) -> pa.Array:
-    numbers = _unpack_floats(values)
+    numbers, dtype = _unpack_floats(values), f"float{values.type.bit_width}"
     magnitude = np.abs(numbers).max(initial=0)
-    if not np.isfinite(magnitude) or _scale_float(magnitude, target.scale) >= 10**target.precision:
+    if (
+        not np.isfinite(magnitude)
+        or _scale_float(magnitude, target.scale, dtype) >= 10**target.precision
+    ):
         raise pa.ArrowInvalid(f"the magnitude {magnitude} is out of range for {target}")
-    integers, is_exact = _scale_floats(numbers, target.scale)
+    integers, is_exact = _scale_floats(numbers, target.scale, dtype)
     decimals = pa.array(np.where(is_exact, integers, 0).astype(np.int64)).cast(pa.decimal128(19))
     decimals = decimals.cast(_replace_scale(target, 0))
     others: list[int | float] = [
-        _scale_float(number, target.scale) for number in numbers[~is_exact].tolist()
+        _scale_float(number, target.scale, dtype) for number in numbers[~is_exact].tolist()
     ]
     decimals = pc.replace_with_mask(
         decimals, ~is_exact, build_physical_array(others, decimals.type)
@@ -128,25 +132,39 @@ def _unpack_floats(values: pa.Array) -> NDArray[np.float64]:
 
 
 def _scale_floats(
-    numbers: NDArray[np.float64], scale: int
+    numbers: NDArray[np.float64], scale: int, dtype: str
 ) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
-    """Round `numbers * 10**scale` half away from zero, and say for which rows that is reliable."""
+    """Compute `_scale_float` for each number, and say for which rows that is reliable."""
     factor = float(10 ** min(abs(scale), 2 * MAX_DECIMAL_PRECISION))
     apply_scale, undo_scale = (np.multiply, np.divide) if scale > 0 else (np.divide, np.multiply)
+    magnitudes = np.abs(numbers)
     with np.errstate(all="ignore"):
-        scaled = apply_scale(numbers, factor)
+        scaled = apply_scale(magnitudes, factor)
         integers = np.trunc(scaled)
-        fractions = np.abs(scaled - integers)
-        # The float 1.45 is slightly below 1.45, but it is the nearest one, so it counts as a tie.
-        is_exact = (fractions != 0.5) | (undo_scale(scaled, factor) == numbers)
-    is_exact &= (np.abs(scaled) < 2.0**52) & (abs(scale) <= _MAX_EXACT_EXPONENT)
-    return integers + np.copysign(fractions >= 0.5, numbers), is_exact
+        fractions = scaled - integers
+        is_tie = (undo_scale(integers + 0.5, factor).astype(dtype) == magnitudes) & (
+            undo_scale(integers, factor).astype(dtype) != magnitudes
+        )
+    is_exact = (is_tie | (fractions != 0.5)) & (scaled < 2.0**52)
+    is_exact &= abs(scale) <= _MAX_EXACT_EXPONENT
+    return np.copysign(integers + (is_tie | (fractions >= 0.5)), numbers), is_exact
 
 
-def _scale_float(number: float, scale: int) -> int:
+def _scale_float(number: float, scale: int, dtype: str) -> int:
+    """Round `number * 10**scale` half away from zero.
+
+    The float 1.45 is slightly below 1.45, but it is the nearest value of `dtype`, so it counts as
+    a tie. A float that is also the nearest to the truncated result is that result instead.
+    """
+    multiplier, divisor = 10 ** max(scale, 0), 10 ** max(-scale, 0)
     numerator, denominator = abs(number).as_integer_ratio()
-    numerator, denominator = numerator * 10 ** max(scale, 0), denominator * 10 ** max(-scale, 0)
-    return int((2 * numerator + denominator) // (2 * denominator)) * int(math.copysign(1, number))
+    integer, remainder = divmod(numerator * multiplier, denominator * divisor)
+    truncated, tie = (
+        float(np.dtype(dtype).type((2 * integer + half) * divisor / (2 * multiplier)))
+        for half in (0, 1)
+    )
+    rounds_up = 2 * remainder >= denominator * divisor or truncated != abs(number) == tie
+    return int(integer + bool(rounds_up)) * int(math.copysign(1, number))
 
 
 def _replace_scale(data_type: pa.DataType, scale: int) -> pa.DataType:
