@@ -153,3 +153,12 @@ def test_retried_transfer_keeps_its_first_time(platform, mother, lab, array_name
 
     assert status.start_time > row_time.timestamp()
     assert (status.attempt, status.row_count) == (2, 1 + (row_time.timestamp() < first_time))
+
+
+@pytest.mark.parametrize(
+    "output", ["TIME '24:00'", "coalesce(closing, '24:00')", "max(coalesce(closing, '24:00'))"]
+)
+def test_query_never_returns_the_time_24_00(mother, array_name, output):
+    mother.write(array_name, pa.table({"closing": pa.array([3600, None], pa.time32("s"))}))
+    with pytest.raises(shardwire.InvalidRequestError, match="not within the acceptable range"):
+        mother.query(f"SELECT {output} FROM {array_name}")

@@ -15,8 +15,10 @@ from shardwire.encoding.tables import count_selected_rows
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions import Filter
 from shardwire.expressions.caching import cache_compilation
+from shardwire.expressions.casts import build_assignment
 from shardwire.expressions.compiler import Compiler, check_comparable
 from shardwire.expressions.data_types import UUID_TYPE, view_physical_values
+from shardwire.expressions.expression import report_evaluation_errors
 from shardwire.expressions.masks import find_true_rows, pack_mask
 from shardwire.expressions.parsing import quote_sql
 from shardwire.expressions.rows import Rows
@@ -72,6 +74,11 @@ class QueryPlan(ABC):
         nodes = dict.fromkeys([*statement.outputs, *(key.node for key in statement.sort_keys)])
         names = {node: f"c{index}" for index, node in enumerate(nodes)}
         self._expressions = {name: compiler.compile_node(node) for node, name in names.items()}
+        for name in (names[node] for node in statement.outputs):
+            expression = self._expressions[name]
+            if pa.types.is_time(expression.type) and expression.column_index is None:
+                with report_evaluation_errors("the query"):
+                    self._expressions[name] = build_assignment(expression, expression.type)
         for key in statement.sort_keys:
             check_comparable(self._expressions[names[key.node]], key.node)
         self._output_names = [names[node] for node in statement.outputs]
