@@ -14,7 +14,7 @@ from tests.expressions.evaluation import evaluate_sql
 
 COLUMNS = {
     "x": pa.array([1, 7, None, -3]),
-    "interval": pa.array([2, None, 5, -3]),
+    "y": pa.array([2, None, 5, -3]),
     "p": pa.array([True, False, True, None]),
     "q": pa.array([False, None, True, False]),
     "s": pa.array(["a", "ab", None, " b"]),
@@ -25,7 +25,7 @@ VALID_EXPRESSIONS = [
     "x NOT IN ( 7 , 3 , )",
     "CASE WHEN p THEN 1 WHEN q THEN 2 ELSE x END",
     "CASE x WHEN 1 THEN TRUE END",
-    "mod ( x , 2 ) != interval + 1",
+    "mod ( x , 2 ) != y + 1",
     "NOT p IS NULL OR q IS NOT TRUE",
     "p = q IS NULL",
     "p IS DISTINCT FROM x > 2",
@@ -34,10 +34,10 @@ VALID_EXPRESSIONS = [
     "s || 'b' NOT LIKE 'a%' ESCAPE '!'",
     "s !~~ 'a_' OR s ~~* 'A'",
     "substring ( s FROM 1 FOR 1 ) == substr ( s , 2 )",
-    "coalesce ( x , interval , - 1 ) * 2",
+    "coalesce ( x , y , - 1 ) * 2",
     "CAST ( x AS DECIMAL ( 9 , 2 ) ) > .5",
     "x :: VARCHAR || trim ( s )",
-    "t + INTERVAL ( 2 ) HOUR - INTERVAL '1 day' > TIMESTAMP '2026-01-02'",
+    "t + INTERVAL 2 HOUR - INTERVAL '1 day' > TIMESTAMP '2026-01-02'",
     "extract ( day FROM date_trunc ( 'week' , t ) )",
 ]
 

@@ -261,9 +261,8 @@ class _GrammarChecker:
             if not match or match["unit"]:
                 return True
         else:
-            has_parenthesis = self._match_word("(")
             self._match_word("-")
-            if not self._match_number() or (has_parenthesis and not self._match_word(")")):
+            if not self._match_number():
                 self._index = start_index
                 return False
         has_unit = self._words[self._index] in DuckDB.VALID_INTERVAL_UNITS

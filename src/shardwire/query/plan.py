@@ -74,9 +74,9 @@ class QueryPlan(ABC):
         nodes = dict.fromkeys([*statement.outputs, *(key.node for key in statement.sort_keys)])
         names = {node: f"c{index}" for index, node in enumerate(nodes)}
         self._expressions = {name: compiler.compile_node(node) for node, name in names.items()}
-        for name in (names[node] for node in statement.outputs):
+        for name in {names[node] for node in statement.outputs if not isinstance(node, exp.Column)}:
             expression = self._expressions[name]
-            if pa.types.is_time(expression.type) and expression.column_index is None:
+            if pa.types.is_time(expression.type):
                 with report_evaluation_errors("the query"):
                     self._expressions[name] = build_assignment(expression, expression.type)
         for key in statement.sort_keys:
