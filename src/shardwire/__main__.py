@@ -3,10 +3,9 @@
 import gc
 import io
 import os
+import signal
 import sys
 from typing import NoReturn
-
-from shardwire.cli.main import main
 
 # pyarrow and Numba import these if they are installed. The file commands use none of them.
 _UNUSED_MODULES = ("cffi", "pandas", "scipy", "yaml")
@@ -23,6 +22,11 @@ class _UnusedModuleFinder:
 
 def run_process() -> NoReturn:
     """Run one command, with process-wide settings that shorten start-up and exit."""
+    if sys.argv[1:2] == ["node"]:
+        # A reload during the imports must not end the process. run_node unblocks the signal.
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
+    from shardwire.cli.main import main
+
     # OpenBLAS starts one thread per core on import.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     if sys.argv[1:2] in (["load"], ["export"]):

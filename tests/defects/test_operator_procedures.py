@@ -744,13 +744,9 @@ def test_keys_outlive_client_that_dies_after_acceptance(has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="JO51: SIGHUP during its start kills a node",
-)
+@pytest.mark.exclusive
 def test_reload_during_start_does_not_stop_node(create_cluster, has_trigger):
-    """JO51: SIGHUP is blocked only after the imports."""
+    """JO51. The interpreter must start within 0.1 s, which needs an idle core."""
     cluster = create_cluster(1)
     cluster.stop_node(0)
     cluster.start_process(0, [EXECUTABLE, "node", "node.toml"], cluster.get_node_directory(0))

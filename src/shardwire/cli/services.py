@@ -2,7 +2,6 @@
 
 import argparse
 import os
-import signal
 import sys
 from functools import partial
 from pathlib import Path
@@ -84,8 +83,6 @@ def stop_platform(arguments: argparse.Namespace) -> None:
 
 
 def serve_node(arguments: argparse.Namespace) -> None:
-    # A reload during the imports below must not end the process. run_node unblocks the signal.
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
     config = load_config(arguments.config)
     check_memory_budget(config)
     # Nodes do no linear algebra, and OpenBLAS starts one thread per core on import.
