@@ -7,10 +7,17 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
+from hypothesis import HealthCheck, settings
 
 import shardwire
 from shardwire.local import fork_server
 from tests.template_process import ForkedServer
+
+# The same examples in every run, and no failure because other tests use the cores.
+settings.register_profile(
+    "repeatable", deadline=None, derandomize=True, suppress_health_check=[HealthCheck.too_slow]
+)
+settings.load_profile("repeatable")
 
 
 def pytest_addoption(parser):

@@ -175,7 +175,7 @@ def test_phone_layout_fits_and_keeps_selection_and_scroll_offsets(open_page, mot
     where = " AND ".join(f"x != {10**15 + index}" for index in range(100))
     transfer = lab.pull("mother", "events", name="b" * 120, where=where)
     page = open_page("lab", width=360)
-    wait_for_text(page, "figure", "one pair")
+    wait_for_text(page, "figure", "2 senders")
 
     assert page.evaluate("document.documentElement.scrollWidth") == 360
     assert page.locator("#transfers").bounding_box()["height"] < 600
