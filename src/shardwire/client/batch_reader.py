@@ -40,11 +40,22 @@ class _IpcStream(io.RawIOBase):
     def __init__(self, schema: pa.Schema, batches: Iterator[pa.RecordBatch]) -> None:
         self._parts = _serialize_batches(schema, batches)
         self._part = io.BytesIO()
+        self._error: BaseException | None = None
 
     def readable(self) -> bool:
         return True
 
     def read(self, size: int = -1, /) -> bytes:
+        """An error repeats, because a generator that has raised one looks exhausted."""
+        if self._error is not None:
+            raise self._error
+        try:
+            return self._read_part(size)
+        except BaseException as error:
+            self._error = error
+            raise
+
+    def _read_part(self, size: int) -> bytes:
         # The IPC reader never reads across the end of a message, and so not across parts.
         data = self._part.read(size)
         if size and not data:
