@@ -79,7 +79,8 @@ class PinSummary(Struct, frozen=True):
 class OpenWriteRequest(Struct, frozen=True):
     array: str
     mode: WriteMode
-    schema: bytes
+    # An append may pass None for the array's own schema.
+    schema: bytes | None
     replicas: int | None
 
 

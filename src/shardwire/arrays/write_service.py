@@ -50,7 +50,9 @@ class WriteService:
     ) -> messages.WritePlan:
         context, array = self._context, request.array
         await authorize_array(context, caller, "write", array)
-        validate_schema(deserialize_schema(request.schema))
+        schema = request.schema or b""
+        if request.schema is not None or request.mode != "append":
+            validate_schema(deserialize_schema(schema))
         if request.mode != "append":
             # A new array gets a shard on a node that has only just joined or returned.
             await context.membership.refresh()
@@ -58,13 +60,13 @@ class WriteService:
         owners = list_writable_nodes(context)
         if request.mode == "append":
             current = await load_current_version(context, caller, array)
-            check_append(current, request.schema, request.replicas)
+            check_append(current, schema or current.schema, request.replicas)
             schema, replicas = current.schema, current.replicas
             limits = choose_shard_limits(context, current.shards)
             owners = layout.order_append_owners(current.shards, owners, limits)
             min_shard_bytes = max(limits.growth_bytes, _MIN_APPENDED_SHARD_BYTES)
         else:
-            schema, replicas = request.schema, resolve_replicas(members, request.replicas)
+            replicas = resolve_replicas(members, request.replicas)
             min_shard_bytes = 0
             if request.mode == "create" and await context.catalog.get(records.get_array_key(array)):
                 raise _build_exists_error(array)

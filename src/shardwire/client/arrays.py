@@ -44,11 +44,9 @@ class ArrayCommands:
             mode: "create" needs a new name, "append" an existing one; "replace" takes either.
             replicas: The number of copies. The default is two, or the array's own for an append.
         """
-        from shardwire.client.sources import open_source
         from shardwire.client.writing import write_array
 
-        source = open_source(data, is_append=mode == "append")
-        write_array(self._session, name, source, mode, _convert_replicas(replicas))
+        write_array(self._session, name, data, mode, _convert_replicas(replicas))
 
     def write_shards(
         self,

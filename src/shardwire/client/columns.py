@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from shardwire.client.streams import consume_stream
 from shardwire.errors import InvalidRequestError
 
 CONVERSION_ERRORS = (pa.ArrowException, TypeError, ValueError, OverflowError)
@@ -24,8 +25,10 @@ def convert_column(name: str, values: Any) -> pa.Array | pa.ChunkedArray:
         )
     if isinstance(values, pa.Array | pa.ChunkedArray):
         return values
+    if isinstance(values, Iterator):
+        values = list(consume_stream(values))
     try:
-        return _convert_values(list(values) if isinstance(values, Iterator) else values)
+        return _convert_values(values)
     except CONVERSION_ERRORS as error:
         raise InvalidRequestError(f"column {name!r} has no Arrow type: {error}") from error
 

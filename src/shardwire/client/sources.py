@@ -1,7 +1,7 @@
 """Converts what users pass to `write` into Arrow record batches."""
 
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import chain
 from typing import Any
 
@@ -11,6 +11,7 @@ import pyarrow as pa
 from shardwire.arrays.compatibility import check_schemas_match
 from shardwire.client.columns import CONVERSION_ERRORS, convert_column, is_time_column
 from shardwire.client.dictionaries import list_dictionary_indices, record_dictionaries
+from shardwire.client.streams import BatchCopier, consume_stream, forget_stream
 from shardwire.errors import InvalidRequestError
 from shardwire.schema import infer_vector_type, validate_schema
 
@@ -69,6 +70,21 @@ def _is_data_frame(data: Any, package: str) -> bool:
     return any(base.__name__ == "DataFrame" and _get_package(base) == package for base in bases)
 
 
+def is_in_memory(data: Any) -> bool:
+    """Return whether `data` is a table, whose conversion consumes nothing."""
+    if isinstance(data, Mapping):
+        return not any(isinstance(values, Iterator) for values in data.values())
+    is_frame = _is_data_frame(data, "pandas") or _is_data_frame(data, "polars")
+    return is_frame or isinstance(data, pa.Table | pa.RecordBatch)
+
+
+def copy_source(source: Source, copier: BatchCopier) -> Source:
+    """Copy the rows that are in memory. A stream copies each batch as it is read."""
+    if not isinstance(source.batches, list):
+        return source
+    return replace(source, batches=list(map(copier.copy_batch, source.batches)))
+
+
 def convert_data(data: Any) -> Source:
     try:
         if isinstance(data, Mapping):
@@ -85,7 +101,7 @@ def convert_data(data: Any) -> Source:
             # The C interface would turn the exceptions of a Python reader into ArrowInvalid.
             is_reader = isinstance(data, pa.RecordBatchReader)
             reader = data if is_reader else pa.RecordBatchReader.from_stream(data)
-            return Source(reader.schema, iter(reader))
+            return _convert_reader(reader)
     except CONVERSION_ERRORS as error:
         if "non-struct type" in str(error):
             raise InvalidRequestError(
@@ -114,19 +130,39 @@ def _convert_pandas_frame(frame: Any) -> pa.Table:
     return table
 
 
+def _convert_reader(reader: pa.RecordBatchReader) -> Source:
+    schema, copier = reader.schema, BatchCopier()
+
+    def copy_batch(batch: pa.RecordBatch) -> pa.RecordBatch:
+        check_schemas_match(schema, batch.schema, "the reader")
+        return copier.copy_batch(batch)
+
+    return Source(schema, map(copy_batch, consume_stream(reader)))
+
+
 def _convert_iterable(data: Any) -> Source:
-    parts = iter(data if isinstance(data, Iterable) else ())
+    parts = consume_stream(data if isinstance(data, Iterable) else ())
     first_part = next(parts, None)
     if not isinstance(first_part, Mapping) and not hasattr(first_part, "__arrow_c_stream__"):
         raise InvalidRequestError(
             "data must be an Arrow table or stream, a dict of arrays, or a non-empty iterable of "
             f"those; got {type(data).__name__}"
         )
-    first = convert_data(first_part)
+    copier = BatchCopier()
 
-    def convert_part(part: Any) -> Iterable[pa.RecordBatch]:
+    def convert_part(part: Any) -> Source:
+        # A list has no producer that could overwrite an item.
         source = convert_data(part)
-        check_schemas_match(first.schema, source.schema, "the first batch")
-        return source.batches
+        return source if isinstance(data, list | tuple) else copy_source(source, copier)
 
-    return Source(first.schema, chain(first.batches, chain.from_iterable(map(convert_part, parts))))
+    first = convert_part(first_part)
+    schema = first.schema
+
+    def iterate_later_batches() -> Iterator[pa.RecordBatch]:
+        for source in map(convert_part, parts):
+            check_schemas_match(schema, source.schema, "the first batch")
+            yield from source.batches
+        # An exhausted iterator is refused as empty, unless it can restart.
+        forget_stream(data)
+
+    return Source(schema, chain(iter(first.batches), iterate_later_batches()))

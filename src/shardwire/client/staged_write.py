@@ -81,13 +81,14 @@ def stage_shard(session: Session, handle: WriteHandle, index: int, data: Any) ->
     plan, shard_count = handle.plan, handle.shard_count
     if not 0 <= index < shard_count:
         raise InvalidRequestError(f"shard {index=} is out of range: {shard_count=}")
-    schema, source = deserialize_schema(plan.schema), open_source(data)
-    check_schemas_match(schema, source.schema, f"the write to array {plan.intent.array!r}")
+    schema = deserialize_schema(plan.schema)
     stager = Stager(session, plan, schema)
     # Fails early if the write has ended, and updates the handle's list of members.
     stager.renew_intent()
     stop_renewal = session.lease.hold_record(plan.intent, stager.set_members)
     try:
+        source = open_source(data)
+        check_schemas_match(schema, source.schema, f"the write to array {plan.intent.array!r}")
         owner = plan.owners[index * len(plan.owners) // shard_count]
         return ShardResult(index, stager.stage_shards([owner], [source.batches])[0])
     finally:

@@ -11,9 +11,17 @@ from shardwire.arrays import messages
 from shardwire.arrays.compatibility import check_schemas_match
 from shardwire.arrays.messages import StagedShard, WriteMode
 from shardwire.client.session import Session
-from shardwire.client.sources import Source, is_duckdb_result, open_source
+from shardwire.client.sources import (
+    Source,
+    convert_data,
+    copy_source,
+    is_duckdb_result,
+    is_in_memory,
+    open_source,
+)
 from shardwire.client.splitting import measure_batches, split_batches
 from shardwire.client.staging import Stager
+from shardwire.client.streams import BatchCopier, consume_stream, forget_stream
 from shardwire.encoding import encode_batch, gather_blocks, get_logical_bytes
 from shardwire.errors import InsufficientMemoryError, InvalidRequestError, ShardwireError
 from shardwire.limits import validate_name
@@ -29,12 +37,8 @@ class OpenWrite:
     def __init__(
         self, session: Session, name: str, schema: pa.Schema, mode: WriteMode, replicas: int | None
     ) -> None:
-        validate_name("array", name)
-        if mode not in get_args(WriteMode):
-            raise InvalidRequestError(f"mode={mode!r} must be one of {get_args(WriteMode)}")
-        request = messages.OpenWriteRequest(name, mode, serialize_schema(schema), replicas)
         self._session = session
-        self.plan = session.control.call(messages.OPEN_WRITE, request)
+        self.plan = _request_plan(session, name, serialize_schema(schema), mode, replicas)
         self.stager = Stager(session, self.plan, deserialize_schema(self.plan.schema))
         self._stop_renewal = session.lease.hold_record(self.plan.intent, self.stager.set_members)
         self._is_open = True
@@ -64,10 +68,33 @@ class OpenWrite:
         self.abort()
 
 
+def _request_plan(
+    session: Session, name: str, schema: bytes | None, mode: WriteMode, replicas: int | None
+) -> messages.WritePlan:
+    validate_name("array", name)
+    if mode not in get_args(WriteMode):
+        raise InvalidRequestError(f"mode={mode!r} must be one of {get_args(WriteMode)}")
+    request = messages.OpenWriteRequest(name, mode, schema, replicas)
+    return session.control.call(messages.OPEN_WRITE, request)
+
+
+def _check_write(
+    session: Session, name: str, mode: WriteMode, replicas: int | None
+) -> messages.WritePlan:
+    """Raise the refusals that do not depend on the data, before a stream is read for its schema."""
+    schema = None if mode == "append" else serialize_schema(pa.schema({"unknown": pa.null()}))
+    plan = _request_plan(session, name, schema, mode, replicas)
+    with suppress(ShardwireError):
+        session.abort_intent(plan.intent)
+    return plan
+
+
 def write_array(
     session: Session, name: str, data: Any, mode: WriteMode, replicas: int | None
 ) -> None:
-    source = open_source(data)
+    if not is_in_memory(data):
+        _check_write(session, name, mode, replicas)
+    source = open_source(data, is_append=mode == "append")
     if mode == "append" and (rows := _encode_inline_rows(source.batches)):
         schema = serialize_schema(source.schema)
         # A staged write waits for memory to be freed.
@@ -128,18 +155,39 @@ def write_shards(
     session: Session, name: str, shards: Iterable[Any], mode: WriteMode, replicas: int | None
 ) -> None:
     is_table = isinstance(shards, Mapping) or hasattr(shards, "__arrow_c_stream__")
-    if is_table or not isinstance(shards, Iterable) or not (shards := list(shards)):
+    if is_table or not isinstance(shards, Iterable):
         raise InvalidRequestError("shards must be a list with one table or stream for each node")
+    plan = _check_write(session, name, mode, replicas)
+    shards = shards if isinstance(shards, list | tuple) else _collect_shards(shards)
+    _list_shard_owners(plan, len(shards))
     # A DuckDB connection has one open result at a time.
     is_sequential = any(map(is_duckdb_result, shards))
     schema, streams = _open_lazily(shards) if is_sequential else _open_eagerly(shards)
     with OpenWrite(session, name, schema, mode, replicas) as write:
-        owners = [member.node for member in write.plan.members]
-        if len(shards) != len(owners):
-            raise InvalidRequestError(
-                f"got {len(shards)} shards, expected one for each of the {len(owners)} nodes"
-            )
+        owners = _list_shard_owners(write.plan, len(shards))
         write.commit(write.stager.stage_shards(owners, streams, is_sequential=is_sequential))
+
+
+def _collect_shards(shards: Iterable[Any]) -> list[Any]:
+    """Copy each table before the producer of `shards` can overwrite it."""
+    copier = BatchCopier()
+    collected = [
+        copy_source(convert_data(shard), copier)
+        if isinstance(shard, Mapping) or is_in_memory(shard)
+        else shard
+        for shard in consume_stream(shards)
+    ]
+    forget_stream(shards)
+    return collected
+
+
+def _list_shard_owners(plan: messages.WritePlan, shard_count: int) -> list[int]:
+    owners = [member.node for member in plan.members]
+    if shard_count != len(owners):
+        raise InvalidRequestError(
+            f"got {shard_count} shards, expected one for each of the {len(owners)} nodes"
+        )
+    return owners
 
 
 def _open_eagerly(shards: Sequence[Any]) -> tuple[pa.Schema, list[Iterable[pa.RecordBatch]]]:

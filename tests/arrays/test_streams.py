@@ -1,0 +1,99 @@
+"""Streams that reuse their buffers, and retries with a stream that can be read only once."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from shardwire import ArrayExistsError, ArrayNotFoundError, InvalidRequestError
+from shardwire.client.streams import BatchCopier
+from tests.arrays.helpers import read_table
+from tests.encoding.columns import ENCODED_TYPES, generate_column, list_exact_values
+
+SCHEMA = pa.schema({"x": pa.int64()})
+EXPECTED = {"x": [0, 0, 1, 1, 2, 2]}
+
+
+def generate_batches():
+    buffer = np.empty(2, np.int64)
+    for index in range(3):
+        buffer[:] = index
+        yield pa.record_batch([buffer], SCHEMA)
+
+
+STREAM_FACTORIES = {
+    "generator": generate_batches,
+    "map": lambda: map(pa.table, generate_batches()),
+    "reader": lambda: pa.RecordBatchReader.from_batches(SCHEMA, generate_batches()),
+    "reader_in_list": lambda: [pa.RecordBatchReader.from_batches(SCHEMA, generate_batches())],
+    "column": lambda: {"x": iter(EXPECTED["x"])},
+}
+
+
+@pytest.fixture(params=STREAM_FACTORIES)
+def stream(request):
+    return STREAM_FACTORIES[request.param]()
+
+
+def list_buffers(array):
+    buffers = array.buffers() + (array.dictionary.buffers() if hasattr(array, "dictionary") else [])
+    return [buffer for buffer in buffers if buffer]
+
+
+@pytest.mark.parametrize("data_type", ENCODED_TYPES, ids=str)
+def test_copy_shares_no_memory(data_type):
+    rng = np.random.default_rng(0)
+    for row_count in [0, 1, *[100] * 10]:
+        column = generate_column(rng, data_type, row_count)
+        copy = BatchCopier().copy_batch(pa.record_batch({"x": column}))["x"]
+        assert list_exact_values(copy) == list_exact_values(column)
+        for original in list_buffers(column):
+            offsets = [buffer.address - original.address for buffer in list_buffers(copy)]
+            assert not any(0 <= offset < original.size for offset in offsets)
+
+
+def test_generator_of_shards_may_reuse_its_buffer(lab, array_name):
+    lab.write_shards(array_name, generate_batches())
+    assert read_table(lab, array_name).to_pydict() == EXPECTED
+
+
+def test_stream_of_keys_selects_all_its_rows_once(lab, array_name, stream):
+    lab.write(array_name, {"x": range(5)})
+    assert read_table(lab, array_name, keys=stream).to_pydict() == {"x": [0, 1, 2]}
+    with pytest.raises(InvalidRequestError, match=r"has consumed|non-empty"):
+        lab.read(array_name, keys=stream)
+
+
+def test_refusals_that_do_not_depend_on_rows_consume_none(lab, array_name, stream):
+    with pytest.raises(ArrayNotFoundError):
+        lab.write(array_name, stream, mode="append")
+    for options in ({"replicas": 9}, {"mode": "upsert"}):
+        with pytest.raises(InvalidRequestError):
+            lab.write(array_name, stream, **options)
+    with pytest.raises(InvalidRequestError, match="got 1 shards"):
+        lab.write_shards(array_name, [stream])
+    lab.write(array_name, {"x": [9]})
+    with pytest.raises(ArrayExistsError):
+        lab.write(array_name, stream)
+    lab.write(array_name, stream, mode="replace")
+    assert read_table(lab, array_name).to_pydict() == EXPECTED
+
+
+def test_retry_after_schema_mismatch_never_omits_rows(lab, array_name, stream):
+    lab.write(array_name, {"x": ["text"]})
+    with pytest.raises(InvalidRequestError, match="schema does not match"):
+        lab.write(array_name, stream, mode="append")
+    if isinstance(stream, pa.RecordBatchReader | list):
+        lab.write(array_name, stream, mode="replace")
+        assert read_table(lab, array_name).to_pydict() == EXPECTED
+    else:
+        with pytest.raises(InvalidRequestError, match="has consumed rows"):
+            lab.write(array_name, stream, mode="replace")
+
+
+def test_repeated_stage_shard_refuses_consumed_stream(lab, array_name, stream):
+    with lab.begin_write(array_name, SCHEMA, 1) as write:
+        result = lab.stage_shard(write.handle, 0, stream)
+        with pytest.raises(InvalidRequestError, match=r"has consumed|non-empty"):
+            lab.stage_shard(write.handle, 0, stream)
+        write.commit([result])
+    assert read_table(lab, array_name).to_pydict() == EXPECTED
