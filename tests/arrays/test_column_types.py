@@ -323,6 +323,10 @@ def test_data_frames_and_relations_are_accepted(lab, array_name):
     assert_identical(lab.read(array_name).read_all(), TABLE.select(columns))
     expected = TABLE.select(["half", "nanos", "uuid", "empty", "vector"])
     lab.write(array_name, expected.to_pandas(), mode="replace")
+    # `to_pandas` has turned the null elements into NaN.
+    rows = expected["vector"].to_pylist()
+    rows = [row and [np.nan if value is None else value for value in row] for row in rows]
+    expected = expected.set_column(4, "vector", pa.array(rows, expected["vector"].type))
     assert_identical(lab.read(array_name).read_all(), expected)
     assert lab.read(array_name).read_pandas()["vector"][1].tolist() == [1, 0, 1]
     relation = duckdb.sql("SELECT [1, 2, NULL]::FLOAT[3] AS vector, TIME '01:02' AS time")

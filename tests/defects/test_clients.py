@@ -61,11 +61,6 @@ def check_command(*arguments):
 
 @with_control
 @pytest.mark.parametrize("container", ["numpy", "pandas"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL1: A stream that reuses its buffer stores its last batch throughout",
-)
 def test_stream_with_reused_buffer_keeps_each_batch(client, name, container, has_trigger):
     """A5: a stream's batch has the values that it had when the producer yielded it."""
 
@@ -131,11 +126,6 @@ def create_nanosecond_frame():
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL3: Polars Series lose nanoseconds, and as keys select other rows",
-)
 def test_dict_of_polars_series_keeps_nanoseconds(client, name, has_trigger):
     """A5: the error for a single column tells the user to pass {'column_name': data}."""
     frame = create_nanosecond_frame()
@@ -144,11 +134,6 @@ def test_dict_of_polars_series_keeps_nanoseconds(client, name, has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL3: Polars Series lose nanoseconds, and as keys select other rows",
-)
 def test_polars_series_keys_select_their_own_rows(client, name, has_trigger):
     """A14: keys compare exactly."""
     frame = create_nanosecond_frame()
@@ -205,11 +190,6 @@ def test_keys_file_selects_by_its_own_columns(client, name, tmp_path, has_trigge
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL12: A failed reader reports a normal end of the rows",
-)
 def test_failed_reader_never_reports_the_end_of_the_rows(client, name, has_trigger):
     """A9: a reader never returns fewer rows. `cast` returns a native pyarrow reader."""
     client.write(name, {"x": np.arange(3_000_000)})

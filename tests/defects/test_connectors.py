@@ -86,11 +86,6 @@ def write_script(directory, source):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO1: A Polars Object column is stored as memory addresses",
-)
 def test_polars_object_column_is_stored_or_refused(client, name, has_trigger):
     """A5: Polars gives a list of UUIDs the Object type, and exports it as memory addresses."""
     identifiers = [uuid.UUID(int=1), uuid.UUID(int=2)]
@@ -196,11 +191,6 @@ def test_new_values_keep_order_of_int8_categories(client, name, new_value_count)
 
 
 @list_cases("source", control="strings", dictionary_reader="dictionaries", generator="generator")
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO6: A refused write consumes a stream's first batch, so the retry lacks it",
-)
 def test_refused_write_consumes_no_rows(client, name, source):
     """A2: a `create` that raises ArrayExistsError has no effect, so an append can follow it."""
     values = pa.array(["a"] * 10)
@@ -365,11 +355,6 @@ def test_dask_worker_reads_a_thousand_partitions(client, name, tmp_path, has_tri
     zones=[datetime(2026, 1, 1), pd.Timestamp("2026-01-01 08:30+09:00").to_pydatetime()],
     nanoseconds=[pd.Timestamp(1), pd.Timestamp(2)],
 )
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO9: A pandas index skips the checks of a column",
-)
 def test_pandas_index_keeps_times_or_is_refused(client, name, values):
     """A5: an index has the checks of a column."""
     frame = pd.DataFrame({"x": [1, 2]}, pd.Index(values, dtype=object, name="time"))
@@ -400,11 +385,6 @@ def test_named_range_index_stays_with_its_rows(client, name, has_trigger):
     uhugeint=(f"{2**128 - 1}::UHUGEINT", str(2**128 - 1)),
     timetz=("'12:00:00+05'::TIMETZ", "12:00:00+05:00"),
 )
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO11: UHUGEINT, TIMETZ, vectors with NaN and mixed lists change silently",
-)
 def test_duckdb_values_are_stored_or_refused(client, name, expression, expected):
     """A5: DuckDB's default Arrow export changes these values."""
     if not is_write_refused(client, name, duckdb.sql(f"SELECT {expression} AS x")):
@@ -412,11 +392,6 @@ def test_duckdb_values_are_stored_or_refused(client, name, expression, expected)
 
 
 @list_cases("number_type", control=np.float32, float16=np.float16)
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO11: UHUGEINT, TIMETZ, vectors with NaN and mixed lists change silently",
-)
 def test_list_of_numpy_floats_and_integers_keeps_fractions(client, name, number_type):
     """A5: for example `[value if is_valid else 0 for ...]`."""
     if not is_write_refused(client, name, {"x": [number_type(0.5), 0]}):
@@ -428,11 +403,6 @@ def test_list_of_numpy_floats_and_integers_keeps_fractions(client, name, number_
     control=(np.array([1.0, 2.0]), "[1.0, 2.0]"),
     nan=(np.array([1.0, np.nan]), "[1.0, nan]"),
     masked=(np.ma.array([1.0, 2.0], mask=[False, True]), "[1.0, None]"),
-)
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO11: UHUGEINT, TIMETZ, vectors with NaN and mixed lists change silently",
 )
 def test_pandas_vectors_keep_their_elements(client, name, vector, expected):
     """A5: the same rows as a 2-D array give `expected`."""

@@ -1,8 +1,11 @@
 """Converts one column of Python or NumPy values, where `pyarrow.array` would change some."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from datetime import date, datetime, time, timedelta
+from decimal import Decimal
 from typing import Any
+from uuid import UUID
 
 import numpy as np
 import pyarrow as pa
@@ -15,10 +18,48 @@ CONVERSION_ERRORS = (pa.ArrowException, TypeError, ValueError, OverflowError)
 
 # Arrow has no unit between seconds and days, and none above days.
 _ARROW_UNITS = {"m": "s", "h": "s", "W": "D", "M": "D", "Y": "D"}
+# The first match applies: a bool is an int, a timedelta64 an integer, and a datetime a date.
+_OBJECT_KINDS: dict[str, Any] = {
+    "bool": bool | np.bool_,
+    "timedelta64": np.timedelta64,
+    "datetime64": np.datetime64,
+    "int": int | np.integer,
+    "float": float | np.float32 | np.float16,
+    "Decimal": Decimal,
+    "str": str,
+    "bytes": bytes | bytearray | memoryview,
+    "UUID": UUID,
+    "datetime": datetime,
+    "date": date,
+    "time": time,
+    "timedelta": timedelta,
+    "ndarray": np.ndarray,
+    "Arrow scalar": pa.Scalar,
+    # The check of the schema refuses these.
+    "container": list | tuple | dict | set,
+}
+_TIME_KINDS = {"timedelta64", "datetime64", "datetime", "date", "time", "timedelta"}
+_NULL_TYPE_NAMES = {"NoneType", "NAType", "NaTType", "MaskedConstant"}
+# Polars exports objects as their addresses, and 128-bit integers in a private format.
+_NON_ARROW_POLARS_TYPES = {"Object", "Int128", "UInt128"}
+
+
+def get_package(data_type: type) -> str:
+    return data_type.__module__.partition(".")[0].lstrip("_")
+
+
+def has_base_class(data: Any, package: str, *names: str) -> bool:
+    """Like isinstance, without importing `package`."""
+    bases = type(data).__mro__
+    return any(base.__name__ in names and get_package(base) == package for base in bases)
+
+
+def has_arrow_form(polars_type: Any) -> bool:
+    return type(polars_type).__name__ not in _NON_ARROW_POLARS_TYPES
 
 
 def convert_column(name: str, values: Any) -> pa.Array | pa.ChunkedArray:
-    if isinstance(values, str | bytes | Mapping):
+    if isinstance(values, str | bytes | bytearray | Mapping):
         # Arrow would make one row of each character, byte or key.
         raise InvalidRequestError(
             f"column {name!r} must be an array or a list, not {type(values).__name__}"
@@ -26,7 +67,10 @@ def convert_column(name: str, values: Any) -> pa.Array | pa.ChunkedArray:
     if isinstance(values, pa.Array | pa.ChunkedArray):
         return values
     if isinstance(values, Iterator):
-        values = list(consume_stream(values))
+        # The producer may refill one vector.
+        values = [
+            v.copy() if isinstance(v, np.ndarray | bytearray) else v for v in consume_stream(values)
+        ]
     try:
         return _convert_values(values)
     except CONVERSION_ERRORS as error:
@@ -34,23 +78,102 @@ def convert_column(name: str, values: Any) -> pa.Array | pa.ChunkedArray:
 
 
 def _convert_values(values: Any) -> pa.Array | pa.ChunkedArray:
-    dtype = getattr(values, "dtype", None)
-    if isinstance(dtype, np.dtype) and (dtype.kind in "SU" or isinstance(values, np.ndarray)):
-        values = _normalize_array(np.asanyarray(values))
-        if values.ndim == 2:
-            return _convert_matrix(values)
+    dtype: Any = getattr(values, "dtype", None)
+    if has_base_class(values, "polars", "Series") and not has_arrow_form(dtype):
+        return _convert_objects(values.to_list())
+    if has_base_class(values, "pandas", "Series", "Index", "ExtensionArray"):
+        return _convert_pandas_values(values)
+    if isinstance(values, np.ndarray):
+        return _convert_array(values)
+    if hasattr(values, "__arrow_c_stream__"):
+        return pa.chunked_array(values)
+    is_typed = hasattr(values, "__arrow_c_array__") or hasattr(values, "__arrow_array__")
+    return pa.array(values) if is_typed or isinstance(values, range) else _convert_objects(values)
+
+
+def _convert_pandas_values(values: Any) -> pa.Array | pa.ChunkedArray:
+    dtype = values.dtype
+    if has_base_class(dtype, "pandas", "NumpyEADtype"):
+        dtype = dtype.numpy_dtype
+    if isinstance(dtype, np.dtype) and dtype.kind == "O":
+        return _convert_objects(values.tolist(), is_nan_null=True)
+    if isinstance(dtype, np.dtype) and dtype.kind in "SU":
+        return _convert_array(np.asarray(values))
+    column = pa.array(values)
+    if dtype.name == "category" and dtype.categories.dtype == np.object_:
+        # This refuses a mix of text and bytes, which Arrow has made binary.
+        _convert_objects(dtype.categories)
+    return column
+
+
+def _convert_array(values: NDArray[Any]) -> pa.Array | pa.ChunkedArray:
+    values = _normalize_array(values)
+    if values.ndim == 2:
+        return _convert_matrix(values)
+    has_objects = values.dtype == np.object_ and values.ndim == 1
+    return _convert_objects(values.tolist()) if has_objects else pa.array(values)
+
+
+def _convert_objects(values: Any, is_nan_null: bool = False) -> pa.Array | pa.ChunkedArray:
+    """Arrow coerces objects to the type that it infers, so allow only exact combinations."""
+    values = values if isinstance(values, list) else list(values)
+    types = set(map(type, values))
+    nan_types = tuple(each for each in types if issubclass(each, float | np.floating | Decimal))
+    if is_nan_null and nan_types:
+        values = [None if isinstance(v, nan_types) and v != v else v for v in values]
+        types = set(map(type, values))
+    null_types = {each for each in types if each.__name__ in _NULL_TYPE_NAMES}
+    if null_types - {type(None)}:
+        values = [None if type(value) in null_types else value for value in values]
+    types -= null_types
+    kinds = set(map(_get_object_kind, types))
+    if len(kinds) > 1 and kinds not in ({"int", "float"}, {"int", "Decimal"}):
+        raise ValueError(f"its values mix the types {' and '.join(sorted(kinds))}")
+    if kinds & _TIME_KINDS:
+        return _convert_times(values, pa.array(values))
+    if kinds == {"int", "Decimal"}:
+        values = [v if isinstance(v, Decimal | None) else Decimal(int(v)) for v in values]
+    if kinds == {"ndarray"}:
+        return _convert_vectors(values)
+    return _convert_numbers(values, types) if kinds <= {"int", "float"} else pa.array(values)
+
+
+def _get_object_kind(object_type: type) -> str:
+    for kind, base in _OBJECT_KINDS.items():
+        if issubclass(object_type, base):
+            return kind
+    raise TypeError(f"values of type {object_type.__name__} are not supported")
+
+
+def _convert_numbers(values: list[Any], types: set[type]) -> pa.Array:
+    if len(types) > 1 and types != {int, float}:
+        numbers = [value.item() if isinstance(value, np.generic) else value for value in values]
+        # The type that Arrow infers for mixed NumPy scalars may not hold them.
+        with suppress(*CONVERSION_ERRORS):
+            column = pa.array(values)
+            pairs = zip(column.to_pylist(), numbers, strict=True)
+            if all(stored == given or stored != stored for stored, given in pairs):
+                return column
+        values = numbers
     try:
-        column = pa.array(values)
+        return pa.array(values)
     except OverflowError:
-        if not all(isinstance(value, int | np.integer | None) for value in values):
+        if not all(isinstance(value, int | None) for value in values):
             raise
         return pa.array(values, pa.uint64())
-    has_objects = dtype is None or dtype == np.object_
-    return _convert_times(values, column) if has_objects and is_time_column(column) else column
 
 
-def is_time_column(column: pa.Array | pa.ChunkedArray) -> bool:
-    return bool(pa.types.is_temporal(column.type) and column.null_count < len(column))
+def _convert_vectors(values: list[Any]) -> pa.Array:
+    """pandas holds a vector column as one NumPy array per row."""
+    vectors = [value for value in values if value is not None]
+    forms = {(vector.dtype, vector.shape) for vector in vectors}
+    if len(forms) > 1 or vectors[0].ndim != 1:
+        found = " and ".join(sorted(f"{dtype}{list(shape)}" for dtype, shape in forms)[:2])
+        raise ValueError(f"vectors must be 1-D arrays of one type and length, got {found}")
+    has_masks = any(isinstance(vector, np.ma.MaskedArray) for vector in vectors)
+    column = _convert_array((np.ma.stack if has_masks else np.stack)(vectors))
+    is_null = np.array([value is None for value in values])
+    return column.take(pa.array(np.cumsum(~is_null) - 1, mask=is_null)) if is_null.any() else column
 
 
 def _normalize_array(values: NDArray[Any]) -> NDArray[Any]:
@@ -85,7 +208,7 @@ def _convert_time_unit(values: NDArray[Any]) -> NDArray[Any]:
     return converted
 
 
-def _convert_times(values: Iterable[Any], column: pa.Array) -> pa.Array:
+def _convert_times(values: list[Any], column: pa.Array) -> pa.Array:
     """Arrow converts every object to the type of the first one, and drops what does not fit."""
     is_valid = column.is_valid().to_pylist()
     times = [value if valid else None for value, valid in zip(values, is_valid, strict=True)]
@@ -94,14 +217,24 @@ def _convert_times(values: Iterable[Any], column: pa.Array) -> pa.Array:
         raise ValueError(f"its values mix the types {' and '.join(sorted(kinds))}")
     if kinds == {"time with a time zone"}:
         raise ValueError("a time of day cannot have a time zone")
-    if kinds <= {"datetime64", "timedelta64"}:
+    if kinds & {"datetime64", "timedelta64"}:
         null = (np.datetime64 if kinds == {"datetime64"} else np.timedelta64)("NaT")
         return pa.array(_convert_time_unit(np.array([null if t is None else t for t in times])))
+    # Arrow reads a pandas scalar as its base class, which has a smaller range.
+    for value in values:
+        if getattr(value, "unit", "ns") != "ns" and not _is_in_python_range(value):
+            raise ValueError(f"the value {value.asm8} is out of range")
     if any(getattr(t, "nanosecond", 0) or getattr(t, "nanoseconds", 0) for t in times):
         is_duration = pa.types.is_duration(column.type)
         data_type = pa.duration("ns") if is_duration else pa.timestamp("ns", column.type.tz)
         return pa.array(times, data_type)
     return column
+
+
+def _is_in_python_range(value: Any) -> bool:
+    base: Any = datetime if isinstance(value, datetime) else timedelta
+    name = "year" if base is datetime else "days"
+    return bool(getattr(base, name).__get__(value) == getattr(value, name))
 
 
 def _describe_time(value: object) -> str:
@@ -111,6 +244,6 @@ def _describe_time(value: object) -> str:
 
 def _convert_matrix(matrix: NDArray[Any]) -> pa.Array:
     """Return one vector per row. The masked elements of a masked array are null."""
-    elements = pa.array(np.ravel(matrix))
+    elements = _convert_array(np.ravel(matrix))
     vector_type = pa.list_(elements.type, matrix.shape[1])
     return pa.Array.from_buffers(vector_type, len(matrix), [None], children=[elements])

@@ -1,19 +1,26 @@
 """Converts what users pass to `write` into Arrow record batches."""
 
+import json
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from itertools import chain
 from typing import Any
 
-import numpy as np
 import pyarrow as pa
 
 from shardwire.arrays.compatibility import check_schemas_match
-from shardwire.client.columns import CONVERSION_ERRORS, convert_column, is_time_column
+from shardwire.client.columns import (
+    CONVERSION_ERRORS,
+    convert_column,
+    get_package,
+    has_arrow_form,
+    has_base_class,
+)
 from shardwire.client.dictionaries import list_dictionary_indices, record_dictionaries
+from shardwire.client.duckdb_checks import check_duckdb_batches
 from shardwire.client.streams import BatchCopier, consume_stream, forget_stream
 from shardwire.errors import InvalidRequestError
-from shardwire.schema import infer_vector_type, validate_schema
+from shardwire.schema import validate_schema
 
 
 @dataclass(frozen=True)
@@ -57,17 +64,11 @@ def _list_batches(table: pa.Table) -> list[pa.RecordBatch]:
 
 
 def is_duckdb_result(data: Any) -> bool:
-    return _get_package(type(data)) == "duckdb"
-
-
-def _get_package(data_type: type) -> str:
-    return data_type.__module__.partition(".")[0].lstrip("_")
+    return get_package(type(data)) == "duckdb"
 
 
 def _is_data_frame(data: Any, package: str) -> bool:
-    """Like isinstance, without importing `package`."""
-    bases = type(data).__mro__
-    return any(base.__name__ == "DataFrame" and _get_package(base) == package for base in bases)
+    return has_base_class(data, package, "DataFrame")
 
 
 def is_in_memory(data: Any) -> bool:
@@ -94,14 +95,11 @@ def convert_data(data: Any) -> Source:
         elif _is_data_frame(data, "pandas"):
             data = _convert_pandas_frame(data)
         elif _is_data_frame(data, "polars"):
-            data = pa.table(data)
+            data = _convert_polars_frame(data)
         if isinstance(data, pa.Table):
             return Source(data.schema, _list_batches(data))
         if hasattr(data, "__arrow_c_stream__"):
-            # The C interface would turn the exceptions of a Python reader into ArrowInvalid.
-            is_reader = isinstance(data, pa.RecordBatchReader)
-            reader = data if is_reader else pa.RecordBatchReader.from_stream(data)
-            return _convert_reader(reader)
+            return _convert_stream(data)
     except CONVERSION_ERRORS as error:
         if "non-struct type" in str(error):
             raise InvalidRequestError(
@@ -114,30 +112,50 @@ def convert_data(data: Any) -> Source:
 def _convert_pandas_frame(frame: Any) -> pa.Table:
     # An unnamed integer index holds only row numbers, for example after a filter.
     is_positional = frame.index.names == [None] and frame.index.dtype.kind in "iu"
-    table = pa.Table.from_pandas(frame, preserve_index=not is_positional)
-    for index, (dtype, field) in enumerate(zip(frame.dtypes, table.schema, strict=False)):
-        if (isinstance(dtype, np.dtype) and dtype.kind in "SU") or (
-            dtype == np.object_ and is_time_column(table[index])
-        ):
-            column = convert_column(field.name, frame.iloc[:, index])
-            table = table.set_column(index, field.name, column)
-        # pandas holds a vector as one NumPy array per row, for which Arrow infers a list.
-        elif pa.types.is_list(field.type) and isinstance(
-            next(iter(frame.iloc[:, index].dropna()), None), np.ndarray
-        ):
-            vector_type = infer_vector_type(table[index].combine_chunks())
-            table = table.set_column(index, field.name, table[index].cast(vector_type))
-    return table
+    schema = pa.Table.from_pandas(frame.iloc[:0], preserve_index=not is_positional).schema
+    levels = map(frame.index.get_level_values, range(0 if is_positional else frame.index.nlevels))
+    series = chain((values for _, values in frame.items()), levels)
+    columns = list(map(convert_column, schema.names, series))
+    metadata = schema.pandas_metadata
+    for entry, column in zip(metadata["columns"], columns, strict=True):
+        # Without rows, Arrow could not infer the type of objects.
+        if entry["pandas_type"] == "empty":
+            entry["pandas_type"] = pa.pandas_compat.get_logical_type(column.type)
+    return pa.table(columns, names=schema.names, metadata={"pandas": json.dumps(metadata)})
 
 
-def _convert_reader(reader: pa.RecordBatchReader) -> Source:
+def _convert_polars_frame(frame: Any) -> pa.Table:
+    names = [name for name, dtype in frame.schema.items() if not has_arrow_form(dtype)]
+    if not names:
+        return pa.table(frame)
+    columns = {name: convert_column(name, frame[name]) for name in frame.columns}
+    typed_frame = type(frame)([series for series in frame if series.name not in names])
+    # The fields have the metadata of Enum and Categorical columns.
+    fields = {field.name: field for field in pa.table(typed_frame).schema}
+    fields |= {name: pa.field(name, columns[name].type) for name in names}
+    return pa.table(columns, pa.schema([fields[name] for name in columns]))
+
+
+def _convert_stream(data: Any) -> Source:
+    # The C interface would turn the exceptions of a Python reader into ArrowInvalid.
+    is_reader = isinstance(data, pa.RecordBatchReader)
+    reader = data if is_reader else pa.RecordBatchReader.from_stream(data)
     schema, copier = reader.schema, BatchCopier()
+    for field in schema if get_package(type(data)) == "polars" else ():
+        if pa.types.is_fixed_size_binary(field.type):
+            raise InvalidRequestError(
+                f"column {field.name!r} has the Polars type Object, which a stream exports as "
+                "memory addresses: pass a DataFrame or an iterable of them"
+            )
 
     def copy_batch(batch: pa.RecordBatch) -> pa.RecordBatch:
         check_schemas_match(schema, batch.schema, "the reader")
         return copier.copy_batch(batch)
 
-    return Source(schema, map(copy_batch, consume_stream(reader)))
+    batches = map(copy_batch, consume_stream(data, reader))
+    return Source(
+        schema, check_duckdb_batches(data, batches) if is_duckdb_result(data) else batches
+    )
 
 
 def _convert_iterable(data: Any) -> Source:

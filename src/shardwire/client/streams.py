@@ -17,10 +17,11 @@ _consumed_streams = WeakValueDictionary[int, Any]()
 _retained_streams = OrderedDict[int, Any]()
 
 
-def consume_stream(stream: Iterable[Any]) -> Iterator[Any]:
-    """Like `iter`, but refuse a stream from which an earlier call has taken items."""
+def consume_stream(stream: Any, reader: pa.RecordBatchReader | None = None) -> Iterator[Any]:
+    """Iterate `stream` or its `reader`, unless an earlier call has taken items from `stream`."""
+    items: Iterable[Any] = stream if reader is None else reader
     if not isinstance(stream, Iterator | pa.RecordBatchReader):
-        return iter(stream)
+        return iter(items)
     if id(stream) in _consumed_streams or id(stream) in _retained_streams:
         raise InvalidRequestError(
             f"an earlier call has consumed rows of this {type(stream).__name__}, and they would "
@@ -28,7 +29,7 @@ def consume_stream(stream: Iterable[Any]) -> Iterator[Any]:
         )
 
     def iterate_items() -> Iterator[Any]:
-        for index, item in enumerate(stream):
+        for index, item in enumerate(items):
             if not index:
                 _mark_consumed(stream)
             yield item

@@ -1,0 +1,47 @@
+"""Refuses the values that DuckDB's Arrow export changes."""
+
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import pyarrow as pa
+
+from shardwire.errors import InvalidRequestError
+
+# The export drops the offset of a time, and has the padding of a bit string.
+_LOSSY_TYPES = {"time with time zone", "bit"}
+# These have values beyond decimal128(38, 0), or 24:00.
+_WIDER_TYPES = {"hugeint", "uhugeint", "time", "time_ns"}
+
+
+def check_duckdb_batches(
+    relation: Any, batches: Iterable[pa.RecordBatch]
+) -> Iterator[pa.RecordBatch]:
+    columns = [(name, each.id) for name, each in zip(relation.columns, relation.types, strict=True)]
+    for name, type_name in columns:
+        if type_name in _LOSSY_TYPES:
+            raise InvalidRequestError(
+                f"column {name!r} has the DuckDB type {type_name.upper()}, which Arrow lacks: "
+                "cast it to VARCHAR"
+            )
+
+    def check_batch(batch: pa.RecordBatch) -> pa.RecordBatch:
+        for index, (name, type_name) in enumerate(columns):
+            if type_name in _WIDER_TYPES and not _is_in_range(batch[index], type_name):
+                raise InvalidRequestError(
+                    f"column {name!r} has a {type_name.upper()} value that is out of range for "
+                    f"{batch[index].type}: cast it to VARCHAR"
+                )
+        return batch
+
+    return map(check_batch, batches)
+
+
+def _is_in_range(column: pa.Array, type_name: str) -> bool:
+    # The import takes 60 ms, and most writes do not need it.
+    import pyarrow.compute as pc
+
+    try:
+        column.validate(full=True)
+    except pa.ArrowInvalid:
+        return False
+    return type_name != "uhugeint" or (pc.min(column).as_py() or 0) >= 0
