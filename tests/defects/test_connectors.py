@@ -412,11 +412,6 @@ def test_pandas_vectors_keep_their_elements(client, name, vector, expected):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO19: Invalid UTF-8 is stored, and breaks every reader",
-)
 def test_load_refuses_invalid_utf8_in_parquet_strings(client, name, tmp_path, has_trigger):
     """A5, C7: one accepted row must not make the array unreadable in pandas."""
     client.write(name, {"city": ["Reno"]})

@@ -4,13 +4,16 @@ from collections.abc import Sequence
 from itertools import accumulate, pairwise
 
 import numpy as np
+import pyarrow as pa
 
+from shardwire.arrays.compatibility import get_plain_form
 from shardwire.arrays.messages import InlineRows, WriteTicket
 from shardwire.checksum import compute_checksum
 from shardwire.encoding import (
     Block,
     get_logical_bytes,
     get_statistics,
+    is_valid_utf8,
     validate_blocks,
 )
 from shardwire.errors import (
@@ -18,7 +21,7 @@ from shardwire.errors import (
     InvalidRequestError,
     VersionMismatchError,
 )
-from shardwire.schema import deserialize_schema
+from shardwire.schema import deserialize_schema, is_string_type
 
 
 def validate_inline_rows(rows: InlineRows, ticket: WriteTicket) -> list[Block]:
@@ -31,12 +34,23 @@ def validate_inline_rows(rows: InlineRows, ticket: WriteTicket) -> list[Block]:
         validate_blocks(blocks, rows.row_count, schema)
     except (CorruptDataError, VersionMismatchError) as error:
         raise InvalidRequestError(str(error)) from None
-    for block, field in zip(blocks, schema, strict=True):
-        if not field.nullable and get_statistics(block).null_count:
-            raise InvalidRequestError(f"column {field.name!r} is not nullable but contains nulls")
+    check_user_values(blocks, schema)
     if (logical_bytes := sum(map(get_logical_bytes, blocks))) != rows.logical_bytes:
         raise InvalidRequestError(f"the blocks have {logical_bytes=}, not {rows.logical_bytes}")
     return blocks
+
+
+def check_user_values(blocks: Sequence[Block], schema: pa.Schema) -> None:
+    """Check valid blocks from a client. Stored blocks may predate these checks, and must move."""
+    for block, field in zip(blocks, schema, strict=True):
+        if not field.nullable and get_statistics(block).null_count:
+            raise InvalidRequestError(f"column {field.name!r} is not nullable but contains nulls")
+        is_text = is_string_type(field.type) and pa.types.is_string(get_plain_form(field.type))
+        if is_text and not is_valid_utf8(block):
+            raise InvalidRequestError(
+                f"column {field.name!r} has text that is not valid UTF-8: decode it, or write the "
+                "column as binary"
+            )
 
 
 def split_payload(payload: memoryview, block_sizes: Sequence[int]) -> list[Block]:

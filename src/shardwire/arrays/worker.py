@@ -10,7 +10,12 @@ from msgspec.structs import replace
 
 from shardwire.arrays import layout, messages
 from shardwire.arrays.messages import ExtentProof, StagedExtent, StagedShard, WriteTicket
-from shardwire.arrays.received_blocks import split_payload, validate_inline_rows, verify_checksums
+from shardwire.arrays.received_blocks import (
+    check_user_values,
+    split_payload,
+    validate_inline_rows,
+    verify_checksums,
+)
 from shardwire.arrays.upload import Uploader
 from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
@@ -54,7 +59,8 @@ class ExtentWriter:
                 f"an extent needs {len(schema)} blocks and 1 to {layout.MAX_EXTENT_ROWS} rows, "
                 f"got {len(sizes)} blocks and row_count={request.row_count}"
             )
-        return _store_extent(self._context, ticket, request, split_payload(call.payload, sizes))
+        blocks, is_from_user = split_payload(call.payload, sizes), call.caller.kind is Access.USER
+        return _store_extent(self._context, ticket, request, blocks, is_from_user)
 
     def move_extent(self, request: messages.MoveExtentRequest, call: DataCall) -> StagedExtent:
         ticket = self._verify_ticket(request.ticket, call.caller)
@@ -154,6 +160,7 @@ def _store_extent(
     ticket: WriteTicket,
     request: messages.PutExtentRequest,
     received: Sequence[Block],
+    is_from_user: bool = False,
 ) -> StagedExtent:
     schema, sizes = deserialize_schema(ticket.schema), request.block_sizes
     # The client cannot choose the ID, so it cannot address another write's objects.
@@ -164,6 +171,8 @@ def _store_extent(
     # The private blocks decide the bounds. The checksums expose a later change in the store.
     verify_checksums(received, request.checksums)
     validate_blocks(received, request.row_count, schema)
+    if is_from_user:
+        check_user_values(received, schema)
     logical_bytes, bounds = sum(map(get_logical_bytes, received)), measure_block_bounds(received)
     with context.store.allocate(ticket.intent_id, sizes, ticket.uses_headroom) as allocation:
         for block, source in zip(allocation.blocks, received, strict=True):

@@ -47,6 +47,7 @@ from shardwire.encoding.tables import (
     verify_blocks,
     write_checksums,
 )
+from shardwire.encoding.utf8 import is_valid_utf8
 from shardwire.encoding.validation import validate_blocks, validate_chunk
 from shardwire.encoding.wire.payload import (
     MAX_EFFORT,
@@ -94,6 +95,7 @@ __all__ = [
     "get_logical_bytes",
     "get_row_count",
     "get_statistics",
+    "is_valid_utf8",
     "list_blocks",
     "list_set_bits",
     "measure_selections",
