@@ -300,11 +300,6 @@ def test_replacement_node_keeps_its_rack(create_cluster, has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE5: backup delete --keep 7 deletes the intact one of two backups of one version",
-)
 def test_retention_keeps_both_copies_of_unchanged_array(create_cluster, has_trigger):
     """K10: `--keep 7` removes the complete one of two backups, and reports no deletion."""
     cluster, expected = create_cluster(3), generate_random_table(24)
@@ -328,11 +323,6 @@ def test_retention_keeps_both_copies_of_unchanged_array(create_cluster, has_trig
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE5: backup delete --keep 7 deletes the intact one of two backups of one version",
-)
 def test_damaged_backup_does_not_hide_intact_one_of_same_version(
     create_cluster, tmp_path, has_trigger
 ):
@@ -371,11 +361,6 @@ def test_damaged_backup_does_not_hide_intact_one_of_same_version(
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE8: drain skips all backups if any node lacks backup_directory",
-)
 def test_drain_copies_backups_if_new_node_has_no_backup_directory(create_cluster, has_trigger):
     """K11, O3: one node without `backup_directory` makes `drain` skip every backup."""
     cluster, expected = create_cluster(3), generate_random_table(12)
@@ -605,11 +590,6 @@ def test_forced_recovery_of_one_host_keeps_or_reports_old_array(create_cluster, 
 
 @requires_root
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE9: A backup just after a pull has one copy, and verifies",
-)
 def test_backup_of_committed_pull_has_two_copies(tmp_path, has_trigger):
     """K5: a backup between commit and replication has one copy, and passes `verify_backup`."""
     expected = generate_random_table(120)
@@ -636,11 +616,6 @@ def test_backup_of_committed_pull_has_two_copies(tmp_path, has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE14: Retention fails after two hosts were replaced",
-)
 def test_retention_works_after_two_replaced_hosts(create_cluster, has_trigger):
     """K10: `--keep` fails if a kept backup's files remain only where a later backup wrote them."""
     cluster = create_cluster(3)
@@ -761,11 +736,6 @@ def test_reload_during_start_does_not_stop_node(create_cluster, has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="JO14: It also passes without the copies of a node that was down",
-)
 def test_verify_reports_copies_of_node_that_was_down(create_cluster, has_trigger):
     """JO14, K5: a verified backup does not survive the loss of one disk."""
     cluster, expected = create_cluster(3), generate_random_table(24)
@@ -813,11 +783,6 @@ def test_node_that_missed_revocation_refuses_token(create_cluster, has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="JO50: A listing beside retention shows a false error",
-)
 def test_listing_beside_retention_shows_no_error(create_cluster, has_trigger):
     """JO50, K5: a listing reports the files of a backup that is being deleted."""
     cluster = create_cluster(3)

@@ -192,11 +192,6 @@ def assert_backup_restores(client, expected):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="OP3: drain of a briefly paused node skips its backup files",
-)
 def test_drain_of_briefly_paused_node_copies_its_backup_files(create_cluster, has_trigger):
     """K11, O3: `drain` reports success without copying if the node is reported as failed."""
     cluster, expected = create_cluster(3), generate_random_table(12)
@@ -219,11 +214,6 @@ def test_drain_of_briefly_paused_node_copies_its_backup_files(create_cluster, ha
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="OP4: drain puts both copies of a file on one host",
-)
 def test_backup_survives_loss_of_one_host_after_drain(create_cluster, has_trigger):
     """K11, O2: `drain` puts both copies of a backup file in one failure domain."""
     cluster, expected = create_cluster(3, "--nodes-per-host", 2), generate_random_table(96)
@@ -246,11 +236,6 @@ def test_backup_survives_loss_of_one_host_after_drain(create_cluster, has_trigge
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="OP6: verify_backup passes after a replaced host took the second copies",
-)
 def test_verify_reports_copies_lost_with_replaced_host(create_cluster, has_trigger):
     """K5: the control loses the same object files, but keeps the node's record file."""
     cluster = create_cluster(3)
@@ -271,11 +256,6 @@ def test_verify_reports_copies_lost_with_replaced_host(create_cluster, has_trigg
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="OP7: One unreadable backup directory blocks every restore",
-)
 def test_restore_uses_other_copies_if_one_backup_directory_fails(create_cluster, has_trigger):
     """K9: every access to one directory fails, with ELOOP in place of a failed disk's EIO."""
     cluster, expected = create_cluster(3), generate_random_table(12)
@@ -430,11 +410,6 @@ def mount_tmpfs():
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mount requires root")
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="OP8: After a drain, backup delete needs free disk space",
-)
 def test_delete_on_full_disks_succeeds_after_drain(mount_tmpfs, create_cluster, has_trigger):
     """K10: after a node is removed, a deletion must write list files before it frees space."""
     cluster = create_cluster(4)
@@ -483,11 +458,6 @@ def test_stateless_node_on_empty_etcd_keeps_its_blocks(create_cluster, has_trigg
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="JO3: Clusters of one name delete each other's backups",
-)
 def test_cluster_of_same_name_cannot_delete_backups(create_cluster, tmp_path, has_trigger):
     """K11: the directory's marker has only the cluster's name."""
     options = "--backup-directory", tmp_path / "shared"

@@ -12,7 +12,8 @@ from shardwire.arrays.access import authorize_array
 from shardwire.backup import messages
 from shardwire.backup.creation import create_backup
 from shardwire.backup.deletion import delete_backups
-from shardwire.backup.inventory import load_inventory, report_errors, verify_backup
+from shardwire.backup.health import report_errors, verify_backup
+from shardwire.backup.inventory import load_inventory
 from shardwire.backup.messages import Backup, OperationRequest, RestoreRequest
 from shardwire.backup.operations import get_operations, run_exclusively
 from shardwire.backup.restore import restore_backup
@@ -57,9 +58,7 @@ def register_control(context: ControlContext) -> None:
                 for location in inventory.locations
                 if await context.authorizer.is_allowed(caller, "read", location.backup.name)
             ]
-            return [
-                each.backup for each in await report_errors(context, locations, inventory.nodes)
-            ]
+            return await report_errors(context, inventory, locations)
 
         return JobResponse(await operations.poll_job((request, caller), list_readable_backups))
 

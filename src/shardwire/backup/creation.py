@@ -3,23 +3,33 @@
 import time
 from contextlib import ExitStack, suppress
 
+from msgspec.structs import replace
+
 from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
 from shardwire.arrays.leases import get_lease
 from shardwire.arrays.messages import LEASE_TTL_SECONDS
 from shardwire.arrays.pins import PIN_PREFIX, acquire_pin, release_pin
 from shardwire.backup import messages
+from shardwire.backup.copies import count_required_copies
 from shardwire.backup.directory import describe_backup
+from shardwire.backup.health import check_files
 from shardwire.backup.inventory import (
+    build_node_error,
     build_set_newest_id,
     load_inventory,
     load_newest_id,
     run_on_nodes,
 )
-from shardwire.backup.messages import Backup, BackupRecord, CreateRequest, KeyObject
+from shardwire.backup.messages import Backup, BackupRecord, Check, CreateRequest, KeyObject
 from shardwire.backup.operations import retry_step
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
-from shardwire.errors import ConflictError, DataUnavailableError, ShardwireError
+from shardwire.errors import (
+    ConflictError,
+    DataUnavailableError,
+    NodeUnreachableError,
+    ShardwireError,
+)
 from shardwire.maintenance.jobs import run_job
 from shardwire.model import Shard, Version, generate_id, get_original_id
 from shardwire.rpc.endpoint import Caller
@@ -71,7 +81,7 @@ class _Creation:
 
     async def _write_backup(self, backup_id: str) -> Backup:
         context, array = self._context, self._request.array
-        begin = messages.BackupRequest(array, backup_id)
+        begin = messages.BeginRequest(array, backup_id, context.catalog.cluster_uuid)
         nodes = frozenset(await run_on_nodes(context, messages.BEGIN_BACKUP, begin))
 
         async def save_shard(shard: Shard) -> None:
@@ -98,13 +108,33 @@ class _Creation:
         members = tuple(m.node for m in context.membership.list_members() if not m.is_draining)
         keys = await self._save_keys(backup_id, version.key_digest, nodes)
         absent = tuple(m.node for m in context.membership.list_members() if m.node not in nodes)
-        record = BackupRecord(version, members, self._written_bytes, keys, absent)
+        record = BackupRecord(version, members, 0, keys, absent)
+        await self._add_copies(backup_id, record, nodes)
+        record = replace(record, written_bytes=self._written_bytes)
         commit = messages.WriteRecordRequest(array, backup_id, record)
         confirmed = await run_on_nodes(context, messages.WRITE_RECORD, commit, nodes)
         if silent_nodes := sorted(nodes - confirmed.keys()):
             raise ConflictError(f"nodes {silent_nodes} did not store the backup's record")
         await context.catalog.commit(build_set_newest_id(array, backup_id))
         return describe_backup(array, backup_id, record)
+
+    async def _add_copies(
+        self, backup_id: str, record: BackupRecord, nodes: frozenset[int]
+    ) -> None:
+        """Add the copies of holders that are down, lack their blocks or are not yet chosen."""
+        context = self._context
+        members = [member for member in context.membership.list_members() if member.node in nodes]
+        required = count_required_copies(members, record.version.replicas)
+        health = await check_files(
+            context, backup_id, record, nodes, Check.HEADER, required, adds_copies=True
+        )
+        self._written_bytes += health.written_bytes
+        has_target = any(not member.is_draining for member in members)
+        if problem := health.missing_file or (has_target and health.missing_copy):
+            # A node that has failed since an earlier attempt may have had the only file.
+            self._saved_shards.clear()
+            absent = dict.fromkeys(record.absent_nodes, NodeUnreachableError("it is unreachable"))
+            raise build_node_error(health.node_errors | absent, problem)
 
     async def _save_keys(
         self, backup_id: str, digest: str | None, nodes: frozenset[int]

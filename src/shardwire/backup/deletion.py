@@ -1,25 +1,33 @@
 """Coordinates the deletion of backups."""
 
-import asyncio
+from collections.abc import Iterable, Mapping, Sequence
 
+from msgspec.structs import replace
+
+from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
 from shardwire.backup import messages
+from shardwire.backup.health import Health, check_backup
 from shardwire.backup.inventory import (
+    BackupLocation,
+    Inventory,
+    build_node_error,
     build_not_found_error,
     build_set_newest_id,
-    check_backup,
+    group_by_version,
+    list_foreign_ids,
     load_inventory,
-    report_errors,
+    load_newest_id,
+    read_record,
+    run_on_nodes,
 )
-from shardwire.backup.messages import Backup, Check
+from shardwire.backup.messages import Backup, Check, RemoveRequest
+from shardwire.cluster.tasks import map_concurrently, run_all
 from shardwire.context import ControlContext
-from shardwire.errors import (
-    ConflictError,
-    DataUnavailableError,
-    InvalidRequestError,
-    NodeUnreachableError,
-)
-from shardwire.maintenance.jobs import run_job
+from shardwire.errors import ConflictError, InvalidRequestError, ShardwireError
+from shardwire.model import Shard
 from shardwire.rpc.endpoint import Caller
+
+_Healths = Mapping[BackupLocation, Health]
 
 
 async def delete_backups(
@@ -29,45 +37,125 @@ async def delete_backups(
     if (request.version is None) == (request.keep is None):
         raise InvalidRequestError("pass exactly one of version and keep")
     inventory = await load_inventory(context, request.array)
-    if inventory.silent_nodes:
-        raise NodeUnreachableError(
-            f"nodes {inventory.silent_nodes} are unreachable, and would keep their part of the "
-            "backups: start or remove them"
-        )
-    locations = await report_errors(context, inventory.locations, inventory.nodes)
+    _require_answers(inventory.node_errors)
+    foreign_ids = list_foreign_ids(context, inventory)
+    healths: dict[BackupLocation, Health] = {}
+
+    async def check_version(group: list[BackupLocation]) -> list[BackupLocation]:
+        healths.update(version_healths := await _check_version(context, inventory, group))
+        return list(version_healths)
+
+    own = [each for each in inventory.locations if each.backup_id not in foreign_ids]
+    foreign = [[each] for each in inventory.locations if each.backup_id in foreign_ids]
+    groups = await map_concurrently(check_version, group_by_version(own), MAX_SHARDS_PER_NODE)
+    await map_concurrently(check_version, foreign, MAX_SHARDS_PER_NODE)
+    listed = [max(group, key=lambda each: healths[each].rank) for group in groups]
     if request.keep is None:
-        # An interrupted deletion leaves the backup's ID without a record.
-        if not any(key.endswith(f"-{request.version}") for key in inventory.backup_ids):
-            raise build_not_found_error(request.array, request.version)
-        deleted = [item for item in locations if item.backup.version == request.version]
+        _require_own_version(context, inventory, request)
+        deleted = [each for each in listed if each.backup.version == request.version]
     else:
-        # A backup that cannot be restored does not count toward `keep`.
-        starts = [
-            0,
-            *(i for i, item in enumerate(locations) if not item.backup.error),
-            len(locations),
-        ]
-        deleted = locations[: starts[max(0, len(starts) - 1 - request.keep)]]
-    kept = [item for item in locations if item not in deleted]
-    kept_ids = {item.backup_id for item in kept}
-    if kept_ids == inventory.backup_ids:
+        deleted = _select_expired(listed, healths, request.keep)
+    kept = [each for group in groups if {*group}.isdisjoint(deleted) for each in group]
+    kept_ids = {each.backup_id for each in kept}
+    if not (removed_ids := frozenset(inventory.backup_ids - foreign_ids - kept_ids)):
         return []
-    # The manifests say which files a backup needs. Its lists may be missing or damaged.
-    for item in kept:
-        try:
-            await check_backup(context, item, inventory.nodes, Check.RETAIN)
-        except DataUnavailableError:
-            if item.backup.error is None:
-                raise
-    grants = await context.authorizer.fence_grants(
+    kept += [each for [each] in foreign]
+    removal = await _build_removal(context, request.array, removed_ids, kept, healths)
+    transaction = await context.authorizer.fence_grants(
         caller.name, caller.user_id, [("admin", request.array)]
     )
-    if not await context.catalog.commit(
-        grants | build_set_newest_id(request.array, max(kept_ids, default=None))
-    ):
+    # Until this cluster creates a backup, the newest one may be that of its predecessor.
+    if not foreign or await load_newest_id(context, request.array):
+        transaction |= build_set_newest_id(request.array, max(kept_ids, default=None))
+    if not await context.catalog.commit(transaction):
         raise ConflictError(f"the grants of user {caller.name!r} changed")
-    removal = messages.RemoveRequest(request.array, frozenset(inventory.backup_ids - kept_ids))
-    nodes = [member.node for member in context.membership.list_members()]
+    await _remove_backups(context, inventory, removal)
+    return [replace(each.backup, error=healths[each].missing_file) for each in deleted]
+
+
+def _require_answers(node_errors: dict[int, ShardwireError]) -> None:
+    if node_errors:
+        raise build_node_error(
+            node_errors,
+            f"nodes {sorted(node_errors)} would keep their part of the backups, "
+            "so start, repair or remove them",
+        )
+
+
+def _require_own_version(
+    context: ControlContext, inventory: Inventory, request: messages.DeleteRequest
+) -> None:
+    # An interrupted deletion leaves the backup's ID without a record.
+    backup_ids = {key for key in inventory.backup_ids if key.endswith(f"-{request.version}")}
+    if not backup_ids:
+        raise build_not_found_error(request.array, request.version)
+    if backup_ids <= list_foreign_ids(context, inventory):
+        raise InvalidRequestError(
+            f"another cluster named {context.config.cluster!r} created the backup of version "
+            f"{request.version}. If that cluster no longer exists, adopt its backups with "
+            f"`rmdir */*/owner-*-{inventory.owners[min(backup_ids)]}` in each backup_directory"
+        )
+
+
+async def _check_version(
+    context: ControlContext, inventory: Inventory, locations: Sequence[BackupLocation]
+) -> dict[BackupLocation, Health]:
+    """Check one version's backups, newest first. Omit those that a flawless later one replaces."""
+    records = {e: await read_record(context, e) for e in locations if e.backup.error is None}
+    pending, healths = list(locations), {}
+    while pending:
+        location = pending.pop()
+        record, earlier = records.get(location), [records[e] for e in pending if e in records]
+        # Compaction and repair give a version other files, so intact headers are not enough.
+        has_new_files = record and any(
+            (each.version.shards, each.keys) != (record.version.shards, record.keys)
+            for each in earlier
+        )
+        check = Check.CONTENT if has_new_files else Check.HEADER
+        health = healths[location] = await check_backup(context, inventory, location, check)
+        _require_answers(health.node_errors)
+        if record and not health.problem and (record.keys or not any(e.keys for e in earlier)):
+            break
+    return healths
+
+
+def _select_expired(
+    locations: Sequence[BackupLocation], healths: _Healths, keep: int
+) -> list[BackupLocation]:
+    # A backup that cannot be restored does not count toward `keep`.
+    restorable = [i for i, each in enumerate(locations) if not healths[each].missing_file]
+    starts = [0, *restorable, len(locations)]
+    expired = locations[: starts[max(0, len(starts) - 1 - keep)]]
+    # Backups that lack copies do not replace the last one that has them all.
+    flawless = [each for each in locations if keep and not healths[each].problem]
+    return [each for each in expired if each not in flawless[-1:]]
+
+
+async def _build_removal(
+    context: ControlContext,
+    array: str,
+    backup_ids: frozenset[str],
+    kept: Iterable[BackupLocation],
+    healths: _Healths,
+) -> RemoveRequest:
+    """Name the needed files that no list protects. Writing lists would need free disk space."""
+    shards, key_ids = set[Shard](), set[str]()
+    for location in kept:
+        shards |= {replace(shard, bounds=()) for shard in healths[location].unlisted_shards}
+        if location.backup.error is None and (keys := (await read_record(context, location)).keys):
+            key_ids.add(keys.id)
+    owner = context.catalog.cluster_uuid
+    return RemoveRequest(array, backup_ids, owner, frozenset(shards), frozenset(key_ids))
+
+
+async def _remove_backups(
+    context: ControlContext, inventory: Inventory, removal: RemoveRequest
+) -> None:
+    requests = {
+        node: replace(removal, lacks_backups=not removal.backup_ids <= backup_ids)
+        for node, backup_ids in inventory.ids_by_node.items()
+    }
+    nodes = sorted(requests)
     for endpoint, group in (
         # All records go first, so that a crash leaves no record without its objects.
         (messages.REMOVE_RECORDS, nodes),
@@ -75,5 +163,4 @@ async def delete_backups(
         (messages.REMOVE_BACKUPS, nodes[:1]),
         (messages.REMOVE_BACKUPS, nodes[1:]),
     ):
-        await asyncio.gather(*(run_job(context, [node], endpoint, removal) for node in group))
-    return [location.backup for location in deleted]
+        await run_all(run_on_nodes(context, endpoint, requests[node], [node]) for node in group)

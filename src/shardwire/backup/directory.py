@@ -4,6 +4,8 @@
 ARRAY/objects/X/HASH    an extent, a manifest or keys; backups share these files
   and HASH.damaged      marks a file that failed a verification
 ARRAY/BACKUP/HASH.list  the names of some object files that the backup needs
+ARRAY/BACKUP/node-N/    shows that node N uses this directory
+ARRAY/BACKUP/owner-*/   has the hashed name and the UUID of the cluster that may delete the backup
 ARRAY/BACKUP/record     the BackupRecord
 ARRAY/trash-ID/         the files that a deletion is removing
 
@@ -93,32 +95,40 @@ def describe_backup(array: str, backup_id: str, record: BackupRecord | None) -> 
 
 
 class ArrayDirectory:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, cluster: str = "", node: int = 0) -> None:
         self._path = path
+        # A cluster with another name gets a directory only by a handover, with all its backups.
+        self._owner_prefix = f"owner-{_hash_text(cluster)}-"
+        self._node = node
         self._object_directories = [path / "objects" / f"{digit:x}" for digit in range(16)]
 
     def get_object_path(self, object_id: str) -> Path:
         name = _hash_text(object_id)
         return self._object_directories[int(name[0], 16)] / name
 
-    def begin_backup(self, backup_id: str) -> None:
+    def begin_backup(self, backup_id: str, owner: str | None = None) -> None:
         """Nothing else creates directories, so a backup cannot continue after its deletion."""
-        objects = self._path / "objects"
-        _create_directories(self._path, objects, *self._object_directories, self._path / backup_id)
+        objects, backup = self._path / "objects", self._path / backup_id
+        markers = [backup / f"{self._owner_prefix}{owner}"] if owner else []
+        markers.append(backup / f"node-{self._node}")
+        _create_directories(self._path, objects, *self._object_directories, backup, *markers)
         ensure_private_directory(self._path)
         # An interrupted call may have created directories without syncing them.
-        for path in (self._path.parent, self._path, objects):
+        for path in (self._path.parent, self._path, objects, backup):
             sync_directory(path)
 
-    def retain_objects(self, backup_id: str, object_ids: Iterable[str]) -> None:
+    def has_list(self, backup_id: str, object_ids: Iterable[str]) -> bool:
+        """Return whether the list that retain_objects writes for these arguments is intact."""
+        with suppress(DataUnavailableError):
+            read_header(self._get_list_path(backup_id, object_ids), list[str])
+            return True
+        return False
+
+    def retain_objects(self, backup_id: str, object_ids: Collection[str]) -> None:
         """Protect the objects' files, present or future, until the backup is deleted."""
-        names = list(map(_hash_text, object_ids))
-        path = self._path / backup_id / f"{_hash_text(''.join(names))}.list"
-        try:
-            # A deletion repeats a backup's calls, and must not need free space for that.
-            read_header(path, list[str])
-        except (MissingFileError, CorruptDataError):
-            self._write_header(path, names)
+        if not self.has_list(backup_id, object_ids):
+            names = list(map(_hash_text, object_ids))
+            self._write_header(self._get_list_path(backup_id, object_ids), names)
         self._remove_trash()
 
     def write_record(self, backup_id: str, record: BackupRecord) -> None:
@@ -128,27 +138,37 @@ class ArrayDirectory:
         return read_header(self._path / backup_id / "record", BackupRecord)
 
     def list_entries(self) -> list[DirectoryEntry]:
-        return [DirectoryEntry(key, self._describe_backup(key)) for key in self._list_backup_ids()]
+        return list(map(self._read_entry, self._list_backup_ids()))
 
     def remove_records(self, backup_ids: Collection[str]) -> None:
         for backup_id in self._list_backup_ids().intersection(backup_ids):
             (self._path / backup_id / "record").unlink(missing_ok=True)
             sync_directory(self._path / backup_id)
 
-    def remove_backups(self, backup_ids: Collection[str]) -> None:
-        """Remove the backups, and the object files that no other backup lists."""
-        removed_ids = self._list_backup_ids().intersection(backup_ids)
-        if not removed_ids:
+    def list_removable_ids(self, backup_ids: Collection[str], owner: str) -> set[str]:
+        """Return those of `backup_ids` that exist and have no other owner."""
+        entries = map(self._read_entry, self._list_backup_ids().intersection(backup_ids))
+        return {entry.backup_id for entry in entries if entry.owner in (None, owner)}
+
+    def remove_backups(
+        self, backup_ids: Collection[str], kept_object_ids: Iterable[str] = ()
+    ) -> None:
+        """Remove the backups, and the files outside `kept_object_ids` and all other lists."""
+        if not list_directory(self._path):
             return
+        removed_ids = self._list_backup_ids().intersection(backup_ids)
+        retained_names = set(map(_hash_text, kept_object_ids))
         trash = self._path / f"trash-{generate_id()}"
         try:
             trash.mkdir(mode=0o700)
         except OSError as error:
             if error.errno not in (errno.ENOSPC, errno.EDQUOT):
                 raise
+            if not removed_ids:
+                return
             # This needs no free block, but an interrupted deletion then leaves no ID to repeat.
             (self._path / removed_ids.pop()).rename(trash)
-        retained_names = self._read_lists(self._list_backup_ids() - removed_ids)
+        retained_names |= self._read_lists(self._list_backup_ids() - removed_ids)
         for directory in self._object_directories:
             for name in list_directory(directory):
                 if name.removesuffix(DAMAGE_SUFFIX) not in retained_names:
@@ -160,11 +180,28 @@ class ArrayDirectory:
                 (self._path / backup_id).rename(trash / backup_id)
         self._remove_trash()
 
+    def _get_list_path(self, backup_id: str, object_ids: Iterable[str]) -> Path:
+        return self._path / backup_id / f"{_hash_text(''.join(map(_hash_text, object_ids)))}.list"
+
+    def _read_entry(self, backup_id: str) -> DirectoryEntry:
+        backup = self._describe_backup(backup_id)
+        try:
+            names = list_directory(self._path / backup_id)
+        except OSError:
+            # The entry's error reports this, and the array's other backups stay usable.
+            if backup is None or backup.error is None:
+                raise
+            names = []
+        prefix = self._owner_prefix
+        owners = (name.removeprefix(prefix) for name in names if name.startswith(prefix))
+        nodes = (int(match[1]) for name in names if (match := re.fullmatch(r"node-(\d+)", name)))
+        return DirectoryEntry(backup_id, backup, min(owners, default=None), frozenset(nodes))
+
     def _read_lists(self, backup_ids: Iterable[str]) -> set[str]:
         names: set[str] = set()
         for directory in map(self._path.joinpath, backup_ids):
             for name in list_directory(directory):
-                # The deletion has written lists in place of those that its backups need.
+                # The deletion names a damaged list's files in `kept_object_ids`.
                 with suppress(CorruptDataError):
                     if name.endswith(".list"):
                         names.update(read_header(directory / name, list[str]))
@@ -197,14 +234,18 @@ class ArrayDirectory:
 def get_array_directory(config: NodeConfig, array: str) -> ArrayDirectory:
     validate_name("array", array)
     name = array if len(array.encode()) <= _MAX_FILE_NAME_BYTES else f"={_hash_text(array)}"
-    return ArrayDirectory(get_backup_root(config) / name)
+    return ArrayDirectory(get_backup_root(config) / name, config.cluster, config.node)
 
 
 def list_array_directories(config: NodeConfig) -> list[ArrayDirectory]:
     root = get_backup_root(config)
     paths = map(root.joinpath, list_directory(root))
     # The root may have other entries that this user cannot read, such as lost+found.
-    return [ArrayDirectory(path) for path in paths if os.path.isdir(path / "objects")]
+    return [
+        ArrayDirectory(path, config.cluster, config.node)
+        for path in paths
+        if os.path.isdir(path / "objects")
+    ]
 
 
 def _hash_text(text: str) -> str:

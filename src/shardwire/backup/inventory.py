@@ -3,30 +3,30 @@
 The catalog names each array's newest backup, only so that no restore takes an older one for it.
 """
 
-import asyncio
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
-from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
 from shardwire.backup import messages
-from shardwire.backup.messages import Backup, BackupRecord, Check
+from shardwire.backup.messages import Backup, BackupRecord
 from shardwire.catalog import Transaction
-from shardwire.cluster.tasks import map_concurrently
+from shardwire.cluster.tasks import run_all
 from shardwire.context import ControlContext
 from shardwire.errors import (
+    RETRYABLE_ERRORS,
     ArrayNotFoundError,
-    CorruptDataError,
     DataUnavailableError,
+    InvalidRequestError,
     NodeUnreachableError,
+    ShardwireError,
 )
 from shardwire.maintenance.jobs import Request, Result, run_job
 from shardwire.maintenance.messages import JobResponse
-from shardwire.model import Shard, generate_id
-from shardwire.rpc.endpoint import Caller, Endpoint
+from shardwire.model import generate_id
+from shardwire.rpc.endpoint import Endpoint
+
+_NEWEST_PREFIX = "backups/"
 
 
 class BackupLocation(NamedTuple):
@@ -34,17 +34,62 @@ class BackupLocation(NamedTuple):
     # The nodes that have this record.
     nodes: frozenset[int]
     backup: Backup
+    # If all nodes that answered share a directory: the nodes on which the backup has begun in it.
+    sharing_nodes: frozenset[int]
 
 
 class Inventory(NamedTuple):
-    # One for each array and version, oldest first.
+    # One for each backup with a record, oldest first. A version can have several.
     locations: list[BackupLocation]
-    # Includes the incomplete backups, and the earlier backups of the same version.
-    backup_ids: set[str]
+    # For each node that answered. Includes the incomplete backups.
+    ids_by_node: dict[int, set[str]]
+    # The UUID of the cluster that created each backup, where it is known.
+    owners: dict[str, str]
     # An error for each backup of which any copy of the record is damaged.
     damaged_records: dict[str, str]
-    nodes: frozenset[int]
-    silent_nodes: list[int]
+    # The members that are unreachable, or cannot use their directory.
+    node_errors: dict[int, ShardwireError]
+
+    @property
+    def nodes(self) -> frozenset[int]:
+        return frozenset(self.ids_by_node)
+
+    @property
+    def backup_ids(self) -> set[str]:
+        return set[str]().union(*self.ids_by_node.values())
+
+
+def build_node_error(errors: Mapping[int, ShardwireError], subject: str) -> DataUnavailableError:
+    """Name each node and its cause. The error is retryable if one of `errors` is."""
+    is_retryable = any(isinstance(error, RETRYABLE_ERRORS) for error in errors.values())
+    message = "; ".join([subject, *(f"node {node}: {errors[node]}" for node in sorted(errors))])
+    return NodeUnreachableError(message) if is_retryable else DataUnavailableError(message)
+
+
+async def collect_results(
+    context: ControlContext,
+    endpoint: Endpoint[Request, JobResponse[Result]],
+    request: Request,
+    nodes: Iterable[int] | None = None,
+) -> tuple[dict[int, Result], dict[int, ShardwireError]]:
+    """Return the result or the error of each node. The default is all members."""
+    results, errors = {}, dict[int, ShardwireError]()
+
+    async def run_on_node(node: int) -> None:
+        try:
+            results[node] = await run_job(context, [node], endpoint, request)
+        except (DataUnavailableError, InvalidRequestError) as error:
+            errors[node] = error
+
+    if nodes is None:
+        await context.membership.refresh()
+        members = context.membership.list_members()
+        nodes = [member.node for member in members if member.is_alive]
+        for member in members:
+            if not member.is_alive:
+                errors[member.node] = NodeUnreachableError("it is unreachable")
+    await run_all(map(run_on_node, nodes))
+    return results, errors
 
 
 async def run_on_nodes(
@@ -54,46 +99,75 @@ async def run_on_nodes(
     nodes: Iterable[int] | None = None,
 ) -> dict[int, Result]:
     """Return the result of each reachable node. The default is all live members."""
-    results = {}
-
-    async def run_on_node(node: int) -> None:
-        with suppress(NodeUnreachableError):
-            results[node] = await run_job(context, [node], endpoint, request)
-
-    if nodes is None:
-        await context.membership.refresh()
-        nodes = [member.node for member in context.membership.list_members() if member.is_alive]
-    await asyncio.gather(*map(run_on_node, nodes))
+    results, errors = await collect_results(context, endpoint, request, nodes)
+    for node, error in errors.items():
+        if not isinstance(error, NodeUnreachableError):
+            raise type(error)(f"node {node}: {error}")
     if not results:
-        raise NodeUnreachableError(f"no node answered {endpoint.name}")
+        raise build_node_error(errors, f"no node answered {endpoint.name}")
     return results
 
 
 async def load_inventory(context: ControlContext, array: str | None) -> Inventory:
+    """Like collect_inventory, but raise for a misconfigured node, or if no node answers."""
+    inventory = await collect_inventory(context, array)
+    for error in inventory.node_errors.values():
+        if isinstance(error, InvalidRequestError):
+            raise error
+    if not inventory.nodes:
+        raise build_node_error(inventory.node_errors, "no node can list its backups")
+    return inventory
+
+
+async def collect_inventory(context: ControlContext, array: str | None) -> Inventory:
     request = messages.DirectoryRequest(array, generate_id())
-    listings = await run_on_nodes(context, messages.LIST_DIRECTORY, request)
+    listings, errors = await collect_results(context, messages.LIST_DIRECTORY, request)
+    entries = {node: {each.backup_id: each for each in listings[node]} for node in listings}
     record_nodes = defaultdict[tuple[str, Backup], set[int]](set)
-    for node, entries in listings.items():
-        for entry in entries:
+    for node, listing in listings.items():
+        for entry in listing:
             if entry.backup is not None:
                 record_nodes[entry.backup_id, entry.backup].add(node)
+
+    def list_sharing_nodes(key: str) -> frozenset[int]:
+        return frozenset.intersection(
+            *(each[key].nodes if key in each else frozenset() for each in entries.values())
+        )
+
     found = [
-        BackupLocation(key, frozenset(nodes), backup)
+        BackupLocation(key, frozenset(nodes), backup, list_sharing_nodes(key))
         for (key, backup), nodes in record_nodes.items()
     ]
-    found.sort(key=lambda item: (item.backup.error is None, item.backup_id))
-    by_version = {(item.backup.name, item.backup.version): item for item in found}
+    found.sort(key=lambda item: (item.backup_id, item.backup.error is None))
     return Inventory(
-        sorted(by_version.values(), key=lambda item: item.backup_id),
-        {entry.backup_id for entries in listings.values() for entry in entries},
+        list({item.backup_id: item for item in found}.values()),
+        {node: set(each) for node, each in entries.items()},
+        {e.backup_id: e.owner for listing in listings.values() for e in listing if e.owner},
         {item.backup_id: item.backup.error for item in found if item.backup.error},
-        frozenset(listings),
-        [m.node for m in context.membership.list_members() if m.node not in listings],
+        errors,
     )
 
 
+def list_foreign_ids(context: ControlContext, inventory: Inventory) -> set[str]:
+    """Return the backups of other clusters with this name, whether they still exist or not."""
+    return {key for key, owner in inventory.owners.items() if owner != context.catalog.cluster_uuid}
+
+
+def group_by_version(locations: Iterable[BackupLocation]) -> list[list[BackupLocation]]:
+    """Order the groups by their newest backup. `locations` and each group are oldest first."""
+    groups = defaultdict[tuple[str, str], list[BackupLocation]](list)
+    for location in locations:
+        groups[location.backup.name, location.backup.version].append(location)
+    return sorted(groups.values(), key=lambda group: group[-1].backup_id)
+
+
 def _get_newest_key(array: str) -> str:
-    return f"backups/{array}"
+    return _NEWEST_PREFIX + array
+
+
+async def list_newest_ids(context: ControlContext) -> dict[str, str]:
+    entries = await context.catalog.list_prefix(_NEWEST_PREFIX)
+    return {entry.key.removeprefix(_NEWEST_PREFIX): entry.value.decode() for entry in entries}
 
 
 async def load_newest_id(context: ControlContext, array: str) -> str | None:
@@ -106,18 +180,28 @@ def build_set_newest_id(array: str, backup_id: str | None) -> Transaction:
     return Transaction(puts={key: backup_id.encode()}) if backup_id else Transaction(deletes=[key])
 
 
-async def find_backup(
+async def find_backups(
     context: ControlContext, inventory: Inventory, array: str, version: str | None
-) -> BackupLocation:
-    """Return the backup of `version`, or the newest."""
-    matches = [each for each in inventory.locations if version in (None, each.backup.version)]
+) -> list[BackupLocation]:
+    """Return the backups of `version`, or of the newest. This cluster's own take precedence."""
+    locations = [each for each in inventory.locations if version in (None, each.backup.version)]
     newest_id = None if version else await load_newest_id(context, array)
-    if matches and (version or (newest_id and matches[-1].backup_id >= newest_id)):
+    owners = {inventory.owners.get(each.backup_id) for each in locations}
+    if newest_id or context.catalog.cluster_uuid in owners:
+        foreign_ids = list_foreign_ids(context, inventory)
+        locations = [each for each in locations if each.backup_id not in foreign_ids]
+    matches = group_by_version(locations)
+    if matches and version:
         return matches[-1]
-    if inventory.silent_nodes:
-        raise NodeUnreachableError(
-            f"nodes {inventory.silent_nodes} are unreachable, and may have the requested backup of "
-            f"array {array!r}: start or remove them, or pass a version that list_backups shows"
+    if matches and newest_id:
+        last = matches[-1][-1]
+        if last.backup_id >= newest_id or newest_id.endswith(last.backup.version):
+            return matches[-1]
+    if inventory.node_errors:
+        raise build_node_error(
+            inventory.node_errors,
+            f"nodes {sorted(inventory.node_errors)} may have the requested backup of array "
+            f"{array!r}: start, repair or remove them, or pass a version that list_backups shows",
         )
     if newest_id and matches:
         raise DataUnavailableError(
@@ -136,56 +220,8 @@ def build_not_found_error(array: str, version: str | None) -> ArrayNotFoundError
 
 async def read_record(context: ControlContext, location: BackupLocation) -> BackupRecord:
     request = messages.BackupRequest(location.backup.name, location.backup_id)
-    return await run_job(context, location.nodes, messages.READ_RECORD, request)
-
-
-async def check_backup(
-    context: ControlContext,
-    location: BackupLocation,
-    nodes: frozenset[int],
-    check: Check,
-    draining_node: int | None = None,
-) -> None:
-    """Raise DataUnavailableError unless `nodes` have all files that a restore needs."""
-    record, nonce = await read_record(context, location), generate_id()
-    array, backup_id = location.backup.name, location.backup_id
-    record_nodes = location.nodes.difference(record.absent_nodes)
-
-    async def check_group(shard: Shard | None) -> None:
-        keys = None if shard else record.keys
-        request = messages.CheckGroupRequest(
-            array, backup_id, shard, keys, check, nodes, record_nodes, nonce, draining_node
-        )
-        runners = sorted(nodes, key=lambda node: not shard or node != shard.node)
-        await run_job(context, runners, messages.CHECK_GROUP, request)
-
-    groups: list[Shard | None] = [shard for shard in record.version.shards if shard.manifest_id]
-    groups += [None] * bool(record.keys)
-    await map_concurrently(check_group, groups, MAX_SHARDS_PER_NODE * len(nodes))
-
-
-async def report_errors(
-    context: ControlContext, locations: Iterable[BackupLocation], nodes: frozenset[int]
-) -> list[BackupLocation]:
-    """Set the `error` of the backups that `nodes` cannot restore."""
-
-    async def report_error(location: BackupLocation) -> BackupLocation:
-        try:
-            if location.backup.error is None:
-                await check_backup(context, location, nodes, Check.HEADER)
-        except DataUnavailableError as error:
-            return location._replace(backup=replace(location.backup, error=str(error)))
-        return location
-
-    return await map_concurrently(report_error, locations, MAX_SHARDS_PER_NODE)
-
-
-async def verify_backup(
-    context: ControlContext, request: messages.VerifyRequest, caller: Caller
-) -> list[Backup]:
-    inventory = await load_inventory(context, request.array)
-    location = await find_backup(context, inventory, request.array, request.version)
-    if damaged := inventory.damaged_records.get(location.backup_id):
-        raise CorruptDataError(damaged)
-    await check_backup(context, location, inventory.nodes, Check.CONTENT)
-    return [location.backup]
+    *nodes, last_node = sorted(location.nodes)
+    for node in nodes:
+        with suppress(DataUnavailableError):
+            return await run_job(context, [node], messages.READ_RECORD, request)
+    return await run_job(context, [last_node], messages.READ_RECORD, request)

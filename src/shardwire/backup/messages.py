@@ -7,6 +7,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from shardwire.arrays.messages import Identifier, StagedShard
+from shardwire.cluster.members import Member
 from shardwire.maintenance.messages import JobResponse
 from shardwire.model import Shard, Version
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
@@ -96,11 +97,19 @@ class DirectoryEntry(Struct, frozen=True):
     backup_id: str
     # None without a record.
     backup: Backup | None
+    # The UUID of the cluster that created it. None up to 0.4.0, and after an adoption.
+    owner: str | None
+    # The nodes on which the backup has begun in this directory.
+    nodes: frozenset[int]
 
 
 class BackupRequest(Struct, frozen=True):
     array: str
     backup_id: BackupId
+
+
+class BeginRequest(BackupRequest, frozen=True):
+    owner: Identifier | None
 
 
 class WriteRecordRequest(BackupRequest, frozen=True):
@@ -123,8 +132,13 @@ class Check(Enum):
     # Each file exists, has an intact header, and has the size that the header states.
     HEADER = "header"
     CONTENT = "content"
-    # HEADER, after making sure that a list of the backup protects the files from deletions.
-    RETAIN = "retain"
+
+
+class FileFault(Enum):
+    MISSING = "missing"
+    DAMAGED = "damaged"
+    # The operating system failed the read, so the file may be intact.
+    UNREADABLE = "unreadable"
 
 
 class CheckGroupRequest(BackupRequest, frozen=True):
@@ -133,20 +147,34 @@ class CheckGroupRequest(BackupRequest, frozen=True):
     shard: Shard | None
     keys: KeyObject | None
     check: Check
-    # The reachable nodes, and those of them that took part in the backup.
-    nodes: frozenset[int]
-    record_nodes: frozenset[int]
+    # The members whose directories are usable.
+    members: tuple[Member, ...]
+    copy_count: int
     nonce: str
-    # If set, the files that this node has are copied to the other nodes.
-    draining_node: int | None = None
+    # If set, each file gets `copy_count` copies on members that are not draining.
+    adds_copies: bool
+    # If set, only the files of this node are checked.
+    draining_node: int | None
+
+
+class GroupReport(Struct, frozen=True):
+    # Errors for a file without an intact copy, one with too few, and a holder's damaged file.
+    missing_file: str | None = None
+    missing_copy: str | None = None
+    damaged_file: str | None = None
+    # The members that became unreachable during the check.
+    node_errors: dict[int, str] = {}
+    # Whether the backup's lists protect too few copies of some file from a deletion.
+    has_unlisted_files: bool = False
+    written_bytes: int = 0
 
 
 class CheckObjectsRequest(BackupRequest, frozen=True):
-    check: Check
     nonce: str
-    # If set, this node supplies the files that fail the check.
-    source_node: int | None
+    check: Check
     object_ids: tuple[str, ...]
+    # If set, the backup lists the files, and these nodes supply each one that fails the check.
+    source_nodes: tuple[tuple[int, ...], ...] = ()
 
 
 class RestoreTarget(Struct, frozen=True):
@@ -170,6 +198,9 @@ class ObjectResults(Struct, frozen=True):
     failures: dict[str, str]
     written_bytes: int = 0
     incarnation: str = ""
+    # For a check: the kind of each failure, and whether a list of the backup has the objects.
+    faults: dict[str, FileFault] = {}
+    is_listed: bool = False
 
 
 class ShardSection(Struct, frozen=True):
@@ -202,6 +233,13 @@ class BlockSizes(Struct, frozen=True):
 class RemoveRequest(Struct, frozen=True):
     array: str
     backup_ids: frozenset[BackupId]
+    # The deleting cluster's UUID. A listing may have preceded another cluster's owner marker.
+    owner: str
+    # The files of these shards and objects stay even if no list has them.
+    kept_shards: frozenset[Shard]
+    kept_object_ids: frozenset[str]
+    # The node has no directory of some of `backup_ids`, but may have kept files for them.
+    lacks_backups: bool = False
 
 
 _Backups = JobResponse[list[Backup]]
@@ -217,12 +255,14 @@ DELETE_BACKUPS = Endpoint("backups.delete", DeleteRequest, _Backups, Access.USER
 LIST_DIRECTORY = Endpoint(
     "backups.list_directory", DirectoryRequest, JobResponse[list[DirectoryEntry]], Access.NODE
 )
-BEGIN_BACKUP = Endpoint("backups.begin", BackupRequest, _Done, Access.NODE)
+BEGIN_BACKUP = Endpoint("backups.begin", BeginRequest, _Done, Access.NODE)
 SAVE_SHARD = Endpoint("backups.save_shard", ShardBackupRequest, JobResponse[int], Access.NODE)
 SAVE_OBJECTS = Endpoint("backups.save_objects", SaveObjectsRequest, _Objects, Access.NODE)
 WRITE_RECORD = Endpoint("backups.write_record", WriteRecordRequest, _Done, Access.NODE)
 READ_RECORD = Endpoint("backups.read_record", BackupRequest, JobResponse[BackupRecord], Access.NODE)
-CHECK_GROUP = Endpoint("backups.check_group", CheckGroupRequest, _Done, Access.NODE)
+CHECK_GROUP = Endpoint(
+    "backups.check_group", CheckGroupRequest, JobResponse[GroupReport], Access.NODE
+)
 CHECK_OBJECTS = Endpoint("backups.check_objects", CheckObjectsRequest, _Objects, Access.NODE)
 READ_OBJECT = Endpoint("backups.read_object", ObjectRequest, BlockSizes, Access.NODE)
 LOAD_SHARD = Endpoint("backups.load_shard", LoadShardRequest, JobResponse[StagedShard], Access.NODE)

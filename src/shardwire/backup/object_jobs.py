@@ -6,9 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Generic
 
 from shardwire.arrays.placement import SCATTER_WIDTH
-from shardwire.backup.messages import ObjectResults
+from shardwire.backup.messages import FileFault, ObjectResults
 from shardwire.context import WorkerContext
 from shardwire.errors import (
+    RETRYABLE_ERRORS,
     ConflictError,
     DataUnavailableError,
     InsufficientMemoryError,
@@ -36,6 +37,9 @@ class ObjectJobs(Generic[Request]):
         self._lease = lease
         self.confirmed_nodes = defaultdict[str, list[int]](list)
         self.failures = defaultdict[str, dict[int, str]](dict)
+        self.faults: dict[tuple[str, int], FileFault] = {}
+        # The confirmed nodes on which a list of the backup protects the file.
+        self.listing_nodes = defaultdict[str, list[int]](list)
         # These nodes get no further requests.
         self.node_errors: dict[int, ShardwireError] = {}
         self.incarnations: set[tuple[int, str]] = set()
@@ -50,12 +54,15 @@ class ObjectJobs(Generic[Request]):
         for node, batches in zip(ids_by_node, outcomes, strict=True):
             for object_ids, results in batches.items():
                 self.written_bytes += results.written_bytes
+                self.faults |= {(key, node): fault for key, fault in results.faults.items()}
                 for object_id in object_ids:
                     if object_id in results.failures:
                         self.failures[object_id][node] = results.failures[object_id]
                     else:
                         self.confirmed_nodes[object_id].append(node)
                         self.incarnations.add((node, results.incarnation))
+                        if results.is_listed:
+                            self.listing_nodes[object_id].append(node)
 
     def exclude_nodes(self, nodes: Iterable[int]) -> None:
         self.node_errors |= dict.fromkeys(nodes, NodeUnreachableError("it is unreachable"))
@@ -104,7 +111,7 @@ def combine_errors(
     """Return ConflictError if an unreachable node might still supply the object."""
     for cause_type, combined_type in (
         (InsufficientMemoryError, InsufficientMemoryError),
-        (NodeUnreachableError, ConflictError),
+        (RETRYABLE_ERRORS, ConflictError),
         (ShardwireError, error_type),
     ):
         if nodes := [node for node, error in errors.items() if isinstance(error, cause_type)]:

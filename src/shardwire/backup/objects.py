@@ -2,9 +2,10 @@
 
 import hashlib
 import os
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import ExitStack, suppress
 from io import BufferedReader
+from itertools import repeat
 from pathlib import Path
 
 import numpy as np
@@ -26,11 +27,13 @@ from shardwire.backup.messages import (
     READ_OBJECT,
     Check,
     CheckObjectsRequest,
+    FileFault,
     LoadObjectsRequest,
     ObjectRequest,
     ObjectResults,
     SaveObjectsRequest,
 )
+from shardwire.backup.object_jobs import combine_errors
 from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
 from shardwire.encoding import Block
@@ -41,7 +44,14 @@ from shardwire.encoding.tables import (
     list_blocks,
     verify_blocks,
 )
-from shardwire.errors import CorruptDataError, DataUnavailableError
+from shardwire.errors import (
+    RETRYABLE_ERRORS,
+    ConflictError,
+    CorruptDataError,
+    DataUnavailableError,
+    InvalidRequestError,
+    ShardwireError,
+)
 from shardwire.maintenance.jobs import Lease
 from shardwire.store.objects import compute_layout
 from shardwire.threads import create_bulk_pool
@@ -87,35 +97,43 @@ class ObjectFiles:
         return ObjectResults(failures, written_bytes)
 
     def check_objects(self, request: CheckObjectsRequest, lease: Lease) -> ObjectResults:
-        directory, failures = get_array_directory(self._context.config, request.array), {}
-        if request.check is Check.RETAIN:
+        directory = get_array_directory(self._context.config, request.array)
+        failures, faults = {}, {}
+        if request.source_nodes:
             try:
                 directory.retain_objects(request.backup_id, request.object_ids)
-            except MissingFileError as error:
-                # This node took no part in the backup.
+            except FileAccessError as error:
                 return ObjectResults(dict.fromkeys(request.object_ids, str(error)))
+        check_file = _check_content if request.check is Check.CONTENT else _check_header
 
-        def check_object(object_id: str, path: Path) -> None:
+        def check_object(object_id: str, source_nodes: Sequence[int]) -> int:
             lease.require_valid()
+            path = directory.get_object_path(object_id)
             try:
-                (_check_content if request.check is Check.CONTENT else _check_header)(
-                    path, object_id
-                )
+                try:
+                    check_file(path, object_id)
+                except DataUnavailableError:
+                    if not source_nodes:
+                        raise
+                    return self._copy_file(request.array, object_id, source_nodes, path)
+            except RETRYABLE_ERRORS as error:
+                # The caller would take a NodeUnreachableError for the failure of this node.
+                raise ConflictError(str(error)) from None
             except DataUnavailableError as error:
-                if request.source_node is None:
-                    failures[object_id] = str(error)
-                    return
-                with suppress(CorruptDataError):
-                    blocks = fetch_object(
-                        self._context, request.source_node, request.array, object_id
-                    )
-                    checksums = np.array(list(map(compute_checksum, blocks)), np.uint64)
-                    _write_blocks(path, object_id, blocks, checksums.view(np.int64).tolist())
-                    sync_directory(path.parent)
+                failures[object_id], faults[object_id] = str(error), _classify_error(error)
+            return 0
 
-        paths = map(directory.get_object_path, request.object_ids)
-        list(self._pool.map(check_object, request.object_ids, paths))
-        return ObjectResults(failures)
+        sources = request.source_nodes or repeat(())
+        written_bytes = sum(self._pool.map(check_object, request.object_ids, sources))
+        is_listed = directory.has_list(request.backup_id, request.object_ids)
+        return ObjectResults(failures, written_bytes, faults=faults, is_listed=is_listed)
+
+    def _copy_file(self, array: str, object_id: str, nodes: Sequence[int], path: Path) -> int:
+        blocks = fetch_first_copy(self._context, nodes, array, object_id)
+        checksums = np.array(list(map(compute_checksum, blocks)), np.uint64)
+        byte_count = _write_blocks(path, object_id, blocks, checksums.view(np.int64).tolist())
+        sync_directory(path.parent)
+        return byte_count
 
     def load_objects(self, request: LoadObjectsRequest, lease: Lease) -> ObjectResults:
         directory, failures = get_array_directory(self._context.config, request.array), {}
@@ -166,6 +184,25 @@ def fetch_object(context: WorkerContext, node: int, array: str, object_id: str) 
     blocks = split_payload(payload, response.sizes)
     verify_checksums(blocks, response.checksums)
     return blocks
+
+
+def fetch_first_copy(
+    context: WorkerContext, nodes: Iterable[int], array: str, object_id: str
+) -> list[Block]:
+    """Return the blocks of the first intact file in the directories of `nodes`."""
+    errors: dict[int, ShardwireError] = {}
+    for node in nodes:
+        try:
+            return fetch_object(context, node, array, object_id)
+        except (DataUnavailableError, InvalidRequestError) as error:
+            errors[node] = error
+    raise combine_errors(errors, CorruptDataError, f"cannot read a backup of array {array!r}")
+
+
+def _classify_error(error: DataUnavailableError) -> FileFault:
+    if isinstance(error, MissingFileError):
+        return FileFault.MISSING
+    return FileFault.DAMAGED if isinstance(error, CorruptDataError) else FileFault.UNREADABLE
 
 
 def _read_header(path: Path, object_id: str) -> _ObjectHeader:

@@ -7,6 +7,7 @@ from functools import cache
 from typing import TypeVar
 
 from shardwire.arrays.messages import LEASE_TTL_SECONDS
+from shardwire.arrays.records import get_intent_key
 from shardwire.backup.messages import Backup
 from shardwire.cluster.jobs import JobTable
 from shardwire.context import ControlContext
@@ -16,10 +17,17 @@ from shardwire.maintenance.messages import JOB_POLL_SECONDS, JOB_POLL_TIMEOUT_SE
 
 Result = TypeVar("Result")
 
+_LOCK_PREFIX = "backup/"
+
 
 @cache
 def get_operations(context: ControlContext) -> JobTable[list[Backup]]:
     return JobTable(JOB_POLL_SECONDS, LEASE_TTL_SECONDS)
+
+
+async def list_locked_arrays(context: ControlContext) -> set[str]:
+    prefix = get_intent_key(_LOCK_PREFIX)
+    return {entry.key.removeprefix(prefix) for entry in await context.catalog.list_prefix(prefix)}
 
 
 async def run_exclusively(
@@ -30,7 +38,9 @@ async def run_exclusively(
     timeout_seconds: float,
 ) -> Result:
     async def open_lock() -> ExclusiveIntent:
-        lock = ExclusiveIntent(context.catalog, f"backup/{array}", array, Priority.OPERATOR, holder)
+        lock = ExclusiveIntent(
+            context.catalog, _LOCK_PREFIX + array, array, Priority.OPERATOR, holder
+        )
         await lock.open()
         return lock
 

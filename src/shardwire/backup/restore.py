@@ -17,7 +17,8 @@ from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
 from shardwire.arrays.messages import MutationRequest, Receipt, StagedShard
 from shardwire.arrays.mutations import build_node_ticket
 from shardwire.backup import messages
-from shardwire.backup.inventory import find_backup, load_inventory, read_record, run_on_nodes
+from shardwire.backup.health import select_backup
+from shardwire.backup.inventory import find_backups, load_inventory, read_record, run_on_nodes
 from shardwire.backup.messages import (
     Backup,
     BackupRecord,
@@ -28,7 +29,7 @@ from shardwire.backup.messages import (
 from shardwire.backup.operations import retry_step
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
-from shardwire.errors import ArrayExistsError, ConflictError, DataUnavailableError
+from shardwire.errors import ArrayExistsError, ConflictError, CorruptDataError, DataUnavailableError
 from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority, get_copy_intent_id
 from shardwire.maintenance.jobs import run_job
 from shardwire.maintenance.repair import repair_all_shards
@@ -42,11 +43,28 @@ _PlannedShard = tuple[int, tuple[ShardSection, ...]]
 async def restore_backup(
     context: ControlContext, request: RestoreRequest, caller: Caller
 ) -> list[Backup]:
+    inventory = await load_inventory(context, request.array)
+    locations = await find_backups(context, inventory, request.array, request.version)
+    errors: dict[tuple[Shard, ...], CorruptDataError] = {}
+    # All backups of a version have the same rows, but not always the same files.
+    while locations:
+        location = await select_backup(context, inventory, locations)
+        locations = [each for each in locations if each != location and not each.backup.error]
+        record = await read_record(context, location)
+        if record.version.shards not in errors:
+            try:
+                await _restore_record(context, request, caller, record)
+                return [location.backup]
+            except CorruptDataError as error:
+                errors[record.version.shards] = error
+    raise next(iter(errors.values()))
+
+
+async def _restore_record(
+    context: ControlContext, request: RestoreRequest, caller: Caller, record: BackupRecord
+) -> None:
     array, catalog = request.new_name, context.catalog
     grants: list[tuple[Permission, str]] = [("admin", request.array), ("admin", array)]
-    inventory = await load_inventory(context, request.array)
-    location = await find_backup(context, inventory, request.array, request.version)
-    record = await read_record(context, location)
     intent = ExclusiveIntent(catalog, get_copy_intent_id(array), array, Priority.OPERATOR)
 
     async def load_and_publish() -> None:
@@ -55,7 +73,7 @@ async def restore_backup(
         await context.membership.refresh()
         member_revision = context.membership.revision
         version = await _load_version(context, request, record, intent.id)
-        receipt = Receipt(version.id, location.backup.row_count)
+        receipt = Receipt(version.id, sum(shard.row_count for shard in record.version.shards))
         while base := await _load_commit_base(context, request):
             state, revision = base
             await catalog.commit(
@@ -70,7 +88,6 @@ async def restore_backup(
         await intent.renew_during(retry_step(load_and_publish, request.timeout_seconds))
     finally:
         await intent.close()
-    return [location.backup]
 
 
 async def _load_commit_base(

@@ -1,6 +1,6 @@
-"""Directs the nodes that save, check or load the objects of one shard."""
+"""Directs the nodes that save or load the objects of one shard."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 
 import numpy as np
@@ -9,15 +9,14 @@ from msgspec.structs import replace
 from shardwire.arrays.messages import ShardProof, StagedShard
 from shardwire.arrays.placement import choose_holders, is_writable
 from shardwire.backup import messages
-from shardwire.backup.messages import Check, CheckGroupRequest, LoadShardRequest, ShardBackupRequest
-from shardwire.backup.object_jobs import ObjectJobs, combine_errors
-from shardwire.backup.objects import derive_object_id, fetch_object
+from shardwire.backup.messages import LoadShardRequest, ShardBackupRequest
+from shardwire.backup.object_jobs import ObjectJobs
+from shardwire.backup.objects import derive_object_id, fetch_first_copy
 from shardwire.context import WorkerContext
 from shardwire.errors import (
     ConflictError,
     CorruptDataError,
     DataUnavailableError,
-    ShardwireError,
 )
 from shardwire.maintenance.jobs import Lease
 from shardwire.manifest.lineage import get_lineage
@@ -25,9 +24,6 @@ from shardwire.manifest.provenance import encode_provenance, list_spans
 from shardwire.manifest.storage import decode_manifest, read_manifest, save_manifest
 from shardwire.manifest.table import Manifest
 from shardwire.model import Extent, Shard
-from shardwire.rpc.endpoint import Empty
-
-_CheckJobs = ObjectJobs[messages.CheckObjectsRequest]
 
 
 def save_shard(context: WorkerContext, request: ShardBackupRequest, lease: Lease) -> int:
@@ -56,78 +52,11 @@ def _list_holders(shard: Shard, manifest: Manifest) -> dict[str, tuple[int, ...]
     return holders | {shard.manifest_id or "": shard.manifest_holders}
 
 
-def check_group(context: WorkerContext, request: CheckGroupRequest, lease: Lease) -> Empty:
-    """Raise unless the reachable nodes have a file for each object of the shard or the keys."""
-    holders = {request.keys.id: request.keys.holders} if request.keys else {}
-    if request.shard is not None:
-        manifest = _fetch_saved_manifest(context, request.array, request.shard)
-        holders |= _list_holders(request.shard, manifest)
-    subject = f"a backup of array {request.array!r} is incomplete"
-
-    def create_jobs(check: Check, source_node: int | None) -> _CheckJobs:
-        arguments = request.array, request.backup_id, check, request.nonce, source_node
-        build_request = partial(messages.CheckObjectsRequest, *arguments)
-        return ObjectJobs(context, messages.CHECK_OBJECTS, build_request, lease)
-
-    if request.draining_node is not None:
-        _copy_files(create_jobs, holders, request.draining_node, request.nodes)
-        return Empty()
-    jobs = create_jobs(request.check, None)
-    jobs.exclude_nodes({node for nodes in holders.values() for node in nodes} - request.nodes)
-    jobs.run_on_holders(holders)
-    required_counts = dict.fromkeys(holders, 1)
-    if request.check is Check.CONTENT:
-        for object_id, causes in jobs.failures.items():
-            failure_count = len(request.record_nodes.intersection(causes))
-            required_counts[object_id] = max(
-                1, len(jobs.confirmed_nodes[object_id]) + failure_count
-            )
-
-    def list_missing(object_ids: Iterable[str]) -> list[str]:
-        return [key for key in object_ids if len(jobs.confirmed_nodes[key]) < required_counts[key]]
-
-    # A drain may have copied the files, or the directories may have moved to other nodes.
-    missing = list_missing(sorted(holders))
-    for node in sorted(request.nodes):
-        jobs.run_round((node, key) for key in missing if node not in holders[key])
-        missing = list_missing(missing)
-    for object_id in missing:
-        nodes = (*holders[object_id], *request.nodes)
-        jobs.require_confirmation(object_id, nodes, CorruptDataError, subject)
-        causes = jobs.failures[object_id]
-        node = min(request.record_nodes.intersection(causes, holders[object_id]))
-        raise CorruptDataError(f"node {node}: {causes[node]}")
-    return Empty()
-
-
-def _copy_files(
-    create_jobs: Callable[[Check, int | None], _CheckJobs],
-    holders: Mapping[str, Sequence[int]],
-    source_node: int,
-    nodes: frozenset[int],
-) -> None:
-    """Give each file of `source_node` to a node that lacks it, unless enough of `nodes` have it."""
-    found, copies = create_jobs(Check.HEADER, None), create_jobs(Check.RETAIN, source_node)
-    found.run_round((source_node, object_id) for object_id in holders)
-    pending = {
-        object_id: sorted(
-            nodes, key=lambda node: (node in saved, (node + index) % (max(nodes) + 1))
-        )
-        for index, (object_id, saved) in enumerate(holders.items())
-        if found.confirmed_nodes[object_id]
-    }
-    # Earlier drains have put files on other nodes than the manifest names.
-    while pending and not found.node_errors and not copies.node_errors:
-        targets = [(candidates.pop(0), object_id) for object_id, candidates in pending.items()]
-        found.run_round(targets)
-        # This also protects the files that a target already has.
-        copies.run_round(targets)
-        for node, object_id in targets:
-            has_enough = len(found.confirmed_nodes[object_id]) > len(holders[object_id])
-            if node in found.failures[object_id] or has_enough or not pending[object_id]:
-                del pending[object_id]
-    for error in (found.node_errors | copies.node_errors).values():
-        raise error
+def load_saved_holders(
+    context: WorkerContext, array: str, shard: Shard
+) -> dict[str, tuple[int, ...]]:
+    """Return the holders that each object of a saved shard had during its backup."""
+    return _list_holders(shard, _fetch_saved_manifest(context, array, shard))
 
 
 def load_shard(context: WorkerContext, request: LoadShardRequest, lease: Lease) -> StagedShard:
@@ -210,18 +139,10 @@ def _list_section(
 
 def _fetch_saved_manifest(context: WorkerContext, array: str, shard: Shard) -> Manifest:
     manifest_id = shard.manifest_id or ""
-    errors: dict[int, ShardwireError] = {}
-    for member in sorted(
+    members = sorted(
         context.directory.list_members(),
         key=lambda member: (not member.is_alive, member.node not in shard.manifest_holders),
-    ):
-        if not member.is_alive and member.node not in shard.manifest_holders:
-            continue
-        try:
-            blocks = fetch_object(context, member.node, array, manifest_id)
-            break
-        except DataUnavailableError as error:
-            errors[member.node] = error
-    else:
-        raise combine_errors(errors, CorruptDataError, f"cannot read a backup of array {array!r}")
+    )
+    nodes = [m.node for m in members if m.is_alive or m.node in shard.manifest_holders]
+    blocks = fetch_first_copy(context, nodes, array, manifest_id)
     return decode_manifest(manifest_id, lambda _: dict(enumerate(blocks)))

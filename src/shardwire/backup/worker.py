@@ -1,9 +1,10 @@
 """Registers the backup jobs of the worker process."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 
 from shardwire.backup import messages
+from shardwire.backup.copies import check_group
 from shardwire.backup.directory import (
     get_array_directory,
     get_backup_root,
@@ -13,7 +14,7 @@ from shardwire.backup.directory import (
 from shardwire.backup.file_format import convert_os_errors
 from shardwire.backup.messages import BackupRequest, DirectoryEntry
 from shardwire.backup.objects import ObjectFiles, read_object
-from shardwire.backup.shards import check_group, load_shard, save_shard
+from shardwire.backup.shards import load_saved_holders, load_shard, save_shard
 from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
 from shardwire.encoding.tables import list_blocks
@@ -44,9 +45,9 @@ def register_worker(context: WorkerContext) -> None:
         directories = list_array_directories(context.config)
         return [entry for directory in directories for entry in directory.list_entries()]
 
-    def begin_backup(request: BackupRequest, _: Lease) -> Empty:
+    def begin_backup(request: messages.BeginRequest, _: Lease) -> Empty:
         require_ownership(context.config, claims=True)
-        get_directory(request.array).begin_backup(request.backup_id)
+        get_directory(request.array).begin_backup(request.backup_id, request.owner)
         return Empty()
 
     def write_record(request: messages.WriteRecordRequest, _: Lease) -> Empty:
@@ -57,11 +58,21 @@ def register_worker(context: WorkerContext) -> None:
         return get_directory(request.array).read_record(request.backup_id)
 
     def remove_records(request: messages.RemoveRequest, _: Lease) -> Empty:
-        get_directory(request.array).remove_records(request.backup_ids)
+        directory = get_directory(request.array)
+        directory.remove_records(directory.list_removable_ids(request.backup_ids, request.owner))
         return Empty()
 
-    def remove_backups(request: messages.RemoveRequest, _: Lease) -> Empty:
-        get_directory(request.array).remove_backups(request.backup_ids)
+    def remove_backups(request: messages.RemoveRequest, lease: Lease) -> Empty:
+        def iterate_kept_ids() -> Iterator[str]:
+            yield from request.kept_object_ids
+            for shard in request.kept_shards:
+                lease.require_valid()
+                yield from load_saved_holders(context, request.array, shard)
+
+        directory = get_directory(request.array)
+        backup_ids = directory.list_removable_ids(request.backup_ids, request.owner)
+        if backup_ids or request.lacks_backups:
+            directory.remove_backups(backup_ids, iterate_kept_ids())
         return Empty()
 
     def send_object(request: messages.ObjectRequest, call: DataCall) -> messages.BlockSizes:

@@ -27,7 +27,7 @@ async def drain_node(
     transfers = await load_active_records(context.catalog)
     arrays = {record.status.request.name for record in transfers if record.writes_to(request.node)}
     arrays.update(await _list_arrays_on_node(context, request.node))
-    if arrays or not request.is_draining or not context.membership.is_alive(request.node):
+    if arrays or not request.is_draining:
         return DrainProgress(sorted(arrays))
     # Until now, a new backup could have put files on the node.
     copy = partial(copy_backups, context, request.node)
