@@ -174,11 +174,6 @@ def flip_segment_bit(node, offset):
 
 
 @parametrize_trigger("runs_updates")
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RA3: Updates carry a detected corrupt block into each new copy",
-)
 def test_corrupt_copy_is_replaced_while_rows_are_updated(runs_updates):
     """P6.a, P6.c, O7, O11, Q12: the node detects its corrupt block in the first statement."""
     table, update_count = generate_counter_table(), 0
@@ -301,11 +296,6 @@ def test_repair_beside_a_pin_uses_distinct_failure_domains(holds_pin):
 
 
 @parametrize_trigger("runs_updates")
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="RA5: The scrub rarely verifies extents that are updated",
-)
 def test_scrub_verifies_blocks_of_updated_extents(runs_updates):
     """O8: one pass over the store takes 50 s at 16 MB/s, and starts after a pause of 30 s.
 

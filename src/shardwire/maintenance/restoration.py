@@ -8,12 +8,7 @@ from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from functools import partial
 
-from shardwire.errors import (
-    CorruptDataError,
-    DataUnavailableError,
-    InsufficientMemoryError,
-    ShardwireError,
-)
+from shardwire.errors import DataUnavailableError, InsufficientMemoryError, ShardwireError
 from shardwire.maintenance.copying import Copier
 from shardwire.maintenance.messages import RESTORE_INTENT, Copy
 from shardwire.store import BlockStore
@@ -143,14 +138,12 @@ class Scrubber:
     def _run_pass(self) -> None:
         store, unpaced_bytes = self._store, 0
         rate = _URGENT_SCRUB_BYTES_PER_SECOND if self._is_urgent else _SCRUB_BYTES_PER_SECOND
-        for object_id in store.list_object_ids() - store.list_corrupt_ids():
+        for object_id in filter(store.contains, store.iterate_object_ids()):
             try:
                 with store.open(object_id) as stored:
                     unpaced_bytes += max(stored.verify_blocks(), _MIN_SCRUB_COST_BYTES)
-            except CorruptDataError as error:
-                logger.error("%s", error)
             except DataUnavailableError:
-                continue  # Freed since the listing.
+                continue  # The object was freed, or is now marked as corrupt.
             if unpaced_bytes >= rate:
                 if self._corruption_found.wait(unpaced_bytes / rate):
                     return

@@ -247,8 +247,10 @@ class BlockStore:
         """Create an object that shares the base's blocks, apart from `replacements`.
 
         With `base_indices`, block i is the base's block base_indices[i] unless it is replaced.
+        Raises CorruptDataError for a corrupt base, because the new object counts as an intact copy.
         """
         with self.open(base_id) as base:
+            base.verify_blocks()
             entries = unpack_blocks(base.record)
             if base_indices is not None:
                 entries = [entries[index] for index in base_indices]
@@ -410,6 +412,12 @@ class BlockStore:
                 reversed(self._objects.values()),
             )
             return {state.record.id for state in states}
+
+    def iterate_object_ids(self) -> Iterator[str]:
+        """Yield the objects that have the current blocks, including those derived meanwhile."""
+        with self._lock:
+            groups = self._sharing_groups.iterate_groups()
+        return (state.record.id for group in groups for state in group)
 
     def list_corrupt_ids(self) -> set[str]:
         return self._list_current_ids(self._corrupt)

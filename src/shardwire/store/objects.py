@@ -1,6 +1,7 @@
 """The layout of an object's blocks, and the handles that the store gives to callers."""
 
 import hashlib
+import logging
 import struct
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -24,6 +25,8 @@ from shardwire.errors import CorruptDataError, DataUnavailableError
 from shardwire.store.index import Record
 from shardwire.store.ranges import Range, align_range, merge_ranges, round_up
 from shardwire.store.segment import PAGE_BYTES
+
+logger = logging.getLogger(__name__)
 
 Block = NDArray[np.uint8]
 # Offset in the segment, size and checksum.
@@ -201,8 +204,11 @@ class StoredObject:
         return BlockTable(self._memory, entries.reshape(1, self.block_count, ENTRY_WORDS).copy())
 
     def _mark_corrupt(self, index: int) -> CorruptDataError:
-        self._corrupt.add(self._state)
-        return CorruptDataError(f"block {index} of object {self.record.id} is corrupt")
+        error = CorruptDataError(f"block {index} of object {self.record.id} is corrupt")
+        if self._state not in self._corrupt:
+            self._corrupt.add(self._state)
+            logger.error("%s", error)
+        return error
 
     def _get_entry(self, index: int) -> BlockEntry:
         if not 0 <= index < self.block_count:

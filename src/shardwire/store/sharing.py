@@ -1,6 +1,6 @@
 """Tracks which objects may share pages, so that the last user of a page frees it."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec import Struct
 
@@ -47,6 +47,10 @@ class SharingGroups:
 
     def get_group(self, state: ObjectState) -> tuple[ObjectState, ...]:
         return self._groups.get(state.record.sharing_group, ())
+
+    def iterate_groups(self) -> Iterator[tuple[ObjectState, ...]]:
+        """Yield each existing group, with the members that it has when the iterator reaches it."""
+        return (self._groups.get(group, ()) for group in list(self._groups))
 
     def remove(self, state: ObjectState) -> Sequence[Range]:
         """Return the object's pages that no other object uses."""
