@@ -88,3 +88,11 @@ def test_replicas_are_limited_by_failure_domains():
     assert (resolve_replicas(one_domain, None), resolve_replicas(MEMBERS, None)) == (1, 2)
     with pytest.raises(InvalidRequestError, match="replicas=2"):
         resolve_replicas(one_domain, 2)
+
+
+def test_drain_does_not_lower_the_default_replicas():
+    members = [build_member(0), build_member(1, is_draining=True)]
+    with pytest.raises(InvalidRequestError, match=r"replicas=2 .* drain of nodes \[1\] leaves 1"):
+        resolve_replicas(members, None)
+    assert resolve_replicas(members, 1) == 1
+    assert resolve_replicas([*members, build_member(2)], None) == 2

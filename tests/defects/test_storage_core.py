@@ -198,11 +198,6 @@ def test_write_that_spans_drain_survives_removal(commits_after_drain, replicas):
 
 
 @parametrize_trigger("is_draining")
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="ST1: A default write or pull during a drain keeps one copy for good",
-)
 def test_default_write_during_drain_survives_one_machine(is_draining):
     """A3, P6.a: the cluster has two failure domains, and the write does not pass replicas."""
     table = generate_random_table(4)

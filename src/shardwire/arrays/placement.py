@@ -19,13 +19,22 @@ _GOLDEN_SECTION = (3 - 5**0.5) / 2
 
 def resolve_replicas(members: Sequence[Member], replicas: int | None) -> int:
     """Validate `replicas`, or choose the default: two, or one in a single failure domain."""
-    domain_count = len({member.failure_domain for member in members if not member.is_draining})
+    # An array keeps its `replicas`, so a drain, which can be cancelled, must not lower the default.
+    domain_count = max(1, len({member.failure_domain for member in members}))
     if replicas is None:
-        return max(1, min(DEFAULT_REPLICAS, domain_count))
+        replicas = min(DEFAULT_REPLICAS, domain_count)
     if not 1 <= replicas <= domain_count:
         raise InvalidRequestError(
             f"replicas={replicas} must be between 1 and the cluster's "
             f"failure domain count, {domain_count}"
+        )
+    draining_nodes = [member.node for member in members if member.is_draining]
+    usable_count = len({member.failure_domain for member in members if not member.is_draining})
+    if draining_nodes and usable_count < replicas:
+        raise InvalidRequestError(
+            f"replicas={replicas} needs as many failure domains, but the drain of nodes "
+            f"{draining_nodes} leaves {usable_count}: cancel the drain, remove those nodes, "
+            "or pass a lower replicas"
         )
     return replicas
 
