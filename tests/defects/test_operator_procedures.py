@@ -273,11 +273,6 @@ def test_rows_survive_loss_of_rack_after_rolling_restart(create_cluster, has_tri
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE4: add-node --replace discards the node's rack",
-)
 def test_replacement_node_keeps_its_rack(create_cluster, has_trigger):
     """O2, A3: `add-node --replace` overwrites `failure_domain`, even for the same host."""
     cluster, expected = create_cluster(4, start=False), generate_random_table(48)

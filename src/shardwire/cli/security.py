@@ -73,6 +73,9 @@ def _register_provisioning_commands(commands: Commands) -> None:
     parser.add_argument("host")
     parser.add_argument("--port", type=int, help="control port; default: as in init")
     parser.add_argument("--replace", type=int, metavar="NODE", help="move this node ID to the host")
+    parser.add_argument(
+        "--failure-domain", help="default: that of the host's nodes, or the replaced node's rack"
+    )
 
     summary = "let two clusters authenticate each other"
     parser = add_command(commands, "trust", trust_cluster, summary, uses_client=False)
@@ -140,11 +143,19 @@ def initialize_cluster(arguments: argparse.Namespace) -> None:
 
 
 def add_node(arguments: argparse.Namespace) -> None:
+    from shardwire.config import NodeConfig
     from shardwire.security import provisioning
+    from shardwire.toml_files import load_toml
 
     host = arguments.host
-    directory = provisioning.add_node(arguments.directory, host, arguments.port, arguments.replace)
-    text = f"Copy {directory} to {host}, and run in it: shardwire node node.toml"
+    directory = provisioning.add_node(
+        arguments.directory, host, arguments.port, arguments.replace, arguments.failure_domain
+    )
+    domain = load_toml(directory / "node.toml", NodeConfig).failure_domain
+    text = (
+        f"The node's failure_domain is {domain!r}.\n"
+        f"Copy {directory} to {host}, and run in it: shardwire node node.toml"
+    )
     print_result(arguments, {"directory": directory}, text)
 
 

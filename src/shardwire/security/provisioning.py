@@ -99,7 +99,13 @@ def load_description(path: Path) -> ClusterDescription:
     return load_toml(path / DESCRIPTION_FILE if path.is_dir() else path, ClusterDescription)
 
 
-def add_node(directory: Path, host: str, port: int | None = None, node: int | None = None) -> Path:
+def add_node(
+    directory: Path,
+    host: str,
+    port: int | None = None,
+    node: int | None = None,
+    failure_domain: str | None = None,
+) -> Path:
     """Create a node directory with the settings of the node that has the highest ID.
 
     With the ID of an existing `node`, keep that node's settings and move it to `host`.
@@ -118,6 +124,10 @@ def add_node(directory: Path, host: str, port: int | None = None, node: int | No
     port = _choose_port(load_description(directory), host, port, others)
     seed = parse_address(template.cluster, _assign_ports([host], port)[0])
     output_directory = template_path.parent
+    if failure_domain is None:
+        failure_domain = _choose_domain(seed.host, None if node is None else template, others)
+    elif not failure_domain:
+        raise InvalidRequestError("failure_domain must not be empty")
     if node is None:
         node = template.node + 1
         output_directory = directory / f"node-{node}"
@@ -133,11 +143,22 @@ def add_node(directory: Path, host: str, port: int | None = None, node: int | No
         host=seed.host,
         control_port=seed.control_port,
         data_port=seed.control_port + 1,
-        failure_domain=seed.host,
+        failure_domain=failure_domain,
         store_directory=_get_store_directory(store_root, template.cluster, node),
     )
     save_config(config, output_directory / "node.toml")
     return output_directory
+
+
+def _choose_domain(host: str, replaced: NodeConfig | None, others: Sequence[NodeConfig]) -> str:
+    """Prefer the failure domain that `host` already has, then the rack of the `replaced` node."""
+    for config in filter(None, (replaced, *others)):
+        if config.host == host:
+            return config.failure_domain
+    # By default, a failure domain has the name of its host.
+    if replaced is not None and replaced.failure_domain != replaced.host:
+        return replaced.failure_domain
+    return host
 
 
 def _choose_port(
