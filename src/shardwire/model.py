@@ -71,6 +71,9 @@ class Shard(Struct, frozen=True, array_like=True):
     extent_count: int = 0
     # Whether every extent has bounds, has no deletion vector and is not misplaced.
     is_clean: bool = False
+    # The cluster.domains.compute_domain_digest of `extent_holders` under which each extent's
+    # holders were found to be in distinct failure domains. Zero if they were not.
+    domain_digest: int = 0
 
     def __hash__(self) -> int:
         # The generated hash would visit every holder and bound.

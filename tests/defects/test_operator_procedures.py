@@ -217,11 +217,6 @@ def test_recover_detects_log_on_read_only_disk(bind_directory, create_cluster, h
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RA4: After a node changes its failure domain, one domain holds both copies",
-)
 def test_rows_survive_reboot_after_replacement_on_existing_host(create_cluster, has_trigger):
     """P6, O2, O11: a node that moves to another node's host keeps their common extents."""
     cluster, expected = create_cluster(3), generate_random_table(24)
@@ -244,11 +239,6 @@ def assign_racks(cluster):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RA4: After a node changes its failure domain, one domain holds both copies",
-)
 def test_rows_survive_loss_of_rack_after_rolling_restart(create_cluster, has_trigger):
     """O2, O11: after a change of `failure_domain`, both copies stay in one domain."""
     cluster, expected = create_cluster(4, start=False), generate_random_table(48)

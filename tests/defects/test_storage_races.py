@@ -129,11 +129,6 @@ def assign_racks(platform, client):
 
 
 @parametrize_trigger("writes_before_change")
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RA4: After a node changes its failure domain, one domain holds both copies",
-)
 def test_rows_survive_rack_after_failure_domains_change(writes_before_change):
     """O2, O11: a rolling restart sets failure_domain to the rack, as deployment.md suggests."""
     table = generate_random_table(40)
@@ -254,11 +249,6 @@ def test_status_counts_copies_of_node_that_cannot_read_their_manifest(cuts_manif
 
 
 @parametrize_trigger("holds_pin")
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RA2: Repair beside a pin puts both copies in one failure domain",
-)
 def test_repair_beside_a_pin_uses_distinct_failure_domains(holds_pin):
     """P6.a, O7, O11: the second rack is lost after under_replicated_bytes has returned to 0."""
     table = generate_random_table(120)

@@ -2,14 +2,19 @@
 
 import random
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
-import numpy as np
 from msgspec.structs import replace
 
 from shardwire.arrays.layout import MIN_EXTENT_BYTES
 from shardwire.arrays.placement import SCATTER_WIDTH, choose_holders
+from shardwire.cluster.domains import (
+    Domains,
+    map_domains,
+    select_distinct_holders,
+    verify_holder_sets,
+)
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, OverloadedError
 from shardwire.maintenance.health import needs_manifest_copy
@@ -25,7 +30,6 @@ from shardwire.maintenance.messages import (
     RelocateRequest,
     ShardRequest,
 )
-from shardwire.manifest.pages import NO_HOLDER
 from shardwire.manifest.storage import load_manifest, save_manifest
 from shardwire.model import Extent, Shard
 
@@ -35,8 +39,13 @@ _MAX_DEFICIT_COUNT = 4096
 
 def list_deficits(context: WorkerContext, request: DeficitRequest, lease: Lease) -> list[Copy]:
     manifest = load_manifest(context, request.shard)
-    is_kept = ~np.isin(manifest.holders, [NO_HOLDER, *request.excluded_nodes])
-    indices = np.flatnonzero(is_kept.sum(axis=1) < request.replicas).tolist()
+    domains = map_domains(context.directory.list_members())
+    deficient_sets = {
+        holders
+        for holders in manifest.list_holder_sets()
+        if len(_select_holders(holders, request.excluded_nodes, domains)) < request.replicas
+    }
+    indices = [i for i in range(len(manifest)) if manifest.get_holders(i) in deficient_sets]
     # At random, so that extents which cannot be repaired do not block the others.
     indices = sorted(random.sample(indices, min(len(indices), _MAX_DEFICIT_COUNT)))
     return [
@@ -74,6 +83,11 @@ def _group_sizes(extents: Sequence[Extent]) -> dict[tuple[int, ...], dict[int, i
     return groups
 
 
+def _select_holders(nodes: Iterable[int], excluded: Collection[int], domains: Domains) -> list[int]:
+    """Return the nodes whose copies count: one for each failure domain."""
+    return select_distinct_holders((node for node in nodes if node not in excluded), domains)
+
+
 def _order_holders(previous: Sequence[int], holders: list[int], replicas: int) -> tuple[int, ...]:
     """Scans use the first holder, so a new copy takes the position of the one that it replaces."""
     added = (node for node in holders if node not in previous)
@@ -90,6 +104,7 @@ class _Relocation:
         self._request = request
         self._lease = lease
         self._manifest = load_manifest(context, request.shard)
+        self._domains = map_domains(context.directory.list_members())
         extents, targets = list(self._manifest), dict(request.targets)
         moves = assign_moves(extents, request.moves)
         # These three are by index, and omit the extents that a later round repairs.
@@ -101,7 +116,7 @@ class _Relocation:
             excluded_nodes, planned = request.excluded_nodes, targets.get(extent.id)
             if move := moves.get(index):
                 excluded_nodes, planned = frozenset([move.source]), (move.target,)
-            holders = [node for node in extent.holders if node not in excluded_nodes]
+            holders = _select_holders(extent.holders, excluded_nodes, self._domains)
             if planned is not None or not request.is_background or len(holders) >= request.replicas:
                 self._extents[index], self._holders[index] = extent, holders
                 self._planned_targets[index] = planned or ()
@@ -123,12 +138,15 @@ class _Relocation:
             if set(holders) != set(extent.holders):
                 replacements[index] = [replace(extent, holders=holders)]
         manifest_copy_count = len(set(shard.manifest_holders) - request.excluded_nodes)
+        domain_digest = verify_holder_sets(self._manifest.list_holder_sets(), self._domains)
+        manifest_domain_count = len(select_distinct_holders(shard.manifest_holders, self._domains))
         if not (
             replacements
-            or manifest_copy_count < max(request.replicas, len(shard.manifest_holders))
+            or manifest_domain_count < request.replicas
+            or manifest_copy_count < len(shard.manifest_holders)
             or needs_manifest_copy(shard, request.replicas)
         ):
-            return shard
+            return replace(shard, domain_digest=domain_digest)
         owner = self._context.directory.get_member(shard.node)
         relocated = save_manifest(
             self._context,
@@ -154,9 +172,9 @@ class _Relocation:
         assignments = defaultdict(list)
         for index, holders in self._holders.items():
             if len(holders) < replicas and self._extents[index].id not in self._source_errors:
-                unusable = {*holders, *self._target_errors}
-                planned = (node for node in self._planned_targets[index] if node not in unusable)
-                chosen: Sequence[int] = [*holders, *planned][:replicas]
+                planned = (n for n in self._planned_targets[index] if n not in self._target_errors)
+                distinct = select_distinct_holders([*holders, *planned], self._domains)
+                chosen: Sequence[int] = distinct[:replicas]
                 if len(chosen) < replicas and not self._request.moves:
                     slot = index % width if width < SCATTER_WIDTH else index
                     extent_count = len(self._manifest)

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Collection, Mapping, Sequence
 
 from shardwire.arrays.placement import choose_holders
+from shardwire.cluster.domains import Domains, map_domains, may_lack_domains
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, NodeUnreachableError
 from shardwire.maintenance.health import estimate_absent_bytes, get_holders, needs_repair
@@ -19,12 +20,14 @@ async def repair_all_shards(
     context: ControlContext, version: Version, intent_id: str, usable_nodes: frozenset[int]
 ) -> tuple[Shard, ...]:
     """Return the version's shards with all copies on `usable_nodes`, or raise the first error."""
+    domains = map_domains(context.membership.list_members())
     requests = [
         RelocateRequest(
             intent_id, shard, version.replicas, get_holders(shard) - usable_nodes, False
         )
         for shard in version.shards
         if needs_repair(shard, version.replicas, usable_nodes)
+        or may_lack_domains(shard, version.replicas, domains)
     ]
     results = await run_relocations(context, requests)
     shards = []
@@ -73,7 +76,7 @@ async def _run_relocation(context: ControlContext, request: RelocateRequest) -> 
 
 
 def measure_under_replicated_bytes(
-    snapshot: CatalogSnapshot, missing_bytes: Mapping[int, int]
+    snapshot: CatalogSnapshot, missing_bytes: Mapping[int, int], domains: Domains
 ) -> int:
     """Estimate the size of the copies that current and pinned versions lack.
 
@@ -82,7 +85,8 @@ def measure_under_replicated_bytes(
     live_nodes = frozenset(missing_bytes)
     return sum(missing_bytes.values()) + sum(
         estimate_absent_bytes(shard, record.version.replicas, live_nodes)
+        + shard.stored_bytes * may_lack_domains(shard, record.version.replicas, domains)
         for record in snapshot.records.values()
-        if record.needs_repair(live_nodes)
+        if record.needs_repair(live_nodes, domains)
         for shard in record.version.shards
     )

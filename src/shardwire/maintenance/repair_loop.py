@@ -8,6 +8,7 @@ from shardwire.arrays.records import (
     build_relocate,
     get_version_key,
 )
+from shardwire.cluster.domains import map_domains
 from shardwire.cluster.placement import is_writable
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
@@ -110,13 +111,14 @@ class RepairLoop:
     ) -> list[VersionRecord]:
         members = self._context.membership.list_members()
         domain_count = len({member.failure_domain for member in members if is_writable(member)})
+        domains = map_domains(members)
         return [
             record
             for record in snapshot.records.values()
             # A transfer replicates its own result.
             if record.version.pending_transfer is None
             and record.version.replicas <= domain_count
-            and record.needs_repair(usable_nodes)
+            and record.needs_repair(usable_nodes, domains)
         ]
 
     async def _repair_array(self, array: str) -> None:

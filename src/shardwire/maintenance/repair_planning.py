@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator, Collection, Iterator, Mapping, Sequen
 from contextlib import asynccontextmanager, suppress
 
 from shardwire.arrays.layout import MIN_EXTENT_BYTES
+from shardwire.cluster.domains import map_domains, may_lack_domains
 from shardwire.cluster.members import Member
 from shardwire.cluster.messages import GET_WORKER_USAGE
 from shardwire.cluster.placement import MemoryLoads, is_writable, place_copies
@@ -126,19 +127,21 @@ class RepairPlanner:
     ) -> AsyncIterator[list[RelocateRequest]]:
         """Plan one round for versions of one array. Other plans allow for it until exit."""
         array, may_share = versions[0].array, len(versions) > 1
+        domains = map_domains(self._context.membership.list_members())
         requests = {
             shard: DeficitRequest(shard, version.replicas, get_holders(shard) - usable_nodes)
             for version in versions
             for shard in version.shards
             if needs_repair(shard, version.replicas, usable_nodes)
             or needs_manifest_copy(shard, version.replicas)
+            or may_lack_domains(shard, version.replicas, domains)
         }
         found = await map_concurrently(
             self._list_deficits, requests.values(), MAX_CONCURRENT_SHARDS
         )
         deficits: dict[Shard, list[Copy]] = dict(zip(requests, found, strict=True))
         shared_bytes = await self._measure_sharing(found) if may_share else {}
-        targets = self._targets[array]
+        targets, shard_targets = self._targets[array], {}
         try:
             async with self._lock:
                 if any(found):
@@ -152,6 +155,10 @@ class RepairPlanner:
                         shared_bytes,
                         targets,
                     )
+                    # Another version can list the same extents with other holders.
+                    shard_targets[shard] = tuple(
+                        (copy.object_id, targets[copy.object_id]) for copy in deficits[shard]
+                    )
             yield [
                 RelocateRequest(
                     intent_id,
@@ -159,7 +166,7 @@ class RepairPlanner:
                     request.replicas,
                     request.excluded_nodes,
                     is_background=True,
-                    targets=tuple((c.object_id, targets[c.object_id]) for c in deficits[shard]),
+                    targets=shard_targets[shard],
                     may_share=may_share,
                 )
                 for shard, request in requests.items()

@@ -1,7 +1,7 @@
 """Snapshots of the catalog's versions, pins and intents that read only what has changed."""
 
 import asyncio
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache, cached_property
 
 from shardwire.arrays.pins import KEY_SET_PREFIX, PIN_PREFIX, Pin
@@ -9,6 +9,7 @@ from shardwire.arrays.records import INTENT_PREFIX, RETIRED_PREFIX, VERSION_PREF
 from shardwire.arrays.version_records import decode_version
 from shardwire.catalog import Catalog, Entry, decode_record
 from shardwire.catalog.backend import KeyRange, get_prefix_stop
+from shardwire.cluster.domains import Domains, compute_domain_digest, may_lack_domains
 from shardwire.maintenance.health import get_holders, needs_manifest_copy, needs_repair
 from shardwire.model import Version
 
@@ -22,9 +23,23 @@ class VersionRecord:
 
     version: Version
     revision: int
+    # The results of `_may_lack_domains`, by the domain digest of all holders.
+    _domain_results: dict[int, bool] = field(default_factory=lambda: {0: False})
 
-    def needs_repair(self, usable_nodes: frozenset[int]) -> bool:
-        return self._lacks_holders or not self._holders <= usable_nodes
+    def needs_repair(self, usable_nodes: frozenset[int], domains: Domains) -> bool:
+        return (
+            self._lacks_holders
+            or not self._holders <= usable_nodes
+            or self._may_lack_domains(domains)
+        )
+
+    def _may_lack_domains(self, domains: Domains) -> bool:
+        digest, version = compute_domain_digest(self._holders, domains), self.version
+        if digest not in self._domain_results:
+            self._domain_results[digest] = any(
+                may_lack_domains(shard, version.replicas, domains) for shard in version.shards
+            )
+        return self._domain_results[digest]
 
     @cached_property
     def _holders(self) -> frozenset[int]:

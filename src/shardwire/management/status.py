@@ -13,6 +13,7 @@ from contextlib import suppress
 
 from msgspec.structs import asdict
 
+from shardwire.cluster.domains import map_domains
 from shardwire.cluster.messages import (
     COLLECT_USAGE,
     GET_WORKER_USAGE,
@@ -87,7 +88,9 @@ async def collect_status_and_losses(
         cluster=context.config.cluster,
         nodes=nodes,
         pin_count=sum(map(len, snapshot.pins.values())),
-        under_replicated_bytes=measure_under_replicated_bytes(snapshot, missing_bytes),
+        under_replicated_bytes=measure_under_replicated_bytes(
+            snapshot, missing_bytes, map_domains(members)
+        ),
         lost_row_count=sum(count_rows(item.lost_ranges) for item in losses.values()),
         unavailable_row_count=sum(count_rows(item.unavailable_ranges) for item in losses.values()),
     )

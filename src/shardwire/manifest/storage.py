@@ -15,8 +15,10 @@ from weakref import WeakValueDictionary
 import msgspec
 import numpy as np
 from cachetools import LRUCache
+from msgspec.structs import replace
 
 from shardwire.checksum import compute_checksum
+from shardwire.cluster.domains import map_domains, verify_holder_sets
 from shardwire.cluster.members import Member
 from shardwire.cluster.placement import get_metadata_copy_count, place_copies
 from shardwire.context import WorkerContext
@@ -177,9 +179,11 @@ def save_manifest(
                 pass  # The holder lacks the base.
         write_blocks(None, blocks)
 
-    holders = _write_copies(context, write_copy, node, manifest.list_holder_sets(), replicas)
+    holder_sets = manifest.list_holder_sets()
+    holders = _write_copies(context, write_copy, node, holder_sets, replicas)
     _cache.put(manifest_id, Manifest(_cache.intern_pages(manifest.pages), manifest_id))
-    return manifest.describe_shard(node, manifest_id, holders)
+    domain_digest = verify_holder_sets(holder_sets, map_domains(context.directory.list_members()))
+    return replace(manifest.describe_shard(node, manifest_id, holders), domain_digest=domain_digest)
 
 
 def encode_manifest(manifest: Manifest) -> list[Block]:

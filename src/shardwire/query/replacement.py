@@ -11,6 +11,7 @@ from shardwire.arrays.placement import is_writable
 from shardwire.arrays.received_blocks import split_payload, verify_checksums
 from shardwire.arrays.upload import Uploader
 from shardwire.checksum import compute_checksum
+from shardwire.cluster.domains import has_distinct_domains, map_domains
 from shardwire.context import WorkerContext
 from shardwire.encoding import (
     LOGICAL_BYTES,
@@ -63,13 +64,18 @@ class ReplacementWriter:
         return self._upload_pieces(_split_blocks(blocks), extent_index)
 
     def _has_usable_holders(self, base: Extent, is_delete: bool) -> bool:
-        """A delete does not move rows off a draining node, because the others may be full."""
+        """A delete leaves it to repair to move copies, because the other nodes may be full."""
         directory, suspects = self._context.directory, self._context.rpc.suspects
+        members = list(map(directory.get_member, base.holders))
+        if not (
+            is_delete or has_distinct_domains(base.holders, map_domains(filter(None, members)))
+        ):
+            return False
         return len(base.holders) >= self._ticket.replicas and all(
             member
             and (member.is_alive if is_delete else is_writable(member))
             and member.address not in suspects
-            for member in map(directory.get_member, base.holders)
+            for member in members
         )
 
     def _derive_on_holders(

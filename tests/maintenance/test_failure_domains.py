@@ -1,0 +1,60 @@
+"""Copies that share a failure domain are counted and separated."""
+
+import pytest
+from msgspec import msgpack
+from msgspec.structs import astuple, replace
+
+from shardwire.cluster.domains import may_lack_domains, verify_holder_sets
+from shardwire.model import Shard
+
+RACKS = {0: "a", 1: "a", 2: "b", 3: "b"}
+
+
+def build_shard(holder_sets, domains, manifest_holders=(0, 1, 2)):
+    digest = verify_holder_sets(holder_sets, domains)
+    return Shard(0, 1, 1, 1, "id", manifest_holders, (0, 1, 2, 3), 2, domain_digest=digest)
+
+
+def set_domains(cluster, domains):
+    for index, domain in domains.items():
+        node = cluster.get_node(index)
+        node.kill()
+        node.config = replace(node.config, failure_domain=domain)
+        node.start()
+
+
+@pytest.mark.parametrize(
+    ("domains", "expected"),
+    [("aabb", False), ("xxyy", False), ("abcd", False), ("abab", True), ("aaba", True)],
+)
+def test_proof_lasts_while_the_same_holders_share_domains(domains, expected):
+    shard = build_shard({(0, 2), (1, 3)}, RACKS)
+    assert may_lack_domains(shard, 2, dict(enumerate(domains))) == expected
+
+
+def test_extent_or_manifest_in_one_domain_has_no_proof():
+    assert may_lack_domains(build_shard({(0, 1), (1, 3), (0, 2)}, RACKS), 2, RACKS)
+    assert may_lack_domains(build_shard({(0, 2), (1, 3)}, RACKS, (0, 1)), 2, RACKS)
+
+
+def test_shard_of_release_0_4_0_has_no_proof():
+    record = msgpack.encode(astuple(build_shard({(0, 2), (1, 3)}, RACKS))[:11])
+    assert may_lack_domains(msgpack.decode(record, type=Shard), 2, RACKS)
+
+
+def test_pinned_and_current_copies_are_separated_once_a_second_domain_exists(cluster, events):
+    client = cluster.client
+    client.write("events", events)
+    with client.pin_version("events") as pinned:
+        client.write("events", events[:1000], mode="replace")
+        set_domains(cluster, dict.fromkeys(range(4), "a"))
+        cluster.wait_until(lambda: all(n.missing_bytes == 0 for n in client.get_status().nodes))
+        assert cluster.get_under_replicated_bytes() > 0
+
+        set_domains(cluster, {0: "b"})
+        cluster.wait_until_replicated()
+        for index in (1, 2, 3):
+            cluster.get_node(index).kill(wipe=True)
+
+        cluster.assert_array_equals("events", events[:1000])
+        assert client.read("events", version=pinned.version).read_all().equals(events)
