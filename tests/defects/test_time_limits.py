@@ -174,12 +174,6 @@ def get_row_counts(client, names):
 
 @pytest.mark.parametrize("outcome", ["missing_source", "name_exists", "failed_attempt"])
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="TL1: A pull that raised a definite error runs later, and replaces an array or "
-    "revives a dropped one",
-)
 def test_pull_has_no_effect_after_its_explicit_error(has_trigger, outcome):
     """P4.c, B4, B5: the trigger cuts the client from one destination node for about 1.2 s."""
     with start_platform(2, 3) as platform:
@@ -222,11 +216,6 @@ def test_pull_has_no_effect_after_its_explicit_error(has_trigger, outcome):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="TL2: A delayed request restores an old limit, or cancels a later retry",
-)
 def test_last_destination_limit_stays_in_effect(has_trigger):
     """T10: the trigger isolates the client's node for about 1.1 s."""
     with start_platform(2, 2) as platform:
@@ -244,11 +233,6 @@ def test_last_destination_limit_stays_in_effect(has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="TL2: A delayed request restores an old limit, or cancels a later retry",
-)
 def test_cancel_of_a_failed_transfer_does_not_cancel_its_retry(has_trigger):
     """T7, P5.c: the trigger isolates the client's node for about 1.1 s."""
     with start_platform(2, 3) as platform:

@@ -23,7 +23,7 @@ from shardwire.errors import (
     VersionMismatchError,
 )
 from shardwire.limits import MAX_LATE_COMMANDS_PER_PROCESS, MAX_REQUEST_BYTES, check_limit
-from shardwire.model import NodeAddress
+from shardwire.model import NodeAddress, generate_id
 from shardwire.rpc import protocol
 from shardwire.rpc.backlog import STALE_SECONDS
 from shardwire.rpc.control_connection import ControlConnection
@@ -58,6 +58,9 @@ class _Call:
     inactivity_timeout: float
     is_mutation: bool = False
     may_have_executed: bool = False
+    id: str = field(default_factory=generate_id)
+    # It stays 0 until an attempt may have executed.
+    attempt: int = 0
     catalog_failure_count: int = 0
     start_time: float = field(default_factory=time.monotonic)
     # Set if the process may give up this call.
@@ -287,6 +290,9 @@ class ControlClient:
             headers[protocol.PROCESS_HEADER] = shedder.id
             if shedder.is_shedding():
                 headers[protocol.SHED_HEADER] = "1"
+        if call.is_mutation:
+            call.attempt += call.may_have_executed
+            headers[protocol.CALL_HEADER] = f"{call.id}/{call.attempt}"
         if call.catalog_failure_count:
             headers[protocol.CATALOG_FAILURE_HEADER] = "1"
         try:

@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import math
+import re
 import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterator
@@ -51,6 +52,9 @@ class ControlCall:
     deadline: float
     connection: HttpConnection
     process_id: str | None = None
+    id: str | None = None
+    attempt: int = 0
+    has_fence: bool = False
     is_queued: bool = False
 
     def get_remaining_seconds(self) -> float:
@@ -189,6 +193,7 @@ class ControlServer:
                 start_time + _get_seconds(request, protocol.TIMEOUT_HEADER, "inf"),
                 connection,
                 request.headers.get(protocol.PROCESS_HEADER),
+                *_get_attempt(request),
             )
             current_call.set(call)
             with _send_heartbeats(request, call):
@@ -294,6 +299,14 @@ def _get_seconds(request: web.BaseRequest, header: str, default: str) -> float:
         if not math.isnan(seconds := float(text)):
             return min(max(seconds, 0), _MAX_TIMEOUT_SECONDS)
     raise InvalidRequestError(f"{header} must be in seconds, not {text[:32]!r}")
+
+
+def _get_attempt(request: web.BaseRequest) -> tuple[str | None, int]:
+    if (text := request.headers.get(protocol.CALL_HEADER)) is None:
+        return None, 0
+    if match := re.fullmatch(r"([\w-]{1,64})/(\d{1,9})", text, re.ASCII):
+        return match[1], int(match[2])
+    raise InvalidRequestError(f"{protocol.CALL_HEADER} must be ID/ATTEMPT, not {text[:80]!r}")
 
 
 def _get_token(request: web.BaseRequest) -> str:

@@ -41,6 +41,8 @@ TIMEOUT_HEADER = "Shardwire-Timeout"
 AGE_HEADER = "Shardwire-Age"
 # Identifies the client process of a command that the process may give up.
 PROCESS_HEADER = "Shardwire-Process"
+# The ID of a change, a slash, and the number of this attempt. See cluster/call_fence.py.
+CALL_HEADER = "Shardwire-Call"
 # Asks the node to refuse the stale commands of that process that wait for admission.
 SHED_HEADER = "Shardwire-Shed"
 # Sent after another node has reported the catalog as unavailable. A node whose own catalog

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from shardwire.catalog import Catalog, Entry, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT
+from shardwire.cluster.call_fence import fence_earlier_attempts
 from shardwire.config import NodeConfig
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import suggest_name, validate_name
@@ -61,6 +62,7 @@ class PrincipalRegistry:
         return [principals[key] for key in sorted(principals) if principals[key].exists]
 
     async def check_exists(self, kind: PrincipalKind, name: str, request_id: str) -> None:
+        await fence_earlier_attempts(self._catalog)
         principal = await self.load_principal(kind, name)
         if not principal.exists and request_id not in principal.request_ids:
             names = [item.name for item in await self.list_principals() if item.kind == kind]
@@ -76,6 +78,7 @@ class PrincipalRegistry:
         """Apply `change` once for `request_id`, and wait until no node caches the old record."""
         key = _get_key(kind, name)
         while True:
+            fence = await fence_earlier_attempts(self._catalog)
             entry = await self._catalog.get(key)
             principal = self._decode_entry(kind, name, entry)
             revision = entry.revision if entry else ABSENT
@@ -84,7 +87,9 @@ class PrincipalRegistry:
             request_ids = (*principal.request_ids, request_id)[-_REMEMBERED_REQUEST_COUNT:]
             principal = replace(change(principal), request_ids=request_ids)
             puts = {key: encode_record(principal)}
-            if new_revision := await self._catalog.transact({key: revision}, puts):
+            if new_revision := await self._catalog.commit(
+                Transaction({key: revision}, puts) | fence
+            ):
                 revision = new_revision
                 break
         await asyncio.gather(

@@ -12,6 +12,7 @@ from shardwire.arrays.placement import resolve_replicas
 from shardwire.arrays.records import get_array_key
 from shardwire.catalog import Transaction
 from shardwire.catalog.backend import ABSENT
+from shardwire.cluster.call_fence import fence_earlier_attempts
 from shardwire.cluster.membership import CHANGE_KEY
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
@@ -78,6 +79,7 @@ class TransferService:
         if not request.has_joined and (record := await self._start_if_new(request, caller)):
             return await self._wait_for_acceptance(record)
         while True:
+            fence = await fence_earlier_attempts(context.catalog)
             # One snapshot, or this transfer's own commit could look like a name collision.
             keys = [get_array_key(spec.name), RECORD_PREFIX + request.transfer_id]
             (pointer, entry), _ = await asyncio.gather(
@@ -93,7 +95,7 @@ class TransferService:
             if pointer is not None and not spec.replace:
                 raise build_exists_error(spec)
             with suppress(StaleEpochError):
-                record = await self._start_attempt(request, caller, previous, Transaction())
+                record = await self._start_attempt(request, caller, previous, fence)
                 return await self._wait_for_acceptance(record)
 
     async def get_pull(self, request: messages.StoredPullRequest, caller: Caller) -> SliceSpec:
@@ -166,7 +168,9 @@ class TransferService:
         self, request: messages.TransferReference, caller: Caller
     ) -> TransferStatus:
         context = self._context
+        await self._require_record(request.transfer_id, caller)
         while True:
+            fence = await fence_earlier_attempts(context.catalog)
             previous = await self._require_record(request.transfer_id, caller)
             if previous.status.state in FINAL_STATES:
                 return previous.status
@@ -180,7 +184,7 @@ class TransferService:
             )
             with suppress(StaleEpochError):
                 intents = build_change_intents(previous, record)
-                record = await save_record(context.catalog, record, Checkpoint(), intents)
+                record = await save_record(context.catalog, record, Checkpoint(), intents | fence)
                 name = record.status.request.name
                 context.audit.record(caller, "cancel", name, transfer_id=request.transfer_id)
                 coordinator = self._supervisor.start_coordinator(record, Checkpoint())
@@ -210,8 +214,9 @@ class TransferService:
         expected = {CHANGE_KEY: self._context.membership.revision}
         if not request.spec.replace:
             expected[get_array_key(request.spec.name)] = ABSENT
+        conditions = Transaction(expected) | await fence_earlier_attempts(self._context.catalog)
         try:
-            return await self._start_attempt(request, caller, None, Transaction(expected))
+            return await self._start_attempt(request, caller, None, conditions)
         except (StaleEpochError, InvalidRequestError):
             return None
 

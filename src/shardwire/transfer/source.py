@@ -22,6 +22,7 @@ from shardwire.arrays.pins import (
 from shardwire.arrays.records import ArrayState, load_array
 from shardwire.catalog import Transaction, decode_record, encode_record
 from shardwire.checksum import compute_checksum
+from shardwire.cluster.call_fence import fence_earlier_attempts
 from shardwire.context import ControlContext
 from shardwire.errors import (
     ArrayNotFoundError,
@@ -204,13 +205,20 @@ class SourceService:
             raise InvalidRequestError(f"node_mbit={limits.node_mbit} must be at least 1")
         if limits.max_transfers is not None and limits.max_transfers < 0:
             raise InvalidRequestError(f"max_transfers={limits.max_transfers} must not be negative")
-        await context.catalog.transact({}, {_LIMITS_PREFIX + limits.cluster: encode_record(limits)})
+        change = Transaction(puts={_LIMITS_PREFIX + limits.cluster: encode_record(limits)})
+        while not await context.catalog.commit(
+            change | await fence_earlier_attempts(context.catalog)
+        ):
+            pass
         context.audit.record(caller, "limit_destination", "*", limits=repr(limits))
         return Empty()
 
     async def _cancel_pin(self, request: messages.PinReference) -> Pin | None:
         catalog = self._context.catalog
-        while entry := await catalog.get(PIN_PREFIX + request.pin_id):
+        while True:
+            fence = await fence_earlier_attempts(catalog)
+            if (entry := await catalog.get(PIN_PREFIX + request.pin_id)) is None:
+                return None
             pin = decode_record(entry.value, Pin)
             if pin.is_second_copy and not request.force:
                 raise InvalidRequestError(
@@ -219,9 +227,8 @@ class SourceService:
                     "release it, at the risk of losing rows there"
                 )
             unchanged = Transaction({entry.key: entry.revision})
-            if await catalog.commit(unchanged | build_release_pin(pin.id)):
+            if await catalog.commit(unchanged | fence | build_release_pin(pin.id)):
                 return pin
-        return None
 
     async def _save_pin(self, pin: Pin, caller: Caller) -> tuple[SavedPin, DestinationLimits]:
         """Authorize the caller, then call save_pin. Independent catalog reads overlap."""
