@@ -51,12 +51,6 @@ def is_late(sample):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="HI1: A 22 s pause of all nodes deletes a live client's pinned version, and its "
-    "staged rows",
-)
 def test_pinned_version_survives_a_pause_of_all_nodes(has_trigger):
     """A10, A11: the control kills and restarts all nodes for the same time instead."""
     with shardwire.LocalPlatform({"lab": 3}, catalog="etcd") as platform:

@@ -35,12 +35,26 @@ RETIREMENT_DELAY_SECONDS = RETIREMENT_GRACE_SECONDS + 2.5 * EXPIRY_INTERVAL_SECO
 # Far longer than the timeout of any request that acquires a pin.
 TOMBSTONE_TTL_SECONDS = 600.0
 _PART_SCAN_INTERVAL_SECONDS = 5.0
+_MAX_CLOCK_STEP_SECONDS = 1.0
 # Each deletion writes at most two keys of its own, and one that all share.
 _BATCH_SIZE = (MAX_OPERATION_COUNT - 1) // 2
 
 
+class RunningClock:
+    """Omits most of a pause between two readings, during which nobody could renew."""
+
+    def __init__(self) -> None:
+        self._reading_time, self._seconds = time.monotonic(), 0.0
+
+    def get_time(self) -> float:
+        previous_time, self._reading_time = self._reading_time, time.monotonic()
+        self._seconds += min(self._reading_time - previous_time, _MAX_CLOCK_STEP_SECONDS)
+        return self._seconds
+
+
 class RecordExpiry:
-    def __init__(self, catalog: Catalog, get_time: Callable[[], float] = time.monotonic) -> None:
+    def __init__(self, catalog: Catalog, get_time: Callable[[], float] | None = None) -> None:
+        get_time = get_time or RunningClock().get_time
         self._catalog = catalog
         self._get_time = get_time
         self._first_seen_times: dict[Entry, float] = {}
@@ -55,15 +69,18 @@ class RecordExpiry:
 
     async def expire_records(self) -> None:
         """Delete the pins and intents past their ttl, and the retired versions without a pin."""
-        start_time = self._get_time()
         try:
-            entries = await self._catalog.list_prefixes(
-                [PIN_PREFIX, INTENT_PREFIX, RETIRED_PREFIX, LEASE_PREFIX]
-            )
+            await self._delete_expired_records()
         except ShardwireError:
             # Holders cannot renew during an outage, so it must not count against them.
             self.reset_ages()
             raise
+
+    async def _delete_expired_records(self) -> None:
+        start_time = self._get_time()
+        entries = await self._catalog.list_prefixes(
+            [PIN_PREFIX, INTENT_PREFIX, RETIRED_PREFIX, LEASE_PREFIX]
+        )
         now = self._get_time()
         renewed_hashes = {
             key_hash
