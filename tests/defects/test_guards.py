@@ -345,11 +345,6 @@ def test_query_result_is_refused_after_revocation(change):
 
 
 @pytest.mark.parametrize("handle_count", [16_384, 100], ids=["at_limit", "control"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="AC9: A pin above the handle limit makes earlier pins expire",
-)
 def test_pin_above_the_handle_limit_is_refused_without_effect(handle_count):
     """L3, A10: the user holds handle_count handles, and requests one more."""
     with start_monitored_platform(1) as (platform, _), ExitStack() as resources:

@@ -83,18 +83,23 @@ class NodeLease:
     def renew_client_lease(
         self, user: str, lease_id: str, keys: Collection[str], is_connected: Callable[[], bool]
     ) -> None:
-        """Hold `keys` also while the client cannot renew them, if it stays connected."""
+        """Hold `keys` also while the client cannot renew them, if it stays connected.
+
+        Above the user's limit, only the newest keys are refused.
+        """
         leases = self._client_leases[user]
-        leases.pop(lease_id, None)
-        count = len(keys) + sum(len(lease.keys) for lease in leases.values())
-        if count > MAX_LEASED_RECORDS_PER_USER:
-            raise OverloadedError(
-                f"user {user!r} holds {count:,} pins and writes through one node, "
-                f"above the limit of {MAX_LEASED_RECORDS_PER_USER:,}"
-            )
-        if keys:
-            leases[lease_id] = _ClientLease(keys, is_connected, time.monotonic())
+        previous = leases.pop(lease_id, None)
+        held_keys = set(previous.keys if previous else ())
+        other_count = sum(len(lease.keys) for lease in leases.values())
+        capacity = MAX_LEASED_RECORDS_PER_USER - other_count
+        if accepted_keys := sorted(keys, key=lambda key: key not in held_keys)[:capacity]:
+            leases[lease_id] = _ClientLease(accepted_keys, is_connected, time.monotonic())
             self._is_needed.set()
+        if len(keys) > capacity:
+            raise OverloadedError(
+                f"user {user!r} holds {other_count + len(keys):,} pins and writes through one "
+                f"node, above the limit of {MAX_LEASED_RECORDS_PER_USER:,}"
+            )
 
     @contextmanager
     def hold_version(self, version: Version, holder: str) -> Iterator[None]:

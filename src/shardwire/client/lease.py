@@ -13,7 +13,7 @@ from shardwire.arrays.messages import (
     RenewLeaseRequest,
 )
 from shardwire.cluster.members import Member
-from shardwire.errors import ShardwireError
+from shardwire.errors import OverloadedError, ShardwireError
 from shardwire.model import generate_id
 from shardwire.rpc.control_client import ControlClient
 
@@ -51,6 +51,7 @@ class ClientLease:
         """Call this before user code runs, which can block the thread by holding the GIL.
 
         The node then continues to renew the records while the connection stays open.
+        After OverloadedError, the caller must release the record that it has just added.
         """
         held = self._records.copy().values()
         request = RenewLeaseRequest(
@@ -58,20 +59,25 @@ class ClientLease:
             list({record for record, _ in held if isinstance(record, MutationRequest)}),
             [record for record, _ in held if isinstance(record, ReadPinRequest)],
         )
-        # The commit or the next fetch reports a record that has expired.
-        with suppress(ShardwireError):
+        self._is_known = bool(held)
+        try:
             members = self._control.call(
                 RENEW_LEASE, request, timeout=LEASE_RENEWAL_SECONDS
             ).members
-            for _, observe_members in held:
-                observe_members(members)
-        self._is_known = bool(held)
+        except OverloadedError:
+            raise
+        except ShardwireError:
+            # The commit or the next fetch reports a record that has expired.
+            return
+        for _, observe_members in held:
+            observe_members(members)
 
     def _run(self) -> None:
         while True:
             time.sleep(LEASE_RENEWAL_SECONDS)
             if self._records or self._is_known:
-                self.renew()
+                with suppress(OverloadedError):
+                    self.renew()
             with self._lock:
                 if not self._records and not self._is_known:
                     self._has_thread = False

@@ -50,7 +50,11 @@ class StagedWrite:
         self._write = OpenWrite(session, name, schema, mode, replicas)
         self.handle = WriteHandle(self._write.plan, shard_count)
         weakref.finalize(self, self._write.stop_renewal)
-        session.lease.renew()
+        try:
+            session.lease.renew()
+        except BaseException:
+            self.abort()
+            raise
 
     def commit(self, results: Iterable[ShardResult]) -> None:
         """Publish the shards in index order. Of several results for an index, the last is used."""
