@@ -445,12 +445,6 @@ service._EXPIRY_SECONDS = 1
 
 
 @parametrize_trigger
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="DE6: One wrong clock reading expires a transfer ID, and a retry revives a dropped "
-    "array",
-)
 def test_transfer_id_survives_clock_correction(tmp_path, monkeypatch, is_triggered):
     """P5.a, P5.d: a host accepts a pull before NTP has corrected its clock."""
     (tmp_path / "clock_offset.py").write_text(CLOCK_MODULE_SOURCE)

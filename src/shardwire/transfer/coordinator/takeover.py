@@ -18,6 +18,7 @@ from shardwire.transfer.coordinator.pacing import StartPacer
 from shardwire.transfer.coordinator.state import TRANSIENT_ERRORS, continue_checkpoint
 from shardwire.transfer.messages import LIST_COORDINATED
 from shardwire.transfer.records import Checkpoint, TransferRecord, decode_active_record
+from shardwire.transfer.retention import RetentionClock
 from shardwire.transfer.source_client import SourceClient
 
 logger = logging.getLogger(__name__)
@@ -25,7 +26,7 @@ logger = logging.getLogger(__name__)
 WATCH_SECONDS = 0.4
 # Added after a round that found no active transfer.
 _IDLE_WATCH_SECONDS = 0.8
-# Well above the promised seven days, so that clock skew cannot break the promise.
+# By wall clocks, which can be wrong. RetentionClock ensures the promised seven days.
 _RETENTION_SECONDS = 30 * 24 * 3600
 # Only the lowest live nodes watch, so the catalog's idle load does not grow with the cluster.
 _WATCHER_COUNT = 3
@@ -41,6 +42,7 @@ class Supervisor:
         self.coordinators: dict[str, Coordinator] = {}
         self.get_source = cache(partial(SourceClient, context))
         self._context = context
+        self._retention_clock = RetentionClock(context.catalog)
         self._get_pacer = cache(lambda source: StartPacer(lambda: source.min_call_seconds))
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._suspected: set[Entry] = set()
@@ -172,12 +174,17 @@ class Supervisor:
         catalog = self._context.catalog
         if not self._context.membership.is_leader():
             return
+        if not await records.list_transfer_ids(catalog, 1):
+            return
+        expired_revision = await self._retention_clock.find_expired_revision()
         cutoff_time = int(time.time()) - _RETENTION_SECONDS
         for transfer_id in await records.list_transfer_ids(
             catalog, _EXPIRY_BATCH_SIZE, cutoff_time
         ):
             record = await records.load_record(catalog, transfer_id)
-            if record and not record.is_active and record.status.start_time < cutoff_time:
+            if record is None or record.is_active or record.revision > expired_revision:
+                continue
+            if record.status.start_time < cutoff_time:
                 await catalog.commit(records.build_delete_record(record))
 
 
