@@ -24,11 +24,11 @@ def pin_version(session: Session, name: str) -> Iterator[ArrayDescription]:
             # A writer replaced the version, and its grace period has ended.
             if monotonic() >= deadline:
                 raise DataUnavailableError(f"cannot pin {name!r}: {error}") from error
-    stop_renewal = session.lease.hold_record(request)
+    stop_renewal = session.hold_record(request)
     try:
         session.lease.renew()
         yield describe_version(version)
     finally:
-        stop_renewal()
-        with suppress(ShardwireError):
-            control.call(messages.CLOSE_READ, request, timeout=RELEASE_TIMEOUT_SECONDS)
+        if stop_renewal():
+            with suppress(ShardwireError):
+                control.call(messages.CLOSE_READ, request, timeout=RELEASE_TIMEOUT_SECONDS)

@@ -110,7 +110,7 @@ class _ReadPin:
         self._stop_renewal: Callable[[], bool] = lambda: False
 
     def acquire(self) -> None:
-        self._stop_renewal = self._session.lease.hold_record(self._request)
+        self._stop_renewal = self._session.hold_record(self._request)
         self._session.control.call(messages.PIN_READ, self._request)
 
     def release(self) -> None:

@@ -3,7 +3,7 @@
 import os
 import time
 from collections.abc import Callable, Sequence
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
@@ -67,6 +67,11 @@ class Session:
     def close(self) -> None:
         self.control.close()
         self.data.close()
+
+    def hold_record(self, *arguments: Any) -> Callable[[], bool]:
+        """Like ClientLease.hold_record, but a forked child is never told to release the record."""
+        stop_renewal, pid = self.lease.hold_record(*arguments), os.getpid()
+        return lambda: pid == os.getpid() and stop_renewal()
 
     def open_intent(self, array: str) -> str:
         validate_name("array", array)

@@ -40,8 +40,7 @@ class OpenWrite:
         self._session = session
         self.plan = _request_plan(session, name, serialize_schema(schema), mode, replicas)
         self.stager = Stager(session, self.plan, deserialize_schema(self.plan.schema))
-        self._stop_renewal = session.lease.hold_record(self.plan.intent, self.stager.set_members)
-        self._is_open = True
+        self._stop_renewal = session.hold_record(self.plan.intent, self.stager.set_members)
 
     def commit(self, shards: list[StagedShard]) -> None:
         intent = self.plan.intent
@@ -52,12 +51,10 @@ class OpenWrite:
         self.stop_renewal()
 
     def stop_renewal(self) -> None:
-        self._is_open = False
         self._stop_renewal()
 
     def abort(self) -> None:
-        if self._is_open:
-            self.stop_renewal()
+        if self._stop_renewal():
             with suppress(ShardwireError):
                 self._session.abort_intent(self.plan.intent)
 

@@ -91,6 +91,7 @@ class LocalPlatform:
         )
         self._clusters: dict[str, _Cluster] = {}
         self._loopback_hosts = iter(resources.choose_loopback_subnet().hosts())
+        self._pid = os.getpid()
         self._resources = ExitStack()
         try:
             self._start_infrastructure(preload)
@@ -113,7 +114,9 @@ class LocalPlatform:
 
     def close(self) -> None:
         """Close the clients, then remove all processes, shared memory, files and namespaces."""
-        self._resources.close()
+        # A forked child also leaves its parent's `with` block when it exits.
+        if os.getpid() == self._pid:
+            self._resources.close()
 
     def connect(self, cluster: str, **options: Any) -> Client:
         """Return a client of the user "admin". `options` are those of `shardwire.connect`."""
