@@ -16,11 +16,12 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from itertools import islice
 from pathlib import Path
-from typing import Annotated, Any, TypeVar, cast
+from typing import IO, Annotated, Any, TypeVar, cast
 
 import llvmlite.binding  # type: ignore[import-untyped]
 import numba
@@ -60,6 +61,10 @@ _NUMBA_TYPES = {
     _BufferGroup: numba.types.UniTuple(_BYTES_TYPE, _GROUP_SIZE),
 }
 _MAX_COMPILER_COUNT = 6
+# How long to wait for another process that loads or compiles a kernel. It may have been stopped.
+_LOAD_TIMEOUT_SECONDS = 1.0
+_COMPILE_TIMEOUT_SECONDS = 120.0
+_LOCK_POLL_SECONDS = 0.01
 # All kernels together take less than this.
 _MIN_FREE_CACHE_BYTES = 32 << 20
 _LARGEST_REUSED_BYTES = 31 << 20
@@ -155,19 +160,20 @@ class _Kernel:
 
     def load(self, lock_operation: int) -> None:
         """Load or compile under a file lock, so that a machine compiles each kernel once."""
-        with _CONFIG_LOCK:
-            directory = _find_cache_root() / self._directory_name
-        with _lock_file(directory / f"{self._function.__name__}.lock", lock_operation):
+        with _LOAD_LOCK, ExitStack() as stack:
             if self._entry_point is not None:
                 return
+            directory = _find_cache_root() / self._directory_name
+            lock_path = directory / f"{self._function.__name__}.lock"
+            timeout = _LOAD_TIMEOUT_SECONDS if self.list_cache_files() else _COMPILE_TIMEOUT_SECONDS
+            stack.enter_context(_lock_file(lock_path, lock_operation, timeout))
             decorate = functools.partial(numba.njit, nogil=self._releases_gil, **_OPTIONS)
             is_cached = os.access(directory, os.W_OK)
-            with _CONFIG_LOCK:
-                default_directory, numba.config.CACHE_DIR = numba.config.CACHE_DIR, str(directory)
-                try:
-                    self._dispatcher = decorate(self._function, cache=is_cached)
-                finally:
-                    numba.config.CACHE_DIR = default_directory
+            default_directory, numba.config.CACHE_DIR = numba.config.CACHE_DIR, str(directory)
+            try:
+                self._dispatcher = decorate(self._function, cache=is_cached)
+            finally:
+                numba.config.CACHE_DIR = default_directory
             # The entry point skips type dispatch, so read-only arrays share the one compilation.
             self._entry_point = self._compile_entry_point()
 
@@ -186,21 +192,37 @@ class _Kernel:
 
 
 @contextmanager
-def _lock_file(path: Path, lock_operation: int) -> Iterator[None]:
+def _lock_file(path: Path, lock_operation: int, timeout: float = 0.0) -> Iterator[None]:
     """Hold a lock that only prevents duplicate work, unless the file system cannot provide it."""
     with ExitStack() as stack:
         try:
             path.parent.mkdir(exist_ok=True)
-            fcntl.flock(stack.enter_context(open(path, "w")), lock_operation)
+            _acquire_file_lock(file := stack.enter_context(open(path, "w")), timeout)
+            # Closing would not release the lock while a child process has the descriptor.
+            stack.callback(fcntl.flock, file, fcntl.LOCK_UN)
         except BlockingIOError:
-            raise
+            if lock_operation & fcntl.LOCK_NB:
+                raise
         except OSError:
             pass
         yield
 
 
+def _acquire_file_lock(file: IO[str], timeout: float) -> None:
+    deadline = time.monotonic() + timeout
+    while time.monotonic() < deadline:
+        with suppress(BlockingIOError):
+            return fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        time.sleep(_LOCK_POLL_SECONDS)
+    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
 _KERNELS: list[_Kernel] = []
-_CONFIG_LOCK = threading.Lock()
+# A fork waits for a load, because the child would inherit Numba's locks without their holder.
+_LOAD_LOCK = threading.RLock()
+os.register_at_fork(
+    before=_LOAD_LOCK.acquire, after_in_parent=_LOAD_LOCK.release, after_in_child=_LOAD_LOCK.release
+)
 
 # glibc keeps up to twice the largest freed allocation. Without this one, whose pages are never
 # touched, each kernel call would fault in its temporary arrays again.
