@@ -11,6 +11,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from queue import Empty, SimpleQueue
 
 from shardwire.errors import OverloadedError
 from shardwire.model import NodeAddress
@@ -32,11 +33,19 @@ class _Waiter:
     start_seconds: float
     is_sheddable: bool
     result: ControlConnection | Exception | None = None
-    is_done: threading.Event = field(default_factory=threading.Event)
+    wakeups: SimpleQueue[None] = field(default_factory=SimpleQueue)
 
     def set_result(self, result: ControlConnection | Exception) -> None:
         self.result = result
-        self.is_done.set()
+        self.wakeups.put(None)
+
+    def wait_for_result(self, deadline: float) -> None:
+        try:
+            self.wakeups.get(
+                timeout=min(max(0, deadline - time.monotonic()), threading.TIMEOUT_MAX)
+            )
+        except Empty:
+            raise TimeoutError("timed out") from None
 
 
 class ControlPool:
@@ -53,7 +62,10 @@ class ControlPool:
         self._credentials = credentials
         self._idle = idle
         self._is_shedding = is_shedding
-        self._lock = threading.Condition(threading.Lock())
+        # Condition and Event enter their locks in Python code, where KeyboardInterrupt can leave
+        # one held. Callers therefore use only locks and queues that are written in C.
+        self._lock = threading.Lock()
+        self._starvation = threading.Condition(self._lock)
         # Both by endpoint name.
         self._busy_counts = Counter[str]()
         self._backlogs = defaultdict[str, Backlog[_Waiter]](Backlog)
@@ -71,27 +83,26 @@ class ControlPool:
         is_sheddable: bool,
     ) -> ControlConnection:
         """A waiting thread is not woken to check the time: hundreds would contend for the GIL."""
-        while True:
-            with self._lock:
-                if (connection := self._idle.acquire(self._address)) is None:
-                    waiter, now = (
-                        _Waiter(inactivity_timeout, self._silent_seconds, is_sheddable),
-                        time.monotonic(),
-                    )
-                    self._backlogs[endpoint_name].add(waiter, start_time, deadline)
-                    self._start_opening()
-                    break
-                self._busy_counts[endpoint_name] += 1
-            if connection.is_open():
-                return connection
-            connection.close()
-            self.release(endpoint_name, connection)
+        waiter = _Waiter(inactivity_timeout, self._silent_seconds, is_sheddable)
         try:
-            if not waiter.is_done.wait(min(deadline - now, threading.TIMEOUT_MAX)):
-                raise TimeoutError("timed out")
+            while True:
+                with self._lock:
+                    if (connection := self._idle.acquire(self._address)) is None:
+                        self._backlogs[endpoint_name].add(waiter, start_time, deadline)
+                        self._start_opening()
+                        break
+                    self._busy_counts[endpoint_name] += 1
+                    waiter.result = connection
+                if connection.is_open():
+                    return connection
+                connection.close()
+                waiter.result = None
+                self.release(endpoint_name, connection)
+            waiter.wait_for_result(deadline)
         except BaseException:
             with self._lock:
-                if waiter.result is None:
+                # An interrupt can arrive before the waiter is added.
+                if waiter.result is None and waiter in self._backlogs[endpoint_name]:
                     self._backlogs[endpoint_name].remove(waiter)
             if isinstance(waiter.result, ControlConnection):
                 self.release(endpoint_name, waiter.result)
@@ -141,13 +152,13 @@ class ControlPool:
             threading.Thread(target=self._open_connections, name="connect", daemon=True).start()
             self._has_thread = True
         elif self._is_starved():
-            self._lock.notify()
+            self._starvation.notify()
 
     def _open_connections(self) -> None:
         pause_seconds = 0.0
         while True:
             with self._lock:
-                self._lock.wait_for(self._is_starved, min(pause_seconds, _MAX_PAUSE_SECONDS))
+                self._starvation.wait_for(self._is_starved, min(pause_seconds, _MAX_PAUSE_SECONDS))
                 if self._choose_endpoint() is None:
                     self._has_thread = False
                     return

@@ -13,8 +13,6 @@ from collections import deque
 from collections.abc import Callable, Hashable
 from typing import Generic, TypeVar
 
-from shardwire.locks import create_short_lock
-
 Pooled = TypeVar("Pooled")
 
 RETAINED_CONNECTION_COUNT = 2
@@ -95,7 +93,8 @@ class ConnectionPool(Generic[Pooled]):
             self._idle.close_all()
 
     def _reset_state(self) -> None:
-        self._lock = create_short_lock()
+        # KeyboardInterrupt can leave a lock held if its `__enter__` is Python code.
+        self._lock = threading.Lock()
         self._idle = IdleConnections(self._close_connection)
         self._has_expiry_thread = False
         self._closed = threading.Event()
