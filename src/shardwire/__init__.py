@@ -1,5 +1,7 @@
 """Move filtered slices of partitioned in-memory arrays between clusters, node to node."""
 
+# Modules that load on first use import this one, which fails once the main thread has returned.
+import concurrent.futures.thread  # noqa: F401
 from importlib import import_module
 from typing import TYPE_CHECKING
 

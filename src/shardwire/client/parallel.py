@@ -2,9 +2,11 @@
 
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from itertools import chain, islice
 from typing import TypeVar
+
+from shardwire.client.thread_pool import Task, ThreadPool
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -31,40 +33,40 @@ def map_parallel(
     # The list iterator drops its items once it is exhausted.
     iterator = chain(iter(head), iterator)
     del head
-    pending: deque[tuple[Future[Result], float]] = deque()
+    pending: deque[tuple[Task[Result], float]] = deque()
     pending_bytes = 0.0
-    pool = ThreadPoolExecutor(thread_count, "shardwire-client")
+    pool = ThreadPool(thread_count, "shardwire-client")
     try:
         for item in iterator:
-            pending.append((pool.submit(function, item), measure_item(item)))
+            pending.append((pool.submit_task(partial(function, item)), measure_item(item)))
             pending_bytes += pending[-1][1]
             while pending and (
-                len(pending) > thread_count or pending_bytes > max_bytes or pending[0][0].done()
+                len(pending) > thread_count or pending_bytes > max_bytes or pending[0][0].is_done()
             ):
                 pending_bytes -= pending[0][1]
-                yield pending.popleft()[0].result()
+                yield pending.popleft()[0].wait_for_result()
         while pending:
-            yield pending.popleft()[0].result()
+            yield pending.popleft()[0].wait_for_result()
     finally:
-        pool.shutdown(wait=False, cancel_futures=True)
+        pool.close()
 
 
 def prefetch_items(items: Iterable[Item], item_count: int) -> Iterator[Item]:
     """Start a thread that stays `item_count` items ahead of the returned iterator."""
     iterator = iter(items)
     # No task waits for the consumer, so an abandoned iterator cannot block the interpreter's exit.
-    pool = ThreadPoolExecutor(1, "shardwire-prefetch")
+    pool = ThreadPool(1, "shardwire-prefetch")
 
-    def request_item() -> Future[list[Item]]:
-        return pool.submit(list, islice(iterator, 1))
+    def request_item() -> Task[list[Item]]:
+        return pool.submit_task(lambda: list(islice(iterator, 1)))
 
     def iterate_results() -> Iterator[Item]:
         try:
-            while result := pending.popleft().result():
+            while result := pending.popleft().wait_for_result():
                 pending.append(request_item())
                 yield result.pop()
         finally:
-            pool.shutdown(wait=False, cancel_futures=True)
+            pool.close()
 
     pending = deque(request_item() for _ in range(item_count))
     return iterate_results()
