@@ -1,8 +1,9 @@
 """The public client, assembled from one class per group of commands."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from functools import lru_cache
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 from shardwire.client.admin import AdminCommands
 from shardwire.client.arguments import Timeout, convert_argument, require_instance
@@ -18,6 +19,7 @@ from shardwire.config import parse_address
 from shardwire.rpc.credentials import ClientCredentials
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
+_MAX_SHARED_SESSION_COUNT = 16
 
 
 class Client(
@@ -37,6 +39,7 @@ class Client(
         self.profile = profile
         self.cluster = profile.credentials.cluster
         addresses = [parse_address(self.cluster, address) for address in profile.addresses]
+        self._owns_session = True
         self._session = Session(
             addresses,
             ProfileCredentials(profile.credentials, profile_path)
@@ -46,8 +49,9 @@ class Client(
         )
 
     def close(self) -> None:
-        """Close the pooled connections."""
-        self._session.close()
+        """Close the pooled connections. Those that unpickled clients share close when idle."""
+        if self._owns_session:
+            self._session.close()
 
     def __enter__(self) -> Self:
         return self
@@ -55,11 +59,28 @@ class Client(
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    def __reduce__(self) -> tuple[type[Self], tuple[Profile, float, Path | None]]:
-        return type(self), (self.profile, self._session.timeout, self._profile_path)
+    def __reduce__(self) -> tuple[Callable[..., "Client"], tuple[object, ...]]:
+        return _unpickle_client, (
+            type(self),
+            self.profile,
+            self._session.timeout,
+            self._profile_path,
+        )
 
     def __repr__(self) -> str:
         return f"<shardwire.Client of cluster {self.cluster!r}>"
+
+
+@lru_cache(_MAX_SHARED_SESSION_COUNT)
+def _get_shared_session(*arguments: Any) -> Session:
+    return Client(*arguments)._session
+
+
+def _unpickle_client(client_type: type[Client], *arguments: Any) -> Client:
+    """A scheduler unpickles one client for each task, so those of a process share connections."""
+    client = client_type(*arguments)
+    client._session, client._owns_session = _get_shared_session(*arguments), False
+    return client
 
 
 def connect(
