@@ -90,6 +90,10 @@ class ReadService:
         await release_pin(self._context.catalog, request.get_pin_id(caller.name))
         return Empty()
 
+    async def resolve_version_id(self, array: str, version_id: str, caller: Caller) -> str:
+        """Return the ID of the record from which a read of this version takes its rows."""
+        return (await self._load_version(OpenReadRequest(array, version_id=version_id), caller)).id
+
     async def _load_version(self, request: OpenReadRequest, caller: Caller) -> Version:
         if request.version_id is None:
             return await load_current_version(self._context, caller, request.array)
