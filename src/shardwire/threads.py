@@ -1,10 +1,28 @@
-"""Threads for bulk work, which yields the CPU to interactive requests."""
+"""Starts threads. Those for bulk work yield the CPU to interactive requests."""
 
+import _thread
 import os
 import threading
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 _BULK_NICENESS = 10
+
+
+def start_thread(function: Callable[[], object], name: str, is_daemon: bool = True) -> None:
+    """Start a thread in one step, which KeyboardInterrupt cannot leave half done.
+
+    An interrupt inside Thread.start can block the new thread, and so the interpreter's exit.
+    """
+
+    def start_or_run() -> None:
+        try:
+            thread.start()
+        except RuntimeError:
+            function()
+
+    thread = threading.Thread(target=function, name=name, daemon=is_daemon)
+    _thread.start_new_thread(start_or_run, ())
 
 
 def lower_thread_priority() -> None:

@@ -102,11 +102,6 @@ def test_load_keeps_int96_timestamps_outside_nanosecond_range(client, name, tmp_
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL4: read(keys=, version=) of the current version fails after compaction",
-)
 def test_pinned_version_is_readable_by_keys_after_compaction(client, name, has_trigger):
     """A10, A15: compaction changes no version ID, and a pinned version stays readable."""
     client.write(name, {"id": np.arange(1_000_000)})
@@ -248,11 +243,6 @@ with multiprocessing.get_context("fork").Pool(1):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="CL5: A fork holds the kernel cache's lock, and blocks unrelated processes for good",
-)
 def test_fork_during_first_read_does_not_block_other_processes(client, name, tmp_path, has_trigger):
     """C1: a process pool starts while another thread loads a kernel for its first read."""
     client.write(name, {"x": np.arange(1000)})
@@ -275,11 +265,6 @@ with client.pin_version(name) as pinned:
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL10: A forked child's exit releases the parent's pin",
-)
 def test_exit_of_forked_child_keeps_the_parents_pin(client, name, tmp_path, has_trigger):
     """C1, A10: the pin lasts until the parent leaves the block."""
     client.write(name, {"x": [1]})
@@ -311,11 +296,6 @@ assert not child.is_alive(), "read_all() still blocks after 20 s with timeout=5"
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL11: A started reader hangs in a forked child",
-)
 def test_inherited_reader_finishes_or_fails(client, name, tmp_path, has_trigger):
     """C1: clients survive fork, and `timeout` bounds a read that makes no progress."""
     client.write(name, {"x": np.arange(30_000_000)})

@@ -230,11 +230,6 @@ INTERRUPTED_CLIENT = """
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="CO16: Ctrl-C deadlocks a client",
-)
 def test_client_works_after_keyboard_interrupt(client, name, tmp_path, has_trigger):
     """C1: `timeout` bounds each request, also after Ctrl-C has interrupted an earlier one."""
     client.write(name, {"x": [1]})
@@ -262,11 +257,6 @@ BACKGROUND_WRITER = """
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO20: A thread cannot write after the main thread returns",
-)
 def test_thread_writes_after_main_thread_has_returned(client, name, tmp_path, has_trigger):
     """C1, C3: Python waits for a thread that is not a daemon, and the script exits with 0."""
     command = [sys.executable, write_script(tmp_path, BACKGROUND_WRITER), name, str(has_trigger)]
@@ -335,11 +325,6 @@ DASK_ANALYSIS = """
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO17: The Dask example exhausts file descriptors",
-)
 def test_dask_worker_reads_a_thousand_partitions(client, name, tmp_path, has_trigger):
     """C1, C10: the pattern of examples/dask_analysis.py works on dask.distributed."""
     client.write(name, {"x": np.ones(2_000_000, np.int64)})

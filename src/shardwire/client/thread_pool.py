@@ -11,6 +11,7 @@ from queue import Empty, SimpleQueue
 from typing import Any, Generic, TypeVar
 
 from shardwire.errors import InvalidRequestError
+from shardwire.threads import start_thread
 
 Result = TypeVar("Result")
 
@@ -64,7 +65,7 @@ class ThreadPool:
         self._tasks.put(task := Task(function))
         with self._lock:
             if self._thread_count < self._max_thread_count:
-                threading.Thread(target=self._run_tasks, name=self._name, daemon=False).start()
+                start_thread(self._run_tasks, self._name, is_daemon=False)
                 self._thread_count += 1
         return task
 

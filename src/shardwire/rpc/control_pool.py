@@ -20,6 +20,7 @@ from shardwire.rpc.control_connection import ControlConnection
 from shardwire.rpc.credentials import Credentials
 from shardwire.rpc.pool import ConnectionPool
 from shardwire.rpc.stream_pool import CONNECT_TIMEOUT_SECONDS
+from shardwire.threads import start_thread
 
 # The pause after a handshake is this multiple of its excess over the fastest one.
 _PAUSE_FACTOR = 8
@@ -149,7 +150,7 @@ class ControlPool:
 
     def _start_opening(self) -> None:
         if not self._has_thread and self._choose_endpoint() is not None:
-            threading.Thread(target=self._open_connections, name="connect", daemon=True).start()
+            start_thread(self._open_connections, "connect")
             self._has_thread = True
         elif self._is_starved():
             self._starvation.notify()

@@ -11,7 +11,10 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Hashable
+from functools import partial
 from typing import Generic, TypeVar
+
+from shardwire.threads import start_thread
 
 Pooled = TypeVar("Pooled")
 
@@ -84,7 +87,7 @@ class ConnectionPool(Generic[Pooled]):
             if not self._has_expiry_thread:
                 # The weak reference lets a client that was never closed be collected.
                 arguments = (weakref.WeakMethod(self._close_expired), self._closed)
-                threading.Thread(target=_run_expiry, args=arguments, daemon=True).start()
+                start_thread(partial(_run_expiry, *arguments), "expiry")
                 self._has_expiry_thread = True
 
     def close(self) -> None:
