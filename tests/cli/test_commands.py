@@ -140,7 +140,7 @@ def test_interrupted_pull_continues_and_can_be_cancelled(run_command, platform, 
         assert transfer_id in run_command("lab", "outbound", "list")
         assert run_command("mother", "cancel", transfer_id, "--json")["state"] == "cancelled"
     finally:
-        run_command("lab", "outbound", "limit", "mother")
+        run_command("lab", "outbound", "limit", "mother", "--clear")
         lab.drop(array_name)
 
 

@@ -532,11 +532,6 @@ def test_forced_recovery_keeps_or_reports_array_of_missing_node(create_cluster, 
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="JO36: A bare outbound limit clears all limits",
-)
 def test_outbound_limit_without_options_keeps_limits(has_trigger):
     """T10: `outbound limit CLUSTER` reads like a query, but removes both limits."""
     with shardwire.LocalPlatform({"mother": 1, "lab": 1}, node_memory_bytes=128 << 20) as platform:

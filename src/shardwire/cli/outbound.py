@@ -21,6 +21,7 @@ def register_commands(commands: Commands) -> None:
     limit.add_argument(
         "--max-transfers", type=int, help="running transfers; others queue (default: no limit)"
     )
+    limit.add_argument("--clear", action="store_true", help="remove both limits")
 
 
 def list_pins(arguments: argparse.Namespace) -> None:
@@ -57,6 +58,8 @@ def release_pin(arguments: argparse.Namespace) -> None:
 
 def limit_destination(arguments: argparse.Namespace) -> None:
     limits = {"node_mbit": arguments.node_mbit, "max_transfers": arguments.max_transfers}
+    if arguments.clear == any(value is not None for value in limits.values()):
+        raise InvalidRequestError("pass either limits (--node-mbit, --max-transfers) or --clear")
     with open_client(arguments) as client:
         client.limit_destination(arguments.cluster, **limits)
     text = ", ".join(f"{name}={value}" for name, value in limits.items() if value is not None)
