@@ -140,11 +140,6 @@ def test_one_node_of_previous_release_does_not_disable_cluster(deployment):
 
 
 @requires_previous_release
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="JO5: add-node and rotation drop settings that an upgrade from 0.2.0 added",
-)
 def test_add_node_to_configuration_of_previous_release_handles_backup_directory(deployment):
     deployment.create_configuration(node_count=2, executable=PREVIOUS_EXECUTABLE)
 
@@ -157,11 +152,6 @@ def test_add_node_to_configuration_of_previous_release_handles_backup_directory(
 
 
 @requires_previous_release
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="JO5: add-node and rotation drop settings that an upgrade from 0.2.0 added",
-)
 def test_rotation_of_previous_release_configuration_handles_etcd_gateway(tmp_path):
     directory = tmp_path / "mother"
     run_command(
@@ -221,11 +211,6 @@ def test_open_client_reconnects_after_certificate_rotation(deployment):
 
 
 @pytest.mark.parametrize("hosts", ["node[01-04]", "gpu[01-02,07]"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="JO37: --hosts node[01-24] is misread",
-)
 def test_init_expands_or_rejects_slurm_host_list(tmp_path, hosts):
     result = run_command(
         EXECUTABLE, "init", "job", "-o", tmp_path / "job", "--memory", "1GB",

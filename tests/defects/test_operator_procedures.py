@@ -479,11 +479,6 @@ def test_recover_keeps_revocation_that_was_retried(mount_disk, create_cluster, h
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE13: trust --rotated restores obsolete addresses",
-)
 def test_rotation_keeps_updated_peer_addresses(create_cluster, has_trigger):
     """S11: `trust --rotated` replaces the addresses in `peers` by those of `init`."""
     mother = create_cluster(1, start=False)

@@ -15,7 +15,7 @@ from shardwire.cli.command import (
 )
 from shardwire.cli.output import format_table, print_result
 from shardwire.client.profiles import Profile, load_profile, save_profile
-from shardwire.config import ALL_CORES
+from shardwire.config import ALL_CORES, load_config
 from shardwire.errors import InvalidRequestError
 from shardwire.security.principals import PERMISSIONS
 from shardwire.security.tokens import get_token_id, hash_token
@@ -156,7 +156,23 @@ def add_node(arguments: argparse.Namespace) -> None:
         f"The node's failure_domain is {domain!r}.\n"
         f"Copy {directory} to {host}, and run in it: shardwire node node.toml"
     )
+    text += _upgrade_configuration(arguments.directory)
+    if load_config(directory / "node.toml").backup_directory is None:
+        text += "\nLike its template, this node has no backup_directory, so backups are refused"
     print_result(arguments, {"directory": directory}, text)
+
+
+def _upgrade_configuration(*directories: Path) -> str:
+    """Upgrade files that the operator is about to copy, and return a line about the changes."""
+    from shardwire.security.provisioning import upgrade_configuration
+
+    paths = [str(path) for directory in directories for path in upgrade_configuration(directory)]
+    if not paths:
+        return ""
+    return (
+        '\nAdded the settings of an upgrade (backup_directory = "backups", enable-grpc-gateway and '
+        f"etcd's space limits) to {', '.join(paths)}"
+    )
 
 
 def trust_cluster(arguments: argparse.Namespace) -> None:
@@ -174,6 +190,7 @@ def trust_cluster(arguments: argparse.Namespace) -> None:
         "with `systemctl reload shardwire` or SIGHUP.\n"
         "Then run on the source: shardwire grant read ARRAY --cluster DESTINATION"
     )
+    text += _upgrade_configuration(*peers)
     print_result(arguments, {"changed_clusters": changed}, text)
 
 
@@ -190,6 +207,7 @@ def rotate_certificates(arguments: argparse.Namespace) -> None:
         f"Copy the node and etcd directories of {directory} again, reload the nodes, and restart "
         f"the etcd members one at a time.\n{_ROTATION_INSTRUCTIONS[step]}"
     )
+    text += _upgrade_configuration(directory)
     print_result(arguments, {"directory": directory, "step": step}, text)
 
 

@@ -8,7 +8,9 @@ A cluster directory contains:
 """
 
 import json
+import re
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -38,6 +40,13 @@ ETCD_SPACE_OPTIONS = {
     # etcd keeps the requests since its last snapshot, both in memory and in 64 MB log files.
     "snapshot-count": 2000,
     "max-wals": 2,
+}
+_REQUIRED_ETCD_OPTIONS = {
+    "enable-grpc-gateway": True,
+    # etcd 3.4 logs a warning for each request through the gateway.
+    "logger": "zap",
+    "log-level": "error",
+    **ETCD_SPACE_OPTIONS,
 }
 
 CERTIFICATE_FILES = {"ca_file": "ca.crt", "certificate_file": "tls.crt", "key_file": "tls.key"}
@@ -99,6 +108,29 @@ def load_description(path: Path) -> ClusterDescription:
     return load_toml(path / DESCRIPTION_FILE if path.is_dir() else path, ClusterDescription)
 
 
+def upgrade_configuration(directory: Path) -> list[Path]:
+    """Give a cluster directory of 0.2.0 or earlier the newer settings. Return the changed files.
+
+    An upgrade adds those settings on the hosts, so a later copy of these files would remove them.
+    """
+    etcd_options = {}
+    for path in sorted(directory.glob("etcd-*/etcd.yaml")):
+        # A file that is no longer JSON is maintained by the operator.
+        with suppress(ValueError):
+            if "enable-grpc-gateway" not in (options := json.loads(read_credential(path))):
+                etcd_options[path] = options
+    if not etcd_options:
+        return []
+    changed_paths = []
+    for path in list_node_configs(directory):
+        if (config := load_toml(path, NodeConfig)).backup_directory is None:
+            save_config(replace(config, backup_directory="backups"), path)
+            changed_paths.append(path)
+    for path, options in etcd_options.items():
+        write_private_file(path, json.dumps(options | _REQUIRED_ETCD_OPTIONS, indent=2))
+    return [*changed_paths, *etcd_options]
+
+
 def add_node(
     directory: Path,
     host: str,
@@ -121,8 +153,10 @@ def add_node(
     others = [load_toml(path, NodeConfig) for other, path in paths.items() if other != node]
     if port is None and node is not None and host == template.host:
         port = template.control_port
-    port = _choose_port(load_description(directory), host, port, others)
-    seed = parse_address(template.cluster, _assign_ports([host], port)[0])
+    description = load_description(directory)
+    [address] = _assign_ports([host], _choose_port(description, host, port, others))
+    seed = parse_address(template.cluster, address)
+    obsolete = () if node is None else _assign_ports([template.host], template.control_port)
     output_directory = template_path.parent
     if failure_domain is None:
         failure_domain = _choose_domain(seed.host, None if node is None else template, others)
@@ -147,6 +181,8 @@ def add_node(
         store_directory=_get_store_directory(store_root, template.cluster, node),
     )
     save_config(config, output_directory / "node.toml")
+    addresses = [each for each in description.addresses if each not in (*obsolete, address)]
+    save_toml(directory / DESCRIPTION_FILE, replace(description, addresses=(*addresses, address)))
     return output_directory
 
 
@@ -196,6 +232,11 @@ def _assign_ports(hosts: Sequence[str], first_port: int) -> tuple[str, ...]:
         port = first_port + 2 * hosts[:index].count(host)
         if not host or not 0 < port < 65535:
             raise InvalidRequestError(f"invalid host {host!r} or port {port}")
+        if not is_ip_address(host.strip("[]")) and not re.fullmatch(r"[\w.-]+", host):
+            raise InvalidRequestError(
+                f"{host=} is not a host name or an IP address. Expand a range such as node[01-24] "
+                "first: scontrol show hostnames RANGE | paste -sd,"
+            )
         addresses.append(f"[{host}]:{port}" if ":" in host else f"{host}:{port}")
     return tuple(addresses)
 
@@ -266,11 +307,7 @@ def _write_etcd_files(
         "initial-advertise-peer-urls": peer_urls[index],
         "initial-cluster": ",".join(f"etcd-{i}={url}" for i, url in enumerate(peer_urls)),
         "initial-cluster-token": layout.cluster,
-        "enable-grpc-gateway": True,
-        # etcd 3.4 logs a warning for each request through the gateway.
-        "logger": "zap",
-        "log-level": "error",
-        **ETCD_SPACE_OPTIONS,
+        **_REQUIRED_ETCD_OPTIONS,
         # An election then normally ends within one catalog request's timeout.
         "heartbeat-interval": 50,
         "election-timeout": 500,

@@ -57,10 +57,16 @@ def _build_config(
             )
     # Rotating the seeds spreads the requests over the peer's nodes.
     offset = index % len(peer.addresses)
+    addresses = (peer.addresses[offset:] + peer.addresses[:offset])[:_MAX_SEED_COUNT]
+    # The operator may have updated the entry since the peer's description was written.
+    if previous and change == "rotated":
+        addresses = previous.addresses
+    elif previous and peer_id == previous.id:
+        addresses = tuple(dict.fromkeys(previous.addresses + addresses))
     entry = PeerConfig(
         cluster=peer.cluster,
         ca_file=f"peer-{peer.cluster}.crt",
-        addresses=(peer.addresses[offset:] + peer.addresses[:offset])[:_MAX_SEED_COUNT],
+        addresses=addresses,
         id=peer_id,
     )
     return replace(config, peers=(*others.values(), entry))
