@@ -278,11 +278,6 @@ def test_restore_uses_other_copies_if_one_backup_directory_fails(create_cluster,
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="OP5: A write that commits after a drain lands on the drained nodes",
-)
 def test_drain_covers_write_in_progress(create_cluster, has_trigger):
     """O2, O3: a write that began before `drain` commits rows to the node after it is drained."""
     cluster, expected = create_cluster(3), generate_random_table(3)

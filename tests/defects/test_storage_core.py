@@ -166,11 +166,6 @@ def test_pin_and_staged_write_survive_node_that_cannot_reach_etcd(cuts_catalog):
 
 @pytest.mark.parametrize("replicas", [1, 2])
 @parametrize_trigger("commits_after_drain")
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="OP5: A write that commits after a drain lands on the drained nodes",
-)
 def test_write_that_spans_drain_survives_removal(commits_after_drain, replicas):
     """O2, O3: nodes whose drain has returned can be switched off."""
     table, drained_indices = generate_random_table(40), range(4 - replicas, 4)

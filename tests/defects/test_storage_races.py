@@ -86,11 +86,6 @@ def write_two_disjoint_extents(client, node_count, small_table, large_table):
 
 @requires_root
 @parametrize_trigger("starts_compaction")
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RA1: Compaction commits an extent whose holders were wiped during its round",
-)
 def test_rolling_reboot_during_compaction_keeps_rows(starts_compaction):
     """O2, O11, A15: each reboot starts only after the status has reported a healthy cluster."""
     small_table, large_table = generate_random_table(1, 1).slice(0, 1000), generate_random_table(1)

@@ -10,7 +10,7 @@ from shardwire.arrays.messages import AppendRowsRequest, MutationRequest, WriteT
 from shardwire.arrays.mutations import build_node_ticket
 from shardwire.arrays.placement import is_writable
 from shardwire.context import ControlContext
-from shardwire.errors import DataUnavailableError, InvalidRequestError
+from shardwire.errors import DataUnavailableError, InvalidRequestError, OverloadedError
 from shardwire.model import Shard, Version
 from shardwire.schema import deserialize_schema
 
@@ -18,6 +18,8 @@ from shardwire.schema import deserialize_schema
 class StagedAppend(MutationRequest, frozen=True):
     ticket: WriteTicket
     shards: tuple[Shard, ...]
+    # Membership.revision from before the holders of `shards` were confirmed.
+    member_revision: int
 
 
 def check_append(current: Version, schema: bytes, replicas: int | None) -> None:
@@ -31,6 +33,8 @@ def check_append(current: Version, schema: bytes, replicas: int | None) -> None:
 
 def list_writable_nodes(context: ControlContext) -> list[int]:
     if not (nodes := [m.node for m in context.membership.list_members() if is_writable(m)]):
+        if not context.membership.is_started:
+            raise OverloadedError(f"node {context.config.node} has not registered yet")
         raise DataUnavailableError("every node is down or draining")
     return nodes
 
@@ -48,7 +52,8 @@ async def append_staged_shards(
     added = [shard for append in appends for shard in append.shards]
     ticket = build_node_ticket(context, current, appends[0].intent_id)
     shards = await assemble_shards(context, ticket, current.shards, added)
-    return Change(shards, [sum(shard.row_count for shard in append.shards) for append in appends])
+    row_counts = [sum(shard.row_count for shard in append.shards) for append in appends]
+    return Change(shards, row_counts, min(append.member_revision for append in appends))
 
 
 async def append_inline_rows(

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from cachetools import LRUCache
 
-from shardwire.arrays import layout, messages
+from shardwire.arrays import intents, layout, messages
 from shardwire.arrays.messages import (
     CheckStoreRequest,
     InlineRows,
@@ -16,6 +16,7 @@ from shardwire.arrays.messages import (
     WriteTicket,
 )
 from shardwire.cluster.calls import call_any_holder
+from shardwire.cluster.holder_fence import list_drained_holders, loses_domains
 from shardwire.cluster.tasks import run_until_first
 from shardwire.context import ControlContext
 from shardwire.errors import (
@@ -45,8 +46,9 @@ async def verify_staged_shards(
     staged: Sequence[StagedShard],
     *,
     checks_holders: bool = True,
+    base: Sequence[Shard] = (),
 ) -> tuple[Shard, ...]:
-    """Return the shards, after replacing the copies on nodes that have failed since sealing."""
+    """Return the shards, after replacing the copies that are lost or fail load_holder_fence."""
     proofs = [_verify_proof(context, ticket, shard) for shard in staged]
     manifest_ids = [proof.shard.manifest_id for proof in proofs if proof.shard.manifest_id]
     if len(set(manifest_ids)) < len(manifest_ids):
@@ -56,16 +58,26 @@ async def verify_staged_shards(
     is_bulk = sum(proof.shard.stored_bytes for proof in proofs) >= _BULK_WRITE_BYTES
     for index, delay in enumerate(_CHECK_RETRY_DELAYS):
         with suppress(DataUnavailableError):
-            return await _replace_lost_copies(context, ticket, proofs, not (is_bulk or index))
+            return await _replace_lost_copies(context, ticket, proofs, base, not (is_bulk or index))
         await asyncio.sleep(delay)
-    return await _replace_lost_copies(context, ticket, proofs, skips_suspects=False)
+    return await _replace_lost_copies(context, ticket, proofs, base, skips_suspects=False)
 
 
 async def _replace_lost_copies(
-    context: ControlContext, ticket: WriteTicket, proofs: Sequence[ShardProof], skips_suspects: bool
+    context: ControlContext,
+    ticket: WriteTicket,
+    proofs: Sequence[ShardProof],
+    base: Sequence[Shard],
+    skips_suspects: bool,
 ) -> tuple[Shard, ...]:
     shards = tuple(proof.shard for proof in proofs)
-    if not (failed_nodes := await find_failed_holders(context, proofs, skips_suspects)):
+    failed_nodes = await find_failed_holders(context, proofs, skips_suspects)
+    failed_nodes |= list_drained_holders(context.membership, shards, base)
+    if not (failed_nodes or loses_domains(context.membership, shards, base, ticket.replicas)):
+        return shards
+    states = await intents.load_intents(context.catalog, ticket.array, [ticket.intent_id])
+    if not states.open_revisions:
+        # A repeated request must not tag repair's copies of its extents with a closed intent.
         return shards
     version = Version(
         array=ticket.array,

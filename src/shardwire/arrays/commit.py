@@ -12,6 +12,8 @@ from shardwire.arrays.messages import MutationRequest, Receipt
 from shardwire.arrays.records import ArrayState
 from shardwire.arrays.version_records import get_part_keys
 from shardwire.catalog import Catalog
+from shardwire.cluster.holder_fence import load_holder_fence
+from shardwire.context import ControlContext
 from shardwire.errors import ArrayNotFoundError
 from shardwire.model import Shard, Version, generate_id, get_original_id
 
@@ -21,6 +23,9 @@ class Successor(NamedTuple):
 
     version: Version | None
     row_counts: Mapping[str, int]
+    # Both are arguments of load_holder_fence.
+    member_revision: int = 0
+    base: tuple[Shard, ...] = ()
 
 
 def require_version(array: str, version: Version | None) -> Version:
@@ -46,31 +51,36 @@ async def load_commit_state(
 
 
 async def publish_successor(
-    catalog: Catalog,
+    context: ControlContext,
     request: MutationRequest,
     build_successor: Callable[[Version | None], Successor],
 ) -> Receipt:
     """Create, replace or drop the array. `build_successor` is called again after a conflict."""
     while True:
-        state, states = await load_commit_state(catalog, request.array, [request.intent_id])
+        state, states = await load_commit_state(context.catalog, request.array, [request.intent_id])
         if receipt := states.get_outcome(request):
             return receipt
         successor = build_successor(state.version)
-        if receipts := await commit_successor(catalog, state, states.open_revisions, successor):
+        if receipts := await commit_successor(context, state, states.open_revisions, successor):
             return receipts[request.intent_id]
 
 
 async def commit_successor(
-    catalog: Catalog, state: ArrayState, intent_revisions: Mapping[str, int], successor: Successor
+    context: ControlContext,
+    state: ArrayState,
+    intent_revisions: Mapping[str, int],
+    successor: Successor,
 ) -> dict[str, Receipt] | None:
-    """Return the receipts by intent ID, or None if the array or an intent has changed."""
-    version = successor.version
+    """Return the receipts by intent ID, or None if the array, an intent or a member changed."""
+    catalog, version = context.catalog, successor.version
     if version is None:
         transaction = records.build_drop(state)
     elif version is state.version:
         transaction = records.build_compare_state(state)
     else:
-        transaction = records.build_publish(state, version)
+        transaction = records.build_publish(state, version) | await load_holder_fence(
+            context.membership, version, successor.base, successor.member_revision
+        )
     receipts = {}
     for intent_id, row_count in successor.row_counts.items():
         receipts[intent_id] = Receipt(get_original_id(version.id) if version else None, row_count)
@@ -78,6 +88,7 @@ async def commit_successor(
             state.name, intent_id, intent_revisions[intent_id], receipts[intent_id]
         )
     if (revision := await catalog.commit(transaction)) is None:
+        await context.membership.refresh()
         return None
     if version is not None and version is not state.version:
         keys = get_part_keys(transaction.puts[records.get_version_key(state.name, version.id)])

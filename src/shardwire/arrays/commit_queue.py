@@ -42,6 +42,8 @@ class Change(NamedTuple):
 
     shards: tuple[Shard, ...]
     row_counts: Sequence[int]
+    # For copies that are older than the call of `build_change`: see load_holder_fence.
+    member_revision: int | None = None
 
 
 BuildChange = Callable[[Version, Sequence[Mutation]], Awaitable[Change]]
@@ -118,7 +120,8 @@ class CommitQueue:
             states = [records.get_known_state(self._context.catalog, array)]
             states += [entry.state for entry in group]
             state = max(states, key=lambda state: state.version_revision)
-            successor = await _build_successor(require_version(array, state.version), group)
+            base = require_version(array, state.version)
+            successor = await _build_successor(base, group, self._context.membership.revision)
             included = [queue[intent_id] for intent_id in successor.row_counts]
             try:
                 receipts = await self._commit_group(state, included, successor) if included else {}
@@ -135,9 +138,8 @@ class CommitQueue:
     async def _commit_group(
         self, state: records.ArrayState, group: Sequence[_Entry], successor: Successor
     ) -> dict[str, Receipt]:
-        catalog = self._context.catalog
         revisions = {entry.request.intent_id: entry.intent_revision for entry in group}
-        if not (receipts := await commit_successor(catalog, state, revisions, successor)):
+        if not (receipts := await commit_successor(self._context, state, revisions, successor)):
             raise CommitConflictError
         if any(successor.row_counts.values()):
             for observe_change in self.observers:
@@ -165,7 +167,9 @@ async def _wait_for_transfer(version: Version, deadline: float) -> None:
     await asyncio.sleep(_POLL_SECONDS)
 
 
-async def _build_successor(base: Version, group: Sequence[_Entry]) -> Successor:
+async def _build_successor(
+    base: Version, group: Sequence[_Entry], member_revision: int
+) -> Successor:
     """Apply the group's batches in order, up to the first that fails."""
     batches = defaultdict[Hashable, list[_Entry]](list)
     for entry in group:
@@ -176,14 +180,18 @@ async def _build_successor(base: Version, group: Sequence[_Entry]) -> Successor:
         try:
             if base.pending_transfer is not None:
                 raise CommitConflictError
-            shards, counts = await batch[0].build_change(replace(base, shards=shards), requests)
+            change = await batch[0].build_change(replace(base, shards=shards), requests)
         except Exception as error:
             # An error on top of uncommitted changes is not final, so that batch stays queued.
             if not row_counts:
                 _fail_batch(batch, error)
             break
+        shards, counts, change_revision = change
+        if change_revision is not None:
+            member_revision = min(member_revision, change_revision)
         row_counts.update(zip((request.intent_id for request in requests), counts, strict=True))
-    return Successor(derive_version(base, shards, any(row_counts.values())), row_counts)
+    version = derive_version(base, shards, any(row_counts.values()))
+    return Successor(version, row_counts, member_revision, base.shards)
 
 
 def _fail_batch(batch: Sequence[_Entry], error: Exception) -> None:

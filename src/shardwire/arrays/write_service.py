@@ -136,15 +136,17 @@ class WriteService:
         ticket = context.signer.verify(request.ticket, WriteTicket)
         if (ticket.array, ticket.intent_id) != (request.array, request.intent_id):
             raise PermissionDeniedError("the write ticket belongs to another write")
+        member_revision = context.membership.revision
         staged = await verify_staged_shards(context, ticket, request.shards)
         if ticket.mode == "append":
-            append = StagedAppend(ticket.array, ticket.intent_id, ticket, staged)
+            append = StagedAppend(ticket.array, ticket.intent_id, ticket, staged, member_revision)
             return await self._queue.commit_change(append, self._append_staged_shards)
 
         def build_successor(current: Version | None) -> Successor:
             if current is not None and ticket.mode == "create":
                 raise _build_exists_error(ticket.array)
-            return Successor(version, {request.intent_id: sum(shard.row_count for shard in staged)})
+            row_count = sum(shard.row_count for shard in staged)
+            return Successor(version, {request.intent_id: row_count}, member_revision)
 
         has_distinct_owners = len({shard.node for shard in staged}) == len(staged)
         version = Version(
@@ -156,7 +158,7 @@ class WriteService:
             if has_distinct_owners
             else await assemble_shards(context, ticket, (), staged),
         )
-        return await publish_successor(context.catalog, request, build_successor)
+        return await publish_successor(context, request, build_successor)
 
     async def append_rows(self, request: messages.AppendRowsRequest) -> Receipt:
         block_bytes = sum(map(len, request.rows.blocks))
@@ -168,7 +170,7 @@ class WriteService:
             shards = require_version(request.array, current).shards
             return Successor(None, {request.intent_id: sum(shard.row_count for shard in shards)})
 
-        return await publish_successor(self._context.catalog, request, build_successor)
+        return await publish_successor(self._context, request, build_successor)
 
 
 def _build_exists_error(array: str) -> ArrayExistsError:

@@ -16,6 +16,7 @@ from shardwire.arrays.commit import load_commit_state
 from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
 from shardwire.arrays.messages import MutationRequest, Receipt, StagedShard
 from shardwire.arrays.mutations import build_node_ticket
+from shardwire.arrays.placement import resolve_replicas
 from shardwire.backup import messages
 from shardwire.backup.health import select_backup
 from shardwire.backup.inventory import find_backups, load_inventory, read_record, run_on_nodes
@@ -27,6 +28,7 @@ from shardwire.backup.messages import (
     ShardSection,
 )
 from shardwire.backup.operations import retry_step
+from shardwire.cluster.holder_fence import load_holder_fence
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayExistsError, ConflictError, CorruptDataError, DataUnavailableError
@@ -80,6 +82,7 @@ async def _restore_record(
                 records.build_publish(state, version)
                 | intents.build_commit_intent(array, request.operation_id, revision, receipt)
                 | await intent.load_copy_fence(member_revision)
+                | await load_holder_fence(context.membership, version, (), member_revision)
                 | await context.authorizer.fence_grants(caller.name, caller.user_id, grants)
             )
 
@@ -110,10 +113,11 @@ async def _load_version(
     target = RestoreTarget(
         generate_id(), intent_id, "" if request.new_name == array else operation_id
     )
-    members = [member for member in context.membership.list_members() if not member.is_draining]
+    members = context.membership.list_members()
     nodes = list_writable_nodes(context)
-    replicas = min(record.version.replicas, len({member.failure_domain for member in members}))
-    keeps_layout = record.nodes == tuple(member.node for member in members)
+    domain_count = len({member.failure_domain for member in members})
+    replicas = resolve_replicas(members, min(record.version.replicas, domain_count))
+    keeps_layout = record.nodes == tuple(m.node for m in members if not m.is_draining)
     saved = record.version.shards
     planned: Sequence[_PlannedShard] = (
         [(shard.node, (ShardSection(shard, 0, shard.row_count),)) for shard in saved]

@@ -69,6 +69,7 @@ class CollectionLoop:
         self._process_id: str | None = None
         self._inherited_intents: frozenset[str] = frozenset()
         self._has_registered = False
+        self._incarnation: str | None = None
 
     async def poll_catalog(self) -> None:
         snapshot = await self._context.catalog.read([KeyRange(GARBAGE_KEY)])
@@ -139,6 +140,10 @@ class CollectionLoop:
         state = await rpc.call_data(
             address, GET_STORE_STATE, Empty(), timeout=_WORKER_TIMEOUT_SECONDS
         )
+        if self._has_registered and self._incarnation not in (None, state.incarnation):
+            # The worker alone has restarted and lost objects. This fences the unfinished writers.
+            await self._context.membership.register()
+        self._incarnation = state.incarnation
         if completed and state == completed.state and not self._awaits_pruning:
             max_age = (
                 0

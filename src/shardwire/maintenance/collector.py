@@ -50,7 +50,9 @@ class Collector:
 
     def get_state(self) -> StoreState:
         corrupt_count = len(self._store.list_corrupt_ids())
-        return StoreState(self._process_id, self._store.get_sequence(), corrupt_count)
+        return StoreState(
+            self._process_id, self._store.get_sequence(), corrupt_count, self._store.incarnation
+        )
 
     def collect_garbage(self, request: CollectRequest) -> CollectionResult:
         """Free what the snapshot does not need, and report what it needs but the store lacks."""

@@ -31,6 +31,7 @@ class StoreState(Struct, frozen=True):
     process_id: str
     sequence: int
     corrupt_count: int
+    incarnation: str
 
 
 class StoreWaitRequest(Struct, frozen=True):

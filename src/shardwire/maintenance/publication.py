@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
 
@@ -16,8 +16,9 @@ from shardwire.arrays.records import (
     get_retired_key,
     load_array,
 )
-from shardwire.catalog import Catalog, Transaction
+from shardwire.catalog import Transaction
 from shardwire.catalog.backend import ABSENT
+from shardwire.cluster.holder_fence import load_holder_fence
 from shardwire.cluster.tasks import run_all
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError
@@ -54,7 +55,7 @@ async def commit_replacements(
     holders, which takes far less time than another relocation.
     Unless `is_in_place`, the version gets a new record, and its pins keep the previous copies.
     """
-    catalog, array = context.catalog, planned.array
+    array = planned.array
     pending = {shard: replacements[shard] for shard in planned.shards if shard in replacements}
     known_shards = {*planned.shards, *pending.values()}
 
@@ -66,8 +67,8 @@ async def commit_replacements(
             return await run_job(context, relocations[0][1].manifest_holders, REBASE_SHARD, request)
         return shard
 
-    load_fence = partial(intent.load_copy_fence, member_revision)
-    applied, current = await _commit_shards(catalog, array, pending, load_fence, is_in_place)
+    commit_shards = partial(_commit_shards, context, array, intent, member_revision, is_in_place)
+    applied, current = await commit_shards(pending)
     has_progress = bool(applied)
     pending = {old: new for old, new in pending.items() if old not in applied}
     for _ in range(_MAX_REBASE_COUNT):
@@ -77,7 +78,7 @@ async def commit_replacements(
         known_shards.update(results, results.values())
         if not (rebased := select_replacements(array, results)):
             break
-        applied, current = await _commit_shards(catalog, array, rebased, load_fence, is_in_place)
+        applied, current = await commit_shards(rebased)
         has_progress |= bool(applied)
         owners = {shard.node for shard in rebased.keys() - applied}
         pending = {old: new for old, new in pending.items() if old.node in owners}
@@ -85,15 +86,19 @@ async def commit_replacements(
 
 
 async def _commit_shards(
-    catalog: Catalog,
+    context: ControlContext,
     array: str,
-    replacements: Mapping[Shard, Shard],
-    load_fence: Callable[[], Awaitable[Transaction]],
+    intent: ExclusiveIntent,
+    member_revision: int,
     is_in_place: bool,
+    replacements: Mapping[Shard, Shard],
 ) -> tuple[set[Shard], tuple[Shard, ...]]:
     """Return the shards that were replaced, and those of the current version."""
+    catalog = context.catalog
     while True:
-        state, fence = await asyncio.gather(load_array(catalog, array), load_fence())
+        state, fence = await asyncio.gather(
+            load_array(catalog, array), intent.load_copy_fence(member_revision)
+        )
         if state.version is None:
             return set(), ()
         if not (applied := replacements.keys() & state.version.shards):
@@ -105,6 +110,8 @@ async def _commit_shards(
         else:
             successor = derive_version(state.version, relocated.shards, changes_rows=False)
             transaction = build_publish(state, successor) | ANNOUNCE_GARBAGE
+        base = state.version.shards
+        fence |= await load_holder_fence(context.membership, relocated, base, member_revision)
         if await catalog.commit(transaction | fence):
             logger.info("relocated %d shards of array %r", len(applied), array)
             return applied, relocated.shards

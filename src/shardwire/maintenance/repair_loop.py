@@ -9,6 +9,7 @@ from shardwire.arrays.records import (
     get_version_key,
 )
 from shardwire.cluster.domains import map_domains
+from shardwire.cluster.holder_fence import load_holder_fence
 from shardwire.cluster.placement import is_writable
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
@@ -177,5 +178,8 @@ class RepairLoop:
                 await catalog.commit(
                     build_relocate(relocated, record.revision)
                     | await intent.load_copy_fence(member_revision)
+                    | await load_holder_fence(
+                        membership, relocated, record.version.shards, member_revision
+                    )
                 )
         return True

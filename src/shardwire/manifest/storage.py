@@ -347,7 +347,11 @@ def _write_copies(
     local_node, extent_holders = context.config.node, set[int]().union(*holder_sets)
     # The write needs no more failure domains than its best-replicated extent has.
     required_count = min(replicas, max(map(len, holder_sets)))
-    members = {member.node: member for member in context.directory.list_members()}
+    members = {
+        member.node: member
+        for member in context.directory.list_members()
+        if not member.is_draining or member.node in extent_holders
+    }
     avoided = context.directory.list_unresponsive_nodes(context.rpc.suspects)
     # A fixed order for each node reuses its connections, and finds the base manifest.
     ranked = sorted(

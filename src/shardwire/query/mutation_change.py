@@ -64,7 +64,8 @@ class MutationChange:
             except ShardwireError:
                 # Its version may have had changes that were never committed.
                 self._latest_scan = None
-        if self._latest_scan is None:
+        member_revision = self._context.membership.revision
+        if self._latest_scan is None or self._latest_scan[1].member_revision != member_revision:
             await self._scan_for_change(version)
         return True
 
@@ -91,7 +92,7 @@ class MutationChange:
             return change
         row_filter = await self._compile_filter(version)
         shards = rebase_shards(scanned.shards, change.shards, version.shards, row_filter)
-        return None if shards is None else Change(shards, change.row_counts)
+        return None if shards is None else change._replace(shards=shards)
 
     async def _compile_filter(self, version: Version) -> Filter | None:
         mutation = self._request.mutation
@@ -103,6 +104,7 @@ class MutationChange:
 
     async def _scan_for_change(self, version: Version) -> Change:
         context, request, start_time = self._context, self._request, time.monotonic()
+        scan_revision = context.membership.revision
         ticket = build_node_ticket(context, version, request.intent_id)
         job = messages.MutationJob(ticket, request.mutation)
         message = messages.RunMutationRequest(job, request.timeout, version)
@@ -111,11 +113,20 @@ class MutationChange:
         )
         seconds = time.monotonic() - start_time
         staged = response.changed_shards
-        is_recent = seconds + response.reused_age_seconds < _MAX_UNCHECKED_AGE_SECONDS
+        member_revision = context.membership.revision
+        is_recent = (
+            seconds < _MAX_UNCHECKED_AGE_SECONDS
+            and not response.reused_age_seconds
+            and member_revision == scan_revision
+        )
         verified = await verify_staged_shards(
-            context, ticket, list(staged.values()), checks_holders=not is_recent
+            context,
+            ticket,
+            list(staged.values()),
+            checks_holders=not is_recent,
+            base=version.shards,
         )
         changed = dict(zip(staged, verified, strict=True))
         shards = tuple(changed.get(index, shard) for index, shard in enumerate(version.shards))
-        self._latest_scan = version, Change(shards, [response.row_count])
+        self._latest_scan = version, Change(shards, [response.row_count], member_revision)
         return self._latest_scan[1]

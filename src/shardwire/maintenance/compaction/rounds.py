@@ -21,7 +21,12 @@ from shardwire.arrays.mutations import build_node_ticket
 from shardwire.arrays.records import get_intent_key
 from shardwire.cluster.tasks import run_all
 from shardwire.context import ControlContext
-from shardwire.errors import DataUnavailableError, InsufficientMemoryError, ShardwireError
+from shardwire.errors import (
+    ConflictError,
+    DataUnavailableError,
+    InsufficientMemoryError,
+    ShardwireError,
+)
 from shardwire.maintenance import jobs
 from shardwire.maintenance.compaction import messages, policy
 from shardwire.maintenance.compaction.messages import RewriteRequest, RewrittenRun, Run
@@ -62,6 +67,9 @@ class CompactionRound:
         # By the ID of the first extent that each replaces.
         self.rewrites: dict[str, RewrittenRun] = {}
         self.lacks_memory = False
+        # The (node, store incarnation) pairs of the rewrites, and when those were last confirmed.
+        self._incarnations: set[tuple[int, str]] = set()
+        self._member_revision = context.membership.revision
 
     async def compact_runs(self, uses_headroom: bool, is_sequential: bool) -> None:
         """Concurrent jobs on full nodes can each take the memory for the other's second copy."""
@@ -84,8 +92,11 @@ class CompactionRound:
             with get_lease(context).hold_record(get_intent_key(intent.intent_id)):
                 await run_all(map(run_job, assignments, assignments.values()))
                 if self.rewrites:
-                    await get_commit_queue(context).commit_change(intent, self._build_change)
-                    is_committed = True
+                    # After a conflict, the next round rewrites the runs again.
+                    with suppress(ConflictError):
+                        queue = get_commit_queue(context)
+                        await queue.commit_change(intent, self._build_change, self._confirm_holders)
+                        is_committed = True
         finally:
             if not is_committed:
                 with suppress(ShardwireError):
@@ -105,12 +116,22 @@ class CompactionRound:
     async def _rewrite_runs(self, node: int, request: RewriteRequest) -> None:
         context = self._context
         result = await jobs.run_job(context, [node], messages.REWRITE_RUNS, request)
-        proof = ShardProof(request.ticket.intent_id, Shard(node), sorted(result.incarnations))
-        failed_nodes = await find_failed_holders(context, [proof])
         self.lacks_memory |= result.lacks_memory
-        for rewrite in result.rewrites:
-            if failed_nodes.isdisjoint(rewrite.extent.holders):
-                self.rewrites[rewrite.replaced_ids[0]] = rewrite
+        self._incarnations |= result.incarnations
+        self.rewrites.update((rewrite.replaced_ids[0], rewrite) for rewrite in result.rewrites)
+
+    async def _confirm_holders(self, current: Version) -> bool:
+        """Discard the rewrites that have lost a copy since their job stored it."""
+        context = self._context
+        self._member_revision = context.membership.revision
+        proof = ShardProof("", Shard(context.config.node), sorted(self._incarnations))
+        failed_nodes = await find_failed_holders(context, [proof])
+        self.rewrites = {
+            key: rewrite
+            for key, rewrite in self.rewrites.items()
+            if failed_nodes.isdisjoint(rewrite.extent.holders)
+        }
+        return True
 
     def list_rewrites(self, shard: Shard) -> list[RewrittenRun]:
         first_ids = (run[0].id for run in self._runs.get(shard, ()))
@@ -134,4 +155,5 @@ class CompactionRound:
             )
             return replaced or shard
 
-        return Change(tuple(await asyncio.gather(*map(replace_runs, current.shards))), [0])
+        shards = await asyncio.gather(*map(replace_runs, current.shards))
+        return Change(tuple(shards), [0], self._member_revision)

@@ -18,6 +18,7 @@ from shardwire.arrays.messages import DESCRIBE_ARRAY, ArrayRequest, DescribedVer
 from shardwire.arrays.mutations import register_mutation
 from shardwire.catalog import Transaction
 from shardwire.cluster.membership import INCOMPLETE_PREFIX
+from shardwire.cluster.placement import is_writable
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
@@ -162,7 +163,9 @@ async def _build_deletion(
     if is_stale:
         raise CommitConflictError
     members = context.membership.list_members()
-    replicas = min(version.replicas, len({m.failure_domain for m in members if m.is_alive}))
+    replicas = min(
+        version.replicas, max(1, len({m.failure_domain for m in members if is_writable(m)}))
+    )
 
     async def remove_losses(shard: Shard) -> Shard:
         losses = found.get(shard, Losses())

@@ -61,6 +61,8 @@ class SaveRecord(Command, frozen=True):
     # The new shards of the attempt's version. With `schema`, the transaction publishes it.
     shards: tuple[Shard, ...] | None = None
     schema: bytes | None = None
+    # Attempt.members_revision from before the holders of `shards` were confirmed.
+    members_revision: int = 0
 
 
 class DeleteRecord(Command, frozen=True):

@@ -198,6 +198,13 @@ def save_record(
     )
     attempt.issue_command(
         events.SaveRecord(
-            RECORD_KEY, attempt.record, record, checkpoint, conditions, shards, schema
+            RECORD_KEY,
+            attempt.record,
+            record,
+            checkpoint,
+            conditions,
+            shards,
+            schema,
+            attempt.members_revision,
         )
     )

@@ -133,6 +133,7 @@ def _record_event(attempt: Attempt, event: Event) -> None:
             attempt.record_activity(age_seconds)
         case events.MembersChanged(members, revision):
             attempt.members, attempt.members_revision = members, revision
+            attempt.publication.ready_time = None
             reservations.apply_plan(attempt)
 
 
@@ -156,6 +157,9 @@ def _record_failure(attempt: Attempt, command: Command, error: Exception) -> Non
     match command:
         case events.SaveRecord():
             attempt.publication.grant_conditions = attempt.publication.ready_time = None
+            if isinstance(error, errors.ConflictError):
+                # The holder fence has refused the manifests.
+                attempt.publication.assemblies = {}
         case events.PinSnapshot():
             error = pinning.explain_failure(attempt, error)
         case events.AssembleShard():
