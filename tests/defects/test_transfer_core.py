@@ -40,11 +40,6 @@ def drain_and_stop_nodes(client, nodes, delay_seconds):
 
 
 @pytest.mark.parametrize("delay_seconds", [0, pytest.param(COLLECTION_SECONDS, id="control")])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="TR1: drain returns before the keys of accepted pulls have moved",
-)
 def test_drain_moves_keys_of_queued_pull(delay_seconds):
     """O2, O3, T16: an accepted pull with keys survives the removal of drained source nodes."""
     with shardwire.LocalPlatform({"mother": 4, "lab": 2}, catalog="etcd") as platform:

@@ -20,9 +20,9 @@ from msgspec.structs import replace
 from shardwire.arrays.expiry import RETIREMENT_DELAY_SECONDS
 from shardwire.arrays.records import GARBAGE_KEY, RETIREMENT_GRACE_SECONDS
 from shardwire.catalog.backend import KeyRange
-from shardwire.cluster.placement import get_metadata_copy_count
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
+from shardwire.maintenance.key_copies import choose_key_holders
 from shardwire.maintenance.messages import (
     COLLECT,
     GET_STORE_STATE,
@@ -36,7 +36,6 @@ from shardwire.maintenance.messages import (
 from shardwire.maintenance.snapshot import CatalogSnapshot, VersionRecord, get_snapshot_reader
 from shardwire.model import Shard
 from shardwire.rpc.endpoint import Empty
-from shardwire.scan.keys import MIN_KEY_COPY_COUNT, rank_key_holders
 
 logger = logging.getLogger(__name__)
 
@@ -96,6 +95,7 @@ class CollectionLoop:
     async def wait_for_pass(self) -> None:
         """Have the worker compare its store with the catalog, unless that takes long."""
         self._pass_completed.clear()
+        self._completed_request = None
         self._hint.set()
         await self.get_missing_bytes()
 
@@ -172,13 +172,8 @@ class CollectionLoop:
         }
         selections = self._list_pinned_selections(snapshot)
         self._awaits_pruning = len(selections) < len(self._transfer_only_times)
-        pins = [pin for version_pins in snapshot.pins.values() for pin in version_pins]
-        pinned_digests = frozenset(pin.subset.keys.digest for pin in pins if pin.subset.keys)
-        copy_counts = dict.fromkeys(pinned_digests | snapshot.key_digests, MIN_KEY_COPY_COUNT)
-        for version in (record.version for record in snapshot.records.values()):
-            if digest := version.key_digest:
-                count = get_metadata_copy_count(version.replicas)
-                copy_counts[digest] = max(count, copy_counts.get(digest, 0))
+        key_holders = choose_key_holders(self._context.membership, snapshot)
+        node = self._context.config.node
         return CollectRequest(
             state=state,
             open_intents=snapshot.open_intents,
@@ -192,19 +187,11 @@ class CollectionLoop:
                 for key, record in sorted(snapshot.records.items())
                 if self._local_shards[record]
             ),
-            key_digests=frozenset(copy_counts),
-            pinned_key_digests=pinned_digests,
-            held_key_digests=frozenset(
-                digest
-                for digest, count in copy_counts.items()
-                if self._is_key_holder(digest, count)
-            ),
+            key_digests=frozenset(key_holders),
+            pinned_key_digests=snapshot.list_pinned_digests(),
+            held_key_digests=frozenset(key for key, nodes in key_holders.items() if node in nodes),
             expiring_versions=snapshot.retired_keys.difference(snapshot.records),
         )
-
-    def _is_key_holder(self, digest: str, copy_count: int) -> bool:
-        holders = rank_key_holders(self._context.membership, digest)[:copy_count]
-        return any(member.node == self._context.config.node for member in holders)
 
     def _get_local_shards(self, record: VersionRecord) -> tuple[Shard, ...]:
         if record in self._local_shards:

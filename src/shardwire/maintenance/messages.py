@@ -14,7 +14,7 @@ OBJECTS_PER_JOB = 256
 
 # Tags restored copies. It is never opened, because a version already refers to them.
 RESTORE_INTENT = "restore"
-# The size reported for a missing manifest, whose actual size is not recorded.
+# The size reported for a missing manifest or key set, whose actual size is not recorded.
 MANIFEST_BYTES = 4096
 
 Result = TypeVar("Result")

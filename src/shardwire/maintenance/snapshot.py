@@ -65,6 +65,10 @@ class CatalogSnapshot:
     pins: dict[str, list[Pin]]
     retired_keys: frozenset[str]
 
+    def list_pinned_digests(self) -> frozenset[str]:
+        pins = (pin for version_pins in self.pins.values() for pin in version_pins)
+        return frozenset(pin.subset.keys.digest for pin in pins if pin.subset.keys)
+
 
 class SnapshotReader:
     def __init__(self, catalog: Catalog) -> None:

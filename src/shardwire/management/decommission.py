@@ -8,6 +8,8 @@ from shardwire.backup.operations import get_operations
 from shardwire.cluster.messages import DrainProgress, DrainRequest, NodeRequest
 from shardwire.context import ControlContext
 from shardwire.errors import InvalidRequestError
+from shardwire.maintenance.key_copies import list_deficient_keys
+from shardwire.maintenance.snapshot import get_snapshot_reader
 from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.transfer.records import load_active_records
 
@@ -29,6 +31,12 @@ async def drain_node(
     arrays.update(await _list_arrays_on_node(context, request.node))
     if arrays or not request.is_draining:
         return DrainProgress(sorted(arrays))
+    snapshot = await get_snapshot_reader(context.catalog).read_snapshot()
+    dead_nodes = [
+        member.node for member in context.membership.list_members() if not member.is_alive
+    ]
+    if await list_deficient_keys(context, snapshot, [request.node], dead_nodes):
+        return DrainProgress(["(keys of pulls)"])
     # Until now, a new backup could have put files on the node.
     copy = partial(copy_backups, context, request.node)
     is_done = await get_operations(context).poll_job(request, copy) is not None

@@ -29,8 +29,10 @@ from shardwire.cluster.messages import (
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.collection import get_collection_loop
+from shardwire.maintenance.key_copies import list_deficient_keys
 from shardwire.maintenance.losses.control import find_current_losses
 from shardwire.maintenance.losses.messages import Losses, count_rows
+from shardwire.maintenance.messages import MANIFEST_BYTES
 from shardwire.maintenance.repair import measure_under_replicated_bytes
 from shardwire.maintenance.snapshot import get_snapshot_reader
 from shardwire.model import NodeAddress
@@ -83,14 +85,16 @@ async def collect_status_and_losses(
         for member in members
     ]
     silent_nodes = {member.node for member in members} - usage.keys()
-    losses = await find_current_losses(context, snapshot, silent_nodes)
+    losses, key_digests = await asyncio.gather(
+        find_current_losses(context, snapshot, silent_nodes),
+        list_deficient_keys(context, snapshot, [member.node for member in members], silent_nodes),
+    )
+    shard_bytes = measure_under_replicated_bytes(snapshot, missing_bytes, map_domains(members))
     status = ClusterStatus(
         cluster=context.config.cluster,
         nodes=nodes,
         pin_count=sum(map(len, snapshot.pins.values())),
-        under_replicated_bytes=measure_under_replicated_bytes(
-            snapshot, missing_bytes, map_domains(members)
-        ),
+        under_replicated_bytes=shard_bytes + MANIFEST_BYTES * len(key_digests),
         lost_row_count=sum(count_rows(item.lost_ranges) for item in losses.values()),
         unavailable_row_count=sum(count_rows(item.unavailable_ranges) for item in losses.values()),
     )
