@@ -213,11 +213,6 @@ def test_drop_frees_memory_beside_an_array_with_lost_rows(has_lost_array):
 
 @requires_root
 @parametrize_trigger("cuts_manifest_holders")
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RA7: under_replicated_bytes is 0 while a wiped node has restored nothing",
-)
 def test_status_counts_copies_of_node_that_cannot_read_their_manifest(cuts_manifest_holders):
     """O11, P6.a: the restarted node has extents of one shard, but not its manifest."""
     table = generate_random_table(60)

@@ -117,12 +117,9 @@ class ReferenceTracker:
         return list(missing.values())
 
     def measure_unreadable_bytes(self) -> int:
-        """Return the size of the shards whose manifest this node should hold but cannot get."""
-        return sum(
-            local.shard.stored_bytes
-            for local in self._shards.values()
-            if not local.is_resolved and self._node in local.shard.manifest_holders
-        )
+        """Return the size of the shards whose local extents are unknown without their manifest."""
+        shards = self._shards.values()
+        return sum(local.shard.stored_bytes for local in shards if not local.is_resolved)
 
     def _add_shard(self, manifest_id: str, shard: Shard, sequence: int) -> _LocalShard:
         local = _LocalShard(shard, {}, sequence, is_resolved=self._node not in shard.extent_holders)
