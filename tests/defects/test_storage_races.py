@@ -187,11 +187,6 @@ def test_corrupt_copy_is_replaced_while_rows_are_updated(runs_updates):
 
 
 @parametrize_trigger("has_lost_array")
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RA6: One lost array stops a rebooted node from freeing memory",
-)
 def test_drop_frees_memory_beside_an_array_with_lost_rows(has_lost_array):
     """A16: storage.md keeps only the objects that are older than an unreadable manifest."""
     with start_platform(3) as platform:

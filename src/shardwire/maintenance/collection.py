@@ -183,6 +183,7 @@ class CollectionLoop:
                     selections.get(key),
                     key in snapshot.pins,
                     key in snapshot.retired_keys,
+                    record.version.array,
                 )
                 for key, record in sorted(snapshot.records.items())
                 if self._local_shards[record]

@@ -104,11 +104,13 @@ class Collector:
         unreadable_sequence = self._references.get_unreadable_sequence()
         if unreadable_sequence is None:
             return candidates
+        resolved_ids = self._references.list_resolved_candidates()
         # A manifest lists no object that was created after it, apart from restored copies.
         return [
             info
             for info in candidates
-            if info.created_sequence > unreadable_sequence and info.intent_id != RESTORE_INTENT
+            if info.id in resolved_ids
+            or (info.created_sequence > unreadable_sequence and info.intent_id != RESTORE_INTENT)
         ]
 
     def _list_readable_manifests(self, object_ids: set[str], request: CollectRequest) -> set[str]:

@@ -52,6 +52,7 @@ class Reference(Struct, frozen=True):
     selections: frozenset[PinnedSelection] | None = None
     is_pinned: bool = False
     is_retired: bool = False
+    array: str = ""
 
 
 class CollectRequest(Struct, frozen=True, kw_only=True):

@@ -32,6 +32,7 @@ class _LocalShard:
     has_all_objects: bool = False
     # Retained, so that scans find them, and the shard's next manifest costs only its changed pages.
     holdings: Holdings | None = None
+    array: str = ""
 
 
 class ReferenceTracker:
@@ -48,6 +49,8 @@ class ReferenceTracker:
         self._listed_sequence = -1
         # The objects that no resolved manifest needs whole. The caller removes those it frees.
         self.candidate_ids: set[str] = set()
+        # The array of each candidate that a manifest has listed. Arrays never share an object ID.
+        self._candidate_arrays: dict[str, str] = {}
 
     def update_references(self, references: Sequence[Reference]) -> None:
         sequence = self._store.get_sequence()
@@ -55,22 +58,26 @@ class ReferenceTracker:
         self._listed_sequence = sequence
 
         required = _merge_references(references)
+        arrays = {shard.manifest_id: each.array for each in references for shard in each.shards}
+        self._candidate_arrays = {
+            key: array for key, array in self._candidate_arrays.items() if key in self.candidate_ids
+        }
         # Keeps the replaced manifests' pages in memory until their successors are resolved.
         previous_shards = self._shards.copy()
         for manifest_id, local in previous_shards.items():
             if local.selections is None and (
                 manifest_id not in required or required[manifest_id][1] is not None
             ):
-                self.candidate_ids.update(self._store.filter_present(local.copies))
+                self._add_candidates(local)
             if manifest_id not in required:
                 del self._shards[manifest_id]
         for manifest_id, (shard, selections) in required.items():
             local = self._shards.get(manifest_id) or self._add_shard(manifest_id, shard, sequence)
             if local.shard != shard:
                 # Repair has given the same manifest other holders.
-                self.candidate_ids.update(self._store.filter_present(local.copies))
+                self._add_candidates(local)
                 local = self._add_shard(manifest_id, shard, local.first_sequence)
-            local.selections = selections
+            local.selections, local.array = selections, arrays[manifest_id]
             if not local.is_resolved:
                 self._resolve_extents(local)
             if selections is None:
@@ -91,6 +98,11 @@ class ReferenceTracker:
         return max(
             (local.first_sequence for local in shards if not local.is_resolved), default=None
         )
+
+    def list_resolved_candidates(self) -> set[str]:
+        """Return the candidates of the arrays that have no unreadable manifest."""
+        arrays = {local.array for local in self._shards.values() if not local.is_resolved}
+        return {key for key, array in self._candidate_arrays.items() if array not in arrays}
 
     def list_pinned_candidates(self) -> dict[str, Selections]:
         """Return the candidates that pinned selections need in part."""
@@ -120,6 +132,11 @@ class ReferenceTracker:
         """Return the size of the shards whose local extents are unknown without their manifest."""
         shards = self._shards.values()
         return sum(local.shard.stored_bytes for local in shards if not local.is_resolved)
+
+    def _add_candidates(self, local: _LocalShard) -> None:
+        object_ids = self._store.filter_present(local.copies)
+        self.candidate_ids.update(object_ids)
+        self._candidate_arrays.update(dict.fromkeys(object_ids, local.array))
 
     def _add_shard(self, manifest_id: str, shard: Shard, sequence: int) -> _LocalShard:
         local = _LocalShard(shard, {}, sequence, is_resolved=self._node not in shard.extent_holders)
