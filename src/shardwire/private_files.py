@@ -2,10 +2,10 @@
 
 import os
 import stat
-import tempfile
 from contextlib import suppress
 from pathlib import Path
 
+from shardwire.durable_files import choose_temporary_path, replace_file, sync_directory_entry
 from shardwire.errors import InvalidRequestError
 
 
@@ -35,9 +35,13 @@ def _check_owner(path: Path) -> None:
 
 
 def write_private_file(path: Path, content: str) -> None:
-    """Atomically replace `path` with a file of mode 0600."""
+    """Atomically and durably replace `path` with a file of mode 0600."""
+    new_directories = [directory for directory in path.parents if not directory.exists()]
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    descriptor, temporary_path = tempfile.mkstemp(dir=path.parent)
-    with open(descriptor, "w", encoding="utf-8") as file:
+    with (
+        replace_file(path, choose_temporary_path(path), 0o600) as descriptor,
+        open(descriptor, "w", encoding="utf-8", closefd=False) as file,
+    ):
         file.write(content)
-    os.replace(temporary_path, path)
+    for directory in new_directories:
+        sync_directory_entry(directory)

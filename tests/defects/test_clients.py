@@ -341,11 +341,6 @@ def test_pin_run_waits_for_command_that_handles_interrupt(client, name, has_trig
 
 
 @pytest.mark.parametrize("mode", [0o600, 0o644], ids=["trigger", "control"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL13: export turns a 0600 file into 0644",
-)
 def test_export_keeps_mode_of_replaced_file(client, name, tmp_path, mode):
     """C6: replacing a private file must not make the rows readable by other users."""
     client.write(name, {"x": [1]})
@@ -357,11 +352,6 @@ def test_export_keeps_mode_of_replaced_file(client, name, tmp_path, mode):
 
 
 @pytest.mark.parametrize("output_path", ["/dev/stdout", "-"], ids=["trigger", "control"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL16: export /dev/stdout mixes a message into the rows",
-)
 def test_export_to_standard_output_has_only_rows(client, name, output_path):
     client.write(name, {"x": ["a"]})
     assert check_command("export", name, output_path, "--format", "csv").stdout == '"x"\n"a"\n'

@@ -547,11 +547,6 @@ def test_export_of_minimum_timestamp_can_be_appended(client, name, tmp_path, has
 
 
 @list_cases("signal_number", control=signal.SIGINT, sigterm=signal.SIGTERM, sighup=signal.SIGHUP)
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO24: SIGTERM leaves a hidden partial export",
-)
 def test_stopped_export_leaves_no_file(client, name, tmp_path, signal_number):
     """C6 (no explicit promise): `timeout`, Slurm and a closed terminal send these signals."""
     client.write(name, {"x": np.arange(20_000_000)})

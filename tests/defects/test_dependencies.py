@@ -266,11 +266,6 @@ def test_audit_log_keeps_first_event_after_full_disk(tmp_path, is_triggered):
 
 @requires_ext4
 @parametrize_trigger
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="DE7: After a power loss, a finished export and init's ca.key are empty",
-)
 def test_finished_export_survives_power_loss(ext4_disk, is_triggered):
     """C6: rename(2) does not write the file's data to the disk."""
     with start_platform() as platform:
@@ -286,11 +281,6 @@ def test_finished_export_survives_power_loss(ext4_disk, is_triggered):
 
 @requires_ext4
 @parametrize_trigger
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="DE7: After a power loss, a finished export and init's ca.key are empty",
-)
 def test_cluster_directory_survives_power_loss(ext4_disk, is_triggered):
     """O1, S11: write_private_file renames without fsync."""
     directory = ext4_disk.path / "cluster"

@@ -31,11 +31,11 @@ from shardwire.backup.file_format import (
     encode_header,
     list_directory,
     read_header,
-    sync_directory,
     write_file,
 )
 from shardwire.backup.messages import BACKUP_ID_PATTERN, Backup, BackupRecord, DirectoryEntry
 from shardwire.config import NodeConfig
+from shardwire.durable_files import sync_directory
 from shardwire.errors import CorruptDataError, DataUnavailableError, InvalidRequestError
 from shardwire.limits import validate_name
 from shardwire.model import generate_id

@@ -76,14 +76,6 @@ def list_directory(path: Path) -> list[str]:
         return []
 
 
-def sync_directory(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
 @contextmanager
 def convert_os_errors(path: Path) -> Iterator[None]:
     try:

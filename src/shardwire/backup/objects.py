@@ -20,7 +20,6 @@ from shardwire.backup.file_format import (
     MissingFileError,
     encode_header,
     open_file,
-    sync_directory,
     write_file,
 )
 from shardwire.backup.messages import (
@@ -36,6 +35,7 @@ from shardwire.backup.messages import (
 from shardwire.backup.object_jobs import combine_errors
 from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
+from shardwire.durable_files import sync_directory
 from shardwire.encoding import Block
 from shardwire.encoding.tables import (
     CHECKSUM,

@@ -21,6 +21,7 @@ from shardwire.cli.command import (
 )
 from shardwire.cli.output import format_bytes, format_schema, print_result
 from shardwire.cli.selection import add_selection_options, read_selection_options
+from shardwire.errors import InvalidRequestError
 from shardwire.files.formats import CsvOptions, FileFormat, infer_format
 
 if TYPE_CHECKING:
@@ -99,9 +100,17 @@ def load_files(arguments: argparse.Namespace) -> None:
 
 
 def export_array(arguments: argparse.Namespace) -> None:
+    from shardwire.files.output_file import find_descriptor
     from shardwire.files.writer import write_file
 
     path = None if arguments.path == "-" else Path(arguments.path)
+    is_standard_output = path is None or find_descriptor(path) == 1
+    if is_standard_output and arguments.json:
+        raise InvalidRequestError(
+            "--json and the rows cannot share standard output: export to a file, or omit --json"
+        )
+    if path and is_standard_output and not path.suffix:
+        path = None
     file_format = arguments.format or (infer_format(path) if path else FileFormat.CSV)
     with open_client(arguments) as client:
         options = read_selection_options(arguments, client, arguments.name)
@@ -112,7 +121,7 @@ def export_array(arguments: argparse.Namespace) -> None:
             _track_progress(source, row_count) as (reader, totals),
         ):
             write_file(reader, path, file_format)
-    if path is not None:
+    if not is_standard_output:
         print_result(arguments, totals, f"Exported {totals} to {path}")
 
 

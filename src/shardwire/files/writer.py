@@ -1,9 +1,6 @@
 """An Arrow stream written to a file, in bounded memory."""
 
-import os
-import sys
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
 import pyarrow as pa
@@ -12,6 +9,7 @@ from pyarrow import csv
 from shardwire.client.parallel import map_parallel
 from shardwire.errors import InvalidRequestError
 from shardwire.files.formats import COMPRESSION_CODECS, DELIMITERS, FileFormat
+from shardwire.files.output_file import is_special_file, open_output
 from shardwire.files.parquet_concatenation import concatenate_parquet, serialize_parquet
 from shardwire.host_limits import count_cores
 
@@ -44,10 +42,10 @@ def write_file(reader: pa.RecordBatchReader, path: Path | None, file_format: Fil
         # Only the stream format can store the dictionaries of an empty batch.
         if table.num_rows or file_format == FileFormat.ARROW_STREAM
     )
-    codec = None if path is None or _is_special_file(path) else COMPRESSION_CODECS.get(path.suffix)
+    codec = None if path is None or is_special_file(path) else COMPRESSION_CODECS.get(path.suffix)
     member_codec = codec if codec in _MULTI_MEMBER_CODECS and file_format in DELIMITERS else None
     try:
-        with _open_output(path, None if member_codec else codec) as sink:
+        with open_output(path, None if member_codec else codec) as sink:
             if file_format in DELIMITERS:
                 sink.writelines(_serialize_csv(tables, schema, file_format, member_codec))
             elif file_format == FileFormat.PARQUET:
@@ -200,26 +198,3 @@ def _group_batches(reader: pa.RecordBatchReader, group_bytes: int) -> Iterator[p
             batches, byte_count = [], 0
     if batches:
         yield pa.Table.from_batches(batches)
-
-
-def _is_special_file(path: Path) -> bool:
-    return path.exists() and not path.is_file()
-
-
-@contextmanager
-def _open_output(path: Path | None, codec: str | None) -> Iterator[pa.NativeFile]:
-    if path is None or _is_special_file(path):
-        # A pipe or a device cannot be replaced by a rename.
-        with open(path or os.dup(sys.stdout.fileno()), "wb") as file:
-            yield pa.PythonFile(file, mode="w")
-        return
-    target_path = path.resolve()
-    if not target_path.parent.is_dir():
-        raise InvalidRequestError(f"cannot write {path}: {target_path.parent} is not a directory")
-    temporary_path = target_path.with_name(f".{target_path.name}.{os.getpid()}.partial")
-    try:
-        with pa.output_stream(temporary_path, codec) as sink:
-            yield sink
-        temporary_path.replace(target_path)
-    finally:
-        temporary_path.unlink(missing_ok=True)
