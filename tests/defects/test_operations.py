@@ -181,11 +181,6 @@ def test_removed_node_does_not_rejoin_after_restart(deployment):
         assert not wait_until(lambda: len(client.get_status().nodes) == 3, timeout=30)
 
 
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="JO37: --hosts node[01-24] is misread",
-)
 def test_remove_node_succeeds_immediately_after_process_exit(deployment):
     deployment.create_configuration(node_count=3)
     deployment.start_nodes(node_count=3)

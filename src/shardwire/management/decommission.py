@@ -5,13 +5,15 @@ from functools import partial
 from shardwire.arrays.records import list_versions
 from shardwire.backup.draining import copy_backups
 from shardwire.backup.operations import get_operations
-from shardwire.cluster.messages import DrainProgress, DrainRequest, NodeRequest
+from shardwire.cluster.messages import PING, DrainProgress, DrainRequest, NodeRequest
 from shardwire.context import ControlContext
-from shardwire.errors import InvalidRequestError
+from shardwire.errors import ConflictError, InvalidRequestError, NodeUnreachableError
 from shardwire.maintenance.key_copies import list_deficient_keys
 from shardwire.maintenance.snapshot import get_snapshot_reader
 from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.transfer.records import load_active_records
+
+_PING_TIMEOUT_SECONDS = 0.5
 
 
 async def drain_node(
@@ -49,6 +51,12 @@ async def remove_node(context: ControlContext, request: NodeRequest, caller: Cal
     if context.membership.get_member(request.node) is None:
         return Empty()
     if context.membership.is_alive(request.node):
+        address = context.membership.get_address(request.node)
+        try:
+            await context.rpc.call_control(address, PING, Empty(), timeout=_PING_TIMEOUT_SECONDS)
+        except NodeUnreachableError as error:
+            # The client repeats the request until the failure detector has decided.
+            raise ConflictError(f"node {request.node} may still be running: {error}") from None
         raise InvalidRequestError(f"node {request.node} is running: drain and stop it first")
     if arrays := await _list_arrays_on_node(context, request.node):
         raise InvalidRequestError(
