@@ -7,7 +7,7 @@
   not inherit the base's corruption mark.
 - **Fix.** `derive` verifies its base. After `CorruptDataError` the update stores whole extents, and a
   manifest is sent whole. Testing only the mark would miss a base that nobody has read yet. The store
-  now logs each corrupt object, whoever finds it.
+  now logs each corrupt object, whoever finds it, and the status counts it at once.
 - **Tests.** `test_corrupt_copy_is_replaced_while_rows_are_updated`,
-  `test_derive_refuses_and_marks_a_corrupt_base`.
+  `test_derive_refuses_and_marks_a_corrupt_base`, `tests/maintenance/test_corruption_status.py`.
 - **Cost.** Each holder checksums a changed extent or manifest once more. The time was not measured.

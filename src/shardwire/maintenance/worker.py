@@ -34,7 +34,6 @@ def register_worker(context: WorkerContext) -> None:
     restorer = Restorer(context.store, copier, partial(is_responsive, context))
     key_restorer = KeyRestorer(context)
     scrubber = Scrubber(context.store)
-    corrupt_count = 0
 
     def wait_for_store(request: messages.StoreWaitRequest, call: DataCall) -> Empty:
         """Return once the store has grown or has found a corrupt copy, or after the timeout."""
@@ -51,18 +50,18 @@ def register_worker(context: WorkerContext) -> None:
     def collect_garbage(
         request: messages.CollectRequest, call: DataCall
     ) -> messages.CollectResponse:
-        nonlocal corrupt_count
         # Read first, so that the result includes everything that a finished scrub has found.
         is_unverified = scrubber.suspects_corruption or not request.has_registered
         result = collector.collect_garbage(request)
-        previous_count, corrupt_count = corrupt_count, collector.get_state().corrupt_count
-        if corrupt_count and not previous_count:
+        corrupt_count = collector.get_state().corrupt_count
+        if corrupt_count and not context.corrupt_count:
             scrubber.report_corruption()
             is_unverified = True
         retain_key_filters(request.pinned_key_digests)
         has_keys = key_restorer.restore_key_sets(request.held_key_digests)
         restorer.set_missing_copies(result.missing_copies, result.retired_ids)
         context.missing_bytes = None if is_unverified else result.missing_bytes
+        context.corrupt_count = corrupt_count
         is_complete = result.is_complete and has_keys and not is_unverified
         return messages.CollectResponse(is_complete, context.missing_bytes)
 

@@ -10,10 +10,10 @@ from shardwire.rpc.endpoint import Empty
 def register_worker(context: WorkerContext) -> None:
     def get_usage(request: Empty, call: DataCall) -> WorkerReport:
         usage = context.store.get_usage()
+        is_stale = len(context.store.list_corrupt_ids()) > context.corrupt_count
+        missing_bytes = None if is_stale else context.missing_bytes
         return WorkerReport(
-            NodeUsage(
-                usage.used_bytes, usage.reserved_bytes, usage.budget_bytes, context.missing_bytes
-            ),
+            NodeUsage(usage.used_bytes, usage.reserved_bytes, usage.budget_bytes, missing_bytes),
             context.directory.get_view_revision(),
             context.traffic.get_traffic(),
         )
