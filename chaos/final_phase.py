@@ -1,8 +1,9 @@
 """After the last fault: resolve every transfer, read and drop every array, measure what is left."""
 
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -27,6 +28,9 @@ _POLL_SECONDS = 0.25
 _RECOVERY_TIMEOUT = 10.0
 _THREAD_COUNT = 24
 
+# Destroys one failure domain of a cluster, and restarts it on exit.
+DestroyDomain = Callable[[Side], AbstractContextManager[object]]
+
 
 def measure_usage(recorder: Recorder, side: Side) -> dict[str, int]:
     status = _get_status(recorder, side)
@@ -38,7 +42,7 @@ def measure_usage(recorder: Recorder, side: Side) -> dict[str, int]:
 
 
 def verify_and_drop_arrays(
-    recorder: Recorder, config: WorkloadConfig, repair_timeout: float
+    recorder: Recorder, config: WorkloadConfig, repair_timeout: float, destroy_domain: DestroyDomain
 ) -> None:
     pulls = [transfer.request for transfer in group_transfers(load_history(recorder.directory))]
     with ThreadPoolExecutor(_THREAD_COUNT) as pool:
@@ -53,7 +57,8 @@ def verify_and_drop_arrays(
                 violation = Violation("P6", f"cannot list arrays: {listing.format_summary()}")
                 append_record(recorder.directory, "runner", violation)
             names = [n for n in listing.response.names or () if n.startswith(config.prefix)]
-            list(pool.map(partial(_read_and_drop_array, recorder, deadline, side), names))
+            with destroy_domain(side):
+                list(pool.map(partial(_read_and_drop_array, recorder, deadline, side), names))
 
 
 def record_final_usage(

@@ -6,8 +6,9 @@ import re
 import time
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, nullcontext
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from unittest.mock import patch
 
@@ -49,7 +50,11 @@ _MAX_GROWTH_FACTOR = 16
 
 @contextmanager
 def run_workload(
-    seed: int, profiles: dict[Side, str], directory: Path, options: WorkloadOptions
+    seed: int,
+    profiles: dict[Side, str],
+    directory: Path,
+    options: WorkloadOptions,
+    destroy_domain: final_phase.DestroyDomain = nullcontext,
 ) -> Iterator[list[ClientProcess]]:
     """Run clients for the duration of the block, then the final phase."""
     config = WorkloadConfig(
@@ -84,7 +89,9 @@ def run_workload(
                 client.request_stop()
             for client in clients:
                 client.wait_for_exit()
-        final_phase.verify_and_drop_arrays(recorder, config, options.cleanup_timeout)
+        final_phase.verify_and_drop_arrays(
+            recorder, config, options.cleanup_timeout, destroy_domain
+        )
         final_phase.record_final_usage(recorder, baselines, options.cleanup_timeout)
 
 
@@ -123,12 +130,23 @@ def run_local_seed(seed: int, directory: Path, profile: Profile) -> None:
         if profile.workload.retains_versions:
             _separate_backup_directories(platform, SIDES[seed // 2 % 2])
         profiles = {side: str(platform.get_profile_path(side)) for side in SIDES}
+        has_copies = profile.workload.replicas != 1
+        destroy = partial(_destroy_domain, platform, seed) if has_copies else nullcontext
         try:
-            with run_workload(seed, profiles, directory, profile.workload) as clients:
+            with run_workload(seed, profiles, directory, profile.workload, destroy) as clients:
                 Injector(platform, clients, directory).inject_faults(seed, profile)
             _log_remaining_objects(platform)
         finally:
             _check_logs(save_node_logs(platform, directory), directory, profile)
+
+
+@contextmanager
+def _destroy_domain(platform: shardwire.LocalPlatform, seed: int, side: Side) -> Iterator[None]:
+    """Each node of a local platform is its own failure domain."""
+    node = random.Random(f"{seed}/{side}").choice(platform.list_nodes(side))
+    node.kill(wipe=True)
+    yield
+    node.start()
 
 
 def _log_remaining_objects(platform: shardwire.LocalPlatform) -> None:
