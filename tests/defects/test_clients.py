@@ -154,11 +154,6 @@ def test_appended_enum_value_reads_back_in_polars(client, name, has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL7: An unclosed quote merges 100,000 rows",
-)
 def test_load_refuses_unclosed_quote_before_last_chunk(client, name, tmp_path, has_trigger):
     """C8: a quote that is never closed is an error. The trigger puts it before byte 4 MiB."""
     path = tmp_path / "rows.csv"
@@ -365,11 +360,6 @@ def test_export_to_standard_output_has_only_rows(client, name, output_path):
         ("tsv", "city, state"),
         pytest.param("tsv.gz", "city", id="control"),
     ],
-)
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL14: Some exports cannot be appended",
 )
 def test_export_can_be_appended(client, name, tmp_path, suffix, column_name):
     """C7: an array's export can always be appended to it. Refusing the export is also right."""

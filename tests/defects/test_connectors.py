@@ -96,11 +96,6 @@ def test_polars_object_column_is_stored_or_refused(client, name, has_trigger):
 
 
 @list_cases("part", control="5 inch pipe", inch_mark='5" pipe')
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO2: A one-column CSV file gains a null row",
-)
 def test_single_column_csv_gets_no_extra_row(client, name, tmp_path, part):
     """C6, A5: a quote inside an unquoted value is an ordinary character."""
     path = tmp_path / "rows.csv"
@@ -414,11 +409,6 @@ def test_load_refuses_invalid_utf8_in_parquet_strings(client, name, tmp_path, ha
     iso_week=("%G-W%V-%u", "2024-W05-3", "2024-01-31"),
     day_before_month=("%Y-%d-%m", "2024-03-04", "2024-04-03"),
 )
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO8: --timestamp-format drops zones and swaps day and month",
-)
 def test_timestamp_format_applies_or_fails(client, name, tmp_path, time_format, text, expected):
     """C8: a time is never silently misread."""
     path = tmp_path / "rows.csv"
@@ -437,11 +427,6 @@ def test_timestamp_format_applies_or_fails(client, name, tmp_path, time_format, 
     cents=("99999999999999.99", "replace"),
     exponent=("1.2345678901234567890123e5", "replace"),
 )
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO12: Long numbers are rounded, without even the warning",
-)
 def test_load_warns_about_rounded_numbers(client, name, tmp_path, text, mode):
     """C8: `load` warns about numbers with more digits than float64 holds."""
     client.write(name, {"id": [0], "x": [0.5]})
@@ -453,11 +438,6 @@ def test_load_warns_about_rounded_numbers(client, name, tmp_path, text, mode):
 
 
 @list_cases("first_text", control="0.5", restart="100")
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO12: Long numbers are rounded, without even the warning",
-)
 def test_restarted_load_warns_about_rounded_numbers(client, name, tmp_path, first_text):
     """C8: the second attempt of `load` has the warnings of a first one."""
     path = tmp_path / "rows.csv"
@@ -534,11 +514,6 @@ def test_unrepresentable_key_in_file_matches_nothing(client, name, tmp_path, has
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO25: Nor can one with the minimum timestamp",
-)
 def test_export_of_minimum_timestamp_can_be_appended(client, name, tmp_path, has_trigger):
     """C7: pd.Timestamp.min is a common sentinel."""
     client.write(name, {"time": [pd.Timestamp.min if has_trigger else pd.Timestamp.max]})
@@ -664,11 +639,6 @@ def test_outbound_rate_is_zero_without_receivers(has_trigger):
 
 
 @list_cases("part", control="5 inch pipe", inch_mark='5" pipe')
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL7: An unclosed quote merges 100,000 rows",
-)
 def test_text_after_closing_quote_fails(client, name, tmp_path, part):
     """C8: the inch mark puts a chunk boundary inside the next value."""
     path = tmp_path / "rows.csv"

@@ -1,96 +1,108 @@
-"""Parses CSV text on several threads, which pyarrow does only for a whole file in memory.
+"""Cuts CSV text into chunks of whole rows, and checks their quotes, which Arrow does not."""
 
-Only a sequential parse knows whether a line break is inside a quoted value. Chunks are therefore
-cut at probable row ends, and each cut is verified by the parse of the chunk before it.
-"""
-
+import re
 from codecs import BOM_UTF8
 from collections.abc import Iterator
-from functools import partial
-from itertools import chain, pairwise, repeat
 
 import numpy as np
 import pyarrow as pa
-from pyarrow import csv
+import pyarrow.compute as pc
 
-from shardwire.client.parallel import map_parallel
-from shardwire.files.csv_checks import CsvChecker, QuoteError
-from shardwire.host_limits import count_cores
+from shardwire.files.formats import MAX_CSV_ROW_BYTES, CsvOptions
 
-_MAX_THREAD_COUNT = 12
-_MAX_SEARCHED_LINE_COUNT = 1000
+_LINE_PATTERN = re.compile(rb"[^\r\n]*+(?:\r\n?|\n)")
+_QUOTE_HINT = "see --no-quoting and --escape-character"
 
 
-def parse_chunks(
-    stream: pa.NativeFile,
-    schema: pa.Schema,
-    read_options: csv.ReadOptions,
-    parse_options: csv.ParseOptions,
-    convert_options: csv.ConvertOptions,
-    checker: CsvChecker,
-) -> Iterator[pa.RecordBatch]:
-    """Yield the rows of a UTF-8 stream. `convert_options` must have the type of every column.
+class CsvSplitter:
+    """`options.delimiter` must be set. Malformed text raises ValueError."""
 
-    Raises:
-        ValueError: The text is invalid or a cut is wrong. The rows yielded so far are right.
-    """
-    # A chunk that ends inside quotes takes this row as part of its last value.
-    null_row = (parse_options.delimiter * (len(schema) - 1) + "\n").encode()
+    def __init__(self, options: CsvOptions) -> None:
+        self._options = options
+        delimiter = rf"\x{ord(options.delimiter or ''):02x}"
+        escape = rf"\x{ord(options.escape_character):02x}" if options.escape_character else ""
+        escaped = f"|{escape}(?s:.)" if escape else ""
+        separators = rf"\r\n{delimiter}"
+        quoted = f'"(?:[^"{escape}]|""{escaped})*+" *+'
+        value = f"(?:[^{separators}{escape}]{escaped})*+"
+        if options.has_quoting:
+            # A quote inside an unquoted value is an ordinary character.
+            value = f'(?:{quoted}|(?:[^"{separators}{escape}]{escaped}){value}|)'
+        leading_values = f"(?:{value}{delimiter})*+"
+        row = rf"{leading_values}{value}(?:\r\n?|\n)"
+        self._row_pattern = re.compile(row.encode())
+        self._last_value_pattern = re.compile(f"({leading_values})({quoted})?".encode())
+        # Arrow's engine never backtracks, and has no possessive quantifiers.
+        self._rows_pattern = f"^(?:{row.replace('*+', '*')})+"
+        self._escape = (options.escape_character or "").encode()
+        self._special_bytes = self._escape + b'"' * options.has_quoting
 
-    def parse_chunk(task: tuple[tuple[bytes, bytes], csv.ReadOptions]) -> list[pa.RecordBatch]:
-        (text, next_text), header_options = task
-        if header_options is not read_options and text.startswith(BOM_UTF8):
-            raise ValueError("the parser would drop the first character of the chunk")
-        options = csv.ReadOptions(
-            use_threads=False,
-            block_size=len(text),
-            skip_rows=header_options.skip_rows,
-            column_names=header_options.column_names,
-        )
-        may_have_identifier = checker.search_chunk(text, options.skip_rows)
-        parse = partial(csv.read_csv, pa.py_buffer(text), options, parse_options)
-        table = parse(convert_options)
-        if table.schema != schema or not table.num_rows:
-            raise ValueError("the chunk ends inside the header")
-        if (last_value := table.columns[-1][-1]).is_valid:
-            message = f"the quote before {str(last_value).strip()[:40]!r} is never closed"
-            raise ValueError(message) if next_text else QuoteError(message)
-        if may_have_identifier or checker.has_suspect_values(table):
-            checker.check_values(table, parse(checker.text_options))
-        return list(table[:-1].to_batches())
+    def iterate_chunks(self, stream: pa.NativeFile, block_bytes: int) -> Iterator[bytes]:
+        """Yield the rows of a UTF-8 stream, from the header on. Each ends in a line break."""
+        text, skipped_count = stream.read(len(BOM_UTF8)).removeprefix(BOM_UTF8), 0
+        is_before_header, is_last = not self._options.column_names, False
+        while not is_last:
+            # The size grows with a long row, so that its start is not scanned for every block.
+            text += stream.read(max(block_bytes, len(text) // 2))
+            next_byte = stream.read(1)
+            is_last = not next_byte
+            if next_byte == b"\n":
+                # A chunk must not end between the two bytes of CRLF.
+                text, next_byte = text + next_byte, b""
+            if is_last and text and not text.endswith((b"\r", b"\n")):
+                text += b"\n"
+            start = 0
+            while skipped_count < self._options.skip_rows:
+                if not (line := _LINE_PATTERN.match(text, start)):
+                    start = len(text)
+                    break
+                start, skipped_count = line.end(), skipped_count + 1
+            text = text[start:].lstrip(b"\r\n") if is_before_header else text[start:]
+            if stop := self._find_rows_end(text):
+                chunk, text, is_before_header = text[:stop], text[stop:], False
+                yield self._protect_literal_escapes(chunk)
+            if text:
+                self._check_incomplete_row(text, is_last)
+            text += next_byte
 
-    chunks = _cut_chunks(stream, read_options.block_size, null_row)
-    header_options = chain([read_options], repeat(csv.ReadOptions(column_names=schema.names)))
-    tasks = zip(pairwise(chain(chunks, [b""])), header_options, strict=False)
-    for batches in map_parallel(parse_chunk, tasks, min(count_cores(), _MAX_THREAD_COUNT)):
-        yield from batches
+    def split_first_row(self, chunk: bytes) -> tuple[bytes, bytes]:
+        stop = match.end() if (match := self._row_pattern.match(chunk)) else 0
+        return chunk[:stop], chunk[stop:]
+
+    def _find_rows_end(self, text: bytes) -> int:
+        """Return the size of the complete, well-formed rows at the start of `text`."""
+        if not any(byte in text for byte in self._special_bytes):
+            return max(text.rfind(b"\n"), text.rfind(b"\r")) + 1
+        remainder = pc.replace_substring_regex(wrap_bytes(text), self._rows_pattern, "")
+        return len(text) - int(pc.binary_length(remainder)[0].as_py())
+
+    def _check_incomplete_row(self, text: bytes, is_last: bool) -> None:
+        match = self._last_value_pattern.match(text)
+        assert match is not None
+        excerpt = text[match.end(1) : match.end(1) + 60].decode(errors="replace")
+        if self._options.has_quoting and match[2] and match.end() < len(text):
+            character = chr(text[match.end()])
+            hint = f"pass --delimiter {character!r}" if character in ",;|\t" else _QUOTE_HINT
+            raise ValueError(f"text follows the closing quote of the value at {excerpt!r}; {hint}")
+        if not is_last and len(text) <= MAX_CSV_ROW_BYTES:
+            return
+        limit = f"the row limit of {MAX_CSV_ROW_BYTES} bytes"
+        if self._options.has_quoting and excerpt.startswith('"') and not match[2]:
+            state = "never closed" if is_last else f"not closed within {limit}"
+            raise ValueError(f"the quote before {excerpt[1:]!r} is {state}; {_QUOTE_HINT}")
+        problem = "ends in the escape character" if is_last else f"exceeds {limit}"
+        raise ValueError(f"the row with the value {excerpt!r} {problem}")
+
+    def _protect_literal_escapes(self, chunk: bytes) -> bytes:
+        r"""Double an escape character before a letter or digit. Arrow would turn \N into N."""
+        if not self._escape or self._escape not in chunk:
+            return chunk
+        escape = re.escape(self._escape)
+        pattern = rb"(%b[^0-9A-Za-z\x80-\xff])|(%b)" % (escape, escape)
+        return re.sub(pattern, lambda match: match[1] or match[2] * 2, chunk)
 
 
-def _cut_chunks(stream: pa.NativeFile, block_bytes: int, suffix: bytes) -> Iterator[bytes]:
-    """Yield runs of whole lines, each followed by `suffix`."""
-    remainder = b""
-    while block := stream.read(block_bytes):
-        stop = _find_row_end(block, remainder.count(b'"'))
-        if stop:
-            yield b"".join([remainder, memoryview(block)[:stop], suffix])
-            remainder = b""
-        remainder += block[stop:]
-        if len(remainder) > block_bytes:
-            raise ValueError(f"a row is longer than {block_bytes=}")
-    if remainder:
-        yield remainder + b"\n" + suffix
-
-
-def _find_row_end(block: bytes, previous_quote_count: int) -> int:
-    """Return the end of the last line with balanced quotes, or else of the last line, or 0."""
-    is_quote = np.frombuffer(block, np.uint8) == ord('"')
-    quote_count, stop = previous_quote_count + int(np.count_nonzero(is_quote)), len(block)
-    for _ in range(_MAX_SEARCHED_LINE_COUNT):
-        if (position := block.rfind(b"\n", 0, stop)) < 0:
-            break
-        quote_count -= block.count(b'"', position, stop)
-        if quote_count % 2 == 0:
-            return position + 1
-        stop = position
-    # A quote inside an unquoted value is an ordinary character.
-    return block.rfind(b"\n") + 1
+def wrap_bytes(data: bytes) -> pa.Array:
+    """For Arrow's regular expressions, which take linear time and release the GIL."""
+    buffers = [None, pa.py_buffer(np.array([0, len(data)], np.int64)), pa.py_buffer(data)]
+    return pa.Array.from_buffers(pa.large_binary(), 1, buffers)

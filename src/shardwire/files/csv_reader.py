@@ -2,11 +2,11 @@
 
 import logging
 import re
+from codecs import BOM_UTF8
 from collections import Counter
-from collections.abc import Collection, Iterator, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import replace
-from functools import reduce
+from functools import partial, reduce
 from itertools import chain
 from pathlib import Path
 
@@ -15,71 +15,82 @@ import pyarrow.compute as pc
 from pyarrow import csv
 
 from shardwire.arrays.compatibility import get_plain_form
-from shardwire.client.parallel import prefetch_items
+from shardwire.client.parallel import map_parallel, prefetch_items
 from shardwire.errors import InvalidRequestError
-from shardwire.files.csv_checks import ColumnValueError, CsvChecker, QuoteError
-from shardwire.files.csv_chunks import parse_chunks
+from shardwire.files.csv_checks import ColumnValueError, CsvChecker
+from shardwire.files.csv_chunks import CsvSplitter
 from shardwire.files.csv_types import choose_type, normalize_numbers, parse_type
 from shardwire.files.csv_warnings import warn_about_column, warn_about_header
 from shardwire.files.formats import CsvOptions, InferenceError
+from shardwire.files.time_parser import TimeParser
 from shardwire.files.uuids import parse_uuids
+from shardwire.host_limits import count_cores
 from shardwire.limits import suggest_name
 
 logger = logging.getLogger(__name__)
 
-# Also the maximum size of a row. The reader buffers up to 32 blocks.
 BLOCK_BYTES = 4 << 20
+_MAX_THREAD_COUNT = 12
 _PREFETCHED_BATCH_COUNT = 8
 _DELIMITER_SAMPLE_ROW_COUNT = 20
 
 
+def _is_timestamp_or_date(data_type: pa.DataType) -> bool:
+    return bool(pa.types.is_timestamp(data_type) or pa.types.is_date(data_type))
+
+
 def _get_parsed_type(data_type: pa.DataType) -> pa.DataType:
-    """Arrow's CSV reader accepts decimals that overflow their type, and has no UUID or float16."""
-    if pa.types.is_decimal(data_type) or isinstance(data_type, pa.UuidType):
+    """Arrow's CSV reader misreads some decimals and times, and has no UUID or float16."""
+    is_uuid = isinstance(data_type, pa.UuidType)
+    if is_uuid or pa.types.is_decimal(data_type) or _is_timestamp_or_date(data_type):
         return pa.string()
     return pa.float64() if pa.types.is_float16(data_type) else data_type
 
 
 class CsvFile:
     def __init__(self, path: Path, default_delimiter: str, options: CsvOptions) -> None:
+        if options.has_quoting and options.escape_character == '"':
+            # Doubled quotes need no option, and Arrow would take a closing quote for an escape.
+            options = replace(options, escape_character=None)
         self._path = path
+        self._has_default_delimiter = not options.delimiter
         self._options = replace(options, delimiter=options.delimiter or default_delimiter)
-        self._read_options = csv.ReadOptions(
-            block_size=BLOCK_BYTES, skip_rows=options.skip_rows, column_names=options.column_names
-        )
+        if self._options.delimiter in (options.escape_character, options.has_quoting and '"'):
+            raise InvalidRequestError(
+                "--delimiter must differ from the quote and --escape-character"
+            )
         self._parse_options = csv.ParseOptions(
             delimiter=self._options.delimiter,
             quote_char=options.has_quoting and '"',
             escape_char=options.escape_character or False,
             newlines_in_values=True,
         )
-        with self._open_reader(self._build_convert_options({})) as reader:
-            self._header, types = reader.schema.names, reader.schema.types
-        self.inferred_schema = pa.schema(zip(_name_columns(self._header), types, strict=True))
-        self._sample = next(self.read_texts(), None)
-        if not options.delimiter:
-            self._check_delimiter()
-        _validate_header(path, self.inferred_schema.names, options)
+        self._splitter = CsvSplitter(self._options)
+        self._time_parser = TimeParser(options.timestamp_formats)
+        self._header = list(options.column_names or self._read_header())
+        self._names = _name_columns(self._header)
         # In a file with one column, an empty line is a null value.
-        self._parse_options.ignore_empty_lines = len(types) > 1
+        self._parse_options.ignore_empty_lines = len(self._header) > 1
+        self._first_chunk = next((each for each in self._read_chunks() if each.strip(b"\r\n")), b"")
+        infer_types = partial(self._parse_chunk, options=self._build_convert_options({}))
+        [inferred] = self._map_chunks(infer_types, [self._first_chunk])
+        self.inferred_schema = inferred.schema
+        self._sample = self._parse_texts(self._first_chunk) if inferred.num_rows else None
 
     def read_texts(self) -> Iterator[pa.RecordBatch]:
         """Yield all columns as binary values."""
-        options = self._build_convert_options(dict.fromkeys(self._header, pa.binary()))
-        with self._open_reader(options) as reader:
-            yield from (batch.rename_columns(self.inferred_schema.names) for batch in reader)
+        return self._map_chunks(self._parse_texts, self._read_chunks())
 
     def list_quoted_columns(self) -> list[str]:
         """Return the columns whose first value is in quotes, which is how export writes strings."""
         if self._sample is None:
             return []
-        options = self._build_convert_options(dict.fromkeys(self._header, pa.binary()))
+        options = self._build_convert_options(dict.fromkeys(self._names, pa.binary()))
         # The parser shows quotes in one way only: a quoted value is not a null marker.
         options.quoted_strings_can_be_null = False
         first_values = [each.drop_null()[:1].to_pylist() for each in self._sample.columns]
         options.null_values = [*options.null_values, *chain.from_iterable(first_values)]
-        with self._open_reader(options) as reader:
-            batch = reader.read_next_batch()
+        batch = self._parse_chunk(self._first_chunk, options)
         return [
             name
             for index, name in enumerate(self.inferred_schema.names)
@@ -90,11 +101,16 @@ class CsvFile:
         self, columns: Collection[str] | None, array_schema: pa.Schema | None
     ) -> tuple[pa.Schema, Iterator[pa.RecordBatch]]:
         """Parse with the types of `array_schema`. Columns outside `columns` stay binary."""
-        names = self.inferred_schema.names
+        names = self._names
+        if self._has_default_delimiter and not (
+            array_schema and set(names) <= set(array_schema.names)
+        ):
+            self._check_delimiter()
+        _validate_header(self._path, names, self._options)
         types = {field.name: get_plain_form(field.type) for field in array_schema or ()}
         types |= {name: parse_type(text) for name, text in self._options.column_types.items()}
         types |= {name: pa.binary() for name in names if columns and name not in columns}
-        inferred_names = {self._header[i] for i, name in enumerate(names) if name not in types}
+        inferred_names = {name for name in names if name not in types}
         if not self._options.column_names:
             warn_about_header(self._path, self.inferred_schema)
         schema = pa.schema(
@@ -112,10 +128,32 @@ class CsvFile:
             )
         if self._sample is None:
             return pa.string()
-        data_type = choose_type(field.type, self._sample[index])
+        texts, point = self._sample[index], self._options.decimal_point
+        data_type = self._infer_time_type(field, texts) or choose_type(field.type, texts, point)
         if data_type == field.type:
-            warn_about_column(self._path, field, self._sample[index])
+            warn_about_column(self._path, field, texts)
         return data_type
+
+    def _infer_time_type(self, field: pa.Field, texts: pa.Array) -> pa.DataType | None:
+        """Return the type that the timestamp formats give a column, instead of that of `field`."""
+        formats = self._options.timestamp_formats
+        if not formats or (_is_timestamp_or_date(field.type) and self._time_parser.accepts_iso):
+            return None
+        # A single directive, such as %Y or %s, also matches numbers that are not times.
+        if field.type == pa.int64() and any(each.count("%") < 2 for each in formats):
+            return None
+        try:
+            return self._time_parser.infer_type(texts.view(pa.string()))
+        except ValueError as error:
+            message = self._format_column_error(field.with_type(pa.timestamp("s")), error)
+            raise InvalidRequestError(message) from None
+
+    def _format_column_error(self, field: pa.Field, error: Exception) -> str:
+        hint = ", or check --timestamp-format" if _is_timestamp_or_date(field.type) else ""
+        return (
+            f"cannot read column {field.name!r} of {self._path}: {error}; "
+            f"pass --type {field.name}=TYPE or --null{hint}"
+        )
 
     def _check_delimiter(self) -> None:
         """Refuse a file whose header and first rows all contain another common delimiter."""
@@ -136,30 +174,31 @@ class CsvFile:
     def _convert_batches(
         self, schema: pa.Schema, inferred_names: Collection[str]
     ) -> Iterator[pa.RecordBatch]:
-        types = map(_get_parsed_type, schema.types)
-        parsed_schema = pa.schema(zip(self._header, types, strict=True))
-        checker, empty_row_count = CsvChecker(parsed_schema, inferred_names, self._options), 0
+        options = self._build_convert_options(
+            {each.name: _get_parsed_type(each.type) for each in schema}
+        )
+        checker, empty_row_count = CsvChecker(schema, inferred_names, self._options), 0
+
+        def convert_chunk(chunk: bytes) -> pa.RecordBatch:
+            batch = self._parse_chunk(chunk, options)
+            columns = [self._convert_column(batch, *each) for each in enumerate(schema.types)]
+            batch = pa.RecordBatch.from_arrays(columns, schema=schema)
+            if checker.needs_check(chunk, batch):
+                checker.check_values(batch, self._parse_chunk(chunk, checker.text_options))
+            return batch
+
         try:
-            for batch in self._parse_batches(parsed_schema, checker):
+            for batch in self._map_chunks(convert_chunk, self._read_chunks()):
                 empty_row_count += _count_empty_rows(batch)
-                columns = [self._convert_column(batch, *each) for each in enumerate(schema.types)]
-                yield pa.RecordBatch.from_arrays(columns, schema=schema)
-        except QuoteError as error:
-            raise InvalidRequestError(
-                f"cannot read {self._path}: {error}; see --no-quoting and --escape-character"
-            ) from None
+                yield batch
         except ColumnValueError as error:
             field = schema.field(error.column_index)
-            is_inferred = self._header[error.column_index] in inferred_names
-            hint = ", or check --timestamp-format" if pa.types.is_timestamp(field.type) else ""
-            raise (InferenceError if is_inferred else InvalidRequestError)(
-                f"cannot read column {field.name!r} of {self._path}: {error}; "
-                f"pass --type {field.name}=TYPE or --null{hint}"
-            ) from None
-        for name, text in checker.rounded_texts.items():
-            if text:
-                message = "warning: column %r of %s loads as float64, which rounds %r; see --type"
-                logger.warning(message, name, self._path, text)
+            error_type = InferenceError if field.name in inferred_names else InvalidRequestError
+            raise error_type(self._format_column_error(field, error)) from None
+        for index, text in sorted(checker.rounded_texts.items()):
+            message = "warning: column %r of %s loads as float%d, which rounds %r; see --type"
+            field = schema.field(index)
+            logger.warning(message, field.name, self._path, field.type.bit_width, text)
         if empty_row_count and len(schema) > 1:
             message = "warning: %s has lines with only delimiters; %d load as rows of nulls"
             logger.warning(message, self._path, empty_row_count)
@@ -167,52 +206,80 @@ class CsvFile:
     def _convert_column(self, batch: pa.RecordBatch, index: int, target: pa.DataType) -> pa.Array:
         if batch[index].type == target:
             return batch[index]
-        # Their package imports the SQL parser, which other loads do not need.
-        from shardwire.expressions.casts import convert_array
-        from shardwire.expressions.rounding import parse_numbers
-
         try:
+            if _is_timestamp_or_date(target):
+                return self._time_parser.parse_times(batch[index], target)
             if isinstance(target, pa.UuidType):
                 return parse_uuids(batch[index])
+            # Their package imports the SQL parser, which other loads do not need.
+            from shardwire.expressions.casts import convert_array
+            from shardwire.expressions.rounding import parse_numbers
+
             if pa.types.is_float16(target):
                 return convert_array(batch[index], target)
             return parse_numbers(
                 normalize_numbers(batch[index], self._options.decimal_point), target
             )
-        except pa.ArrowInvalid as error:
+        except ValueError as error:
             raise ColumnValueError(index, str(error)) from None
 
-    def _parse_batches(self, schema: pa.Schema, checker: CsvChecker) -> Iterator[pa.RecordBatch]:
-        convert_options, row_count = self._build_convert_options(schema), 0
-        options = self._read_options, self._parse_options, convert_options
-        with suppress(ValueError):
-            for batch in parse_chunks(self._open_as_utf8(), schema, *options, checker):
+    def _map_chunks(
+        self, parse_chunk: Callable[[bytes], pa.RecordBatch], chunks: Iterable[bytes]
+    ) -> Iterator[pa.RecordBatch]:
+        """Parse on several threads, which pyarrow does only for a whole file in memory."""
+        row_count = self._options.skip_rows + (not self._options.column_names)
+        try:
+            for batch in map_parallel(
+                parse_chunk, chunks, min(count_cores(), _MAX_THREAD_COUNT), len
+            ):
                 row_count += batch.num_rows
                 yield batch
-            return
-        # The sequential reader finds the right row ends, or the row number of the error.
-        try:
-            readers = map(self._open_reader, (convert_options, checker.text_options))
-            for batch, texts in zip(*readers, strict=True):
-                if row_count < batch.num_rows:
-                    checker.check_values(batch, texts)
-                    yield batch.slice(row_count)
-                row_count = max(0, row_count - batch.num_rows)
         except pa.ArrowInvalid as error:
-            if match := re.match(r"In CSV column #(\d+): (.*)", str(error), re.DOTALL):
+            # Arrow counts rows from the start of the chunk.
+            message = re.sub(
+                r"(?<=Row #)\d+", lambda match: str(int(match[0]) + row_count), str(error), count=1
+            )
+            if match := re.match(r"In CSV column #(\d+): (.*)", message, re.DOTALL):
                 raise ColumnValueError(int(match[1]), match[2]) from None
-            raise
+            raise pa.ArrowInvalid(message) from None
 
-    def _open_as_utf8(self) -> pa.NativeFile:
-        stream = pa.input_stream(self._path)
-        return pa.transcoding_input_stream(stream, self._options.encoding, "utf8")
+    def _split_file(self) -> Iterator[bytes]:
+        stream = pa.transcoding_input_stream(
+            pa.input_stream(self._path), self._options.encoding, "utf8"
+        )
+        return self._splitter.iterate_chunks(stream, BLOCK_BYTES)
 
-    def _open_reader(self, options: csv.ConvertOptions) -> pa.RecordBatchReader:
-        return csv.open_csv(self._open_as_utf8(), self._read_options, self._parse_options, options)
+    def _read_header(self) -> list[str]:
+        header, _ = self._splitter.split_first_row(next(self._split_file(), b""))
+        return list(self._parse_table(header, None, None).column_names)
 
-    def _build_convert_options(
-        self, column_types: Mapping[str, pa.DataType] | pa.Schema
-    ) -> csv.ConvertOptions:
+    def _read_chunks(self) -> Iterator[bytes]:
+        """Yield the rows after the header."""
+        chunks = self._split_file()
+        if not self._options.column_names:
+            yield self._splitter.split_first_row(next(chunks, b""))[1]
+        yield from chunks
+
+    def _parse_texts(self, chunk: bytes) -> pa.RecordBatch:
+        options = self._build_convert_options(dict.fromkeys(self._names, pa.binary()))
+        return self._parse_chunk(chunk, options)
+
+    def _parse_chunk(self, chunk: bytes, options: csv.ConvertOptions) -> pa.RecordBatch:
+        table = self._parse_table(chunk, self._names, options).combine_chunks()
+        [batch] = table.to_batches() or [pa.RecordBatch.from_pylist([], table.schema)]
+        return batch
+
+    def _parse_table(
+        self, text: bytes, names: list[str] | None, options: csv.ConvertOptions | None
+    ) -> pa.Table:
+        # Arrow refuses empty input. Its default options ignore an empty line.
+        text, parse_options = (text, self._parse_options) if text else (b"\n", None)
+        # It also removes a byte order mark, which here is data.
+        text = BOM_UTF8 + text if text.startswith(BOM_UTF8) else text
+        read_options = csv.ReadOptions(use_threads=False, block_size=len(text), column_names=names)
+        return csv.read_csv(pa.py_buffer(text), read_options, parse_options, options)
+
+    def _build_convert_options(self, column_types: Mapping[str, pa.DataType]) -> csv.ConvertOptions:
         options = self._options
         return csv.ConvertOptions(
             column_types=column_types,
@@ -221,7 +288,6 @@ class CsvFile:
             # Export writes null as an empty field and the empty string as "".
             quoted_strings_can_be_null=bool(options.null_values),
             decimal_point=options.decimal_point,
-            timestamp_parsers=[*options.timestamp_formats, csv.ISO8601],
         )
 
 

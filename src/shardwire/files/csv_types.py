@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from shardwire.errors import InvalidRequestError
+from shardwire.files.float_checks import find_changed_whole_part
 
 _NUMERIC_TYPES = (pa.int64(), pa.float64())
 # Whole values that a numeric type would change: postal codes, hexadecimal and telephone numbers.
@@ -32,9 +33,13 @@ def parse_type(text: str) -> pa.DataType:
         ) from None
 
 
-def choose_type(inferred_type: pa.DataType, texts: pa.Array) -> pa.DataType:
+def choose_type(inferred_type: pa.DataType, texts: pa.Array, decimal_point: str) -> pa.DataType:
     """Correct the type that Arrow inferred from `texts`, which are binary."""
-    if pa.types.is_integer(inferred_type) or pa.types.is_floating(inferred_type):
+    if inferred_type == pa.float64() and not _can_convert(
+        normalize_numbers(texts.view(pa.string()), decimal_point), inferred_type
+    ):
+        return pa.string()
+    if inferred_type in (*_NUMERIC_TYPES, pa.bool_()):
         return pa.string() if find_identifier(texts, inferred_type) else inferred_type
     if pa.types.is_string(inferred_type):
         # For a fraction, Arrow tries only nanoseconds, which end in the year 2262.
@@ -47,7 +52,9 @@ def choose_type(inferred_type: pa.DataType, texts: pa.Array) -> pa.DataType:
 
 
 def find_identifier(texts: pa.Array, data_type: pa.DataType) -> str | None:
-    """Return the first value that must stay text although the numeric `data_type` accepts it."""
+    """Return the first value that must stay text although `data_type` accepts it."""
+    if pa.types.is_boolean(data_type):
+        return find_match(texts, "[01]")
     pattern = IDENTIFIER_PATTERN if pa.types.is_floating(data_type) else _CODE_PATTERN
     return find_match(texts, rf"^\s*({pattern})\s*$")
 
@@ -77,7 +84,8 @@ def widen_types(
             if sampled_types[name] in _NUMERIC_TYPES:
                 texts = normalize_numbers(texts, decimal_point)
                 is_identifier = pc.match_substring_regex(texts, f"^({IDENTIFIER_PATTERN})$")
-                is_valid = _can_convert(texts.filter(pc.invert(is_identifier)), pa.float64())
+                numbers = _try_cast(texts.filter(pc.invert(is_identifier)), pa.float64())
+                is_valid = numbers is not None
                 candidates[name] = [
                     data_type
                     for data_type in candidates[name]
@@ -100,10 +108,15 @@ def normalize_numbers(texts: pa.Array, decimal_point: str) -> pa.Array:
 
 
 def _can_convert(texts: pa.Array, data_type: pa.DataType) -> bool:
+    if (values := _try_cast(texts, data_type)) is None:
+        return False
+    return data_type != pa.float64() or not find_changed_whole_part(texts, values)
+
+
+def _try_cast(texts: pa.Array, data_type: pa.DataType) -> pa.Array | None:
     try:
         # A cast formats an error for every invalid value, so most columns stop at the first.
         texts[:1].cast(data_type)
-        texts.cast(data_type)
+        return texts.cast(data_type)
     except pa.ArrowInvalid:
-        return False
-    return True
+        return None

@@ -18,6 +18,8 @@ class FileFormat(StrEnum):
 
 DELIMITERS = {FileFormat.CSV: ",", FileFormat.TSV: "\t"}
 COMPRESSION_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+# Bounds the memory that an unclosed quote takes.
+MAX_CSV_ROW_BYTES = 128 << 20
 _FORMATS_BY_SUFFIX = {
     **{f".{file_format}": file_format for file_format in FileFormat},
     ".pq": FileFormat.PARQUET,

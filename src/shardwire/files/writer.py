@@ -8,7 +8,7 @@ from pyarrow import csv
 
 from shardwire.client.parallel import map_parallel
 from shardwire.errors import InvalidRequestError
-from shardwire.files.formats import COMPRESSION_CODECS, DELIMITERS, FileFormat
+from shardwire.files.formats import COMPRESSION_CODECS, DELIMITERS, MAX_CSV_ROW_BYTES, FileFormat
 from shardwire.files.output_file import is_special_file, open_output
 from shardwire.files.parquet_concatenation import concatenate_parquet, serialize_parquet
 from shardwire.host_limits import count_cores
@@ -43,6 +43,11 @@ def write_file(reader: pa.RecordBatchReader, path: Path | None, file_format: Fil
         if table.num_rows or file_format == FileFormat.ARROW_STREAM
     )
     codec = None if path is None or is_special_file(path) else COMPRESSION_CODECS.get(path.suffix)
+    if codec and file_format in (FileFormat.PARQUET, FileFormat.ARROW):
+        raise InvalidRequestError(
+            f"cannot write {path}: the format {file_format} needs random access, which {codec} "
+            "prevents; remove the compression suffix, or use the format arrows"
+        )
     member_codec = codec if codec in _MULTI_MEMBER_CODECS and file_format in DELIMITERS else None
     try:
         with open_output(path, None if member_codec else codec) as sink:
@@ -117,11 +122,26 @@ def _serialize_csv(
         output = pa.BufferOutputStream()
         with pa.output_stream(output, codec) as stream:
             columns = list(map(_format_column, table.schema, table.columns))
-            csv.write_csv(pa.table(columns, table.schema.names), stream, options)
+            stream.writelines(_format_rows(pa.table(columns, table.schema.names), options))
         return output.getvalue()
 
     yield serialize_table(pa.Table.from_batches([], schema), include_header=True)
     yield from _map_tables(serialize_table, tables)
+
+
+def _format_rows(table: pa.Table, options: csv.WriteOptions) -> Iterator[pa.Buffer]:
+    """Refuse a row that would not load again."""
+    output = pa.BufferOutputStream()
+    csv.write_csv(table, output, options)
+    if output.tell() <= MAX_CSV_ROW_BYTES:
+        yield output.getvalue()
+        return
+    if table.num_rows <= 1:
+        field = max(table.schema, key=lambda field: table[field.name].nbytes)
+        raise _build_csv_error(field, f"a value in a row of over {MAX_CSV_ROW_BYTES} bytes")
+    del output
+    yield from _format_rows(table[: table.num_rows // 2], options)
+    yield from _format_rows(table[table.num_rows // 2 :], options)
 
 
 def _build_csv_error(field: pa.Field, content: str) -> InvalidRequestError:

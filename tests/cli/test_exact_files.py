@@ -1,0 +1,133 @@
+"""Files that were once misread. The `control` parameter of each test omits the trigger."""
+
+import subprocess
+import sys
+import uuid
+
+import pytest
+
+import shardwire
+
+COMMAND = [sys.executable, "-m", "shardwire"]
+CSV_BLOCK_BYTES = 4 << 20
+
+with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
+
+
+def list_cases(argument_names, control, **triggers):
+    """Return a parametrization with the IDs `trigger_<keyword>` and `control`."""
+    cases = {f"trigger_{key}": value for key, value in triggers.items()} | {"control": control}
+    return pytest.mark.parametrize(argument_names, list(cases.values()), ids=list(cases))
+
+
+@pytest.fixture(scope="module")
+def platform():
+    with shardwire.LocalPlatform({"lab": 3}) as platform:
+        yield platform
+
+
+@pytest.fixture
+def client(platform, monkeypatch):
+    monkeypatch.setenv("SHARDWIRE_PROFILE", str(platform.get_profile_path("lab")))
+    with shardwire.connect() as client:
+        yield client
+
+
+@pytest.fixture
+def name():
+    return f"array_{uuid.uuid4().hex}"
+
+
+def run_command(*arguments, allows_refusal=False):
+    """Return whether the command succeeded. `allows_refusal` also permits exit code 2."""
+    command = [*COMMAND, *map(str, arguments)]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+    assert result.returncode in ((0, 2) if allows_refusal else (0,)), result.stderr
+    return result.returncode == 0
+
+
+def read_column(client, name, column):
+    return client.read(name).read_all()[column].to_pylist()
+
+
+def write_csv(directory, text):
+    directory.mkdir(exist_ok=True)
+    path = directory / "input.csv"
+    path.write_bytes(text.encode())
+    return path
+
+
+@list_cases(
+    ("text", "skip_rows"),
+    ("Title\nsite\nnorth\nsouth\n", 1),
+    first_line=("\nsite\nnorth\nsouth\n", 0),
+    after_title=("Title\n\nsite\nnorth\nsouth\n", 1),
+)
+def test_header_of_single_column_csv_is_not_a_row(client, name, tmp_path, text, skip_rows):
+    """CN3 (C6, C8): an empty line precedes the header."""
+    path, has_empty_line = write_csv(tmp_path, text), "" in text.splitlines()
+    if run_command("load", name, path, "--skip-rows", skip_rows, allows_refusal=has_empty_line):
+        assert read_column(client, name, "site") == ["north", "south"]
+
+
+@with_control
+def test_quotes_are_checked_with_escape_character(client, name, tmp_path, has_trigger):
+    """CN4 (C8): the first row lacks its closing quote."""
+    path = write_csv(tmp_path, 'id,note\n1,"x\n2,y\n3,"z"\n')
+    options = ["--escape-character", "\\"] if has_trigger else []
+    assert not run_command("load", name, path, *options, allows_refusal=True)
+
+
+@list_cases(
+    ("text", "expected"),
+    (r'"5\" pipe"', '5" pipe'),
+    null_marker=(r"\N", None),
+    unquoted_path=(r"C:\data\run", r"C:\data\run"),
+)
+def test_escape_character_keeps_unquoted_values(client, name, tmp_path, text, expected):
+    """CN5 (C8): the option is documented for escapes inside quotes."""
+    path = write_csv(tmp_path, f"id,note\n1,{text}\n2,other\n")
+    options = ["--escape-character", "\\", "--null", r"\N"]
+    if run_command("load", name, path, *options, allows_refusal=not text.startswith('"')):
+        assert read_column(client, name, "note") == [expected, "other"]
+
+
+@list_cases(
+    ("text", "time_format"),
+    ("01/02/24 10:30", "%d/%m/%Y %H:%M"),
+    offset=("01/02/24 10:30 +0100", "%d/%m/%Y %H:%M %z"),
+    compact_time=("01/02/24 1030", "%d/%m/%Y %H%M"),
+)
+def test_two_digit_year_is_refused(client, name, tmp_path, text, time_format):
+    """CN6 (C8): four other consecutive digits must not disable the check of %Y."""
+    path = write_csv(tmp_path, f"time\n{text}\n")
+    options = ["--timestamp-format", time_format]
+    assert not run_command("load", name, path, *options, allows_refusal=True)
+
+
+@list_cases("line", "xx\n", crlf="x\r\n")
+def test_appended_csv_export_keeps_line_breaks(client, name, tmp_path, line):
+    """CN15 (C7): a block of the file ends between the last two characters of `line`."""
+    path = tmp_path / "export.csv"
+    for padding in range(len(line)):
+        expected = ["y" * (padding + 1), *[line * 5000] * 400]
+        client.write(name, {"id": range(len(expected)), "text": expected}, mode="replace")
+        run_command("export", name, path)
+        if path.read_bytes()[CSV_BLOCK_BYTES] == ord("\n"):
+            break
+    else:
+        raise RuntimeError(f"no padding puts a line feed at offset {CSV_BLOCK_BYTES}")
+    run_command("load", name, path, "--mode", "append")
+    assert list(map(len, read_column(client, name, "text"))) == list(map(len, expected * 2))
+
+
+@with_control
+def test_escaped_line_break_at_chunk_end_keeps_value(client, name, tmp_path, has_trigger):
+    """CN16 (C6): the last line break of the first block is escaped, in the first column."""
+    row = "x" * 97 + ",1\n"
+    row_count = CSV_BLOCK_BYTES // len(row) - (1 if has_trigger else 100)
+    expected = "first line\n" + "second line " * 30
+    escaped = expected.replace("\n", "\\\n")
+    path = write_csv(tmp_path, f"text,id\n{row * row_count}{escaped},2\n{row * 200}")
+    if run_command("load", name, path, "--escape-character", "\\", allows_refusal=True):
+        assert read_column(client, name, "text")[row_count] == expected
