@@ -553,11 +553,6 @@ def test_json_result_has_every_column(client, name, columns):
 
 
 @list_cases("options", control=["--where", "x +"], usage=["--limit", "many"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO23: A usage error ignores --json",
-)
 def test_usage_error_is_json(client, name, tmp_path, options):
     """C4: with --json, an error is one JSON value on standard error."""
     client.write(name, {"x": [1]})

@@ -11,6 +11,8 @@ import json
 import os
 import sys
 from collections.abc import Sequence
+from itertools import takewhile
+from typing import NoReturn
 
 from shardwire import __version__, errors
 
@@ -43,8 +45,14 @@ EXIT_CODES = {
 }
 
 
-def build_parser() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(
+class _JsonArgumentParser(argparse.ArgumentParser):
+    def error(self, message: str) -> NoReturn:
+        self.exit(report_error(errors.InvalidRequestError(message), as_json=True))
+
+
+def build_parser(as_json: bool = False) -> argparse.ArgumentParser:
+    """`as_json` selects the format of usage errors."""
+    parser = (_JsonArgumentParser if as_json else argparse.ArgumentParser)(
         prog="shardwire",
         description="Move filtered slices of partitioned in-memory arrays between clusters.",
     )
@@ -67,7 +75,10 @@ def report_error(error: Exception, as_json: bool) -> int:
 
 
 def main(argv: Sequence[str] | None = None) -> int:
-    arguments = build_parser().parse_args(argv)
+    options = takewhile(lambda each: each not in ("--", "--run"), argv or sys.argv[1:])
+    # argparse accepts a prefix of an option.
+    as_json = any(each.startswith("--j") and "--json".startswith(each) for each in options)
+    arguments = build_parser(as_json).parse_args(argv)
     try:
         exit_code: int = arguments.handler(arguments) or 0
         sys.stdout.flush()
