@@ -309,11 +309,6 @@ raise SystemExit(42)
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL9: Ctrl-C makes pin --run kill its command",
-)
 def test_pin_run_waits_for_command_that_handles_interrupt(client, name, has_trigger):
     """C5: a shell, IPython or a job that saves a checkpoint continues after Ctrl-C."""
     client.write(name, {"x": [1]})

@@ -19,6 +19,7 @@ from shardwire.cli.output import (
 )
 from shardwire.cli.status import format_losses
 from shardwire.errors import ArrayNotFoundError
+from shardwire.signal_handlers import handle_signals
 
 _MAX_PRINTED_RANGE_COUNT = 20
 
@@ -116,12 +117,33 @@ def pin_version(arguments: argparse.Namespace) -> int:
     with open_client(arguments) as client, client.pin_version(arguments.name) as pinned:
         if arguments.run:
             environment = os.environ | {"SHARDWIRE_VERSION": pinned.version}
-            return subprocess.call(arguments.run, env=environment)
+            return _run_child(arguments.run, environment)
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         print_result(arguments, {"name": pinned.name, "version": pinned.version}, pinned.version)
         sys.stdout.flush()
         while True:
             signal.pause()
+
+
+def _run_child(command: list[str], environment: dict[str, str]) -> int:
+    """Wait for `command` through signals, and return its exit code as a shell does."""
+    process: subprocess.Popen[bytes] | None = None
+    early_signals: list[int] = []
+
+    def forward_signal(signal_number: int) -> None:
+        if process is None:
+            early_signals.append(signal_number)
+        # A terminal also sends these two to the child.
+        elif signal_number not in (signal.SIGINT, signal.SIGQUIT):
+            process.send_signal(signal_number)
+
+    signal_numbers = signal.SIGINT, signal.SIGQUIT, signal.SIGTERM, signal.SIGHUP
+    with handle_signals(forward_signal, *signal_numbers):
+        process = subprocess.Popen(command, env=environment)
+        for signal_number in early_signals:
+            process.send_signal(signal_number)
+        exit_code = process.wait()
+    return 128 - exit_code if exit_code < 0 else exit_code
 
 
 def run_query(arguments: argparse.Namespace) -> None:
