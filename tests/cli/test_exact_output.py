@@ -1,10 +1,13 @@
+import json
 import signal
 import subprocess
 import sys
 
+import pyarrow as pa
 import pytest
 
 import shardwire
+from shardwire.cli.main import main
 
 
 @pytest.fixture(scope="module")
@@ -25,3 +28,41 @@ def test_pin_forwards_sigterm_and_returns_the_code_of_a_shell():
         assert process.stdout.readline() == b"\n"
         process.terminate()
         assert process.wait(60) == 128 + signal.SIGTERM
+
+
+def test_duplicate_names_get_unused_json_keys(capsys):
+    assert main(["query", "SELECT min(x) AS x, max(x) AS x, sum(x) AS x_1 FROM t", "--json"]) == 0
+    [row] = json.loads(capsys.readouterr().out)
+    assert {key: int(value) for key, value in row.items()} == {"x": 1, "x_2": 2, "x_1": 3}
+
+
+@pytest.mark.parametrize(
+    ("value", "data_type", "expected"),
+    [
+        (float("nan"), pa.float32(), "NaN"),
+        ([float("-inf"), 0.5], pa.list_(pa.float64(), 2), ["-Infinity", 0.5]),
+        (2**31 - 1, pa.date32(), "5881580-07-11"),
+        (2**63 - 1, pa.timestamp("us", "Asia/Tokyo"), "294247-01-10T04:00:54.775807Z"),
+        (-3_786_825_600, pa.timestamp("s", "America/New_York"), "1849-12-31T19:04:00-0456"),
+        (1, pa.time64("ns"), "00:00:00.000000001"),
+        (86_400, pa.time32("s"), "24:00:00"),
+    ],
+)
+def test_query_prints_exact_values(monkeypatch, capsys, value, data_type, expected):
+    # Only arrays from earlier releases have some of these values.
+    table = pa.table({"x": pa.array([value, None], data_type)})
+    monkeypatch.setattr(shardwire.Client, "query", lambda client, sql: table)
+    assert main(["query", "SELECT x FROM t", "--json"]) == 0
+    assert json.loads(capsys.readouterr().out) == [{"x": expected}, {"x": None}]
+    assert main(["query", "SELECT x FROM t"]) == 0
+
+
+def test_repeated_filter_is_refused(capsys):
+    with pytest.raises(SystemExit, match="2"):
+        main(["export", "t", "-", "--where", "x = 1", "--where", "x = 2"])
+    assert "--where: may be given only once" in capsys.readouterr().err
+
+
+def test_json_is_refused_beside_rows_on_standard_output(capsys):
+    assert main(["export", "t", "-", "--json"]) == 2
+    assert "standard output" in json.loads(capsys.readouterr().err)["message"]

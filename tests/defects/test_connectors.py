@@ -539,11 +539,6 @@ def test_stopped_export_leaves_no_file(client, name, tmp_path, signal_number):
 
 
 @list_cases("columns", control="min(x) AS x, max(x) AS y", duplicate="min(x) AS x, max(x) AS x")
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO22: --json drops one of two columns with one name",
-)
 def test_json_result_has_every_column(client, name, columns):
     """C4: `SELECT *, x * 2 AS x` has two columns with one name, and so has this query."""
     client.write(name, {"x": [1, 2]})
@@ -656,11 +651,6 @@ def test_append_with_another_order_is_refused(client, name, has_trigger):
 
 
 @list_cases("value", control=0.5, nan=float("nan"), infinity=float("inf"))
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="JO41: --json prints NaN and infinity as null",
-)
 def test_json_distinguishes_floats_from_null(client, name, value):
     """C4 (a documented limit)."""
     client.write(name, {"x": np.array([value])})

@@ -13,7 +13,7 @@ from shardwire.cli.output import (
     format_bytes,
     format_schema,
     format_table,
-    list_values,
+    list_json_rows,
     print_json,
     print_result,
 )
@@ -150,8 +150,7 @@ def run_query(arguments: argparse.Namespace) -> None:
     with open_client(arguments) as client:
         table = client.query(arguments.sql)
     if arguments.json:
-        rows = zip(*map(list_values, table.columns), strict=True)
-        print_json([dict(zip(table.column_names, row, strict=True)) for row in rows])
+        print_json(list_json_rows(table))
     else:
         print(format_arrow_table(table))
 

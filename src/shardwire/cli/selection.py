@@ -3,6 +3,7 @@
 import argparse
 import re
 import sys
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -11,18 +12,32 @@ from shardwire.cli.command import parse_names
 from shardwire.files.formats import CsvOptions
 
 
+class _StoreOnceAction(argparse.Action):
+    """Refuses a repeated option. argparse would ignore all but the last, and select other rows."""
+
+    def __call__(
+        self,
+        parser: argparse.ArgumentParser,
+        namespace: argparse.Namespace,
+        values: object,
+        option_string: str | None = None,
+    ) -> None:
+        if getattr(namespace, self.dest) is not None:
+            raise argparse.ArgumentError(self, "may be given only once")
+        setattr(namespace, self.dest, values)
+
+
 def add_selection_options(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--columns", type=parse_names, help="comma-separated column names")
-    parser.add_argument("--where", help="SQL filter expression")
-    parser.add_argument(
-        "--rows", type=_parse_rows, metavar="START:STOP[:STEP]", help="range of row indices"
-    )
-    parser.add_argument(
+    add_option = partial(parser.add_argument, action=_StoreOnceAction)
+    add_option("--columns", type=parse_names, help="comma-separated column names")
+    add_option("--where", help="SQL filter expression")
+    add_option("--rows", type=_parse_rows, metavar="START:STOP[:STEP]", help="range of row indices")
+    add_option(
         "--keys", type=Path, metavar="FILE", help="keep the rows that equal a row of this file"
     )
-    parser.add_argument("--sample", type=float, metavar="FRACTION", help="keep a random sample")
-    parser.add_argument("--seed", type=int, help="seed of the sample (default: 0)")
-    parser.add_argument("--limit", type=int, metavar="COUNT", help="keep only the first rows")
+    add_option("--sample", type=float, metavar="FRACTION", help="keep a random sample")
+    add_option("--seed", type=int, help="seed of the sample (default: 0)")
+    add_option("--limit", type=int, metavar="COUNT", help="keep only the first rows")
 
 
 def read_selection_options(
