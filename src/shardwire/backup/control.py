@@ -15,7 +15,7 @@ from shardwire.backup.deletion import delete_backups
 from shardwire.backup.health import report_errors, verify_backup
 from shardwire.backup.inventory import load_inventory
 from shardwire.backup.messages import Backup, OperationRequest, RestoreRequest
-from shardwire.backup.operations import get_operations, run_exclusively
+from shardwire.backup.operations import get_operations, run_exclusively, run_once
 from shardwire.backup.restore import restore_backup
 from shardwire.context import ControlContext
 from shardwire.maintenance.messages import JobResponse
@@ -33,12 +33,22 @@ def register_control(context: ControlContext) -> None:
         operate: Callable[[ControlContext, Operation, Caller], Awaitable[list[Backup]]],
     ) -> None:
         async def run_operation(request: Operation, caller: Caller) -> list[Backup]:
-            work = partial(operate, context, request, caller)
+            work: Callable[[], Awaitable[list[Backup]]] = partial(operate, context, request, caller)
+            if isinstance(request, messages.CreateRequest | messages.DeleteRequest):
+                work = partial(run_once, context, request, work)
             backups = await run_exclusively(
                 context, request.array, request.operation_id, work, request.timeout_seconds
             )
             versions = [backup.version for backup in backups]
             context.audit.record(caller, operate.__name__, request.array, versions=versions)
+            if isinstance(request, RestoreRequest) and request.new_name != request.array:
+                context.audit.record(
+                    caller,
+                    operate.__name__,
+                    request.new_name,
+                    versions=versions,
+                    source=request.array,
+                )
             return backups
 
         async def poll_operation(request: Operation, caller: Caller) -> _Response:

@@ -21,7 +21,7 @@ from shardwire.backup.inventory import (
     run_on_nodes,
 )
 from shardwire.backup.messages import Backup, BackupRecord, Check, CreateRequest, KeyObject
-from shardwire.backup.operations import retry_step
+from shardwire.backup.operations import commit_with_lock, load_lock_fence, retry_step
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
 from shardwire.errors import (
@@ -111,11 +111,13 @@ class _Creation:
         record = BackupRecord(version, members, 0, keys, absent)
         await self._add_copies(backup_id, record, nodes)
         record = replace(record, written_bytes=self._written_bytes)
+        # Another node may have finished this operation during a pause of this one.
+        await load_lock_fence()
         commit = messages.WriteRecordRequest(array, backup_id, record)
         confirmed = await run_on_nodes(context, messages.WRITE_RECORD, commit, nodes)
         if silent_nodes := sorted(nodes - confirmed.keys()):
             raise ConflictError(f"nodes {silent_nodes} did not store the backup's record")
-        await context.catalog.commit(build_set_newest_id(array, backup_id))
+        await commit_with_lock(context, build_set_newest_id(array, backup_id))
         return describe_backup(array, backup_id, record)
 
     async def _add_copies(

@@ -21,6 +21,8 @@ from shardwire.backup.inventory import (
     run_on_nodes,
 )
 from shardwire.backup.messages import Backup, Check, RemoveRequest
+from shardwire.backup.operations import load_lock_fence
+from shardwire.backup.tombstones import build_add_tombstones
 from shardwire.cluster.tasks import map_concurrently, run_all
 from shardwire.context import ControlContext
 from shardwire.errors import ConflictError, InvalidRequestError, ShardwireError
@@ -64,11 +66,16 @@ async def delete_backups(
     transaction = await context.authorizer.fence_grants(
         caller.name, caller.user_id, [("admin", request.array)]
     )
+    newest_id = await load_newest_id(context, request.array)
+    # If the newest backup is lost, a restore must still not take an older one for it.
+    if newest_id and request.keep != 0 and not newest_id.endswith(f"-{request.version}"):
+        kept_ids.add(newest_id)
     # Until this cluster creates a backup, the newest one may be that of its predecessor.
-    if not foreign or await load_newest_id(context, request.array):
+    if newest_id or not foreign:
         transaction |= build_set_newest_id(request.array, max(kept_ids, default=None))
-    if not await context.catalog.commit(transaction):
-        raise ConflictError(f"the grants of user {caller.name!r} changed")
+    transaction |= await build_add_tombstones(context, request.array, removed_ids, inventory.nodes)
+    if not await context.catalog.commit(transaction | await load_lock_fence()):
+        raise ConflictError(f"the grants of user {caller.name!r} or the backups' lock changed")
     await _remove_backups(context, inventory, removal)
     return [replace(each.backup, error=healths[each].missing_file) for each in deleted]
 

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from shardwire.backup import messages
 from shardwire.backup.messages import Backup, BackupRecord
+from shardwire.backup.tombstones import load_tombstones
 from shardwire.catalog import Transaction
 from shardwire.cluster.tasks import run_all
 from shardwire.context import ControlContext
@@ -134,9 +135,11 @@ async def collect_inventory(context: ControlContext, array: str | None) -> Inven
             *(each[key].nodes if key in each else frozenset() for each in entries.values())
         )
 
+    tombstones = await load_tombstones(context, array)
     found = [
         BackupLocation(key, frozenset(nodes), backup, list_sharing_nodes(key))
         for (key, backup), nodes in record_nodes.items()
+        if key not in tombstones or not nodes.isdisjoint(tombstones[key])
     ]
     found.sort(key=lambda item: (item.backup_id, item.backup.error is None))
     return Inventory(

@@ -3,21 +3,26 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
-from functools import cache
+from contextlib import suppress
+from contextvars import ContextVar
+from functools import cache, partial
 from typing import TypeVar
 
+from shardwire.arrays.intents import RECEIPT_PREFIX
 from shardwire.arrays.messages import LEASE_TTL_SECONDS
 from shardwire.arrays.records import get_intent_key
-from shardwire.backup.messages import Backup
+from shardwire.backup.messages import Backup, OperationRequest
+from shardwire.catalog import Transaction, decode_record, encode_record
 from shardwire.cluster.jobs import JobTable
 from shardwire.context import ControlContext
-from shardwire.errors import RETRYABLE_ERRORS, DataUnavailableError
+from shardwire.errors import RETRYABLE_ERRORS, DataUnavailableError, ShardwireError
 from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority
 from shardwire.maintenance.messages import JOB_POLL_SECONDS, JOB_POLL_TIMEOUT_SECONDS
 
 Result = TypeVar("Result")
 
 _LOCK_PREFIX = "backup/"
+_current_lock = ContextVar[ExclusiveIntent]("current_lock")
 
 
 @cache
@@ -45,6 +50,7 @@ async def run_exclusively(
         return lock
 
     lock = await retry_step(open_lock, timeout_seconds)
+    _current_lock.set(lock)
     try:
         result = await lock.renew_during(retry_step(operate, timeout_seconds))
         # Without the lock, a deletion may have taken a new backup for an abandoned one.
@@ -52,6 +58,44 @@ async def run_exclusively(
     finally:
         await lock.close()
     return result
+
+
+async def load_lock_fence() -> Transaction:
+    """Raise ConflictError if the calling operation has lost the lock of run_exclusively."""
+    return await _current_lock.get().load_fence()
+
+
+async def commit_with_lock(context: ControlContext, transaction: Transaction) -> None:
+    """Commit `transaction`, which has no comparisons, unless the operation has lost its lock."""
+    # A renewal of the lock also fails the comparison.
+    while not await context.catalog.commit(transaction | await load_lock_fence()):
+        pass
+
+
+async def run_once(
+    context: ControlContext,
+    request: OperationRequest,
+    operate: Callable[[], Awaitable[list[Backup]]],
+) -> list[Backup]:
+    """Record the outcome, so that a delayed request does not repeat `operate`. Needs the lock."""
+    # It expires with the receipts. No array has an empty name.
+    key = f"{RECEIPT_PREFIX}/{request.operation_id}/{request.array}"
+    if entry := await context.catalog.get(key):
+        backups, cause = decode_record(entry.value, tuple[list[Backup], str | None])
+        if cause is not None:
+            raise DataUnavailableError(cause)
+        return backups
+    try:
+        backups = await retry_step(operate, request.timeout_seconds)
+    except ShardwireError as error:
+        with suppress(ShardwireError):
+            await commit_with_lock(
+                context, Transaction(puts={key: encode_record(([], str(error)))})
+            )
+        raise
+    receipt = Transaction(puts={key: encode_record((backups, None))})
+    await retry_step(partial(commit_with_lock, context, receipt), LEASE_TTL_SECONDS)
+    return backups
 
 
 async def retry_step(step: Callable[[], Awaitable[Result]], timeout_seconds: float) -> Result:

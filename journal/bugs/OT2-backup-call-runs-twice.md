@@ -1,0 +1,13 @@
+# OT2: A finished backup deletion or creation ran again after a failover
+
+- **Found by:** a model that tested the operator's tools.
+- **Symptom:** A node that was paused for 2 s repeated a call that another node had finished, and
+  deleted a later backup.
+- **Cause:** Only the node that ran an operation remembered its result, and no commit depended on
+  the lock.
+- **Fix:** The operation stores its outcome in the catalog before it releases the lock, and a
+  repeated one returns that. Its commits compare the lock.
+- **Tests:** `test_finished_backup_operation_does_not_run_again` in
+  `tests/defects/test_backup_faults.py`.
+- **Cost:** One more catalog write for each call. The record expires with the receipts, after five
+  minutes, so a request that is delayed for longer can still run again.
