@@ -9,6 +9,7 @@
   shared a domain. If holders share a domain and the digest differs, the shard has no proof: it counts as
   under-replicated until repair has checked it and separated its copies. Reacting only to a node's
   registration would miss the copies that 0.4.0 left, and reading manifests would delay the status.
+  A write that spans such a change separates its copies before it commits; it used to be refused.
 - **Tests.** `test_rows_survive_rack_after_failure_domains_change`,
   `test_rows_survive_reboot_after_replacement_on_existing_host`,
   `test_rows_survive_loss_of_rack_after_rolling_restart`, `tests/maintenance/test_failure_domains.py`.

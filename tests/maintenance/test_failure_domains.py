@@ -58,3 +58,18 @@ def test_pinned_and_current_copies_are_separated_once_a_second_domain_exists(clu
 
         cluster.assert_array_equals("events", events[:1000])
         assert client.read("events", version=pinned.version).read_all().equals(events)
+
+
+def test_write_that_spans_a_change_of_domains_commits_separated_copies(cluster, events):
+    client = cluster.client
+    with client.begin_write("events", events.schema, 4) as write:
+        parts = [events.slice(100_000 * index, 100_000) for index in range(4)]
+        shards = [client.stage_shard(write.handle, 0, parts[0])]
+        set_domains(cluster, dict.fromkeys((1, 2, 3), "a"))
+        cluster.wait_until_replicated()
+        shards += [client.stage_shard(write.handle, index, parts[index]) for index in (1, 2, 3)]
+        write.commit(shards)
+    for index in (1, 2, 3):
+        cluster.get_node(index).kill(wipe=True)
+
+    cluster.assert_array_equals("events", events)

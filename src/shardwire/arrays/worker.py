@@ -87,13 +87,10 @@ class ExtentWriter:
             signed_proofs = msgspec.msgpack.decode(call.payload, type=list[list[bytes]])
         except msgspec.DecodeError as error:
             raise InvalidRequestError(f"the list of extent proofs is malformed: {error}") from None
-        domains = {
-            member.node: member.failure_domain for member in context.directory.list_members()
-        }
-        if request.owner not in domains:
+        if context.directory.get_member(request.owner) is None:
             raise DataUnavailableError(f"shard owner {request.owner} is not a known member")
         proofs = [[context.signer.verify(p, ExtentProof) for p in ps] for ps in signed_proofs]
-        extents = [_combine_proofs(ticket, copies, domains) for copies in proofs]
+        extents = [_combine_proofs(ticket, copies) for copies in proofs]
         if len({extent.id for extent in extents}) < len(extents):
             raise InvalidRequestError("a shard lists the same extent more than once")
         shard = save_manifest(context, ticket.intent_id, request.owner, extents, ticket.replicas)
@@ -194,17 +191,14 @@ def _check_background_share(context: WorkerContext, ticket: WriteTicket) -> None
         raise InsufficientMemoryError(f"a background writer has {held_bytes=} and {free_bytes=}")
 
 
-def _combine_proofs(
-    ticket: WriteTicket, proofs: Sequence[ExtentProof], domains: dict[int, str]
-) -> Extent:
+def _combine_proofs(ticket: WriteTicket, proofs: Sequence[ExtentProof]) -> Extent:
     if any(proof.intent_id != ticket.intent_id or proof.is_temporary for proof in proofs):
         raise PermissionDeniedError("an extent is temporary or was staged for another write")
     holders = tuple(dict.fromkeys(proof.extent.holders[0] for proof in proofs))
-    # This node may not know yet of a member that has just joined.
-    domain_count = len({domains.get(node, node) for node in holders})
-    if len({proof.extent.id for proof in proofs}) != 1 or domain_count < ticket.replicas:
+    # Failure domains can change during a write, so the commit checks them and moves copies.
+    if len({proof.extent.id for proof in proofs}) != 1 or len(holders) < ticket.replicas:
         raise InvalidRequestError(
-            f"an extent needs equal copies in replicas={ticket.replicas} failure domains"
+            f"an extent needs equal copies on replicas={ticket.replicas} nodes"
         )
     return replace(proofs[0].extent, holders=holders)
 

@@ -65,12 +65,14 @@ def list_drained_holders(
 
 
 def loses_domains(
-    view: MemberView, shards: Iterable[Shard], base: Iterable[Shard], replicas: int
+    view: MemberView, shards: Iterable[Shard], base: Sequence[Shard], replicas: int
 ) -> bool:
     """Return whether copies needlessly share a domain. Repair separates those from `base`."""
     members = view.list_members()
     domains = map_domains(members)
-    count = min(replicas, len({member.failure_domain for member in members if is_writable(member)}))
+    writable_count = len({member.failure_domain for member in members if is_writable(member)})
+    # Lost rows can be deleted from `base` while too few domains are alive.
+    count = min(replicas, writable_count) if base else replicas
     return any(may_lack_domains(shard, count, domains) for shard in shards) and not any(
         may_lack_domains(shard, count, domains) for shard in base
     )
