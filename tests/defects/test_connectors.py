@@ -260,11 +260,6 @@ def test_thread_writes_after_main_thread_has_returned(client, name, tmp_path, ha
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO18: A 27 kB Parquet file takes over 4 GB to load",
-)
 def test_parquet_load_has_bounded_memory(client, name, tmp_path, has_trigger):
     """C6: `load` uses about 1 GB, also if the first rows of a text column are null."""
     max_resident_bytes, text = 3 * 10**9, "x" * 8000
@@ -480,11 +475,6 @@ def test_partition_applies_to_files_in_subdirectories(client, name, tmp_path, su
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO14: Parquet page checksums are not verified",
-)
 def test_load_verifies_parquet_page_checksums(client, name, tmp_path, has_trigger):
     """C6 (no explicit promise): a page that fails the file's own CRC must not load."""
     path, values = tmp_path / "rows.parquet", [1_000_001, 1_000_002, 1_000_003]

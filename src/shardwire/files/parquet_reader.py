@@ -1,6 +1,6 @@
 """Parquet input, divided into parts that separate threads decode."""
 
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
 import pyarrow as pa
@@ -13,6 +13,8 @@ _BATCH_BYTES = 16 << 20
 _MAX_BATCH_ROWS = 131_072
 _SAMPLE_ROW_COUNT = 256
 _PREFETCHED_BATCH_COUNT = 4
+# The metadata gives no bound for the prefix that a value shares with the previous one.
+_ASSUMED_PREFIX_BYTES = 4096
 
 
 def open_parquet(
@@ -24,19 +26,35 @@ def open_parquet(
     """
     metadata = pq.read_metadata(path)
 
-    def open_file() -> pq.ParquetFile:
-        # pre_buffer would keep every row group that has been read in memory.
-        return pq.ParquetFile(path, metadata=metadata, buffer_size=1 << 20, pre_buffer=False)
+    def open_file(**options: object) -> pq.ParquetFile:
+        return _open_file(path, metadata, **options)
 
     def iterate_parts() -> Iterator[Iterator[pa.RecordBatch]]:
         names = None if columns is None else [name for name in schema.names if name in columns]
-        batch_rows = _choose_batch_rows(open_file(), names)
-        for indices in _coalesce_row_groups(metadata, batch_rows):
+        max_batch_rows = _choose_batch_rows(open_file(), names)
+
+        def limit_batch_rows(index: int) -> int:
+            row_bytes = _estimate_expanded_row_bytes(open_file, metadata, index, names)
+            return min(max_batch_rows, _count_batch_rows(row_bytes))
+
+        for indices, batch_rows in _coalesce_row_groups(metadata, limit_batch_rows):
             batches = open_file().iter_batches(batch_rows, indices, names)
             yield prefetch_items(batches, _PREFETCHED_BATCH_COUNT)
 
     schema = _infer_vector_types(open_file())
     return schema, iterate_parts()
+
+
+def _open_file(path: Path, metadata: pq.FileMetaData, **options: object) -> pq.ParquetFile:
+    return pq.ParquetFile(
+        path,
+        metadata=metadata,
+        buffer_size=1 << 20,
+        # pre_buffer would keep every row group that has been read in memory.
+        pre_buffer=False,
+        page_checksum_verification=True,
+        **options,
+    )
 
 
 def _infer_vector_types(file: pq.ParquetFile) -> pa.Schema:
@@ -79,10 +97,49 @@ def _count_batch_rows(row_bytes: int) -> int:
     return min(_MAX_BATCH_ROWS, _BATCH_BYTES // (row_bytes + 1) + 1)
 
 
-def _coalesce_row_groups(metadata: pq.FileMetaData, min_row_count: int) -> Iterator[range]:
-    start = row_count = 0
+def _estimate_expanded_row_bytes(
+    open_file: Callable[..., pq.ParquetFile],
+    metadata: pq.FileMetaData,
+    index: int,
+    columns: list[str] | None,
+) -> int:
+    """Return the most bytes that lists and repeated strings add to a row of row group `index`."""
+    group, row_bytes, names = metadata.row_group(index), 0, []
+    for column_index in range(group.num_columns if group.num_rows else 0):
+        chunk = group.column(column_index)
+        if chunk.num_values > group.num_rows:
+            row_bytes += 8 * chunk.num_values // group.num_rows
+        elif chunk.physical_type == "BYTE_ARRAY" and (
+            columns is None or chunk.path_in_schema in columns
+        ):
+            if "DELTA_BYTE_ARRAY" in chunk.encodings:
+                row_bytes += min(chunk.total_uncompressed_size, _ASSUMED_PREFIX_BYTES)
+            if any(encoding.endswith("_DICTIONARY") for encoding in chunk.encodings):
+                names.append(chunk.path_in_schema)
+    if names:
+        # The first row has the whole dictionary page, even if its value is null.
+        for column in next(
+            open_file(read_dictionary=names).iter_batches(1, [index], names)
+        ).columns:
+            if isinstance(column, pa.DictionaryArray) and len(column.dictionary):
+                row_bytes += _measure_longest_value(column.dictionary)
+    return row_bytes
+
+
+def _measure_longest_value(strings: pa.Array) -> int:
+    import pyarrow.compute as pc
+
+    return int(pc.max(pc.binary_length(strings.cast(pa.large_binary()))).as_py())
+
+
+def _coalesce_row_groups(
+    metadata: pq.FileMetaData, limit_batch_rows: Callable[[int], int]
+) -> Iterator[tuple[range, int]]:
+    """Yield runs of row groups that fill a batch, each with its batch size."""
+    start, row_count, batch_rows = 0, 0, _MAX_BATCH_ROWS
     for stop in range(1, metadata.num_row_groups + 1):
         row_count += metadata.row_group(stop - 1).num_rows
-        if row_count >= min_row_count or stop == metadata.num_row_groups:
-            yield range(start, stop)
-            start, row_count = stop, 0
+        batch_rows = min(batch_rows, limit_batch_rows(stop - 1))
+        if row_count >= batch_rows or stop == metadata.num_row_groups:
+            yield range(start, stop), batch_rows
+            start, row_count, batch_rows = stop, 0, _MAX_BATCH_ROWS
