@@ -142,6 +142,11 @@ def deserialize_schema(data: bytes) -> pa.Schema:
     """Invert serialize_schema. Raises InvalidRequestError if data is malformed."""
     try:
         message = decompress_frame(data, _MAX_UNCOMPRESSED_SCHEMA_BYTES)
-        return pa.ipc.read_schema(pa.py_buffer(message))
+        schema = pa.ipc.read_schema(pa.py_buffer(message))
     except (pa.ArrowException, OSError, ValueError) as error:
         raise InvalidRequestError(f"serialized schema is malformed: {error}") from error
+    for index, data_type in enumerate(schema.types):
+        # The writer saw the storage type, and only this process has registered the extension.
+        if isinstance(data_type, pa.ExtensionType):
+            schema = schema.set(index, schema.field(index).with_type(data_type.storage_type))
+    return schema

@@ -4,6 +4,7 @@ import subprocess
 import sys
 import uuid
 
+import pandas as pd
 import pytest
 
 import shardwire
@@ -131,3 +132,29 @@ def test_escaped_line_break_at_chunk_end_keeps_value(client, name, tmp_path, has
     path = write_csv(tmp_path, f"text,id\n{row * row_count}{escaped},2\n{row * 200}")
     if run_command("load", name, path, "--escape-character", "\\", allows_refusal=True):
         assert read_column(client, name, "text")[row_count] == expected
+
+
+@with_control
+def test_appended_periods_keep_their_dates(client, name, tmp_path, has_trigger):
+    """CN7 (A3, A5): the frequency of a pandas period is only in the field's metadata."""
+    paths, expected = [tmp_path / f"{index}.parquet" for index in range(3)], []
+    for path, frequency in zip(paths, ["M", "D" if has_trigger else "M"], strict=False):
+        periods = pd.period_range("2026-01-01", periods=2, freq=frequency)
+        pd.DataFrame({"period": periods}).to_parquet(path)
+        expected += list(periods.year)
+    if run_command("load", name, paths[0], allows_refusal=True) and run_command(
+        "load", name, paths[1], "--mode", "append", allows_refusal=has_trigger
+    ):
+        run_command("export", name, paths[2])
+        assert list(pd.read_parquet(paths[2])["period"].dt.year) == expected
+
+
+@with_control
+def test_loaded_array_is_readable_beside_pandas(client, name, tmp_path, has_trigger):
+    """CN7 (A5): `to_parquet` registers the extension type in the reading process."""
+    periods, path = pd.period_range("2026-01", periods=2, freq="M"), tmp_path / "input.parquet"
+    pd.DataFrame({"month": periods if has_trigger else periods.to_timestamp()}).to_parquet(path)
+    if run_command("load", name, path, allows_refusal=has_trigger):
+        assert client.read(name).read_all().num_rows == 2
+        assert list(client.read(name).read_pandas()["month"].dt.month) == [1, 2]
+        assert client.query(f"SELECT month FROM {name}").num_rows == 2

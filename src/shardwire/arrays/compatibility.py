@@ -4,6 +4,7 @@ import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import suggest_name
+from shardwire.schema import is_string_type
 
 _PLAIN_FORMS = {
     pa.large_string(): pa.string(),
@@ -18,7 +19,8 @@ def check_schemas_match(expected: pa.Schema, actual: pa.Schema, origin: str) -> 
 
     `origin` says in the error message where `expected` comes from.
     """
-    if not actual.equals(expected) and (difference := _find_difference(expected, actual)):
+    is_identical = actual.equals(expected, check_metadata=True)
+    if not is_identical and (difference := _find_difference(expected, actual)):
         raise InvalidRequestError(f"schema does not match that of {origin}: {difference}")
 
 
@@ -34,7 +36,18 @@ def _find_difference(expected: pa.Schema, actual: pa.Schema) -> str | None:
             return f"column {index} is {field.name!r}, expected {expected_field.name!r}"
         if get_plain_form(field.type) != get_plain_form(expected_field.type):
             return f"column {field.name!r} has type {field.type}, expected {expected_field.type}"
+        if (extension := _format_extension(field)) and not is_string_type(field.type):
+            expected_type = _format_extension(expected_field) or str(expected_field.type)
+            if extension != expected_type:
+                return f"column {field.name!r} has type {extension}, expected {expected_type}"
     return None
+
+
+def _format_extension(field: pa.Field) -> str:
+    """Describe an unregistered extension type, such as a pandas period and its frequency."""
+    metadata = field.metadata or {}
+    parts = (metadata.get(b"ARROW:extension:" + key, b"") for key in (b"name", b"metadata"))
+    return b"".join(parts).decode(errors="backslashreplace")
 
 
 def get_plain_form(data_type: pa.DataType) -> pa.DataType:
