@@ -297,11 +297,6 @@ def test_every_committed_update_is_audited(has_short_timeout):
 
 
 @pytest.mark.parametrize("operation", ["cancel", "drop"], ids=["cancel", "control"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="AC11: A denied cancellation is not audited",
-)
 def test_missing_grant_is_audited(operation):
     """S12: cancelling another user's transfer needs the admin grant on its array."""
     with start_monitored_platform(1) as (platform, _):

@@ -291,6 +291,8 @@ class TransferService:
 
     async def _require_owner(self, record: TransferRecord, caller: Caller) -> None:
         if not await may_access_transfer(self._context, record, caller):
+            name = record.status.request.name
+            self._context.audit.record(caller, "denied", name, permission="admin")
             raise PermissionDeniedError(
                 f"user {caller.name!r} is neither the owner of transfer {record.status.id!r} "
                 "nor an admin"
