@@ -302,11 +302,6 @@ def write_wide_array(client, name_length):
 
 
 @parametrize_trigger
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="DE4: A pull within the limits fails at 100%, or never ends",
-)
 def test_accepted_pull_fits_in_commit_transaction(is_triggered):
     """L1, P4.b: the commit holds the request twice, in a transaction of at most 1.4 MB."""
     with start_two_clusters() as platform:
@@ -319,11 +314,6 @@ def test_accepted_pull_fits_in_commit_transaction(is_triggered):
 
 
 @parametrize_trigger
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="DE4: A pull within the limits fails at 100%, or never ends",
-)
 def test_pull_ends_although_its_record_nears_transaction_limit(is_triggered):
     """P4.a: the record of the failure is larger than the record of the accepted pull."""
     with start_two_clusters() as platform:

@@ -10,7 +10,7 @@ from msgspec.structs import asdict, replace
 from shardwire.arrays.access import authorize_array, load_current_version
 from shardwire.arrays.placement import resolve_replicas
 from shardwire.arrays.records import get_array_key
-from shardwire.catalog import Transaction
+from shardwire.catalog import Transaction, encode_record
 from shardwire.catalog.backend import ABSENT
 from shardwire.cluster.call_fence import fence_earlier_attempts
 from shardwire.cluster.membership import CHANGE_KEY
@@ -24,6 +24,8 @@ from shardwire.errors import (
     TransferConflictError,
 )
 from shardwire.limits import (
+    MAX_PULL_REQUEST_BYTES,
+    check_limit,
     check_slice_limits,
     validate_name,
 )
@@ -202,6 +204,11 @@ class TransferService:
             await context.authorizer.require(caller, permission, array)
         context.config.get_peer_addresses(spec.source_cluster)
         check_slice_limits(spec.columns, spec.where)
+        check_limit(
+            "byte count of a pull's columns, where and other arguments",
+            len(encode_record(spec)),
+            MAX_PULL_REQUEST_BYTES,
+        )
 
     def _resolve_placement(self, spec: SliceSpec) -> int:
         """Validate the partition, and return the number of copies."""
