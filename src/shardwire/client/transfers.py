@@ -151,7 +151,8 @@ class TransferCommands:
     ) -> Transfer:
         """Repeat the array's pull on the source's current version. Only changed rows move.
 
-        The result equals that of the same pull with replace=True, so local changes are lost.
+        The result equals that of the same pull with replace=True. An array with local changes is
+        refused, and a change during the refresh fails it.
         A `where` replaces the filter, also for later refreshes.
         """
         query = build_message(messages.StoredPullRequest, name=name, transfer_id=transfer_id)
@@ -160,9 +161,8 @@ class TransferCommands:
         where = spec.where if where is None else where
         spec = msgspec.structs.replace(spec, name=query.name, where=where, replace=True)
         _, stage_keys = build_subset(self._session, None, spec.subset.keys, None, 0, None)
-        return self._start_pull(
-            _build_request(spec, transfer_id, stall_timeout, deadline), stage_keys
-        )
+        request = _build_request(spec, transfer_id, stall_timeout, deadline)
+        return self._start_pull(msgspec.structs.replace(request, is_refresh=True), stage_keys)
 
     def _start_pull(self, request: messages.PullRequest, stage_keys: StageKeys) -> Transfer:
         spec, earlier = request.spec, None

@@ -48,6 +48,7 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
     stall_timeout: float
     deadline: float | None
     replicas: int
+    is_refresh: bool = False
     # The pull calls that started the most recent attempts.
     call_ids: tuple[str, ...]
     # Unique to the attempt. It also becomes the ID of the published version.

@@ -50,7 +50,7 @@ from shardwire.transfer.records import (
     load_records,
     save_record,
 )
-from shardwire.transfer.reuse.search import decode_pull
+from shardwire.transfer.reuse.search import check_refreshable, decode_pull
 from shardwire.transfer.source import register_source
 
 _MAX_WAIT_SECONDS = 1.0
@@ -108,10 +108,12 @@ class TransferService:
             if record := await load_record(context.catalog, request.transfer_id):
                 await self._require_owner(record, caller)
                 return record.status.request
-        if (pull := decode_pull(await load_current_version(context, caller, name))) is None:
+        version = await load_current_version(context, caller, name)
+        if (pull := decode_pull(version)) is None:
             raise InvalidRequestError(
                 f"array {name!r} has no recorded pull to repeat; pull it with replace=True first"
             )
+        check_refreshable(version)
         return pull.spec
 
     async def plan_pull(self, spec: SliceSpec, caller: Caller) -> messages.PullPlan:
@@ -268,6 +270,7 @@ class TransferService:
             snapshot_id=previous.snapshot_id if previous else None,
             stall_timeout=request.stall_timeout,
             deadline=request.deadline,
+            is_refresh=request.is_refresh,
             replicas=self._resolve_placement(request.spec),
             call_ids=(*call_ids, request.call_id),
             intent_id=intent_id,

@@ -57,6 +57,24 @@ def decode_pull(version: Version | None) -> PullRecord | None:
     return decode_record(version.pull, PullRecord) if version and version.pull else None
 
 
+def check_refreshable(version: Version | None) -> None:
+    """Raise InvalidRequestError if replacing `version` would lose rows that no pull delivered."""
+    pull = decode_pull(version)
+    if version is not None and (pull is None or pull.version_id != get_original_id(version.id)):
+        raise InvalidRequestError(
+            f"array {version.array!r} has local changes since its pull, which a refresh would "
+            "discard; to discard them, use pull(replace=True) or `shardwire pull --replace`"
+        )
+
+
+def copy_pull(version: Version, copy_id: str) -> bytes:
+    """Return Version.pull for the version `copy_id`, which has the same rows as `version`."""
+    pull = decode_pull(version)
+    if pull is None or pull.version_id != get_original_id(version.id):
+        return version.pull
+    return encode_record(replace(pull, version_id=copy_id))
+
+
 def route_spans(
     probes: Sequence[tuple[int, int]], locations: Sequence[int | None], source_count: int
 ) -> dict[int, dict[int, tuple[int, int]]]:
