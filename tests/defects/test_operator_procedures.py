@@ -675,11 +675,6 @@ client.pull("mother", "events", keys={"id": numpy.arange(0, 6_000_000, 3)}, tran
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE11: A pull's keys are lost if its client dies just after acceptance",
-)
 def test_keys_outlive_client_that_dies_after_acceptance(has_trigger):
     """T16: the client uploads the keys to the destination only after the pull is accepted."""
     clusters = {"mother": 2, "lab": 2}

@@ -132,11 +132,6 @@ def test_pull_commits_if_only_coordinator_loses_source(is_complete_cut):
 
 
 @pytest.mark.parametrize("keys", [KEYS, None], ids=["keys", "control"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="TR6: A repeated keyed refresh blocks for the client's timeout",
-)
 def test_repeated_refresh_joins_promptly_after_drop(keys):
     """T15, P5.a: joining a finished refresh does not wait for the client's timeout."""
     with shardwire.LocalPlatform({"mother": 2, "lab": 2}, catalog="etcd") as platform:
@@ -151,11 +146,6 @@ def test_repeated_refresh_joins_promptly_after_drop(keys):
 
 
 @pytest.mark.parametrize("keys", [KEYS, None], ids=["keys", "control"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="TR5: A keyed pull ignores stall_timeout and deadline",
-)
 def test_deadline_bounds_pull_from_unreachable_source(keys):
     """P4.g, T7: stall_timeout and deadline bound a pull whose source is down."""
     with shardwire.LocalPlatform({"mother": 2, "lab": 2}, catalog="etcd") as platform:

@@ -12,7 +12,13 @@ from operator import or_
 
 from shardwire.arrays.leases import LEASE_PREFIX, hash_key
 from shardwire.arrays.messages import LEASE_TTL_SECONDS
-from shardwire.arrays.pins import PIN_PREFIX, TOMBSTONE_PREFIX, Pin, build_release_pin
+from shardwire.arrays.pins import (
+    KEY_UPLOAD_PREFIX,
+    PIN_PREFIX,
+    TOMBSTONE_PREFIX,
+    Pin,
+    build_release_pin,
+)
 from shardwire.arrays.records import (
     ANNOUNCE_GARBAGE,
     INTENT_PREFIX,
@@ -79,7 +85,7 @@ class RecordExpiry:
     async def _delete_expired_records(self) -> None:
         start_time = self._get_time()
         entries = await self._catalog.list_prefixes(
-            [PIN_PREFIX, INTENT_PREFIX, RETIRED_PREFIX, LEASE_PREFIX]
+            [PIN_PREFIX, INTENT_PREFIX, RETIRED_PREFIX, LEASE_PREFIX, KEY_UPLOAD_PREFIX]
         )
         now = self._get_time()
         renewed_hashes = {
@@ -145,7 +151,7 @@ def _plan_deletions(ages: dict[Entry, float]) -> Iterator[Transaction]:
         if pin := pins.get(entry.key):
             if _is_expired(age, pin.ttl):
                 yield deletion | build_release_pin(pin.id)
-        elif entry.key.startswith(LEASE_PREFIX):
+        elif entry.key.startswith((LEASE_PREFIX, KEY_UPLOAD_PREFIX)):
             if _is_expired(age, LEASE_TTL_SECONDS):
                 yield deletion
         elif entry.key.startswith(INTENT_PREFIX):

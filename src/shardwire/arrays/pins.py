@@ -31,6 +31,8 @@ PIN_PREFIX = "pins/"
 TOMBSTONE_PREFIX = "pin-tombstones/"
 # key-sets/DIGEST/TRANSFER keeps a running transfer's keys in its destination.
 KEY_SET_PREFIX = "key-sets/"
+# DIGEST/ARRAY: keys that a client has uploaded for a pull which has no record yet. It expires.
+KEY_UPLOAD_PREFIX = "key-uploads/"
 # Each pin takes three of a transaction's comparisons.
 MAX_PIN_BATCH_SIZE = 32
 

@@ -1,5 +1,6 @@
 """Encodes the `keys` argument and uploads it to the nodes that hold the array."""
 
+import math
 import threading
 import time
 from collections.abc import Iterator
@@ -14,7 +15,12 @@ from shardwire.client.lease import start_renewal
 from shardwire.client.session import RELEASE_TIMEOUT_SECONDS, Session
 from shardwire.client.sources import convert_data
 from shardwire.encoding.jit import Bytes
-from shardwire.errors import DataUnavailableError, InvalidRequestError, ShardwireError
+from shardwire.errors import (
+    DataUnavailableError,
+    InvalidRequestError,
+    ShardwireError,
+    TransferFailedError,
+)
 from shardwire.limits import MAX_KEY_COLUMN_COUNT, check_limit
 from shardwire.model import generate_id
 from shardwire.rpc.endpoint import Endpoint, Request
@@ -51,25 +57,39 @@ class KeyUpload:
         self.key_set, self._content = encode_keys(batch)
         self._schema = serialize_schema(batch.schema)
 
-    def _retain_keys(self, name: str) -> None:
-        """Store the keys of an accepted pull in the session's cluster, for refreshes of `name`."""
-        # The pull goes on regardless, and a refresh reports missing keys.
-        with suppress(ShardwireError):
-            self._upload_keys(RETAIN_KEYS, RetainKeysRequest(name, self.key_set.digest))
+    @contextmanager
+    def _retain_keys(self, name: str) -> Iterator[None]:
+        """Store the keys in the session's cluster, until a pull to `name` takes them over."""
+        request = RetainKeysRequest(name, self.key_set.digest)
+        renewal = start_renewal(partial(self._session.control.call, RETAIN_KEYS, request))
+        try:
+            self._upload_keys(RETAIN_KEYS, request, self._session.timeout)
+            yield
+        finally:
+            renewal.set()
 
     @contextmanager
     def stage_keys(
-        self, *, is_joining: bool = False, retains_keys: bool = False, **fields: Any
+        self,
+        *,
+        is_joining: bool = False,
+        retains_keys: bool = False,
+        source_timeout: float = math.inf,
+        **fields: Any,
     ) -> Iterator[None]:
-        """`fields` are those of a StageKeysRequest. A running transfer has its keys already."""
-        with nullcontext() if is_joining else self._pin_keys(**fields):
+        """`fields` are those of a StageKeysRequest. A running transfer has its keys already.
+
+        `source_timeout` is the time after which a pull from an unreachable source fails.
+        """
+        with (
+            nullcontext() if is_joining else self._pin_keys(source_timeout, **fields),
+            self._retain_keys(fields["name"]) if retains_keys else nullcontext(),
+        ):
             yield
-        if retains_keys:
-            self._retain_keys(fields["name"])
 
     @contextmanager
-    def _pin_keys(self, **fields: Any) -> Iterator[None]:
-        control = self._session.control
+    def _pin_keys(self, source_timeout: float, **fields: Any) -> Iterator[None]:
+        control, start_time = self._session.control, time.monotonic()
         request = StageKeysRequest(
             upload_id=generate_id(), keys=self.key_set, schema=self._schema, **fields
         )
@@ -80,7 +100,14 @@ class KeyUpload:
 
         renewal = start_renewal(partial(control.call, STAGE_KEYS, request))
         try:
-            self._upload_keys(STAGE_KEYS, request)
+            try:
+                self._upload_keys(STAGE_KEYS, request, min(source_timeout, self._session.timeout))
+            except DataUnavailableError as error:
+                if time.monotonic() - start_time < source_timeout:
+                    raise
+                raise TransferFailedError(
+                    f"the keys did not reach the source within {source_timeout} s: {error}"
+                ) from error
             yield
         finally:
             renewal.set()
@@ -89,10 +116,12 @@ class KeyUpload:
             release.start()
             release.join(_RETRY_SECONDS)
 
-    def _upload_keys(self, endpoint: Endpoint[Request, KeyRoute], request: Request) -> None:
-        end_time = time.monotonic() + self._session.timeout
+    def _upload_keys(
+        self, endpoint: Endpoint[Request, KeyRoute], request: Request, timeout: float
+    ) -> None:
+        end_time = time.monotonic() + timeout
         while True:
-            route = self._session.control.call(endpoint, request)
+            route = self._session.control.call(endpoint, request, timeout=timeout)
             try:
                 return send_keys(self._session.data, route, self._content)
             except DataUnavailableError:

@@ -169,14 +169,17 @@ class TransferCommands:
         if spec.subset.keys is not None:
             with suppress(errors.InvalidRequestError):
                 earlier = self.get_transfer(request.transfer_id).last_status
+        starts_attempt = earlier is None or (earlier.request == spec and earlier.state == "failed")
+        time_limit = min(request.stall_timeout, request.deadline or math.inf)
         stage = partial(
             stage_keys,
-            retains_keys=True,
+            retains_keys=starts_attempt,
+            source_timeout=max(time_limit, _STALL_REPORT_SECONDS),
             source_cluster=spec.source_cluster,
             array=spec.source_array,
             name=spec.name,
         )
-        if earlier is None or (earlier.request == spec and earlier.state == "failed"):
+        if starts_attempt:
             try:
                 with stage():
                     return self._submit_pull(request)

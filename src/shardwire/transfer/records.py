@@ -10,7 +10,7 @@ import time
 from msgspec import Struct, field
 from msgspec.structs import asdict, replace
 
-from shardwire.arrays.pins import KEY_SET_PREFIX
+from shardwire.arrays.pins import KEY_SET_PREFIX, KEY_UPLOAD_PREFIX
 from shardwire.arrays.records import build_close_intent, build_open_intent
 from shardwire.catalog import Catalog, Entry, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
@@ -180,7 +180,10 @@ def build_change_intents(previous: TransferRecord | None, record: TransferRecord
         transaction |= build_open_intent(intent_id, record.status.request.name, None)
     if (keys := record.status.request.subset.keys) and bool(old_ids) != bool(new_ids):
         key = f"{KEY_SET_PREFIX}{keys.digest}/{record.status.id}"
-        transaction |= Transaction(puts={key: b""}) if new_ids else Transaction(deletes=[key])
+        upload_key = f"{KEY_UPLOAD_PREFIX}{keys.digest}/{record.status.request.name}"
+        transaction |= (
+            Transaction({}, {key: b""}, [upload_key]) if new_ids else Transaction(deletes=[key])
+        )
     return transaction
 
 
