@@ -51,7 +51,7 @@ def test_every_command_skips_masked_rows(mother, lab, array_name):
     lab.delete(array_name, where="event_id BETWEEN 70000 AND 71000")
     mother.delete(array_name, where="event_id < 61000")
     table = table.filter(pc.field("event_id") >= 61_000)
-    lab.refresh(array_name).wait(replicated=True)
+    lab.pull("mother", array_name, where="is_alarm", replace=True).wait(replicated=True)
     assert read_table(lab, array_name) == table.filter(table["is_alarm"])
     mother.create_backup(array_name)
     mother.restore_backup(array_name, replace=True)

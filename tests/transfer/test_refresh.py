@@ -17,7 +17,16 @@ ROW_COUNT = 600_000
 
 def refresh_slice(clusters, **options):
     """Refresh the array "slice", and compare it with a read of the source."""
-    status = clusters.lab.refresh("slice", **options).wait(replicated=True)
+    return verify_slice(clusters, clusters.lab.refresh("slice", **options))
+
+
+def replace_slice(clusters, **options):
+    transfer = clusters.lab.pull("mother", "events", name="slice", replace=True, **options)
+    return verify_slice(clusters, transfer)
+
+
+def verify_slice(clusters, transfer):
+    status = transfer.wait(replicated=True)
     spec = status.request
     expected = clusters.mother.read("events", columns=spec.columns, where=spec.where).read_all()
     assert_array_equal(clusters.lab, "slice", expected)
@@ -104,7 +113,7 @@ def test_compaction_on_both_sides_keeps_rows_reusable(clusters):
     lab.delete("slice", where=f"event_id BETWEEN {ROW_COUNT} AND {ROW_COUNT + 20}")
     wait_until(lambda: count_extents(lab, "slice") < extent_count - 8)
 
-    status = refresh_slice(clusters)
+    status = replace_slice(clusters, where="channel < 500")
 
     assert status.row_count - status.reused_row_count == span_row_count
 
@@ -116,13 +125,13 @@ def test_selections_with_equal_counts_and_ends_are_distinguished(clusters):
     assert refresh_slice(clusters, where="x <> 101").reused_row_count == 750
 
 
-def test_refresh_discards_local_changes(clusters):
+def test_replacing_pull_discards_local_changes(clusters):
     pull_events(clusters)
     clusters.lab.update("slice", {"channel": "-1"}, where="event_id = 5")
     clusters.lab.delete("slice", where="event_id = 300000")
     clusters.lab.write("slice", build_events(10), mode="append")
 
-    status = refresh_slice(clusters)
+    status = replace_slice(clusters)
 
     assert 0 < status.reused_row_count < ROW_COUNT
 

@@ -93,12 +93,17 @@ def test_refresh_equals_a_fresh_pull(clusters, seed):
     lab.pull("mother", "events", name="slice", where=history.get_where(), **options).wait()
     reused_row_count = 0
     for _ in range(STEP_COUNT):
-        previous_where = history.get_where()
+        previous_where, version = history.get_where(), lab.describe("slice").version
         for _ in range(history.random.choice([0, 1, 1, 2, 4])):
             history.apply_change()
         where = history.get_where()
 
-        transfer = lab.refresh("slice", where=None if where == previous_where else where)
+        if lab.describe("slice").version == version:
+            transfer = lab.refresh("slice", where=None if where == previous_where else where)
+        else:
+            transfer = lab.pull(
+                "mother", "events", name="slice", where=where, replace=True, **options
+            )
         status = transfer.wait(replicated=history.random.random() < 0.5)
 
         lab.pull("mother", "events", name="fresh", where=where, **options).wait()

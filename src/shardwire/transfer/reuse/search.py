@@ -14,7 +14,7 @@ from shardwire.arrays.records import load_array
 from shardwire.catalog import decode_record, encode_record
 from shardwire.cluster.tasks import run_all
 from shardwire.context import ControlContext
-from shardwire.errors import DataUnavailableError
+from shardwire.errors import DataUnavailableError, InvalidRequestError
 from shardwire.maintenance.jobs import run_job
 from shardwire.manifest.provenance import Span
 from shardwire.model import Shard, Version, get_original_id
