@@ -4,7 +4,7 @@ import asyncio
 from dataclasses import dataclass, field
 from functools import cache, cached_property
 
-from shardwire.arrays.pins import KEY_SET_PREFIX, PIN_PREFIX, Pin
+from shardwire.arrays.pins import KEY_SET_PREFIX, KEY_UPLOAD_PREFIX, PIN_PREFIX, Pin
 from shardwire.arrays.records import INTENT_PREFIX, RETIRED_PREFIX, VERSION_PREFIX, get_version_key
 from shardwire.arrays.version_records import decode_version
 from shardwire.catalog import Catalog, Entry, decode_record
@@ -85,11 +85,12 @@ class SnapshotReader:
                 INTENT_PREFIX,
                 PIN_PREFIX,
                 KEY_SET_PREFIX,
+                KEY_UPLOAD_PREFIX,
             )
         ]
         while True:
             listing = await self._catalog.read(ranges)
-            versions, retirements, intents, pin_entries, key_sets = listing.ranges
+            versions, retirements, intents, pin_entries, key_sets, key_uploads = listing.ranges
             retired_keys = frozenset(
                 VERSION_PREFIX + entry.key.removeprefix(RETIRED_PREFIX) for entry in retirements
             )
@@ -102,7 +103,7 @@ class SnapshotReader:
             )
             if records is not None:
                 intent_ids = frozenset(entry.key.removeprefix(INTENT_PREFIX) for entry in intents)
-                digests = frozenset(entry.key.split("/")[1] for entry in key_sets)
+                digests = frozenset(entry.key.split("/")[1] for entry in key_sets + key_uploads)
                 return CatalogSnapshot(
                     listing.revision, intent_ids, digests, records, pins, retired_keys
                 )

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from shardwire.arrays.access import authorize_array
 from shardwire.arrays.messages import LEASE_TTL_SECONDS
-from shardwire.arrays.pins import Pin, load_pin, release_pin, save_pin
+from shardwire.arrays.pins import KEY_UPLOAD_PREFIX, Pin, load_pin, release_pin, save_pin
 from shardwire.arrays.read_service import ReadService
 from shardwire.arrays.records import load_array
 from shardwire.context import ControlContext
@@ -50,8 +50,10 @@ class KeyStagingService:
         return self._build_route(ticket, version.replicas)
 
     async def retain_keys(self, request: RetainKeysRequest, caller: Caller) -> KeyRoute:
-        """No pin is needed, because the accepted transfer or its result names the keys."""
+        """Keep the keys until the pull's record names them."""
         await authorize_array(self._context, caller, "write", request.name)
+        upload_key = f"{KEY_UPLOAD_PREFIX}{request.digest}/{request.name}"
+        await self._context.catalog.transact({}, {upload_key: b""})
         return self._build_route(KeyTicket(caller.name, None, request.digest))
 
     async def release_keys(self, request: StageKeysRequest, caller: Caller) -> Empty:
