@@ -38,6 +38,7 @@ from shardwire.maintenance.repair import repair_all_shards
 from shardwire.model import Shard, Version, generate_id
 from shardwire.rpc.endpoint import Caller
 from shardwire.security.principals import Permission
+from shardwire.transfer.reuse.search import copy_pull
 
 _PlannedShard = tuple[int, tuple[ShardSection, ...]]
 
@@ -141,10 +142,12 @@ async def _load_version(
             array, replace(target, id_salt=""), False, (record.keys.id,)
         )
         await run_on_nodes(context, messages.LOAD_OBJECTS, job)
+    version_id = generate_id()
     version = replace(
         record.version,
         array=request.new_name,
-        id=generate_id(),
+        id=version_id,
+        pull=copy_pull(record.version, version_id),
         replicas=replicas,
         pending_transfer=None,
         published_row_counts=record.version.published_row_counts if keeps_layout else (),

@@ -157,12 +157,12 @@ class TransferCommands:
         """
         query = build_message(messages.StoredPullRequest, name=name, transfer_id=transfer_id)
         where = convert_argument("where", where, str | None)
-        spec = self._session.control.call(messages.GET_PULL, query)
-        where = spec.where if where is None else where
-        spec = msgspec.structs.replace(spec, name=query.name, where=where, replace=True)
+        base = self._session.control.call(messages.GET_PULL, query)
+        where = base.where if where is None else where
+        spec = msgspec.structs.replace(base, name=query.name, where=where, replace=True)
         _, stage_keys = build_subset(self._session, None, spec.subset.keys, None, 0, None)
         request = _build_request(spec, transfer_id, stall_timeout, deadline)
-        return self._start_pull(msgspec.structs.replace(request, is_refresh=True), stage_keys)
+        return self._start_pull(msgspec.structs.replace(request, refreshed_spec=base), stage_keys)
 
     def _start_pull(self, request: messages.PullRequest, stage_keys: StageKeys) -> Transfer:
         spec, earlier = request.spec, None

@@ -116,8 +116,8 @@ class PullRequest(Struct, frozen=True, kw_only=True):
     # These distinguish a repeated message from a user's retry, which starts a new attempt.
     call_id: Annotated[str, Meta(max_length=64)]
     has_joined: bool = False
-    # A refresh replaces only the unchanged result of a pull.
-    is_refresh: bool = False
+    # Set for a refresh, which replaces only the unchanged result of this pull or of `spec`.
+    refreshed_spec: SliceSpec | None = None
 
 
 class StoredPullRequest(Struct, frozen=True):

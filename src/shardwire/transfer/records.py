@@ -48,7 +48,8 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
     stall_timeout: float
     deadline: float | None
     replicas: int
-    is_refresh: bool = False
+    # For a refresh, hash_spec of the pulls whose results it may replace.
+    base_hashes: tuple[int, ...] = ()
     # The pull calls that started the most recent attempts.
     call_ids: tuple[str, ...]
     # Unique to the attempt. It also becomes the ID of the published version.

@@ -50,7 +50,7 @@ from shardwire.transfer.records import (
     load_records,
     save_record,
 )
-from shardwire.transfer.reuse.search import check_refreshable, decode_pull
+from shardwire.transfer.reuse.search import check_refreshable, decode_pull, hash_spec
 from shardwire.transfer.source import register_source
 
 _MAX_WAIT_SECONDS = 1.0
@@ -262,6 +262,7 @@ class TransferService:
         )
         pin_key = f"{context.catalog.cluster_uuid}/{status.id}/{status.attempt}/{intent_id[:8]}"
         call_ids = previous.call_ids[1 - _MAX_CALL_ID_COUNT :] if previous else ()
+        base_specs = (request.refreshed_spec, request.spec) if request.refreshed_spec else ()
         return TransferRecord(
             status=status,
             owner_id=previous.owner_id if previous else caller.user_id,
@@ -270,7 +271,7 @@ class TransferService:
             snapshot_id=previous.snapshot_id if previous else None,
             stall_timeout=request.stall_timeout,
             deadline=request.deadline,
-            is_refresh=request.is_refresh,
+            base_hashes=(previous and previous.base_hashes) or tuple(map(hash_spec, base_specs)),
             replicas=self._resolve_placement(request.spec),
             call_ids=(*call_ids, request.call_id),
             intent_id=intent_id,

@@ -26,7 +26,7 @@ from shardwire.transfer.messages import SliceSpec
 from shardwire.transfer.receiver import messages
 from shardwire.transfer.records import TransferRecord
 from shardwire.transfer.reuse.messages import Reuse
-from shardwire.transfer.reuse.search import ReuseSearch, check_refreshable, encode_pull
+from shardwire.transfer.reuse.search import ReuseSearch, check_refresh_base, encode_pull
 from shardwire.transfer.slice_counter import SliceCounter
 from shardwire.transfer.source_client import SourceClient
 
@@ -171,8 +171,8 @@ class Executor:
             )
             # The transaction compares the name, so a name that must be unused needs no read.
             state = await load_array(catalog, name) if self._spec.replace else ArrayState(name)
-            if record.is_refresh:
-                check_refreshable(state.version)
+            if record.base_hashes:
+                check_refresh_base(record, state.version)
             return build_publish(state, version)
         is_changed = command.shards or command.previous.is_replicating != record.is_replicating
         if not is_changed or not (loaded := await load_version(catalog, name, record.intent_id)):

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from shardwire.arrays.records import load_array
 from shardwire.catalog import decode_record, encode_record
+from shardwire.checksum import compute_checksum
 from shardwire.cluster.tasks import run_all
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InvalidRequestError
@@ -28,7 +29,7 @@ from shardwire.scan.locating_messages import (
 from shardwire.scan.messages import Size
 from shardwire.statement_time import bind_time
 from shardwire.transfer.assignment import count_shard_rows
-from shardwire.transfer.messages import Snapshot
+from shardwire.transfer.messages import SliceSpec, Snapshot
 from shardwire.transfer.records import TransferRecord
 from shardwire.transfer.reuse import messages
 from shardwire.transfer.reuse.messages import Match, MatchRequest, PullRecord, Reuse, Route
@@ -64,6 +65,21 @@ def check_refreshable(version: Version | None) -> None:
         raise InvalidRequestError(
             f"array {version.array!r} has local changes since its pull, which a refresh would "
             "discard; to discard them, use pull(replace=True) or `shardwire pull --replace`"
+        )
+
+
+def hash_spec(spec: SliceSpec) -> int:
+    return compute_checksum(encode_record(spec))
+
+
+def check_refresh_base(record: TransferRecord, version: Version | None) -> None:
+    """Raise InvalidRequestError if the commit would undo a call made since the refresh began."""
+    check_refreshable(version)
+    pull = decode_pull(version)
+    if pull is None or hash_spec(pull.spec) not in record.base_hashes:
+        change = "dropped" if pull is None else "replaced by another slice"
+        raise InvalidRequestError(
+            f"array {record.status.request.name!r} was {change} during its refresh"
         )
 
 
