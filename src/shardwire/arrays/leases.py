@@ -20,7 +20,7 @@ from shardwire.arrays.records import RETIREMENT_GRACE_SECONDS, get_retired_key
 from shardwire.catalog import Transaction, encode_record
 from shardwire.checksum import compute_checksum
 from shardwire.context import ControlContext
-from shardwire.errors import OverloadedError, ShardwireError
+from shardwire.errors import CatalogUnavailableError, OverloadedError, ShardwireError
 from shardwire.limits import MAX_LEASED_RECORDS_PER_USER
 from shardwire.model import Version, generate_id
 from shardwire.rpc.protocol import SERVER_IDLE_TIMEOUT
@@ -28,6 +28,7 @@ from shardwire.rpc.protocol import SERVER_IDLE_TIMEOUT
 logger = logging.getLogger(__name__)
 
 LEASE_PREFIX = "leases/"
+_CONFIRMATION_TIMEOUT_SECONDS = 1.0
 _TICK_SECONDS = RETIREMENT_GRACE_SECONDS / 5
 
 
@@ -61,6 +62,9 @@ class NodeLease:
         # By array name and version ID.
         self._versions: dict[tuple[str, str], _ScannedVersion] = {}
         self._save_time = time.monotonic()
+        self._save_lock = asyncio.Lock()
+        # The users and IDs of the client leases in the latest write.
+        self._saved_leases: set[tuple[str, str]] = set()
         self._is_needed = asyncio.Event()
         context.start_task(self._run_forever())
 
@@ -101,6 +105,21 @@ class NodeLease:
                 f"node, above the limit of {MAX_LEASED_RECORDS_PER_USER:,}"
             )
 
+    async def confirm_client_lease(self, user: str, lease_id: str) -> None:
+        """Return once this process has written the lease recently. A client leaves on an error."""
+
+        def is_saved() -> bool:
+            is_recent = time.monotonic() - self._save_time < 2 * LEASE_RENEWAL_SECONDS
+            return is_recent and (user, lease_id) in self._saved_leases
+
+        if not is_saved():
+            try:
+                async with asyncio.timeout(_CONFIRMATION_TIMEOUT_SECONDS), self._save_lock:
+                    if not is_saved():
+                        await self._write_lease()
+            except TimeoutError:
+                raise CatalogUnavailableError("this node cannot write its lease") from None
+
     @contextmanager
     def hold_version(self, version: Version, holder: str) -> Iterator[None]:
         """Keep `version` readable. That costs a write only if it is retired or held for long."""
@@ -120,7 +139,7 @@ class NodeLease:
             if not self._is_needed.is_set():
                 await self._is_needed.wait()
                 # Most records are closed before their first renewal is due.
-                self._save_time = time.monotonic()
+                self._save_time, self._saved_leases = time.monotonic(), set()
             await asyncio.sleep(_TICK_SECONDS)
             for step in (self._update_pins, self._save_lease):
                 try:
@@ -158,9 +177,15 @@ class NodeLease:
                 versions.setdefault((pin.array, pin.version_id), scanned).pin_id = pin.id
 
     async def _save_lease(self) -> None:
+        async with self._save_lock:
+            if time.monotonic() - self._save_time >= LEASE_RENEWAL_SECONDS:
+                await self._write_lease()
+
+    async def _write_lease(self) -> None:
         now = time.monotonic()
-        if now - self._save_time < LEASE_RENEWAL_SECONDS:
-            return
+        lease_ids = {
+            (user, each) for user, leases in self._client_leases.items() for each in leases
+        }
         for user, leases in list(self._client_leases.items()):
             for lease_id, lease in list(leases.items()):
                 self._renewed_keys.update(lease.keys)
@@ -174,7 +199,7 @@ class NodeLease:
             value = encode_record(list(map(hash_key, keys)))
             await self._catalog.commit(Transaction(puts={self._key: value}))
         self._renewed_keys -= keys
-        self._save_time = now
+        self._save_time, self._saved_leases = now, lease_ids
 
 
 @cache

@@ -115,9 +115,10 @@ class WriteService:
             if await is_allowed("read", pin.array)
         ]
         connection = current_call.get().connection
-        get_lease(self._context).renew_client_lease(
-            caller.name, request.lease_id, keys, lambda: connection.is_open
-        )
+        lease = get_lease(self._context)
+        lease.renew_client_lease(caller.name, request.lease_id, keys, lambda: connection.is_open)
+        if keys:
+            await lease.confirm_client_lease(caller.name, request.lease_id)
         return messages.MemberList(self._context.membership.list_members())
 
     async def abort_intent(

@@ -7,6 +7,7 @@ from contextlib import suppress
 
 from shardwire.arrays.messages import (
     LEASE_RENEWAL_SECONDS,
+    LEASE_TTL_SECONDS,
     RENEW_LEASE,
     MutationRequest,
     ReadPinRequest,
@@ -17,6 +18,9 @@ from shardwire.errors import OverloadedError, ShardwireError
 from shardwire.model import generate_id
 from shardwire.rpc.control_client import ControlClient
 
+_RETRY_SECONDS = 0.5
+# A silent host may have many nodes, and a renewal must pass them all before its records expire.
+_MAX_SILENCE_SECONDS = 1.5
 _Observer = Callable[[list[Member]], None]
 
 
@@ -47,7 +51,7 @@ class ClientLease:
                 self._has_thread = True
         return lambda: self._records.pop(token, None) is not None
 
-    def renew(self) -> None:
+    def renew(self, timeout: float = LEASE_RENEWAL_SECONDS) -> bool:
         """Call this before user code runs, which can block the thread by holding the GIL.
 
         The node then continues to renew the records while the connection stays open.
@@ -62,22 +66,25 @@ class ClientLease:
         self._is_known = bool(held)
         try:
             members = self._control.call(
-                RENEW_LEASE, request, timeout=LEASE_RENEWAL_SECONDS
+                RENEW_LEASE, request, timeout=timeout, max_inactivity_timeout=_MAX_SILENCE_SECONDS
             ).members
         except OverloadedError:
             raise
         except ShardwireError:
             # The commit or the next fetch reports a record that has expired.
-            return
+            return False
         for _, observe_members in held:
             observe_members(members)
+        return True
 
     def _run(self) -> None:
+        is_renewed = True
         while True:
-            time.sleep(LEASE_RENEWAL_SECONDS)
+            time.sleep(LEASE_RENEWAL_SECONDS if is_renewed else _RETRY_SECONDS)
             if self._records or self._is_known:
                 with suppress(OverloadedError):
-                    self.renew()
+                    # One long call tries each silent node only once.
+                    is_renewed = self.renew(LEASE_TTL_SECONDS)
             with self._lock:
                 if not self._records and not self._is_known:
                     self._has_thread = False

@@ -57,6 +57,7 @@ class _Call:
     deadline: float
     inactivity_timeout: float
     is_mutation: bool = False
+    max_inactivity_timeout: float = math.inf
     may_have_executed: bool = False
     id: str = field(default_factory=generate_id)
     # It stays 0 until an attempt may have executed.
@@ -138,6 +139,7 @@ class ControlClient:
         timeout: float | None = None,
         is_mutation: bool = False,
         start_time: float | None = None,
+        max_inactivity_timeout: float = math.inf,
     ) -> Response:
         """Call `endpoint` on any node, retrying for at most `timeout` seconds.
 
@@ -151,6 +153,7 @@ class ControlClient:
         call = _Call(
             endpoint.name, body, deadline, _INITIAL_INACTIVITY_TIMEOUT_SECONDS, is_mutation
         )
+        call.max_inactivity_timeout = max_inactivity_timeout
         call.start_time = start_time or call.start_time
         if endpoint.name in self._sheddable_names or start_time is not None:
             call.commands = commands_by_cluster[self._address.cluster]
@@ -249,7 +252,10 @@ class ControlClient:
             status, body = self._exchange(address, call)
         except OSError as cause:
             if isinstance(cause, TimeoutError):
-                call.inactivity_timeout *= _INACTIVITY_TIMEOUT_FACTOR
+                call.inactivity_timeout = min(
+                    call.inactivity_timeout * _INACTIVITY_TIMEOUT_FACTOR,
+                    call.max_inactivity_timeout,
+                )
                 self._suspects.add(address)
             raise protocol.build_unreachable_error(
                 address, address.control_port, call.endpoint_name, cause
