@@ -11,7 +11,7 @@ from functools import reduce
 from operator import or_
 
 from shardwire.arrays.leases import LEASE_PREFIX, hash_key
-from shardwire.arrays.messages import LEASE_TTL_SECONDS
+from shardwire.arrays.messages import LEASE_RENEWAL_SECONDS, LEASE_TTL_SECONDS
 from shardwire.arrays.pins import (
     KEY_UPLOAD_PREFIX,
     PIN_PREFIX,
@@ -146,17 +146,20 @@ def _plan_deletions(ages: dict[Entry, float]) -> Iterator[Transaction]:
         if entry.key.startswith(PIN_PREFIX)
     }
     pinned_version_ids = {pin.version_id for pin in pins.values()}
+    is_expiry_near = False
     for entry, age in ages.items():
         deletion = Transaction({entry.key: entry.revision}, deletes=[entry.key])
         if pin := pins.get(entry.key):
             if _is_expired(age, pin.ttl):
                 yield deletion | build_release_pin(pin.id)
+            is_expiry_near |= _is_expired(age + LEASE_RENEWAL_SECONDS, pin.ttl)
         elif entry.key.startswith((LEASE_PREFIX, KEY_UPLOAD_PREFIX)):
             if _is_expired(age, LEASE_TTL_SECONDS):
                 yield deletion
         elif entry.key.startswith(INTENT_PREFIX):
-            if _is_expired(age, decode_record(entry.value, Intent).ttl):
+            if _is_expired(age, ttl := decode_record(entry.value, Intent).ttl):
                 yield deletion | ANNOUNCE_GARBAGE
+            is_expiry_near |= _is_expired(age + LEASE_RENEWAL_SECONDS, ttl)
         elif _is_expired(age, RETIREMENT_GRACE_SECONDS):
             retirement = decode_record(entry.value, Retirement)
             if retirement.version_id not in pinned_version_ids:
@@ -165,6 +168,9 @@ def _plan_deletions(ages: dict[Entry, float]) -> Iterator[Transaction]:
                 if age > RETIREMENT_DELAY_SECONDS:
                     deletion |= ANNOUNCE_GARBAGE
                 yield deletion | Transaction(deletes=[version_key])
+    if is_expiry_near:
+        # An empty lease. If the catalog refuses it, it has refused the renewals too.
+        yield Transaction(puts={LEASE_PREFIX + "probe": encode_record([])})
 
 
 def _is_expired(age: float, ttl: float | None) -> bool:
