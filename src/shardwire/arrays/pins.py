@@ -170,7 +170,7 @@ async def _pin_version(catalog: Catalog, pin: Pin) -> SavedPin:
         transaction = _build_write(record, revision, version_entry.revision)
         if existing is None:
             transaction |= _build_deletion_fence(pin, is_retired=retirement is not None)
-            if retirement is not None and pin.transfer_id is not None:
+            if retirement is not None:
                 transaction |= await _load_pruning_fence(catalog, pin)
         if await catalog.commit(transaction):
             return SavedPin(record, version, existing is None)
@@ -199,9 +199,14 @@ async def replace_pins(catalog: Catalog, pins: Sequence[Pin], released_ids: Sequ
 
 async def _load_pruning_fence(catalog: Catalog, pin: Pin) -> Transaction:
     """A retired version keeps only its pins' blocks, so one of those pins must cover `pin`."""
+    has_other_pins = False
     for entry in await catalog.list_prefix(PIN_PREFIX):
-        if decode_record(entry.value, Pin).covers(pin):
+        if (other := decode_record(entry.value, Pin)).covers(pin):
             return Transaction({entry.key: entry.revision})
+        has_other_pins |= other.version_id == pin.version_id
+    if pin.transfer_id is None and not has_other_pins:
+        # The version is within its grace period, which is meant for readers.
+        return Transaction()
     raise ArrayNotFoundError(
         f"version {pin.version_id} of array {pin.array!r} was replaced or dropped, and no pin "
         "retains the slice"
