@@ -162,3 +162,10 @@ def test_query_never_returns_the_time_24_00(mother, array_name, output):
     mother.write(array_name, pa.table({"closing": pa.array([3600, None], pa.time32("s"))}))
     with pytest.raises(shardwire.InvalidRequestError, match="not within the acceptable range"):
         mother.query(f"SELECT {output} FROM {array_name}")
+
+
+@pytest.mark.parametrize("outputs", ['t, avg(value) AS "T"', 't AS t, avg(value) AS "T"'])
+def test_order_by_prefers_exact_name(mother, array_name, outputs):
+    mother.write(array_name, {"t": [1, 2, 3], "value": [30, 10, 20]})
+    result = mother.query(f"SELECT {outputs} FROM {array_name} GROUP BY t ORDER BY t")
+    assert result["t"].to_pylist() == [1, 2, 3]

@@ -115,7 +115,8 @@ class _Scope:
         self._schema = schema
         self._resolver = ColumnResolver(schema)
         self._qualifier = select.args["from_"].this.alias_or_name
-        self._aliased_outputs: dict[str, exp.Expr] = {}
+        # By folded alias, and then by exact alias.
+        self._aliased_outputs: dict[str, dict[str, exp.Expr]] = {}
         self._copied_node_count = 0
         self.aliases: list[str] = []
         self.outputs: list[exp.Expr] = []
@@ -165,19 +166,28 @@ class _Scope:
         self.aliases.append(item.alias)
         self.outputs.append(output)
         if item.alias:
-            self._aliased_outputs[item.alias.casefold()] = output
+            self._aliased_outputs.setdefault(item.alias.casefold(), {})[item.alias] = output
 
     def _resolve_column(
         self, column: exp.Column, prefers_alias: Callable[[exp.Expr], bool]
     ) -> exp.Expr:
         self._check_qualifier(column)
-        aliased = None if column.table else self._aliased_outputs.get(column.name.casefold())
+        aliased = None if column.table else self._find_aliased_output(column.name)
         if aliased and not self._resolver.list_matches(column.name):
             return self._copy_output(aliased)
         resolved = _build_column(self._schema.field(self._resolver.get_index(column.name)).name)
         if aliased and prefers_alias(resolved) and not column.find_ancestor(exp.AggFunc):
             return self._copy_output(aliased)
         return resolved
+
+    def _find_aliased_output(self, name: str) -> exp.Expr | None:
+        """An exact alias or column name takes precedence over an alias in another letter case."""
+        outputs = self._aliased_outputs.get(name.casefold(), {})
+        if name in outputs or self._schema.get_field_index(name) >= 0:
+            return outputs.get(name)
+        if len(outputs) > 1:
+            raise InvalidRequestError(f"name {name!r} is ambiguous: it matches several aliases")
+        return next(iter(outputs.values()), None)
 
     def _check_qualifier(self, column: exp.Column) -> None:
         if column.table and column.table.casefold() != self._qualifier.casefold():
