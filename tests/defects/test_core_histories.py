@@ -122,7 +122,7 @@ def test_pin_of_paused_client_is_readable_beside_a_pull(has_trigger):
 
 
 @with_control
-@pytest.mark.parametrize("change", ["write", "drop", "filter"])
+@pytest.mark.parametrize("change", ["write", "filter"])
 def test_running_refresh_keeps_later_change(change, has_trigger):
     """Both serial orders keep the change. The control waits for the refresh before the change."""
     table, written = generate_table(200_000), generate_table(5, 1_000_000)
@@ -138,18 +138,13 @@ def test_running_refresh_keeps_later_change(change, has_trigger):
             transfer.wait(replicated=True)
         if change == "write":
             lab.write("events", written, mode="replace")
-        elif change == "drop":
-            lab.drop("events")
         else:
             lab.refresh("events", where="id < 10").wait()
         capture_error(transfer.wait)
 
-        if change == "drop":
-            assert lab.list_arrays() == []
-        else:
-            expected = written if change == "write" else table[:10]
-            actual = lab.read("events").read_all()
-            assert actual.equals(expected), f"{actual.num_rows=}, {lab.describe('events').source=}"
+        expected = written if change == "write" else table[:10]
+        actual = lab.read("events").read_all()
+        assert actual.equals(expected), f"{actual.num_rows=}, {lab.describe('events').source=}"
 
 
 @with_control

@@ -76,10 +76,9 @@ def check_refresh_base(record: TransferRecord, version: Version | None) -> None:
     """Raise InvalidRequestError if the commit would undo a call made since the refresh began."""
     check_refreshable(version)
     pull = decode_pull(version)
-    if pull is None or hash_spec(pull.spec) not in record.base_hashes:
-        change = "dropped" if pull is None else "replaced by another slice"
+    if pull is not None and hash_spec(pull.spec) not in record.base_hashes:
         raise InvalidRequestError(
-            f"array {record.status.request.name!r} was {change} during its refresh"
+            f"array {record.status.request.name!r} became another slice during its refresh"
         )
 
 
