@@ -42,6 +42,7 @@ RETIREMENT_DELAY_SECONDS = RETIREMENT_GRACE_SECONDS + 2.5 * EXPIRY_INTERVAL_SECO
 TOMBSTONE_TTL_SECONDS = 600.0
 _PART_SCAN_INTERVAL_SECONDS = 5.0
 _MAX_CLOCK_STEP_SECONDS = 1.0
+_PROBE_KEY = "expiry-probe"
 # Each deletion writes at most two keys of its own, and one that all share.
 _BATCH_SIZE = (MAX_OPERATION_COUNT - 1) // 2
 
@@ -169,8 +170,8 @@ def _plan_deletions(ages: dict[Entry, float]) -> Iterator[Transaction]:
                     deletion |= ANNOUNCE_GARBAGE
                 yield deletion | Transaction(deletes=[version_key])
     if is_expiry_near:
-        # An empty lease. If the catalog refuses it, it has refused the renewals too.
-        yield Transaction(puts={LEASE_PREFIX + "probe": encode_record([])})
+        # If the catalog refuses this write, it has refused the renewals too.
+        yield Transaction(puts={_PROBE_KEY: b""})
 
 
 def _is_expired(age: float, ttl: float | None) -> bool:
