@@ -13,6 +13,8 @@ import shardwire
 from shardwire.local import fork_server
 from tests.template_process import ForkedServer
 
+IDLE_CORE_COUNT = 5
+
 # The same examples in every run, and no failure because other tests use the cores.
 settings.register_profile(
     "repeatable", deadline=None, derandomize=True, suppress_health_check=[HealthCheck.too_slow]
@@ -31,6 +33,12 @@ def pytest_configure(config):
     config.addinivalue_line(
         "markers", "exclusive: saturates two cores, so scripts/test runs it alone"
     )
+    config.addinivalue_line(
+        "markers", f"idle_cores: checks a time limit, on {IDLE_CORE_COUNT} cores of its own"
+    )
+    if config.getoption("markexpr") == "idle_cores" and hasattr(config, "workerinput"):
+        start = IDLE_CORE_COUNT * int(config.workerinput["workerid"].removeprefix("gw"))
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[start : start + IDLE_CORE_COUNT])
 
 
 def pytest_collection_modifyitems(items):

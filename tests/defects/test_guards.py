@@ -224,6 +224,7 @@ def test_declared_payloads_of_a_user_without_grants_do_not_block_writes(payload_
     strict=False,
     reason="AC5: Denied queries stall other users for 11 s",
 )
+@pytest.mark.idle_cores
 def test_denied_queries_do_not_delay_other_users(term_count):
     """L6: a user without grants sends 12 queries at once, each within the length limit."""
     with start_monitored_platform(2) as (platform, _):
@@ -240,6 +241,7 @@ def test_denied_queries_do_not_delay_other_users(term_count):
     strict=False,
     reason="AC6: A misspelled column blocks the control process for 9 s",
 )
+@pytest.mark.idle_cores
 def test_misspelled_column_does_not_delay_other_users(spelling):
     """L6: one read names an unknown column of an array with 10,000 columns."""
     template = (

@@ -694,7 +694,7 @@ def test_keys_outlive_client_that_dies_after_acceptance(has_trigger):
 
 
 @with_control
-@pytest.mark.exclusive
+@pytest.mark.idle_cores
 def test_reload_during_start_does_not_stop_node(create_cluster, has_trigger):
     """JO51. The interpreter must start within 0.1 s, which needs an idle core."""
     cluster = create_cluster(1)

@@ -91,6 +91,7 @@ def build_small_commands(client, prefix):
     reason="HI2: Clients never leave a node that is cut from its peers: all their writes and "
     "queries fail",
 )
+@pytest.mark.idle_cores
 def test_small_commands_are_prompt_while_a_node_is_cut_from_its_peers(has_trigger, entry_node):
     """P3.a: the control isolates the same node from the clients too."""
     with start_shaped_platform({"lab": 4}) as platform:

@@ -258,6 +258,7 @@ def test_cancel_of_a_failed_transfer_does_not_cancel_its_retry(has_trigger):
     strict=False,
     reason="TL3: Three short pauses during the count fail a healthy pull",
 )
+@pytest.mark.idle_cores
 def test_count_survives_short_pauses_of_three_destination_nodes(has_trigger):
     """P4.b, O2: the control pauses two nodes. None of them is the coordinator or has rows yet."""
     with start_platform(2, 5, core_count=1) as platform:
@@ -277,6 +278,7 @@ def test_count_survives_short_pauses_of_three_destination_nodes(has_trigger):
     strict=False,
     reason="TL4: 100 pulls fail after twice their stall_timeout",
 )
+@pytest.mark.idle_cores
 def test_many_streaming_pulls_fail_within_stall_timeout(has_trigger):
     """P4.a, B4: the control has 8 pulls instead of 100."""
     pull_count, stall_timeout = 100 if has_trigger else 8, 10
@@ -301,6 +303,7 @@ def test_many_streaming_pulls_fail_within_stall_timeout(has_trigger):
     strict=False,
     reason="JO24: Pulls that wait for a slot fail 7 s late",
 )
+@pytest.mark.idle_cores
 def test_pulls_that_wait_for_a_slot_fail_within_stall_timeout(has_trigger):
     """P4.a, JO24: the control has 4 pulls instead of 250, so none waits for a slot."""
     pull_count, stall_timeout = 250 if has_trigger else 4, 20
@@ -327,6 +330,7 @@ def test_pulls_that_wait_for_a_slot_fail_within_stall_timeout(has_trigger):
     strict=False,
     reason="TL6: Twelve pulls with costly filters: updates take 23 s",
 )
+@pytest.mark.idle_cores
 def test_small_commands_are_prompt_beside_pulls_with_costly_filters(has_trigger):
     """P3.a, B3: the control has 4 pulls instead of 12. Both saturate the cores."""
     with start_platform(2, 2) as platform:
@@ -348,6 +352,7 @@ def test_small_commands_are_prompt_beside_pulls_with_costly_filters(has_trigger)
     strict=False,
     reason="TL8: 48 classes of long queries: appends take 14 s",
 )
+@pytest.mark.idle_cores
 def test_small_appends_are_prompt_beside_long_queries_of_many_classes(has_trigger):
     """L6: 48 long queries have 48 classes, and in the control 24. Both saturate the cores."""
     with start_platform(1, 0) as platform, ThreadPoolExecutor(48) as pool:
@@ -371,6 +376,7 @@ def test_small_appends_are_prompt_beside_long_queries_of_many_classes(has_trigge
     strict=False,
     reason="TL7: One user's burst delays another's pull by 10 s",
 )
+@pytest.mark.idle_cores
 def test_burst_of_one_user_does_not_delay_another_users_pull(has_trigger):
     """T12, P3.a: the control omits the 12 long pulls of the user "batch"."""
     with start_platform(2, 2) as platform:
@@ -398,6 +404,7 @@ def test_burst_of_one_user_does_not_delay_another_users_pull(has_trigger):
     strict=False,
     reason="TL5: 700 idle queued pulls: updates take 76 s",
 )
+@pytest.mark.idle_cores
 def test_small_commands_are_prompt_beside_queued_pulls(has_trigger):
     """P3.a, P3.b, T10: 700 pulls wait behind max_transfers, and in the control 100."""
     with start_platform(3, 2) as platform:
@@ -425,6 +432,7 @@ def test_small_commands_are_prompt_beside_queued_pulls(has_trigger):
     strict=False,
     reason="JO22: Six pulls on 10 Mbit/s links: updates take 18 s",
 )
+@pytest.mark.idle_cores
 def test_small_commands_are_prompt_beside_pulls_on_slow_links(has_trigger):
     """P3.a, known items 22 and 49: the control has the same 10 Mbit/s links and no pull."""
     with start_platform(3, 8) as platform:
@@ -444,6 +452,7 @@ def test_small_commands_are_prompt_beside_pulls_on_slow_links(has_trigger):
     strict=False,
     reason="JO32: Keyed pulls take 4 s beside one paused node",
 )
+@pytest.mark.idle_cores
 def test_keyed_pulls_are_prompt_beside_a_paused_node(has_trigger):
     """P3.a, JO32."""
     with start_platform(4, 3) as platform, ThreadPoolExecutor(30) as pool:
@@ -468,6 +477,7 @@ def test_keyed_pulls_are_prompt_beside_a_paused_node(has_trigger):
     strict=False,
     reason="JO31: 400 pulls at once are accepted after 4.8 s",
 )
+@pytest.mark.idle_cores
 def test_burst_of_pulls_is_accepted_promptly(has_trigger):
     """P3.a, JO31: 400 simultaneous pulls, and in the control 20."""
     pull_count = 400 if has_trigger else 20
@@ -507,6 +517,7 @@ def run_mixed_load(client, thread_count, end_time):
     strict=False,
     reason="JO6: 10 to 20 s after an overload, updates take 31 s",
 )
+@pytest.mark.idle_cores
 def test_small_commands_are_prompt_10_seconds_after_an_overload(has_trigger):
     """P3.b, JO6: three processes have 480 threads each, and in the control 2."""
     with start_platform(8, 0) as platform:
@@ -536,6 +547,7 @@ def test_small_commands_are_prompt_10_seconds_after_an_overload(has_trigger):
     strict=False,
     reason="TL9: A query that times out raises NodeUnreachableError",
 )
+@pytest.mark.idle_cores
 def test_query_that_exceeds_its_timeout_raises_a_timeout_error(has_trigger):
     """L7, C3: 24 long queries of different classes run at once, and in the control one."""
     query_count = 24 if has_trigger else 1
@@ -559,6 +571,7 @@ def test_query_that_exceeds_its_timeout_raises_a_timeout_error(has_trigger):
     strict=False,
     reason="JO17: A starved worker: updates take 4.5 s, in some runs",
 )
+@pytest.mark.idle_cores
 def test_small_updates_are_prompt_beside_a_starved_worker(has_trigger):
     """P3.a, known items 17 and 18: one worker is starved of CPU time. Fails intermittently."""
     with start_platform(3, 0) as platform:
@@ -588,6 +601,7 @@ def test_small_updates_are_prompt_beside_a_starved_worker(has_trigger):
     strict=False,
     reason="JO20: With SQLite, a paused node blocks all writers",
 )
+@pytest.mark.idle_cores
 def test_writes_are_prompt_beside_a_paused_node_with_sqlite(has_trigger):
     """P3.a, JO20: the control uses etcd."""
     catalog = "sqlite" if has_trigger else "etcd"
@@ -612,6 +626,7 @@ def test_writes_are_prompt_beside_a_paused_node_with_sqlite(has_trigger):
     strict=False,
     reason="JO23: Pulls with a short stall_timeout fail without an outage",
 )
+@pytest.mark.idle_cores
 def test_pulls_with_short_stall_timeout_complete_without_an_outage(has_trigger):
     """P4.b, JO23: stall_timeout is 0.5 s on 10 Mbit/s links, and in the control 60 s."""
     with start_platform(2, 4) as platform:
