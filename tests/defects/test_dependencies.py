@@ -187,11 +187,6 @@ def test_recover_restores_or_refuses_commits_made_on_read_only_disk(is_triggered
 
 @requires_ext4
 @parametrize_trigger
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="DE2: With SQLite, a power loss revives a dropped administrator",
-)
 def test_revoked_token_stays_revoked_after_power_loss_with_sqlite(ext4_disk, is_triggered):
     """S4: in WAL mode, synchronous=NORMAL does not sync a commit."""
     with start_platform() as platform:
@@ -215,11 +210,6 @@ def test_revoked_token_stays_revoked_after_power_loss_with_sqlite(ext4_disk, is_
 
 @requires_mount
 @parametrize_trigger
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="DE5: A node that opened SQLite on a full disk never retries",
-)
 def test_sqlite_catalog_opens_once_disk_has_space(tmp_path, is_triggered):
     """O1, O4: opening a database in WAL mode needs disk space for its -shm file."""
     with mount_small_disk(tmp_path / "disk") as directory, start_platform() as platform:

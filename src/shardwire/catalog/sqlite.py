@@ -24,7 +24,7 @@ Result = TypeVar("Result")
 # The triggers let one INSERT statement delete keys (NULL values) and report its revision.
 _SCHEMA = """
 PRAGMA journal_mode = WAL;
-PRAGMA synchronous = NORMAL;
+PRAGMA synchronous = FULL;
 PRAGMA temp_store = MEMORY;
 CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, revision INTEGER NOT NULL, value BLOB);
 CREATE TEMP TABLE last_commit AS SELECT 0 AS revision;
@@ -53,6 +53,9 @@ class SqliteBackend:
             lambda connection: _apply_transaction(connection, transaction)
         )
 
+    async def settle_commits(self) -> None:
+        """A local commit never fails without its outcome."""
+
     async def list_alarms(self) -> list[str]:
         return []
 
@@ -69,19 +72,27 @@ class _ConnectionThread:
 
     def __init__(self, path: Path) -> None:
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="catalog")
-        self._connection = self._executor.submit(_open_connection, path)
+        self._path = path
+        self._connection: sqlite3.Connection | None = None
 
     async def run(self, operation: Callable[[sqlite3.Connection], Result]) -> Result:
         try:
             return await asyncio.get_running_loop().run_in_executor(
-                self._executor, lambda: operation(self._connection.result())
+                self._executor, lambda: operation(self._get_connection())
             )
-        except sqlite3.OperationalError as error:
+        except (sqlite3.OperationalError, OSError) as error:
             raise CatalogUnavailableError(f"the SQLite catalog is unavailable: {error}") from error
 
     async def close(self) -> None:
-        await self.run(sqlite3.Connection.close)
+        if self._connection is not None:
+            await self.run(sqlite3.Connection.close)
         self._executor.shutdown(wait=False)
+
+    def _get_connection(self) -> sqlite3.Connection:
+        """Opening needs disk space, so each call repeats it until it has succeeded."""
+        if self._connection is None:
+            self._connection = _open_connection(self._path)
+        return self._connection
 
 
 def _open_connection(path: Path) -> sqlite3.Connection:
@@ -90,7 +101,11 @@ def _open_connection(path: Path) -> sqlite3.Connection:
     with open(f"{path}.lock", "w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         connection = sqlite3.connect(path, timeout=REQUEST_TIMEOUT_SECONDS, isolation_level=None)
-        connection.executescript(_SCHEMA)
+        try:
+            connection.executescript(_SCHEMA)
+        except sqlite3.Error:
+            connection.close()
+            raise
     return connection
 
 
