@@ -58,3 +58,31 @@ def test_unknown_outcome_counts_only_if_it_can_change_the_current_version(unknow
     _, report = reconcile_arrays(replay_proposals(CatalogCheckpoint(), [*commits, unknown]), [])
 
     assert report.unverified_arrays == expected_names
+
+
+CREATION = Proposal("creation", 0, build_publication("v1"), [], revision=1)
+EXPIRY = Proposal("expiry", 2, {}, ["versions/events/v1", "retired/events/v1"], revision=3)
+
+
+def test_array_returns_to_its_last_known_version_if_no_log_has_the_successor():
+    values, report = reconcile_arrays(
+        replay_proposals(CatalogCheckpoint(), [CREATION, EXPIRY]), [1]
+    )
+
+    assert values == build_publication("v1")
+    assert report.arrays == report.unverified_arrays == ["events"]
+
+
+def test_unknown_outcome_is_applied_if_a_later_commit_depends_on_it():
+    append = Proposal("append", 1, build_publication("v2") | {"retired/events/v1": b""}, [])
+    replay = replay_proposals(CatalogCheckpoint(), [CREATION, append, EXPIRY])
+
+    assert reconcile_arrays(replay, [])[0] == build_publication("v2")
+
+
+def test_uncertain_records_are_named_unless_they_are_transient():
+    expected_keys = ["pins/1", "principals/user/bob", "transfers/nightly"]
+
+    _, report = reconcile_arrays(Replay({}, {*expected_keys, "intents/1", "leases/0"}), [])
+
+    assert report.unverified_records == expected_keys

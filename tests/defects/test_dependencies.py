@@ -163,11 +163,6 @@ def connect_with_token(platform, token):
 @requires_etcd
 @requires_mount
 @parametrize_trigger
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE7: Plain recover loses the commits of a node with a read-only disk",
-)
 def test_recover_restores_or_refuses_commits_made_on_read_only_disk(is_triggered):
     """O16, P6: ext4 with errors=remount-ro refuses the log record and the unlink of `origin`."""
     with start_platform(catalog="etcd") as platform:
@@ -385,11 +380,6 @@ def test_silent_name_server_of_source_does_not_delay_local_reads(tmp_path, is_tr
 
 @requires_etcd
 @parametrize_trigger
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="DE8: A short write in the commit log blocks even --force",
-)
 def test_recover_reads_log_with_short_write(is_triggered):
     """O16: after ENOSPC within a record's length, the next record is appended to that part."""
     with start_platform(catalog="etcd") as platform:

@@ -106,11 +106,6 @@ def assert_rows_equal(client, name, expected):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE1: Plain recover frees every array if the checkpoint holders answer 15 s late",
-)
 def test_recover_keeps_arrays_if_checkpoint_holders_answer_late(create_cluster, has_trigger):
     """O16, P6: `recover` replays truncated logs onto an empty checkpoint, without `force`."""
     cluster, expected = create_cluster(4), generate_random_table(6)
@@ -140,11 +135,6 @@ def test_recover_keeps_arrays_if_checkpoint_holders_answer_late(create_cluster, 
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE2: recover --force deletes a whole array in place of one append",
-)
 def test_forced_recovery_keeps_rows_older_than_checkpoint(create_cluster, has_trigger):
     """O16, W9: `--force` deletes a whole array to which a missing node appended one row."""
     cluster, expected = create_cluster(4), generate_random_table(2)
@@ -188,11 +178,6 @@ def bind_directory():
 
 @requires_mount
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE7: Plain recover loses the commits of a node with a read-only disk",
-)
 def test_recover_detects_log_on_read_only_disk(bind_directory, create_cluster, has_trigger):
     """O16: a node that can neither append to its log nor delete `origin` counts as complete."""
     cluster = create_cluster(4, start=False)
@@ -405,11 +390,6 @@ def freeze_disk(mount_point):
 
 @requires_mount
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE10: They also stop if its state disk hangs",
-)
 def test_repair_runs_while_state_disk_of_leader_hangs(mount_disk, create_cluster, has_trigger):
     """O7, A16, O13: node 0 answers heartbeats and stays the leader, but can commit nothing."""
     cluster = create_cluster(4, start=False)
@@ -450,11 +430,6 @@ def create_cluster_with_etcd_disk(mount_disk, create_cluster):
 
 @requires_mount
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE6: Plain recover revives a dropped user",
-)
 def test_recover_keeps_revocation_that_was_retried(mount_disk, create_cluster, has_trigger):
     """O16, S4: an acknowledged `drop_user` is undone without `force`, after a slow etcd write."""
     cluster, etcd_disk = create_cluster_with_etcd_disk(mount_disk, create_cluster)
@@ -511,11 +486,6 @@ def test_rotation_keeps_updated_peer_addresses(create_cluster, has_trigger):
 
 @requires_mount
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE2: recover --force deletes a whole array in place of one append",
-)
 def test_forced_recovery_keeps_array_after_retried_append(mount_disk, create_cluster, has_trigger):
     """O16: with every node and log present, `--force` deletes the array, not just the append."""
     cluster, etcd_disk = create_cluster_with_etcd_disk(mount_disk, create_cluster)
@@ -545,11 +515,6 @@ def test_forced_recovery_keeps_array_after_retried_append(mount_disk, create_clu
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE1: Plain recover frees every array if the checkpoint holders answer 15 s late",
-)
 def test_forced_recovery_of_one_host_keeps_or_reports_old_array(create_cluster, has_trigger):
     """O16: one failure domain has one checkpoint. Without it, `--force` lists no lost array."""
     cluster = create_cluster(1, "--nodes-per-host", 3)
@@ -615,11 +580,6 @@ def test_retention_works_after_two_replaced_hosts(create_cluster, has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE15: A removed node that starts before etcd accepts writes",
-)
 def test_removed_node_stops_if_it_starts_before_etcd(create_cluster, has_trigger):
     """O4, O1: a removed node that starts without a catalog keeps running, and serves users."""
     cluster = create_cluster(3)
@@ -730,11 +690,6 @@ def test_verify_reports_copies_of_node_that_was_down(create_cluster, has_trigger
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="JO27: A node that missed a revocation accepts the token",
-)
 def test_node_that_missed_revocation_refuses_token(create_cluster, has_trigger):
     """JO27, S4: without a catalog, a node that was paused accepts a dropped user."""
     cluster = create_cluster(3)

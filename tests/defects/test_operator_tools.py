@@ -322,11 +322,6 @@ def pause_node_during_checkpoint(cluster, client, node):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="OP1: Plain recover loses the commits of a removed node",
-)
 def test_recover_keeps_commits_of_removed_node(create_cluster, has_trigger):
     """O16: `recover` neither replays nor reports the log of a node removed after the checkpoint."""
     cluster, expected_names = create_cluster(4), [f"table_{index:02}" for index in range(12)]
@@ -353,11 +348,6 @@ def test_recover_keeps_commits_of_removed_node(create_cluster, has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="OP2: Plain recover through a node with an empty members file frees every array",
-)
 def test_recover_through_node_with_empty_members_file_keeps_arrays(create_cluster, has_trigger):
     """O16: `state/members` is renamed without fsync, so a power loss can leave it empty."""
     cluster, expected = create_cluster(4), generate_random_table(2)
@@ -426,11 +416,6 @@ def test_delete_on_full_disks_succeeds_after_drain(mount_tmpfs, create_cluster, 
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="JO2: A node without state, on an empty etcd, frees its blocks",
-)
 def test_stateless_node_on_empty_etcd_keeps_its_blocks(create_cluster, has_trigger):
     """O16, a documented limit: a node without a state directory frees its blocks."""
     cluster, expected = create_cluster(3), generate_random_table(6)
@@ -471,11 +456,6 @@ def test_cluster_of_same_name_cannot_delete_backups(create_cluster, tmp_path, ha
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="JO4: A node accepts an older etcd data directory, and reports arrays as absent",
-)
 def test_node_refuses_older_etcd_data_directory(create_cluster, has_trigger):
     """O16, a documented limit: a node that saw nothing newer reports an array as absent."""
     cluster = create_cluster(3)
@@ -500,11 +480,6 @@ def test_node_refuses_older_etcd_data_directory(create_cluster, has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="JO12: recover --force does not name an array that it loses",
-)
 def test_forced_recovery_keeps_or_reports_array_of_missing_node(create_cluster, has_trigger):
     """O16, W9: an array created after the checkpoint is undone, and not listed as stale."""
     cluster = create_cluster(4)

@@ -104,11 +104,6 @@ def proxy_catalog(platform, index):
 
 
 @parametrize_trigger("cuts_catalog")
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="ST3: Repair and collection stop everywhere if the lowest node loses etcd",
-)
 def test_repair_runs_while_lowest_node_cannot_reach_etcd(cuts_catalog):
     """O7: etcd has its quorum, and three of the four live nodes reach it."""
     with start_platform(5) as platform, proxy_catalog(platform, 0) as cut_catalog:
@@ -123,11 +118,6 @@ def test_repair_runs_while_lowest_node_cannot_reach_etcd(cuts_catalog):
 
 
 @parametrize_trigger("cuts_catalog")
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="ST3: Repair and collection stop everywhere if the lowest node loses etcd",
-)
 def test_drop_frees_memory_while_lowest_node_cannot_reach_etcd(cuts_catalog):
     """A16: the nodes that reach etcd must free a dropped array."""
     with start_platform(4) as platform, proxy_catalog(platform, 0) as cut_catalog:

@@ -31,6 +31,8 @@ class Transaction:
     expected: Mapping[str, int] = field(default_factory=dict)
     puts: Mapping[str, bytes] = field(default_factory=dict)
     deletes: Collection[str] = ()
+    # If a commit ends without the outcome, the backend calls this with the result once it is known.
+    report_late_outcome: Callable[[int | None], None] | None = field(default=None, compare=False)
 
     def __or__(self, other: "Transaction") -> "Transaction":
         """Require the comparisons of both. Where both write a key, `other` wins."""
@@ -77,6 +79,9 @@ class Backend(Protocol):
             CatalogUnavailableError: The transaction had no effect and never will.
             OutcomeUnknownError: The transaction may have applied, or may apply later.
         """
+
+    async def settle_commits(self) -> None:
+        """Prevent the commits of unknown outcome from applying later, and report their outcomes."""
 
     def check_responsive(self) -> None:
         """Raise CatalogUnavailableError if recent requests are overdue. Sends no request."""

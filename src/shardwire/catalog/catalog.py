@@ -3,9 +3,19 @@
 import asyncio
 import math
 import time
-from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Collection,
+    Iterable,
+    Mapping,
+    Sequence,
+)
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from typing import Protocol
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -20,7 +30,7 @@ from shardwire.catalog.backend import (
     get_prefix_stop,
     scan_entries,
 )
-from shardwire.catalog.commit_log import REJECTED, CommitLog
+from shardwire.catalog.commit_log import REJECTED, CommitLog, Proposal
 from shardwire.catalog.identity import (
     IDENTITY_KEY,
     Identity,
@@ -29,7 +39,12 @@ from shardwire.catalog.identity import (
 )
 from shardwire.catalog.read_batching import ReadBatcher
 from shardwire.catalog.serialization import decode_record
-from shardwire.catalog.state_files import load_state_file, save_state_file, try_save_state_file
+from shardwire.catalog.state_files import (
+    StateFileWriter,
+    load_state_file,
+    save_state_file,
+    try_load_state_file,
+)
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
 from shardwire.limits import check_limit
 
@@ -44,18 +59,47 @@ class _RememberedState(Struct, frozen=True):
     latest_revision: int
 
 
+class ContinuityCheck(Protocol):
+    """An old copy of the catalog looks current to a node that has seen nothing newer."""
+
+    # The nodes for lack of whose answers the latest check failed.
+    silent_nodes: list[int]
+
+    def is_required(self) -> bool:
+        """Return whether the backend may have been replaced since the last read."""
+
+    async def fetch_latest_revision(self) -> int:
+        """Return the latest revision that other nodes know, or raise CatalogUnavailableError."""
+
+
 class Catalog:
     """Linearizable reads and transactions. Each read method returns one snapshot."""
 
-    def __init__(self, backend: Backend, state: _RememberedState, state_directory: Path) -> None:
+    def __init__(
+        self,
+        backend: Backend,
+        state: _RememberedState,
+        state_directory: Path,
+        store_directory: Path | None = None,
+    ) -> None:
         self.backend = backend
         self._reader = ReadBatcher(backend)
         self.identity = state.identity
         self._latest_revision = state.latest_revision
         self._read_time = -math.inf
-        self._saved_state = state
+        # Whether the latest read failed, or none was made yet.
+        self.is_disconnected = True
         self._state_directory = state_directory
-        self._state_lock = asyncio.Lock()
+        self._store_directory = store_directory
+        self._state_writer = StateFileWriter(state_directory / _STATE_FILE)
+        self._store_state_writer = store_directory and StateFileWriter(
+            store_directory / _STATE_FILE, is_durable=False
+        )
+        self.continuity_check: ContinuityCheck | None = None
+        # Awaited after each commit, before the commit is acknowledged.
+        self.copy_commit: Callable[[Proposal], Awaitable[None]] | None = None
+        # Outcomes that the backend reported after their commit had ended.
+        self._late_outcomes: list[Proposal] = []
         # The backend's revision of the epoch key. None until a read verifies the identity.
         self._epoch_revision: int | None = None
         # Whether the latest answer from the backend showed a lost catalog.
@@ -66,20 +110,58 @@ class Catalog:
         self.commit_log = self._open_commit_log()
 
     @classmethod
-    async def open(cls, backend: Backend, state_directory: Path, cluster: str = "") -> "Catalog":
+    async def open(
+        cls,
+        backend: Backend,
+        state_directory: Path,
+        cluster: str = "",
+        store_directory: Path | None = None,
+        has_blocks: bool = False,
+    ) -> "Catalog":
         """Only a node's first start, with no remembered identity, needs a reachable backend.
 
         That start refuses a catalog that belongs to another cluster than `cluster`, if given.
+        `store_directory` has a copy of the state, which ties its blocks to their catalog.
         """
         path = state_directory / _STATE_FILE
         state = load_state_file(path, _RememberedState)
         is_first_start = state is None
+        if store_directory and (
+            copy := try_load_state_file(store_directory / _STATE_FILE, _RememberedState)
+        ):
+            if state and state.identity.cluster_uuid == copy.identity.cluster_uuid:
+                state = max(copy, state, key=lambda item: item.latest_revision)
+            elif has_blocks:
+                state = copy
         if state is None:
+            if has_blocks and not (await backend.read([KeyRange(IDENTITY_KEY)])).ranges[0]:
+                raise CatalogUnavailableError(
+                    f"the catalog is empty, but store_directory {store_directory} has blocks: run "
+                    "`shardwire recover` on the other nodes, or delete that directory to discard it"
+                )
             state = _RememberedState(await load_or_create_identity(backend, cluster), 0)
+        if is_first_start:
             await asyncio.to_thread(save_state_file, path, state)
-        catalog = cls(backend, state, state_directory)
+        catalog = cls(backend, state, state_directory, store_directory)
         catalog.is_first_start = is_first_start
+        for proposal in (await catalog.commit_log.load_contents()).proposals:
+            catalog._latest_revision = max(catalog._latest_revision, proposal.revision or 0)
+        await catalog.save_store_state()
         return catalog
+
+    @property
+    def latest_revision(self) -> int:
+        """The highest revision that this node knows of."""
+        return self._latest_revision
+
+    @property
+    def needs_recovery(self) -> bool:
+        """Whether the backend answers, but with contents that this node cannot accept."""
+        return self.is_lost or bool(self.continuity_check and self.continuity_check.silent_nodes)
+
+    def get_read_age(self) -> float:
+        """Return the seconds since the last successful read, or infinity before the first."""
+        return time.monotonic() - self._read_time
 
     @property
     def cluster_uuid(self) -> str:
@@ -117,7 +199,14 @@ class Catalog:
 
     async def read(self, ranges: Sequence[KeyRange]) -> ReadResult:
         check_limit("catalog read count", len(ranges), MAX_OPERATION_COUNT)
-        is_confirmation = False
+        try:
+            return await self._read_verified(ranges)
+        except CatalogUnavailableError:
+            self.is_disconnected = True
+            raise
+
+    async def _read_verified(self, ranges: Sequence[KeyRange]) -> ReadResult:
+        is_confirmation, check = False, self.continuity_check
         while True:
             identity, latest_revision = self.identity, self._latest_revision
             snapshot = await _read_with_offset(
@@ -138,10 +227,14 @@ class Catalog:
             if found == identity == self._rolled_back_identity:
                 await self._fence_epoch(identity, entries[0].revision - identity.revision_offset)
             elif found == identity:
+                if check is not None and check.is_required():
+                    known_revision, check = await check.fetch_latest_revision(), None
+                    self._latest_revision = max(self._latest_revision, known_revision)
+                    continue
                 self._epoch_revision = entries[0].revision - identity.revision_offset
                 self._latest_revision = max(self._latest_revision, snapshot.revision)
                 self._read_time = time.monotonic()
-                self.is_lost = False
+                self.is_lost = self.is_disconnected = False
                 return snapshot
             self._epoch_revision = None
             if found is None or found.is_restoring or identity.epoch not in found.previous_epochs:
@@ -182,45 +275,88 @@ class Catalog:
             OutcomeUnknownError: The transaction may have applied, or may apply later.
         """
         _validate_transaction(transaction)
+        if self.continuity_check is not None and self.continuity_check.is_required():
+            await self.read([])
         while self._epoch_revision is None:
             await self.read([])
         offset, log = self.identity.revision_offset, self.commit_log
         # A revision from an earlier epoch becomes negative, and so matches no key.
         expected = {key: value and value - offset for key, value in transaction.expected.items()}
         expected[self.identity.epoch_key] = self._epoch_revision
-        proposal_id = await log.append_proposal(transaction, self._latest_revision)
+        identity = self.identity
+        proposal = await log.append_proposal(transaction, self._latest_revision)
+        report_outcome = partial(self._record_late_outcome, proposal, offset)
         try:
             revision = await self.backend.commit(
-                Transaction(expected, transaction.puts, transaction.deletes)
+                Transaction(expected, transaction.puts, transaction.deletes, report_outcome)
             )
         except CatalogUnavailableError:
-            log.append_outcome(proposal_id, REJECTED)
+            log.append_outcome(proposal.id, REJECTED)
             raise
         if revision is None:
-            log.append_outcome(proposal_id, REJECTED)
+            log.append_outcome(proposal.id, REJECTED)
             # Raises if the comparison that failed was the epoch's.
             await self.read([])
             return None
-        log.append_outcome(proposal_id, revision + offset)
+        if revision + offset <= proposal.base_revision:
+            # Recovery discards what was written to an old copy of the catalog.
+            log.append_outcome(proposal.id, REJECTED)
+            self._rolled_back_identity, self._epoch_revision = identity, None
+            raise OutcomeUnknownError(
+                f"the catalog is older than revision {proposal.base_revision}: "
+                "run `shardwire recover`"
+            )
+        log.append_outcome(proposal.id, revision + offset)
         self._latest_revision = max(self._latest_revision, revision + offset)
+        if self.copy_commit is not None:
+            await self.copy_commit(replace(proposal, revision=revision + offset))
         return revision + offset
+
+    async def store_copy(self, commit: Proposal) -> None:
+        self._latest_revision = max(self._latest_revision, commit.revision or 0)
+        await self.commit_log.append_copy(commit)
+
+    def _record_late_outcome(self, proposal: Proposal, offset: int, revision: int | None) -> None:
+        outcome = REJECTED if revision is None else revision + offset
+        if outcome != REJECTED:
+            self.commit_log.append_outcome(proposal.id, outcome)
+        self._late_outcomes.append(replace(proposal, revision=outcome))
+
+    async def settle_commits(self) -> None:
+        """Log the outcomes of the commits that timed out or were cancelled."""
+        if self.is_disconnected:
+            return
+        await self.backend.settle_commits()
+        if not (outcomes := self._late_outcomes.copy()):
+            return
+        # A replaced backend would report every transaction as rejected.
+        await self.read([])
+        del self._late_outcomes[: len(outcomes)]
+        for proposal in outcomes:
+            if proposal.revision == REJECTED:
+                self.commit_log.append_outcome(proposal.id, REJECTED)
+            elif self.copy_commit is not None:
+                await self.copy_commit(proposal)
 
     async def save_state(self) -> None:
         """Remember the epoch and revision, to detect a lost catalog after a restart too."""
-        async with self._state_lock:
+        await self.save_store_state()
+        await self._state_writer.save_record(_RememberedState(self.identity, self._latest_revision))
+
+    async def save_store_state(self) -> None:
+        """Like save_state, but without access to a disk, and only until the next reboot."""
+        if self._store_state_writer:
             state = _RememberedState(self.identity, self._latest_revision)
-            path = self._state_directory / _STATE_FILE
-            if state != self._saved_state and await asyncio.to_thread(
-                try_save_state_file, path, state
-            ):
-                self._saved_state = state
+            await self._store_state_writer.save_record(state)
 
     async def close(self) -> None:
         await self.backend.close()
         await self.commit_log.close()
 
     def _open_commit_log(self) -> CommitLog:
-        return CommitLog(self._state_directory / f"catalog-{self.cluster_uuid}")
+        return CommitLog(
+            self._state_directory / f"catalog-{self.cluster_uuid}", self._store_directory
+        )
 
 
 async def _read_with_offset(

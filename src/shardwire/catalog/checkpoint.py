@@ -8,7 +8,8 @@ from msgspec import Struct
 from shardwire.catalog.backend import INTERNAL_PREFIX, Entry, KeyRange
 from shardwire.catalog.catalog import Catalog
 from shardwire.catalog.serialization import decode_record, encode_record
-from shardwire.catalog.state_files import load_state_file, save_state_file
+from shardwire.catalog.state_files import save_state_file, try_load_state_file
+from shardwire.errors import CatalogUnavailableError
 
 _PUBLICATION_KEY = INTERNAL_PREFIX + "checkpoint"
 
@@ -28,6 +29,8 @@ async def save_checkpoint(catalog: Catalog) -> int:
         async for entry in catalog.scan_prefix("")
         if not entry.key.startswith(INTERNAL_PREFIX)
     ]
+    if revision < catalog.identity.revision_offset:
+        raise CatalogUnavailableError("the catalog was recovered during the checkpoint")
     checkpoint = CatalogCheckpoint(revision, tuple(entries))
     await asyncio.to_thread(save_state_file, _get_checkpoint_path(catalog), checkpoint)
     return revision
@@ -35,7 +38,9 @@ async def save_checkpoint(catalog: Catalog) -> int:
 
 async def load_checkpoint(catalog: Catalog) -> CatalogCheckpoint:
     path = _get_checkpoint_path(catalog)
-    return await asyncio.to_thread(load_state_file, path, CatalogCheckpoint) or CatalogCheckpoint()
+    return (
+        await asyncio.to_thread(try_load_state_file, path, CatalogCheckpoint) or CatalogCheckpoint()
+    )
 
 
 async def publish_checkpoint(catalog: Catalog, revision: int) -> None:
@@ -51,7 +56,8 @@ async def load_coverage(catalog: Catalog) -> tuple[int, int]:
     entry = snapshot.ranges[0][0]
     revision = decode_record(entry.value, int)
     # The publication itself needs no checkpoint, or an idle cluster would never stop writing.
-    return snapshot.revision, entry.revision if entry.revision == revision + 1 else revision
+    is_current = snapshot.revision == entry.revision == revision + 1
+    return revision if is_current else snapshot.revision, revision
 
 
 def _get_checkpoint_path(catalog: Catalog) -> Path:

@@ -12,9 +12,9 @@ import math
 import os
 import ssl
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from shardwire.catalog import etcd_space
 from shardwire.catalog.backend import (
@@ -44,6 +44,8 @@ class _CatalogFullError(CatalogUnavailableError):
 class _WriterSlot:
     key: str
     revision: int = ABSENT
+    # By token, the transactions that compare `revision` and whose outcome is unknown.
+    unsettled: dict[bytes, Callable[[int | None], None]] = field(default_factory=dict)
 
 
 class EtcdBackend:
@@ -122,6 +124,9 @@ class EtcdBackend:
                 fenced_value = await self._swap_slot(request, slot, b"", Transaction())
                 return slot.revision if fenced_value == token else None
             return None
+        except asyncio.CancelledError:
+            _defer_outcome(slot, token, transaction)
+            raise
         except CatalogUnavailableError as error:
             if isinstance(request.final_error, NoSpaceError):
                 # That delivery has ended, so the slot shows whether it applied.
@@ -131,6 +136,7 @@ class EtcdBackend:
                             return entry.revision
                     request.unresolved_count -= 1
             if request.unresolved_count:
+                _defer_outcome(slot, token, transaction)
                 raise OutcomeUnknownError(f"a catalog write may have applied: {error}") from error
             if isinstance(request.final_error, NoSpaceError):
                 raise _CatalogFullError(str(error)) from error
@@ -144,11 +150,32 @@ class EtcdBackend:
         request.body = encode_transaction(guarded, read_on_failure=slot.key)
         response = decode_response(await self._client.send(request))
         if response.succeeded:
-            slot.revision = response.header.revision
-            return value
-        (entry,) = response.build_snapshot().ranges[0] or [Entry(slot.key, b"", ABSENT)]
+            entry = Entry(slot.key, value, response.header.revision)
+        else:
+            (entry,) = response.build_snapshot().ranges[0] or [Entry(slot.key, b"", ABSENT)]
+        while slot.unsettled and entry.revision != slot.revision:
+            token, report_outcome = slot.unsettled.popitem()
+            report_outcome(entry.revision if token == entry.value else None)
         slot.revision = entry.revision
         return entry.value
+
+    async def settle_commits(self) -> None:
+        while slot := self._take_unsettled_slot():
+            try:
+                await self._swap_slot(
+                    EtcdRequest(b"", _compute_deadline()), slot, b"", Transaction()
+                )
+            finally:
+                self._idle_slots.put_nowait(slot)
+
+    def _take_unsettled_slot(self) -> _WriterSlot | None:
+        """A slot that is in use is settled by its next response."""
+        slots = [self._idle_slots.get_nowait() for _ in range(self._idle_slots.qsize())]
+        taken = next((slot for slot in slots if slot.unsettled), None)
+        for slot in reversed(slots):
+            if slot is not taken:
+                self._idle_slots.put_nowait(slot)
+        return taken
 
     async def list_alarms(self) -> list[str]:
         request = EtcdRequest(b"{}", _compute_deadline(), etcd_space.STATUS_PATH)
@@ -163,6 +190,11 @@ class EtcdBackend:
         if self._reclamation is not None:
             self._reclamation.cancel()
         await self._client.close()
+
+
+def _defer_outcome(slot: _WriterSlot, token: bytes, transaction: Transaction) -> None:
+    if transaction.report_late_outcome is not None:
+        slot.unsettled[token] = transaction.report_late_outcome
 
 
 def _compute_deadline() -> float:

@@ -2,6 +2,7 @@
 
 import logging
 import ssl
+from functools import partial
 from pathlib import Path
 
 from shardwire.catalog.backend import Backend
@@ -10,7 +11,9 @@ from shardwire.catalog.etcd import EtcdBackend
 from shardwire.catalog.sqlite import SqliteBackend
 from shardwire.config import CatalogConfig, NodeConfig
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
+from shardwire.private_files import ensure_private_directory
 from shardwire.rpc.credentials import create_tls_context, load_key_pair, read_credential
+from shardwire.store.index import has_records
 
 logger = logging.getLogger(__name__)
 
@@ -41,10 +44,16 @@ def _create_etcd_context(config: CatalogConfig) -> ssl.SSLContext:
 async def open_catalog(config: NodeConfig) -> Catalog:
     backend = create_backend(config.catalog, writer_name=str(config.node))
     state_directory = Path(config.state_directory)
+    store_directory = Path(config.store_directory)
+    ensure_private_directory(store_directory)
+    has_blocks = has_records(store_directory / "index")
+    open_once = partial(
+        Catalog.open, backend, state_directory, config.cluster, store_directory, has_blocks
+    )
     for attempt_index in range(_OPEN_RETRY_COUNT):
         try:
-            return await Catalog.open(backend, state_directory, config.cluster)
+            return await open_once()
         except (CatalogUnavailableError, OutcomeUnknownError) as error:
             if attempt_index == 0:
                 logger.warning("the first start is waiting for the catalog: %s", error)
-    return await Catalog.open(backend, state_directory, config.cluster)
+    return await open_once()

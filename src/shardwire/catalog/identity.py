@@ -5,6 +5,7 @@ believed it would free every block, so nodes remember a random epoch and check i
 """
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from shardwire.catalog.backend import (
     ABSENT,
@@ -20,6 +21,7 @@ from shardwire.model import NodeAddress, generate_id
 
 IDENTITY_KEY = INTERNAL_PREFIX + "identity"
 MEMBER_PREFIX = "members/"
+_EPOCH_REVISION_BITS = 40
 
 
 class Identity(Struct, frozen=True):
@@ -34,12 +36,17 @@ class Identity(Struct, frozen=True):
     @property
     def revision_offset(self) -> int:
         """Added to the backend's revisions, so that they keep increasing across a recovery."""
-        return len(self.previous_epochs) << 40
+        return len(self.previous_epochs) << _EPOCH_REVISION_BITS
 
     @property
     def epoch_key(self) -> str:
         """A key that exists in this epoch only. Revisions alone repeat in a new catalog."""
         return f"{INTERNAL_PREFIX}epochs/{self.epoch}"
+
+
+def get_revision_offset(revision: int) -> int:
+    """Return the revision_offset of the epoch to which `revision` belongs."""
+    return revision >> _EPOCH_REVISION_BITS << _EPOCH_REVISION_BITS
 
 
 def build_install_identity(identity: Identity, replaced_revision: int = ABSENT) -> Transaction:
@@ -73,4 +80,5 @@ async def load_or_create_identity(backend: Backend, cluster: str) -> Identity:
             f"the catalog belongs to cluster {owner!r}, but this node has {cluster=}: "
             "correct the [catalog] section of its configuration"
         )
-    return identity
+    # The node must refuse a catalog that is fenced or partly restored, as the others do.
+    return replace(identity, is_restoring=False)

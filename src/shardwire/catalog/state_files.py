@@ -1,19 +1,32 @@
 """Records that a node keeps in its state directory."""
 
+import asyncio
 import logging
 import os
 import tempfile
 from pathlib import Path
 
 from shardwire.catalog.serialization import Record, decode_record, encode_record
+from shardwire.errors import CorruptDataError, VersionMismatchError
 
 logger = logging.getLogger(__name__)
+
+_SAVE_TIMEOUT_SECONDS = 0.5
 
 
 def load_state_file(path: Path, record_type: type[Record]) -> Record | None:
     try:
         return decode_record(path.read_bytes(), record_type)
     except FileNotFoundError:
+        return None
+
+
+def try_load_state_file(path: Path, record_type: type[Record]) -> Record | None:
+    """For a record whose absence is safe: an unreadable or damaged file counts as absent."""
+    try:
+        return load_state_file(path, record_type)
+    except (OSError, UnicodeDecodeError, CorruptDataError, VersionMismatchError) as error:
+        logger.warning("cannot load %s: %s", path, error)
         return None
 
 
@@ -41,3 +54,29 @@ def try_save_state_file(path: Path, record: object, *, is_durable: bool = True) 
         logger.warning("cannot save %s: %s", path, error)
         return False
     return True
+
+
+class StateFileWriter:
+    """Keeps a file at its latest record. A hanging disk blocks one thread, and no caller."""
+
+    def __init__(self, path: Path, *, is_durable: bool = True) -> None:
+        self._path = path
+        self._is_durable = is_durable
+        self._record: object = None
+        self._saved_record: object = None
+        self._writing: asyncio.Task[None] | None = None
+        self._deadline = 0.0
+
+    async def save_record(self, record: object) -> None:
+        """`record` must not change afterward. The next call repeats a write that has failed."""
+        self._record, now = record, asyncio.get_running_loop().time()
+        if self._writing is None or self._writing.done():
+            self._writing = asyncio.create_task(self._write_records())
+            self._deadline = now + _SAVE_TIMEOUT_SECONDS
+        await asyncio.wait([self._writing], timeout=max(0, self._deadline - now))
+
+    async def _write_records(self) -> None:
+        while (record := self._record) != self._saved_record and await asyncio.to_thread(
+            try_save_state_file, self._path, record, is_durable=self._is_durable
+        ):
+            self._saved_record = record

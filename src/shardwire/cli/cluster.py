@@ -61,6 +61,7 @@ def recover_catalog(arguments: argparse.Namespace) -> None:
     rows = {
         "Recoverable arrays" if arguments.dry_run else "Recovered arrays": report.arrays,
         "Arrays that may be stale or lost": report.unverified_arrays,
+        "Other records that may be stale or lost": report.unverified_records,
         "Nodes without a complete commit log": list(map(str, report.missing_nodes)),
     }
     lines = (f"{label}: {', '.join(names) or 'none'}" for label, names in rows.items())

@@ -98,6 +98,8 @@ class RecoveryReport(Struct, frozen=True, kw_only=True):
     unverified_arrays: list[str]
     # Nodes that are unreachable, or whose commit log starts after the newest checkpoint.
     missing_nodes: list[int]
+    # The catalog keys of users, pins, transfers and the like whose last change may be missing.
+    unverified_records: list[str] = []
 
 
 class SavedCheckpoint(Struct, frozen=True):

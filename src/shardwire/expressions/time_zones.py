@@ -5,6 +5,7 @@ The system's database differs between hosts, and Arrow's lookup ignores daylight
 """
 
 from bisect import bisect_left
+from collections.abc import Callable
 from datetime import datetime, timedelta, tzinfo
 from enum import Enum, auto
 from functools import lru_cache
@@ -20,6 +21,8 @@ _EPOCH = datetime(1970, 1, 1)
 _MIN_SECONDS = int((datetime(2, 1, 1) - _EPOCH).total_seconds())
 # Dates and weekdays repeat after 400 years, and with them a zone's last rule.
 _CALENDAR_PERIOD_SECONDS = 146_097 * SECONDS_PER_DAY
+# In a node's processes, these raise while its rules may differ from those of the other nodes.
+rule_checks: list[Callable[[], None]] = []
 
 
 class Clock(Enum):
@@ -48,6 +51,8 @@ def load_zone(name: str) -> tzinfo | None:
 
 def find_offsets(seconds: NDArray[np.int64], zone: str, clock: Clock) -> NDArray[np.int64]:
     """Return local time minus UTC, in seconds. No zone changes its offset twice in a day."""
+    for check_rules in rule_checks:
+        check_rules()
     days = pa.array(seconds // SECONDS_PER_DAY).dictionary_encode()
     rules = [_find_transition(day, zone, clock) for day in days.dictionary.to_pylist()]
     before, transition, after = np.array(rules, np.int64).reshape(-1, 3).T[:, days.indices]

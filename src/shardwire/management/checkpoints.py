@@ -1,17 +1,26 @@
 """Keeps catalog checkpoints on a few nodes, so that every node's commit log stays short."""
 
 import asyncio
+import logging
 import time
+from collections.abc import Sequence
+from itertools import islice
 
+from shardwire.arrays.records import list_array_names
 from shardwire.catalog.checkpoint import load_coverage, publish_checkpoint
+from shardwire.cluster.members import Member
 from shardwire.cluster.messages import SAVE_CHECKPOINT
 from shardwire.context import ControlContext
+from shardwire.errors import ShardwireError
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Empty
+
+logger = logging.getLogger(__name__)
 
 CHECKPOINT_INTERVAL_SECONDS = 5.0
 TRUNCATION_INTERVAL_SECONDS = 30.0
 _HOLDER_COUNT = 3
+_MIN_HOLDER_COUNT = 2
 _SAVE_TIMEOUT_SECONDS = 60.0
 # A large catalog is copied less often, so that copying takes about 1% of the time.
 _IDLE_FACTOR = 100
@@ -22,37 +31,70 @@ class CheckpointScheduler:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
         self._next_time = 0.0
+        self._view_revision = 0
 
     async def save_checkpoints(self) -> None:
         context = self._context
-        start_time = time.monotonic()
-        if not context.membership.is_leader() or start_time < self._next_time:
+        start_time, view_revision = time.monotonic(), context.membership.revision
+        # Until a checkpoint follows a node's reboot or removal, recovery needs its lost log.
+        is_due = start_time >= self._next_time or view_revision != self._view_revision
+        if not (context.membership.is_leader() and is_due):
             return
         current_revision, covered_revision = await load_coverage(context.catalog)
         if covered_revision == current_revision:
             return
-        saved = await asyncio.gather(
-            *(
-                context.rpc.call_control(
-                    holder, SAVE_CHECKPOINT, Empty(), timeout=_SAVE_TIMEOUT_SECONDS
-                )
-                for holder in self._choose_holders()
-            )
-        )
-        await publish_checkpoint(context.catalog, min(result.revision for result in saved))
+        await take_checkpoint(context)
         delay = _IDLE_FACTOR * (time.monotonic() - start_time)
         self._next_time = start_time + min(delay, _MAX_DELAY_SECONDS)
+        self._view_revision = view_revision
 
     async def truncate_log(self) -> None:
         catalog = self._context.catalog
         await catalog.save_state()
-        if await catalog.commit_log.list_segments():
-            await catalog.commit_log.truncate(*await load_coverage(catalog))
+        coverage = await load_coverage(catalog)
+        await catalog.commit_log.truncate(*coverage, await list_array_names(catalog))
 
-    def _choose_holders(self) -> list[NodeAddress]:
-        by_domain = {
-            member.failure_domain: member.address
-            for member in self._context.membership.list_members()
-            if member.is_alive
-        }
-        return list(by_domain.values())[-_HOLDER_COUNT:]
+
+async def take_checkpoint(context: ControlContext) -> None:
+    """Save and publish a checkpoint. Other nodes replace the holders that fail."""
+    revisions: list[int] = []
+    errors: list[ShardwireError] = []
+
+    async def save_on_holder(holder: NodeAddress) -> None:
+        try:
+            saved = await context.rpc.call_control(
+                holder, SAVE_CHECKPOINT, Empty(), timeout=_SAVE_TIMEOUT_SECONDS
+            )
+            revisions.append(saved.revision)
+        except ShardwireError as error:
+            errors.append(error)
+
+    candidates = iter(_rank_holders(context.membership.list_members())[: 2 * _HOLDER_COUNT])
+    while holders := list(islice(candidates, _HOLDER_COUNT - len(revisions))):
+        await asyncio.gather(*map(save_on_holder, holders))
+    if errors and len(revisions) < _MIN_HOLDER_COUNT:
+        raise errors[0]
+    if revisions:
+        await publish_checkpoint(context.catalog, min(revisions))
+
+
+async def request_checkpoint(context: ControlContext) -> None:
+    """For a command that has taken effect. If this fails, the leader takes the checkpoint."""
+
+    async def refresh_and_take_checkpoint() -> None:
+        try:
+            await context.membership.refresh()
+            await take_checkpoint(context)
+        except ShardwireError as error:
+            logger.warning("cannot take a checkpoint: %s", error)
+
+    task = context.start_task(refresh_and_take_checkpoint())
+    await asyncio.wait([task], timeout=CHECKPOINT_INTERVAL_SECONDS)
+
+
+def _rank_holders(members: Sequence[Member]) -> list[NodeAddress]:
+    """Return the highest live node of each failure domain, and then the other live nodes."""
+    live_members = [member for member in members if member.is_alive]
+    by_domain = {member.failure_domain: member for member in live_members}
+    ranked = [*reversed(by_domain.values()), *reversed(live_members)]
+    return list(dict.fromkeys(member.address for member in ranked))

@@ -17,9 +17,13 @@ from shardwire.management.checkpoints import (
     CHECKPOINT_INTERVAL_SECONDS,
     TRUNCATION_INTERVAL_SECONDS,
     CheckpointScheduler,
+    request_checkpoint,
 )
+from shardwire.management.commit_mirror import STORE_COMMIT, CommitMirror
+from shardwire.management.continuity import GET_CATALOG_STATE, fence_replacement, get_catalog_state
 from shardwire.management.decommission import drain_node, remove_node
 from shardwire.management.failure_detector import PROBE_INTERVAL_SECONDS, FailureDetector
+from shardwire.management.leadership import check_leader
 from shardwire.management.rebalancing import Rebalancer
 from shardwire.management.recovery import GET_BACKUP, RESTORE_CATALOG, CatalogRecovery
 from shardwire.management.releases import OWN_RELEASE
@@ -39,7 +43,7 @@ def register_control(context: ControlContext) -> None:
     server.register(messages.COLLECT_USAGE, lambda request, _: report_usage(context, request))
     server.register(messages.REFRESH_NODE, lambda request, _: refresh_node(context, request))
     server.register(messages.DRAIN_NODE, partial(drain_node, context))
-    server.register(messages.REMOVE_NODE, partial(remove_node, context))
+    server.register(messages.REMOVE_NODE, partial(_remove_node, context))
     server.register(LIST_ADDRESSES, lambda request, _: _list_addresses(context))
     backup_control.register_control(context)
     _start_failure_detection(context)
@@ -47,6 +51,7 @@ def register_control(context: ControlContext) -> None:
     _start_checkpoints(context)
     context.start_task(Rebalancer(context).run_forever())
     _start_space_reclamation(context)
+    _start_catalog_protection(context)
 
     recovery = CatalogRecovery(context)
     server.register(messages.RECOVER_CATALOG, recovery.recover_catalog, needs_catalog=False)
@@ -59,6 +64,15 @@ async def _get_status(
 ) -> messages.ClusterStatus:
     async with context.server.admit_command(caller, "status", _STATUS_LIMIT):
         return await collect_status(context)
+
+
+async def _remove_node(
+    context: ControlContext, request: messages.NodeRequest, caller: Caller
+) -> Empty:
+    await remove_node(context, request, caller)
+    # Until the next checkpoint, recovery needs the node's commit log.
+    await request_checkpoint(context)
+    return Empty()
 
 
 async def _list_addresses(context: ControlContext) -> AddressList:
@@ -88,6 +102,21 @@ def _start_failure_detection(context: ControlContext) -> None:
     scale = context.config.poll_interval_scale
     context.start_task(run_periodically(detector.probe_successors, scale * PROBE_INTERVAL_SECONDS))
     context.start_task(run_periodically(poll_catalog, scale * _REFRESH_INTERVAL_SECONDS))
+
+
+def _start_catalog_protection(context: ControlContext) -> None:
+    catalog, mirror = context.catalog, CommitMirror(context)
+    catalog.copy_commit = mirror.copy_commit
+    context.server.register(STORE_COMMIT, mirror.store_commit)
+    context.server.register(GET_CATALOG_STATE, partial(get_catalog_state, context))
+    interval = context.config.poll_interval_scale * _REFRESH_INTERVAL_SECONDS
+    for step in (
+        catalog.save_store_state,
+        catalog.settle_commits,
+        partial(fence_replacement, catalog),
+        partial(check_leader, context),
+    ):
+        context.start_task(run_periodically(step, interval))
 
 
 def _start_expiry(context: ControlContext) -> None:

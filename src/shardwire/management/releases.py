@@ -1,6 +1,7 @@
 """Keeps a node out of its cluster while most running nodes have another release.
 
-The running nodes are asked, because after an upgrade the catalog describes the stopped ones.
+The running nodes are asked, because after an upgrade the catalog describes the stopped ones. A
+silent node may be running too, so it counts for the release that the cluster last admitted.
 """
 
 import asyncio
@@ -8,24 +9,37 @@ import importlib.metadata
 import logging
 import random
 from collections import Counter
+from contextlib import suppress
 
 import shardwire
+from shardwire.catalog import decode_record, encode_record
+from shardwire.catalog.backend import KeyRange
 from shardwire.cluster.members import Member
 from shardwire.cluster.messages import GET_RELEASE, Release
 from shardwire.context import ControlContext
-from shardwire.errors import InvalidRequestError, ShardwireError, VersionMismatchError
+from shardwire.errors import (
+    CatalogUnavailableError,
+    InvalidRequestError,
+    OutcomeUnknownError,
+    ShardwireError,
+    VersionMismatchError,
+)
 from shardwire.rpc.endpoint import Empty
 
 logger = logging.getLogger(__name__)
 
 OWN_RELEASE = Release(shardwire.__version__, importlib.metadata.version("tzdata"))
 OTHER_PROTOCOL = Release("(another protocol version)")
+_RELEASE_KEY = "release"
 _SAMPLE_SIZE = 6
 _TIMEOUT_SECONDS = 0.5
 
 
-async def elect_release(context: ControlContext) -> Release:
-    """Return the most common release among a sample of the running nodes and this one."""
+async def elect_release(context: ControlContext, recorded: Release | None = None) -> Release:
+    """Return the most common release among a sample of the running nodes and this one.
+
+    Replacing the `recorded` release takes a vote of all nodes.
+    """
 
     async def fetch_release(member: Member) -> Release | None:
         try:
@@ -39,8 +53,13 @@ async def elect_release(context: ControlContext) -> Release:
             return OTHER_PROTOCOL if is_version_mismatch(error) else None
 
     others = [m for m in context.membership.list_members() if m.node != context.config.node]
-    sample = random.sample(others, min(len(others), _SAMPLE_SIZE))
-    counts = Counter(filter(None, await asyncio.gather(*map(fetch_release, sample))))
+    if recorded in (None, OWN_RELEASE):
+        others = random.sample(others, min(len(others), _SAMPLE_SIZE))
+    answers = await asyncio.gather(*map(fetch_release, others))
+    counts = Counter(filter(None, answers))
+    if recorded is not None:
+        pairs = zip(others, answers, strict=True)
+        counts[recorded] += sum(member.is_alive and answer is None for member, answer in pairs)
     counts[OWN_RELEASE] += 1
     return max(counts, key=lambda release: (counts[release], release))
 
@@ -51,7 +70,8 @@ def is_version_mismatch(error: ShardwireError) -> bool:
 
 async def check_release(context: ControlContext) -> bool:
     """Return whether this node may join. Otherwise it refuses users, who then try another node."""
-    release, refusal = await elect_release(context), None
+    recorded = await _load_recorded_release(context)
+    release, refusal = await elect_release(context, recorded), None
     if release != OWN_RELEASE:
         refusal = (
             f"node {context.config.node} of cluster {context.config.cluster!r} runs {OWN_RELEASE}, "
@@ -60,4 +80,16 @@ async def check_release(context: ControlContext) -> bool:
         if refusal != context.server.refusal:
             logger.error("%s", refusal)
     context.server.refusal = refusal
+    context.membership.set_admitted(refusal is None)
+    if refusal is None and recorded != OWN_RELEASE and not context.catalog.is_disconnected:
+        with suppress(CatalogUnavailableError, OutcomeUnknownError):
+            await context.catalog.transact({}, {_RELEASE_KEY: encode_record(OWN_RELEASE)})
     return refusal is None
+
+
+async def _load_recorded_release(context: ControlContext) -> Release | None:
+    """Read the backend directly, because silent nodes also keep the catalog unconfirmed."""
+    with suppress(CatalogUnavailableError):
+        for entry in (await context.catalog.backend.read([KeyRange(_RELEASE_KEY)])).ranges[0]:
+            return decode_record(entry.value, Release)
+    return None

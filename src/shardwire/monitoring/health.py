@@ -7,6 +7,7 @@ import msgspec
 from shardwire.cluster.messages import NodeUsage
 from shardwire.context import ControlContext
 from shardwire.errors import CatalogUnavailableError, DataUnavailableError
+from shardwire.management.continuity import has_stalled_disk
 from shardwire.management.status import fetch_worker_usage
 from shardwire.rpc.endpoint import Caller
 
@@ -41,6 +42,8 @@ async def render_health(context: ControlContext, caller: Caller) -> bytes:
     health = await check_health(context)
     if health.catalog_error is not None:
         raise health.catalog_error
+    if has_stalled_disk(context.catalog):
+        raise DataUnavailableError(f"the state_directory of node {config.node} does not respond")
     if health.usage is None:
         raise DataUnavailableError(f"the worker of node {config.node} does not answer")
     return msgspec.json.encode({"status": "ok", "cluster": config.cluster, "node": config.node})

@@ -13,10 +13,13 @@ from pathlib import Path
 import uvloop
 
 from shardwire.catalog.factory import open_catalog
+from shardwire.cluster.directory import check_admission
 from shardwire.cluster.membership import Membership
 from shardwire.config import NodeConfig
 from shardwire.context import ControlContext
 from shardwire.errors import CatalogUnavailableError
+from shardwire.expressions.time_zones import rule_checks
+from shardwire.management.continuity import get_continuity_check
 from shardwire.management.releases import check_release
 from shardwire.node.logs import configure_logging
 from shardwire.node.reload import reload_config
@@ -52,6 +55,7 @@ def run_node(
     # A full collection of the imported modules would pause the process for 150 ms.
     gc.freeze()
     supervisor = WorkerSupervisor(config)
+    rule_checks.append(lambda: check_admission(supervisor.view_descriptor))
     try:
         with suppress(asyncio.CancelledError):
             uvloop.run(_serve(config, config_path, supervisor, on_ready))
@@ -74,6 +78,7 @@ async def _serve(
     async with AsyncExitStack() as resources:
         credentials = NodeCredentials(config)
         context = await _create_context(config, credentials, supervisor, resources)
+        context.catalog.continuity_check = get_continuity_check(context)
         # A node must start without a catalog, so that an operator can recover the catalog from it.
         try:
             await context.membership.refresh()
@@ -97,7 +102,7 @@ async def _serve(
         logger.info("node is ready at %s:%d", config.host, config.control_port)
         if on_ready is not None:
             on_ready()
-        await asyncio.gather(serving, supervising)
+        await asyncio.gather(serving, supervising, context.membership.raise_on_removal())
 
 
 async def _create_context(

@@ -17,12 +17,13 @@ from typing import NoReturn
 import msgspec
 import pyarrow as pa
 
-from shardwire.cluster.directory import Directory
+from shardwire.cluster.directory import Directory, check_admission
 from shardwire.cluster.messages import PING_WORKER
 from shardwire.config import NodeConfig
 from shardwire.context import WorkerContext
 from shardwire.encoding import warm_up
 from shardwire.errors import ShardwireError
+from shardwire.expressions.time_zones import rule_checks
 from shardwire.node.logs import configure_logging
 from shardwire.node.services import WORKER_SERVICES
 from shardwire.private_files import ensure_private_directory
@@ -114,6 +115,7 @@ def _start_services(
     authorizer = WorkerAuthorizer(config, credentials)
     _configure_allocator(config.core_count)
     warm_up()
+    rule_checks.append(lambda: check_admission(view_descriptor))
     gc.freeze()
     context = WorkerContext(
         config=config,

@@ -2,12 +2,13 @@
 
 import asyncio
 import math
-import random
 import time
 from contextlib import suppress
+from itertools import compress
 
 from shardwire.catalog import Catalog, decode_record
 from shardwire.cluster.members import Member, MemberView
+from shardwire.cluster.quorum import has_quorum, sample_members
 from shardwire.config import NodeConfig
 from shardwire.errors import ShardwireError
 from shardwire.rpc.async_client import AsyncClient
@@ -33,6 +34,7 @@ class PrincipalReplicator:
     ) -> None:
         self.replica = PrincipalReplica(config.state_directory)
         self._node = config.node
+        self._failure_domain = config.failure_domain
         self._catalog = catalog
         self._membership = membership
         self._rpc = rpc
@@ -40,6 +42,8 @@ class PrincipalReplicator:
         self._polled_revision: int | None = None
         self._poll_time = self._fetch_time = -math.inf
         self._fetch_lock = asyncio.Lock()
+        # Whether enough nodes answered the latest fetch.
+        self._has_quorum = False
 
     async def poll_catalog(self) -> None:
         if time.monotonic() - self._poll_time < _POLL_INTERVAL_SECONDS:
@@ -80,25 +84,29 @@ class PrincipalReplicator:
     async def catch_up_replica(self) -> bool:
         """Return whether the replica can substitute for the unavailable catalog.
 
-        A process that never reached the catalog may have missed revocations while it was down.
-        Recovery of a lost catalog needs a token even then, so other nodes supply their records.
+        A node misses the revocations made while it is down, paused or partitioned, so it first
+        merges the records of other nodes. Recovery needs a token however few of them answer.
         """
-        if not self._catalog.is_lost:
-            return self._polled_revision is not None
+        may_recover = self._catalog.needs_recovery
+        if not may_recover and self._polled_revision is None:
+            return False
         async with self._fetch_lock:
             if time.monotonic() - self._fetch_time >= _FETCH_TIMEOUT_SECONDS:
-                members = self._list_other_members()
-                sample = random.sample(members, min(len(members), _FETCH_NODE_COUNT))
-                await asyncio.gather(*map(self._fetch_records, sample))
+                sample = sample_members(self._list_other_members(), _FETCH_NODE_COUNT)
+                results = await asyncio.gather(*map(self._fetch_records, sample))
+                nodes = {member.node for member in compress(sample, results)}
+                self._has_quorum = has_quorum(sample, nodes, self._failure_domain)
                 self._fetch_time = time.monotonic()
-        return True
+        return may_recover or self._has_quorum
 
-    async def _fetch_records(self, member: Member) -> None:
+    async def _fetch_records(self, member: Member) -> bool:
         with suppress(ShardwireError):
             response = await self._rpc.call_control(
                 member.address, messages.FETCH_PRINCIPALS, Empty(), timeout=_FETCH_TIMEOUT_SECONDS
             )
             await self.store_records(response.records)
+            return True
+        return False
 
     def _list_other_members(self) -> list[Member]:
         return [member for member in self._membership.list_members() if member.node != self._node]

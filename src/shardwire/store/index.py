@@ -48,6 +48,11 @@ class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
 _decoder = msgspec.msgpack.Decoder(Record)
 
 
+def has_records(path: Path) -> bool:
+    """Return whether the index at `path` may list an object. Any process can call this."""
+    return path.exists() and path.stat().st_size > _FILE_HEADER.size
+
+
 class Index:
     """Call `load` first. Not thread-safe."""
 
