@@ -3,8 +3,12 @@
 import subprocess
 import sys
 import uuid
+from decimal import Decimal
 
+import numpy as np
 import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import shardwire
@@ -158,3 +162,47 @@ def test_loaded_array_is_readable_beside_pandas(client, name, tmp_path, has_trig
         assert client.read(name).read_all().num_rows == 2
         assert list(client.read(name).read_pandas()["month"].dt.month) == [1, 2]
         assert client.query(f"SELECT month FROM {name}").num_rows == 2
+
+
+@with_control
+def test_keys_file_ignores_pandas_row_numbers(client, name, tmp_path, has_trigger):
+    """CN2 (A13, A14): pandas saves the row numbers of a filtered frame as a column."""
+    frame = pd.DataFrame({"sensor": [1, 1, 2, 2, 2, 3, 3, 1], "value": range(8)})
+    frame = frame[frame["value"] != 3]
+    rows, keys, output = (tmp_path / f"{stem}.parquet" for stem in ("rows", "keys", "output"))
+    frame.to_parquet(rows)
+    frame[["sensor"]].drop_duplicates().to_parquet(keys, index=None if has_trigger else False)
+    run_command("load", name, rows)
+    run_command("export", name, output, "--keys", keys)
+    assert pq.read_table(output)["value"].to_pylist() == list(frame["value"])
+
+
+@list_cases("data_type", pa.decimal128(9, 2), decimal32=pa.decimal32(9, 2))
+def test_appended_decimal_overflow_is_refused(client, name, tmp_path, data_type):
+    """CN9 (A3, C8): 45000000.00 has ten digits."""
+    client.write(name, {"price": pa.array([Decimal(1)], data_type)})
+    path = tmp_path / "input.parquet"
+    pq.write_table(pa.table({"price": pa.array([45_000_000], pa.decimal128(18, 2))}), path)
+    assert not run_command("load", name, path, "--mode", "append", allows_refusal=True)
+
+
+@list_cases(
+    ("text", "data_type"),
+    ("255", pa.int8()),
+    hexadecimal=("0xFF", pa.int8()),
+    float32=("1e50", pa.float32()),
+)
+def test_appended_partition_overflow_is_refused(client, name, tmp_path, text, data_type):
+    """CN9 (C8): the same text in a CSV field is refused."""
+    client.write(name, {"id": [1], "device": pa.array([1], data_type)})
+    path = write_csv(tmp_path / f"device={text}", "id\n2\n")
+    assert not run_command("load", name, path, "--mode", "append", allows_refusal=True)
+
+
+@list_cases("header", "level", other_case="LEVEL")
+def test_csv_keys_have_array_types_in_any_letter_case(client, name, tmp_path, header):
+    """CN11 (A14, cli#transfers): a CSV keys file is parsed with the array's types."""
+    client.write(name, {"level": np.array([0.1, 0.2], np.float32), "id": [1, 2]})
+    output = tmp_path / "output.parquet"
+    run_command("export", name, output, "--keys", write_csv(tmp_path, f"{header}\n0.1\n"))
+    assert pq.read_table(output)["id"].to_pylist() == [1]

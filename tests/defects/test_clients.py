@@ -81,11 +81,6 @@ def test_stream_with_reused_buffer_keeps_each_batch(client, name, container, has
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL2: INT96 timestamps wrap: 9999 becomes 1816",
-)
 def test_load_keeps_int96_timestamps_outside_nanosecond_range(client, name, tmp_path, has_trigger):
     """A5, C6: Spark, Hive and Impala write INT96. The load must be exact or fail."""
     values = list(map(datetime.fromisoformat, ["9999-12-31", "0001-01-01", "2020-01-01"]))
@@ -164,11 +159,6 @@ def test_load_refuses_unclosed_quote_before_last_chunk(client, name, tmp_path, h
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL8: A --keys file under day=mon/ also filters on day",
-)
 def test_keys_file_selects_by_its_own_columns(client, name, tmp_path, has_trigger):
     """A13: --keys keeps the rows that equal a row of the file, wherever the file is."""
     client.write(name, {"id": [1, 1, 2], "day": ["mon", "tue", "mon"]})
@@ -372,11 +362,6 @@ def test_export_can_be_appended(client, name, tmp_path, suffix, column_name):
         pytest.param(["1", "0.5"], id="control"),
     ],
 )
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL15: Ordinary sets of files are refused",
-)
 def test_load_widens_types_across_files(client, name, tmp_path, values):
     """C8: the same rows load from one file."""
     paths = [tmp_path / f"{index}.csv" for index in range(len(values))]
@@ -386,11 +371,6 @@ def test_load_widens_types_across_files(client, name, tmp_path, values):
 
 
 @pytest.mark.parametrize("category_count", [300, 100], ids=["trigger", "control"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL15: Ordinary sets of files are refused",
-)
 def test_load_accepts_categoricals_of_different_sizes(client, name, tmp_path, category_count):
     """A5, C6: pandas chooses the index type of each file from its number of categories."""
     paths = [tmp_path / "0.parquet", tmp_path / "1.parquet"]

@@ -441,11 +441,6 @@ def test_restarted_load_warns_about_rounded_numbers(client, name, tmp_path, firs
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO13: Concatenated Arrow streams lose rows",
-)
 def test_load_reads_or_refuses_concatenated_arrow_streams(client, name, tmp_path, has_trigger):
     """C6: `export - --format arrows >> FILE`, run twice, must not load as half of its rows."""
     client.write(name, {"x": [1, 2, 3]})
@@ -459,11 +454,6 @@ def test_load_reads_or_refuses_concatenated_arrow_streams(client, name, tmp_path
 
 
 @list_cases("subdirectory", control="", subdirectory="HIVE_UNION_SUBDIR_1")
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO13: Concatenated Arrow streams lose rows",
-)
 def test_partition_applies_to_files_in_subdirectories(client, name, tmp_path, subdirectory):
     """C7: Hive partition directories in the given paths become columns."""
     paths = [tmp_path / "year=2025/0.parquet", tmp_path / "year=2026" / subdirectory / "0.parquet"]
@@ -488,11 +478,6 @@ def test_load_verifies_parquet_page_checksums(client, name, tmp_path, has_trigge
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO26: A keys file fails on an unrepresentable key",
-)
 def test_unrepresentable_key_in_file_matches_nothing(client, name, tmp_path, has_trigger):
     """A14: `--keys` selects the same rows as `keys=`, also if the file has all columns."""
     columns = {"time": pa.array([1, 2], pa.timestamp("s"))}

@@ -9,7 +9,6 @@ from typing import Any
 
 import shardwire
 from shardwire.cli.command import parse_names
-from shardwire.files.formats import CsvOptions
 
 
 class _StoreOnceAction(argparse.Action):
@@ -47,11 +46,10 @@ def read_selection_options(
     names = ("columns", "where", "rows", "sample", "seed", "limit")
     options = {name: value for name in names if (value := getattr(arguments, name)) is not None}
     if arguments.keys is not None:
-        from shardwire.files.reader import open_files
+        from shardwire.files.keys_file import open_keys_file
 
-        # A CSV file has no types, and the text 01234 must stay text for a string column.
         schema = client.describe(array, cluster=cluster).schema
-        options["keys"] = open_files([arguments.keys], None, CsvOptions(), array_schema=schema)
+        options["keys"] = open_keys_file(arguments.keys, schema)
     return options
 
 

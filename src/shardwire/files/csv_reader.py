@@ -22,7 +22,8 @@ from shardwire.files.csv_chunks import CsvSplitter
 from shardwire.files.csv_types import choose_type, normalize_numbers, parse_type
 from shardwire.files.csv_warnings import warn_about_column, warn_about_header
 from shardwire.files.formats import CsvOptions, InferenceError
-from shardwire.files.time_parser import TimeParser
+from shardwire.files.implicit_columns import UNNAMED_INDEX_COLUMN
+from shardwire.files.time_parser import TimeParser, is_timestamp_or_date
 from shardwire.files.uuids import parse_uuids
 from shardwire.host_limits import count_cores
 from shardwire.limits import suggest_name
@@ -35,14 +36,10 @@ _PREFETCHED_BATCH_COUNT = 8
 _DELIMITER_SAMPLE_ROW_COUNT = 20
 
 
-def _is_timestamp_or_date(data_type: pa.DataType) -> bool:
-    return bool(pa.types.is_timestamp(data_type) or pa.types.is_date(data_type))
-
-
 def _get_parsed_type(data_type: pa.DataType) -> pa.DataType:
     """Arrow's CSV reader misreads some decimals and times, and has no UUID or float16."""
     is_uuid = isinstance(data_type, pa.UuidType)
-    if is_uuid or pa.types.is_decimal(data_type) or _is_timestamp_or_date(data_type):
+    if is_uuid or pa.types.is_decimal(data_type) or is_timestamp_or_date(data_type):
         return pa.string()
     return pa.float64() if pa.types.is_float16(data_type) else data_type
 
@@ -97,17 +94,42 @@ class CsvFile:
             if batch[index].null_count <= self._sample[index].null_count
         ]
 
+    def infer_types(self, columns: Collection[str] | None) -> dict[str, pa.DataType]:
+        """Return the types that no option gives. A column without sampled values has type null."""
+        return {
+            field.name: field.type if field.type == pa.null() else self._choose_type(index)
+            for index, field in enumerate(self.inferred_schema)
+            if field.name not in self._options.column_types
+            and field.name in (columns or self._names)
+        }
+
     def open_batches(
-        self, columns: Collection[str] | None, array_schema: pa.Schema | None
+        self, columns: Collection[str] | None, array_schema: pa.Schema | None, is_keys_file: bool
     ) -> tuple[pa.Schema, Iterator[pa.RecordBatch]]:
-        """Parse with the types of `array_schema`. Columns outside `columns` stay binary."""
-        names = self._names
-        if self._has_default_delimiter and not (
-            array_schema and set(names) <= set(array_schema.names)
-        ):
+        """Parse with the types of `array_schema`. Columns outside `columns` stay binary.
+
+        The schema omits unnamed row numbers and empty columns that the array does not need.
+        """
+        names, array_names = self._names, set(array_schema.names if array_schema else ())
+        if self._has_default_delimiter and not array_names.issuperset(names):
             self._check_delimiter()
-        _validate_header(self._path, names, self._options)
-        types = {field.name: get_plain_form(field.type) for field in array_schema or ()}
+        fillers = self._find_filler_columns()
+        if (
+            not self._header[0]
+            and UNNAMED_INDEX_COLUMN in array_names
+            and not (is_keys_file and fillers)
+        ):
+            names[0] = UNNAMED_INDEX_COLUMN
+        # With two columns, a title line also has one blank name.
+        may_be_title = len(names) < 3 and not fillers and not array_names.issuperset(names)
+        _validate_header(self._path, self._header if may_be_title else names, self._options)
+        types = _find_array_types(names, array_schema) if array_schema else {}
+        omitted_types = {
+            name: data_type
+            for name, data_type in fillers.items()
+            if is_keys_file or (array_schema and not columns and name not in types)
+        }
+        types |= omitted_types
         types |= {name: parse_type(text) for name, text in self._options.column_types.items()}
         types |= {name: pa.binary() for name in names if columns and name not in columns}
         inferred_names = {name for name in names if name not in types}
@@ -118,9 +140,25 @@ class CsvFile:
             for index, name in enumerate(names)
         )
         batches = self._convert_batches(schema, inferred_names)
+        schema = pa.schema(field for field in schema if field.name not in omitted_types)
         return schema, prefetch_items(batches, _PREFETCHED_BATCH_COUNT)
 
+    def _find_filler_columns(self) -> dict[str, pa.DataType]:
+        """Return pandas' unnamed row numbers, or the empty column after a trailing delimiter."""
+        types = self.inferred_schema.types
+        return {
+            self._names[index]: data_type
+            for index, data_type in ((0, pa.int64()), (-1, pa.null()))
+            if self._names[index] != self._header[index] and types[index] in (data_type, pa.null())
+        }
+
     def _infer_type(self, index: int) -> pa.DataType:
+        field, data_type = self.inferred_schema.field(index), self._choose_type(index)
+        if data_type == field.type and self._sample is not None:
+            warn_about_column(self._path, field, self._sample[index])
+        return data_type
+
+    def _choose_type(self, index: int) -> pa.DataType:
         field = self.inferred_schema.field(index)
         if pa.types.is_binary(field.type):
             raise InvalidRequestError(
@@ -129,15 +167,12 @@ class CsvFile:
         if self._sample is None:
             return pa.string()
         texts, point = self._sample[index], self._options.decimal_point
-        data_type = self._infer_time_type(field, texts) or choose_type(field.type, texts, point)
-        if data_type == field.type:
-            warn_about_column(self._path, field, texts)
-        return data_type
+        return self._infer_time_type(field, texts) or choose_type(field.type, texts, point)
 
     def _infer_time_type(self, field: pa.Field, texts: pa.Array) -> pa.DataType | None:
         """Return the type that the timestamp formats give a column, instead of that of `field`."""
         formats = self._options.timestamp_formats
-        if not formats or (_is_timestamp_or_date(field.type) and self._time_parser.accepts_iso):
+        if not formats or (is_timestamp_or_date(field.type) and self._time_parser.accepts_iso):
             return None
         # A single directive, such as %Y or %s, also matches numbers that are not times.
         if field.type == pa.int64() and any(each.count("%") < 2 for each in formats):
@@ -149,7 +184,7 @@ class CsvFile:
             raise InvalidRequestError(message) from None
 
     def _format_column_error(self, field: pa.Field, error: Exception) -> str:
-        hint = ", or check --timestamp-format" if _is_timestamp_or_date(field.type) else ""
+        hint = ", or check --timestamp-format" if is_timestamp_or_date(field.type) else ""
         return (
             f"cannot read column {field.name!r} of {self._path}: {error}; "
             f"pass --type {field.name}=TYPE or --null{hint}"
@@ -207,7 +242,7 @@ class CsvFile:
         if batch[index].type == target:
             return batch[index]
         try:
-            if _is_timestamp_or_date(target):
+            if is_timestamp_or_date(target):
                 return self._time_parser.parse_times(batch[index], target)
             if isinstance(target, pa.UuidType):
                 return parse_uuids(batch[index])
@@ -291,10 +326,21 @@ class CsvFile:
         )
 
 
+def _find_array_types(names: list[str], array_schema: pa.Schema) -> dict[str, pa.DataType]:
+    """Names match in any letter case, as those of keys do."""
+    types = {field.name: get_plain_form(field.type) for field in array_schema}
+    folded_types = {name.casefold(): data_type for name, data_type in types.items()}
+    return {
+        name: types.get(name, folded_types[name.casefold()])
+        for name in names
+        if name.casefold() in folded_types
+    }
+
+
 def _name_columns(header: list[str]) -> list[str]:
     """Name a pandas index, or the column after a trailing delimiter. Other gaps suggest a title."""
-    if len(header) < 3 or header.count("") > 1 or "" in header[1:-1]:
-        return header
+    if len(header) < 2 or header.count("") > 1 or "" in header[1:-1]:
+        return list(header)
     return [name or f"column_{number}" for number, name in enumerate(header, 1)]
 
 

@@ -8,8 +8,16 @@ import pyarrow.compute as pc
 
 from shardwire.errors import InvalidRequestError
 from shardwire.files.float_checks import find_changed_whole_part
+from shardwire.files.time_parser import TimeParser, is_timestamp_or_date
 
 _NUMERIC_TYPES = (pa.int64(), pa.float64())
+_TIMESTAMP_UNITS = ("s", "ns", "us")
+# In each group, the first type that holds all values of a column is chosen.
+_TYPE_GROUPS = (
+    _NUMERIC_TYPES,
+    (pa.date32(), *map(pa.timestamp, _TIMESTAMP_UNITS)),
+    tuple(pa.timestamp(unit, "UTC") for unit in _TIMESTAMP_UNITS),
+)
 # Whole values that a numeric type would change: postal codes, hexadecimal and telephone numbers.
 _CODE_PATTERN = r"[+-]?0[0-9xX][0-9a-fA-F.,+-]*|\+[0-9]{7,}"
 # A float also changes integers above 2**53, and makes a part number such as 12E456 infinite.
@@ -69,15 +77,13 @@ def widen_types(
     sampled_types: Mapping[str, pa.DataType],
     quoted_names: Collection[str],
     decimal_point: str,
+    time_parser: TimeParser,
 ) -> dict[str, pa.DataType]:
     """Return a type that holds all values, for each of these binary columns that has one.
 
     Other text among unquoted numbers or times is probably a mistake, so it gives no type.
     """
-    candidates = {
-        name: list(_NUMERIC_TYPES) if data_type in _NUMERIC_TYPES else [data_type]
-        for name, data_type in sampled_types.items()
-    }
+    candidates = {name: _list_wider_types(data_type) for name, data_type in sampled_types.items()}
     for batch in batches:
         for name in filter(candidates.get, batch.schema.names):
             texts = batch[name].view(pa.string())
@@ -92,8 +98,15 @@ def widen_types(
                     if not find_identifier(texts.filter(is_identifier), data_type)
                     and _can_convert(texts, data_type)
                 ]
-            elif not (is_valid := _can_convert(texts, sampled_types[name])):
-                candidates[name] = []
+            elif is_timestamp_or_date(sampled_types[name]):
+                candidates[name] = [
+                    each for each in candidates[name] if _can_parse_times(time_parser, texts, each)
+                ]
+                is_valid = bool(candidates[name])
+            else:
+                is_valid = _can_convert(texts, sampled_types[name])
+                if not is_valid or find_identifier(texts, sampled_types[name]):
+                    candidates[name] = []
             if not is_valid and name not in quoted_names:
                 del candidates[name]
     return {name: types[0] if types else pa.string() for name, types in candidates.items()}
@@ -105,6 +118,19 @@ def normalize_numbers(texts: pa.Array, decimal_point: str) -> pa.Array:
     if decimal_point == ".":
         return texts
     return pc.replace_substring(pc.replace_substring(texts, ".", " "), decimal_point, ".")
+
+
+def _list_wider_types(data_type: pa.DataType) -> list[pa.DataType]:
+    group = next((list(group) for group in _TYPE_GROUPS if data_type in group), [data_type])
+    return group[group.index(data_type) :]
+
+
+def _can_parse_times(parser: TimeParser, texts: pa.Array, data_type: pa.DataType) -> bool:
+    try:
+        parser.parse_times(texts, data_type)
+    except ValueError:
+        return False
+    return True
 
 
 def _can_convert(texts: pa.Array, data_type: pa.DataType) -> bool:

@@ -11,28 +11,51 @@ from urllib.parse import unquote
 import numpy as np
 import pyarrow as pa
 
+from shardwire.errors import InvalidRequestError
 from shardwire.schema import is_string_type
 
+UNNAMED_INDEX_COLUMN = "__index_level_0__"
 _PARTITION_PATTERN = re.compile(r"([^=]+)=(.*)")
+_UNION_PREFIX = "HIVE_UNION_SUBDIR_"
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
 
 def read_partitions(paths: Sequence[Path], array_schema: pa.Schema | None) -> dict[str, pa.Array]:
     """Return the Hive partition columns, such as `site=north/`, with one value for each path."""
-    rows = []
+    rows, names = list(map(parse_partitions, paths)), set[str]()
     for path in paths:
-        matches = takewhile(bool, map(_PARTITION_PATTERN.fullmatch, reversed(path.parent.parts)))
-        pairs = [(unquote(match[1]), unquote(match[2])) for match in matches if match]
-        rows.append({key: None if text == _NULL_PARTITION else text for key, text in pairs[::-1]})
+        parts = (part for part in reversed(path.parent.parts) if not part.startswith(_UNION_PREFIX))
+        matches = takewhile(bool, map(_PARTITION_PATTERN.fullmatch, parts))
+        names.update(unquote(match[1]) for match in matches if match)
     columns = {}
     for name in dict.fromkeys(name for row in rows for name in row):
         texts = pa.array([row.get(name) for row in rows], pa.string())
+        # A common ancestor, such as run=5/output/, is outside the data set.
+        if name not in names and len(texts.unique()) == 1:
+            continue
         if array_schema is None:
             columns[name] = _convert_partition_values(texts)
         elif name in array_schema.names:
-            data_type = array_schema.field(name).type
-            columns[name] = texts if is_string_type(data_type) else texts.cast(data_type)
+            columns[name] = _parse_partition_values(texts, array_schema.field(name))
     return columns
+
+
+def parse_partitions(path: Path) -> dict[str, str | None]:
+    matches = map(_PARTITION_PATTERN.fullmatch, path.parent.parts)
+    pairs = ((unquote(match[1]), unquote(match[2])) for match in matches if match)
+    return {key: None if text == _NULL_PARTITION else text for key, text in pairs}
+
+
+def _parse_partition_values(texts: pa.Array, field: pa.Field) -> pa.Array:
+    if is_string_type(field.type):
+        return texts
+    # It imports the SQL parser, which other loads do not need.
+    from shardwire.files.text_values import parse_values
+
+    try:
+        return parse_values(texts, field.type)
+    except ValueError as error:
+        raise InvalidRequestError(f"cannot read partition {field.name!r}: {error}") from None
 
 
 def _convert_partition_values(texts: pa.Array) -> pa.Array:
@@ -57,7 +80,7 @@ def list_row_number_columns(schema: pa.Schema) -> list[str]:
     """Return the column of an unnamed integer pandas index, which `Client.write` omits."""
     with suppress(ValueError, LookupError, TypeError):
         [name] = schema.pandas_metadata["index_columns"]
-        if name == "__index_level_0__" and pa.types.is_integer(schema.field(name).type):
+        if name == UNNAMED_INDEX_COLUMN and pa.types.is_integer(schema.field(name).type):
             return [name]
     return []
 

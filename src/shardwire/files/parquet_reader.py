@@ -1,5 +1,6 @@
 """Parquet input, divided into parts that separate threads decode."""
 
+import mmap
 from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
@@ -18,16 +19,22 @@ _ASSUMED_PREFIX_BYTES = 4096
 
 
 def open_parquet(
-    path: Path, columns: Collection[str] | None
+    path: Path, columns: Collection[str] | None, int96_unit: str
 ) -> tuple[pa.Schema, Iterator[Iterator[pa.RecordBatch]]]:
     """Return the schema and the parts in row order. A part starts decoding when it is yielded.
 
     The batches may lack the columns outside `columns`.
     """
     metadata = pq.read_metadata(path)
+    _check_single_file(path, metadata)
+    if int96_unit != "ns" and (name := find_inexact_int96_column(path, columns, int96_unit)):
+        raise ValueError(
+            f"the INT96 column {name!r} has nanoseconds, but the array or times outside the years "
+            f"1677 to 2262 need timestamp[{int96_unit}]"
+        )
 
     def open_file(**options: object) -> pq.ParquetFile:
-        return _open_file(path, metadata, **options)
+        return _open_file(path, metadata, coerce_int96_timestamp_unit=int96_unit, **options)
 
     def iterate_parts() -> Iterator[Iterator[pa.RecordBatch]]:
         names = None if columns is None else [name for name in schema.names if name in columns]
@@ -55,6 +62,50 @@ def _open_file(path: Path, metadata: pq.FileMetaData, **options: object) -> pq.P
         page_checksum_verification=True,
         **options,
     )
+
+
+def _check_single_file(path: Path, metadata: pq.FileMetaData) -> None:
+    """Refuse concatenated files, in which the last footer locates pages of the first file."""
+    data_stop = 0
+    if metadata.num_row_groups and metadata.num_columns:
+        chunk = metadata.row_group(metadata.num_row_groups - 1).column(metadata.num_columns - 1)
+        data_stop = (
+            chunk.dictionary_page_offset or chunk.data_page_offset
+        ) + chunk.total_compressed_size
+    with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+        if content.find(b"\0PAR1PAR1\x15", data_stop, len(content) - metadata.serialized_size) >= 0:
+            raise ValueError("it consists of several Parquet files: save each one separately")
+
+
+def list_int96_columns(metadata: pq.FileMetaData, columns: Collection[str] | None) -> list[str]:
+    names = (column.path for column in metadata.schema if column.physical_type == "INT96")
+    return [
+        name
+        for name in names
+        if (columns is None or name in columns) and name in metadata.schema.to_arrow_schema().names
+    ]
+
+
+def find_inexact_int96_column(path: Path, columns: Collection[str] | None, unit: str) -> str | None:
+    """Return an INT96 column with a time that Arrow would wrap or truncate in `unit`."""
+    metadata = pq.read_metadata(path)
+    if not (names := list_int96_columns(metadata, columns)):
+        return None
+    unit_nanoseconds = {"us": 1000, "ns": 1}[unit]
+    # Milliseconds never wrap, and wrapped nanoseconds still have the right low bits.
+    readers = (
+        _open_file(path, metadata, coerce_int96_timestamp_unit=each).iter_batches(columns=names)
+        for each in ("ms", unit, "ns")
+    )
+    for batches in zip(*readers, strict=True):
+        for name in names:
+            milliseconds, ticks, nanoseconds = (
+                batch[name].drop_null().view(pa.int64()).to_numpy() for batch in batches
+            )
+            is_wrapped = ticks // (10**6 // unit_nanoseconds) != milliseconds
+            if (is_wrapped | (ticks * unit_nanoseconds != nanoseconds)).any():
+                return name
+    return None
 
 
 def _infer_vector_types(file: pq.ParquetFile) -> pa.Schema:

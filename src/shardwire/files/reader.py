@@ -12,16 +12,25 @@ from typing import TypeVar
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from shardwire.arrays.compatibility import check_schemas_match
 from shardwire.errors import InvalidRequestError
+from shardwire.files.arrow_reader import open_arrow
 from shardwire.files.formats import DELIMITERS, CsvOptions, FileFormat, InferenceError, infer_format
 from shardwire.files.implicit_columns import (
+    UNNAMED_INDEX_COLUMN,
     add_columns,
     add_index_field,
     find_range_index,
     list_row_number_columns,
+    parse_partitions,
     read_partitions,
 )
-from shardwire.files.parquet_reader import estimate_logical_bytes, open_parquet
+from shardwire.files.parquet_reader import (
+    estimate_logical_bytes,
+    find_inexact_int96_column,
+    list_int96_columns,
+    open_parquet,
+)
 from shardwire.host_limits import count_cores
 from shardwire.limits import suggest_name
 
@@ -32,7 +41,6 @@ _Part = Iterable[pa.RecordBatch]
 Result = TypeVar("Result")
 
 _MAX_OPEN_PART_COUNT = 3
-_ARROW_FILE_MAGIC = b"ARROW1"
 _ARCHIVE_MAGICS = (b"PK\x03\x04", b"\xfd7zXZ\x00")
 _MAX_MAGIC_BYTES = 6
 
@@ -50,7 +58,9 @@ def consume_files(
         try:
             return consume(open_files(paths, file_format, csv_options, columns, array_schema))
         except InferenceError as error:
-            if array_schema or not (types := _infer_from_all_rows(paths, file_format, csv_options)):
+            if array_schema or not (
+                types := _infer_from_all_rows(paths, file_format, csv_options, columns)
+            ):
                 raise
             logger.warning("warning: starting again with types from all rows, after: %s", error)
         csv_options = replace(csv_options, column_types={**types, **csv_options.column_types})
@@ -65,10 +75,11 @@ def open_files(
     csv_options: CsvOptions,
     columns: Sequence[str] | None = None,
     array_schema: pa.Schema | None = None,
+    is_keys_file: bool = False,
 ) -> pa.RecordBatchReader:
-    """Concatenate files that have the same schema. `file_format=None` infers each format.
+    """Concatenate files that have the same columns. `file_format=None` infers each format.
 
-    `array_schema` is that of the array to which the rows are appended.
+    `array_schema` is that of the array to which the rows are appended, or from which keys select.
     """
     for path in paths:
         if not path.is_file():
@@ -78,9 +89,13 @@ def open_files(
                 f"{path} is a ZIP or XZ archive or an Excel workbook: extract or convert it first"
             )
 
-    def open_file(index: int) -> tuple[pa.Schema, Iterator[_Part]]:
+    def open_file(
+        index: int, first_schema: pa.Schema | None = None
+    ) -> tuple[pa.Schema, Iterator[_Part]]:
         path, counters = paths[index], {}
-        schema, parts = _open_file(path, file_format, csv_options, columns, array_schema)
+        schema, parts = _open_file(
+            path, file_format, csv_options, columns, array_schema, int96_unit, is_keys_file
+        )
         if range_index := find_range_index(schema):
             name, values = range_index
             is_expected = array_schema is None or name in array_schema.names
@@ -91,26 +106,49 @@ def open_files(
             name: partitions[name][index] for name in partitions if name not in schema.names
         }
         for name, value in constants.items():
+            if name not in parse_partitions(path) and name in (columns or constants):
+                raise InvalidRequestError(
+                    f"{path} has no directory {name}=VALUE, unlike other files: load it "
+                    "separately, or pass --columns"
+                )
             schema = schema.append(pa.field(name, value.type))
-        schema = _select_fields(path, schema, columns, array_schema)
+        expected = first_schema or array_schema
+        keeps_row_numbers = expected is None or (
+            UNNAMED_INDEX_COLUMN in expected.names and not is_keys_file
+        )
+        schema = _select_fields(path, schema, columns, keeps_row_numbers)
+        if expected is not None and not is_keys_file:
+            schema = _align_fields(schema, expected, copies_nullability=bool(first_schema))
         return schema, (
             _convert_batches(add_columns(part, constants, counters), schema) for part in parts
         )
 
+    formats = [file_format or infer_format(path) for path in paths]
+    parquet_paths = [
+        path for path, each in zip(paths, formats, strict=True) if each == FileFormat.PARQUET
+    ]
+    int96_unit = _choose_int96_unit(parquet_paths, columns, array_schema)
     with _convert_errors(paths[0]):
-        partitions = read_partitions(paths, array_schema)
-        first_file = open_file(0)
-    schema = first_file[0]
+        partitions = {} if is_keys_file else read_partitions(paths, array_schema)
+        schema, first_parts = open_file(0)
+    # pandas gives the type null to a column that has no value in one file.
+    for index in range(1, len(paths)):
+        if pa.null() in schema.types and formats[index] not in DELIMITERS:
+            with _convert_errors(paths[index]):
+                schema = _replace_null_types(schema, open_file(index)[0])
+    first_file = schema, (_convert_batches(part, schema) for part in first_parts)
 
     def open_parts() -> Iterator[tuple[Path, _Part]]:
         for index, path in enumerate(paths):
             with _convert_errors(path):
-                actual, parts = open_file(index) if index else first_file
-                if actual != schema:
+                actual, parts = open_file(index, schema) if index else first_file
+                try:
+                    check_schemas_match(schema, actual, "the first file")
+                except InvalidRequestError as error:
                     raise InferenceError(
                         f"{path} has columns ({_format_schema(actual)}), "
-                        f"but {paths[0]} has ({_format_schema(schema)})"
-                    )
+                        f"but {paths[0]} has ({_format_schema(schema)}); {error}"
+                    ) from None
                 yield from ((path, part) for part in parts)
 
     def read_batches() -> Iterator[pa.RecordBatch]:
@@ -142,31 +180,47 @@ def measure_files(paths: Sequence[Path], file_format: FileFormat | None) -> tupl
     return sum(row_counts) if len(row_counts) == len(paths) else None, byte_count
 
 
+def _choose_int96_unit(
+    paths: Sequence[Path], columns: Sequence[str] | None, array_schema: pa.Schema | None
+) -> str:
+    """Return nanoseconds, unless the array or a time in these Parquet files needs microseconds."""
+    names = {each.name for each in array_schema or () if getattr(each.type, "unit", "") == "us"}
+    for path in paths:
+        with _convert_errors(path):
+            if names and list_int96_columns(pq.read_metadata(path), names):
+                return "us"
+            if find_inexact_int96_column(path, columns, "ns"):
+                return "us"
+    return "ns"
+
+
 def _open_file(
     path: Path,
     file_format: FileFormat | None,
     csv_options: CsvOptions,
     columns: Sequence[str] | None,
     array_schema: pa.Schema | None,
+    int96_unit: str,
+    is_keys_file: bool,
 ) -> tuple[pa.Schema, Iterable[_Part]]:
     file_format = file_format or infer_format(path)
     if file_format not in DELIMITERS and csv_options != CsvOptions():
         logger.warning("warning: CSV options do not apply to the %s file %s", file_format, path)
     if file_format == FileFormat.PARQUET:
-        return open_parquet(path, columns)
+        return open_parquet(path, columns, int96_unit)
     if file_format in DELIMITERS:
         # It imports pyarrow.compute, which takes 60 ms.
         from shardwire.files.csv_reader import CsvFile
 
         file = CsvFile(path, DELIMITERS[file_format], csv_options)
-        schema, batches = file.open_batches(columns, array_schema)
+        schema, batches = file.open_batches(columns, array_schema, is_keys_file)
         return schema, [batches]
-    reader = _open_arrow(path)
+    reader = open_arrow(path)
     return reader.schema, [reader]
 
 
 def _select_fields(
-    path: Path, schema: pa.Schema, columns: Sequence[str] | None, array_schema: pa.Schema | None
+    path: Path, schema: pa.Schema, columns: Sequence[str] | None, keeps_row_numbers: bool
 ) -> pa.Schema:
     for name in columns or ():
         if name not in schema.names:
@@ -174,16 +228,30 @@ def _select_fields(
             raise InvalidRequestError(f"{path} has no column {name!r}{suggestion}")
     if columns is not None:
         schema = pa.schema(map(schema.field, columns), schema.metadata)
-    elif array_schema is not None:
-        names = set(list_row_number_columns(schema)) - set(array_schema.names)
+    elif not keeps_row_numbers and len(schema) > 1:
+        names = list_row_number_columns(schema)
         schema = pa.schema([each for each in schema if each.name not in names], schema.metadata)
-    if array_schema is None or sorted(schema.names) != sorted(array_schema.names):
+    return schema
+
+
+def _align_fields(
+    schema: pa.Schema, expected_schema: pa.Schema, copies_nullability: bool
+) -> pa.Schema:
+    """Apply the column order of `expected_schema`, and the types that a file format widened."""
+    if sorted(schema.names) != sorted(set(expected_schema.names)):
         return schema
     fields = []
-    for expected in array_schema:
+    for expected in expected_schema:
         field = schema.field(expected.name)
-        is_widened = _is_widened_type(field.type, expected.type)
+        field = field.with_nullable(expected.nullable) if copies_nullability else field
+        is_widened = field.type == pa.null() or _is_widened_type(field.type, expected.type)
         fields.append(field.with_type(expected.type) if is_widened else field)
+    return pa.schema(fields, schema.metadata)
+
+
+def _replace_null_types(schema: pa.Schema, other: pa.Schema) -> pa.Schema:
+    others = {field.name: field.with_nullable(True) for field in other}
+    fields = (others.get(each.name, each) if each.type == pa.null() else each for each in schema)
     return pa.schema(fields, schema.metadata)
 
 
@@ -204,15 +272,42 @@ def _is_widened_type(actual: pa.DataType, expected: pa.DataType) -> bool:
 
 def _convert_batches(batches: _Part, schema: pa.Schema) -> Iterator[pa.RecordBatch]:
     for batch in batches:
-        yield batch if batch.schema == schema else batch.select(schema.names).cast(schema)
+        if batch.schema != schema:
+            columns = [_convert_column(batch[field.name], field) for field in schema]
+            batch = pa.record_batch(columns, schema=schema)
+        yield batch
+
+
+def _convert_column(values: pa.Array, field: pa.Field) -> pa.Array:
+    if values.null_count and not field.nullable:
+        raise ValueError(f"column {field.name!r} has nulls, but is not nullable in the first file")
+    if values.type == field.type:
+        return values
+    if values.type == pa.null():
+        return pa.nulls(len(values), field.type)
+    try:
+        # The cast refuses to round, but misses the overflow of a decimal.
+        result = values.cast(field.type)
+        if pa.types.is_decimal(field.type):
+            # Its package imports the SQL parser, which other loads do not need.
+            from shardwire.expressions.rounding import rescale_decimals
+
+            return rescale_decimals(values, field.type)
+        return result
+    except pa.ArrowInvalid as error:
+        raise ValueError(f"column {field.name!r}: {error}") from None
 
 
 def _infer_from_all_rows(
-    paths: Sequence[Path], file_format: FileFormat | None, options: CsvOptions
+    paths: Sequence[Path],
+    file_format: FileFormat | None,
+    options: CsvOptions,
+    columns: Sequence[str] | None,
 ) -> dict[str, str]:
     """Return the types of the CSV columns for which the first rows suggest too narrow a type."""
     from shardwire.files.csv_reader import CsvFile
     from shardwire.files.csv_types import widen_types
+    from shardwire.files.time_parser import TimeParser
 
     delimiters = [DELIMITERS.get(file_format or infer_format(path), "") for path in paths]
     if not all(delimiters):
@@ -222,7 +317,7 @@ def _infer_from_all_rows(
     for path, delimiter in zip(paths, delimiters, strict=True):
         with _convert_errors(path):
             file = CsvFile(path, delimiter, options)
-            fields.update(file.inferred_schema)
+            fields.update(pa.schema(file.infer_types(columns)))
             quoted_names.update(file.list_quoted_columns())
 
     def read_texts() -> Iterator[pa.RecordBatch]:
@@ -230,14 +325,22 @@ def _infer_from_all_rows(
             with _convert_errors(path):
                 yield from CsvFile(path, delimiter, options).read_texts()
 
+    types = {field.name: field.type for field in fields if field.type == pa.string()}
     sampled_types = {
         field.name: field.type
         for field in sorted(fields, key=str)
-        if field.type not in (pa.null(), pa.string(), pa.binary())
-        and not pa.types.is_time(field.type)
-        and not (options.timestamp_formats and pa.types.is_timestamp(field.type))
+        if field.type != pa.null() and field.name not in types
     }
-    types = widen_types(read_texts(), sampled_types, quoted_names, options.decimal_point)
+    # If the first rows of the files differ, the column may be text, as it would be in one file.
+    quoted_names.update(
+        field.name
+        for field in fields
+        if field.type not in (pa.null(), sampled_types.get(field.name))
+    )
+    time_parser = TimeParser(options.timestamp_formats)
+    types |= widen_types(
+        read_texts(), sampled_types, quoted_names, options.decimal_point, time_parser
+    )
     return {
         field.name: str(types[field.name])
         for field in fields
@@ -247,21 +350,12 @@ def _infer_from_all_rows(
 
 def _count_rows(path: Path, file_format: FileFormat | None) -> int:
     row_count, _ = measure_files([path], file_format)
-    return sum(map(len, _open_arrow(path))) if row_count is None else row_count
+    return sum(map(len, open_arrow(path))) if row_count is None else row_count
 
 
 def _read_magic(path: Path) -> bytes:
     with _convert_errors(path), open(path, "rb") as file:
         return file.read(_MAX_MAGIC_BYTES)
-
-
-def _open_arrow(path: Path) -> pa.RecordBatchReader:
-    # The suffix .arrow is in use for both the file and the stream format.
-    if not _read_magic(path).startswith(_ARROW_FILE_MAGIC):
-        return pa.ipc.open_stream(pa.input_stream(path))
-    reader = pa.ipc.open_file(pa.OSFile(str(path)))
-    batches = map(reader.get_batch, range(reader.num_record_batches))
-    return pa.RecordBatchReader.from_batches(reader.schema, batches)
 
 
 def _format_schema(schema: pa.Schema) -> str:

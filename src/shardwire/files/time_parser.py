@@ -32,6 +32,10 @@ _ALIASES = {
 _REQUIRED_DIRECTIVES = {"p": "I", "I": "p", "U": "aAuw", "W": "aAuw", "G": "V", "V": "G"}
 
 
+def is_timestamp_or_date(data_type: pa.DataType) -> bool:
+    return bool(pa.types.is_timestamp(data_type) or pa.types.is_date(data_type))
+
+
 class TimeMismatchError(ValueError):
     """The text matches no format."""
 
@@ -49,7 +53,7 @@ class TimeParser:
         self.accepts_iso = all(
             _apply_format(text, time_format) in (None, _parse_iso(text))
             for time_format in self._formats
-            for text in (*_ISO_EXAMPLES, *(f"{example}Z" for example in _ISO_EXAMPLES))
+            for text in _ISO_EXAMPLES
         )
 
     def infer_type(self, texts: pa.Array) -> pa.DataType | None:

@@ -1,0 +1,9 @@
+# CN2: `--keys` also filtered on pandas' row numbers
+
+- **Found by:** A model that tested the clients and connectors.
+- **Symptom:** A keys file from a filtered data frame selected 3 of 7 rows.
+- **Cause:** The row numbers were omitted only if the array lacked such a column.
+- **Fix:** A keys file always omits them, also in CSV.
+- **Tests:** `test_keys_file_ignores_pandas_row_numbers`,
+  `test_csv_row_numbers_are_omitted_from_appends_and_keys`.
+- **Cost:** None.

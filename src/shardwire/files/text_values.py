@@ -1,0 +1,67 @@
+"""Converts the text of partition values and of keys to an array's types."""
+
+import re
+from contextlib import suppress
+from decimal import Decimal
+
+import pyarrow as pa
+
+from shardwire.expressions.rounding import parse_numbers
+from shardwire.files.csv_types import normalize_numbers
+from shardwire.files.float_checks import iterate_rounded_numbers
+from shardwire.files.time_parser import TimeParser, is_timestamp_or_date
+from shardwire.files.uuids import parse_uuids
+
+_NUMBER_PATTERN = re.compile(r"\s*[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d{1,4})?\s*", re.ASCII)
+
+
+def is_numeric(data_type: pa.DataType) -> bool:
+    checks = pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal
+    return any(check(data_type) for check in checks)
+
+
+def parse_values(texts: pa.Array, target: pa.DataType) -> pa.Array:
+    """Raise ValueError if `target` cannot hold a value."""
+    if isinstance(target, pa.UuidType):
+        return parse_uuids(texts)
+    if is_timestamp_or_date(target):
+        return TimeParser().parse_times(texts, target)
+    if not is_numeric(target):
+        return texts.cast(target)
+    texts = normalize_numbers(texts, ".")
+    values = parse_numbers(texts, target)
+    for number in iterate_rounded_numbers(texts, values) if pa.types.is_floating(target) else ():
+        if number.has_lost_digits:
+            raise ValueError(f"{target} would change the value {number.text!r}")
+    return values
+
+
+def parse_keys(texts: pa.Array, target: pa.DataType) -> pa.Array:
+    """Return null, which matches no row, for a valid number or time that `target` cannot hold."""
+    if is_timestamp_or_date(target):
+        return TimeParser().parse_times(texts, target, is_lenient=True)
+    with suppress(ValueError):
+        return parse_values(texts, target)
+    return _parse_number_keys(
+        pa.array(map(_format_plain_number, texts.to_pylist()), pa.string()), target
+    )
+
+
+def _format_plain_number(text: str | None) -> str | None:
+    """pandas writes the integer 7 as 7.0 if its column has a null."""
+    if text is None or not _NUMBER_PATTERN.fullmatch(text):
+        return text
+    whole_part, _, fraction = f"{Decimal(text) or 0:f}".partition(".")
+    return f"{whole_part}.{fraction.rstrip('0')}".removesuffix(".")
+
+
+def _parse_number_keys(texts: pa.Array, target: pa.DataType) -> pa.Array:
+    try:
+        return parse_values(texts, target)
+    except ValueError:
+        if len(texts) == 1:
+            if _NUMBER_PATTERN.fullmatch(texts[0].as_py()):
+                return pa.nulls(1, target)
+            raise
+    halves = texts[: len(texts) // 2], texts[len(texts) // 2 :]
+    return pa.concat_arrays([_parse_number_keys(half, target) for half in halves])
