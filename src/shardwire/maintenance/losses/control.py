@@ -134,7 +134,7 @@ async def _check_shards(
 async def _check_shard(context: ControlContext, hints: StoreHints, shard: Shard) -> Losses:
     """Only the manifest has the order of a shard's extents, so all its rows are lost with it."""
     all_rows, query = [(0, shard.row_count)], ObjectIds([shard.manifest_id or ""])
-    absent_count = 0
+    absent_count, failure = 0, None
     for node in [node for node in shard.manifest_holders if node not in hints.silent_nodes]:
         try:
             address = context.membership.get_address(node)
@@ -144,9 +144,13 @@ async def _check_shard(context: ControlContext, hints: StoreHints, shard: Shard)
             if not absent.ids:
                 request = messages.CheckShardRequest(shard, hints)
                 return await run_job(context, [node], messages.CHECK_SHARD, request)
-        except DataUnavailableError:
+        except DataUnavailableError as error:
+            if node in hints.required_nodes:
+                failure = f"live node {node} cannot check the shard of node {shard.node}: {error}"
             continue
         absent_count += 1
+    if failure is not None:
+        raise DataUnavailableError(f"no row was deleted, because {failure}")
     return Losses(all_rows) if absent_count == len(shard.manifest_holders) else Losses([], all_rows)
 
 
@@ -156,9 +160,11 @@ async def _build_deletion(
     [request] = requests
     await context.membership.refresh()
     hints = await _load_hints(context)
+    live_nodes = frozenset(m.node for m in context.membership.list_members() if m.is_alive)
+    required_nodes = live_nodes if request.include_unavailable else frozenset()
     # A node that is reported dead is asked too, so that no row is deleted on a stale report.
     found, is_stale = await _check_shards(
-        context, version, StoreHints(hints.suspect_nodes, frozenset())
+        context, version, StoreHints(hints.suspect_nodes, frozenset(), required_nodes)
     )
     if is_stale:
         raise CommitConflictError

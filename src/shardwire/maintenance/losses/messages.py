@@ -26,6 +26,8 @@ class StoreHints(Struct, frozen=True):
     suspect_nodes: frozenset[int]
     # The suspects that are not asked.
     silent_nodes: frozenset[int]
+    # Their silence fails the check, instead of making their rows unavailable.
+    required_nodes: frozenset[int] = frozenset()
 
 
 class CheckShardRequest(Struct, frozen=True):

@@ -46,7 +46,9 @@ def _check_shard(context: WorkerContext, request: CheckShardRequest, lease: Leas
             reply, _ = context.rpc.call(
                 address, messages.LIST_ABSENT, query, timeout=JOB_POLL_TIMEOUT_SECONDS
             )
-        except DataUnavailableError:
+        except DataUnavailableError as error:
+            if node in hints.required_nodes:
+                raise DataUnavailableError(f"live node {node} does not answer: {error}") from None
             return
         absent_ids = set(reply.ids)
         is_absent[indices] = [key in absent_ids for key in query.ids]
