@@ -1,5 +1,6 @@
 """A refresh never discards an acknowledged change to its slice."""
 
+import pyarrow as pa
 import pytest
 
 import shardwire
@@ -60,3 +61,19 @@ def test_restored_slice_is_refused_only_if_it_had_local_changes(lab, name):
     lab.restore_backup(name, replace=True)
     with pytest.raises(shardwire.InvalidRequestError, match="local changes"):
         lab.refresh(name)
+
+
+def test_refresh_counts_again_after_a_change_of_tzdata(tmp_path, monkeypatch):
+    monkeypatch.setenv("TZDATA_MARKER", str(tmp_path / "upgraded"))
+    times = pa.array([0, 3600, 7200], pa.timestamp("s", "Asia/Tokyo"))
+    with shardwire.LocalPlatform({"lab": 1}, preload=["tests.transfer.other_tzdata"]) as platform:
+        lab = platform.connect("lab")
+        lab.write("events", {"time": times})
+        assert (
+            lab.pull("lab", "events", name="slice", where="hour(time) > 10").wait().row_count == 1
+        )
+        node = platform.get_node("lab", 0)
+        node.kill()
+        (tmp_path / "upgraded").touch()
+        node.start()
+        assert lab.refresh("slice").wait().row_count == 2

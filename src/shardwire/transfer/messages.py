@@ -219,7 +219,8 @@ class Snapshot(Struct, frozen=True, kw_only=True):
     ticket: bytes = b""
     # A shard is empty here if its bounds prove that the slice has none of its rows.
     shards: tuple[SignedShard, ...] = ()
-    # A checksum of the shards' row counts. Recovery can divide a version's rows differently.
+    # A checksum of what a count of the slice depends on. Recovery can divide a version's rows
+    # differently, and another release or tzdata can select other rows.
     layout: int = 0
     # The slice ends after this many of the rows that the ticket selects.
     limit: int | None = None

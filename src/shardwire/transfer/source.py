@@ -36,6 +36,7 @@ from shardwire.limits import (
     check_slice_limits,
     validate_name,
 )
+from shardwire.management.releases import OWN_RELEASE
 from shardwire.manifest.pruning import list_excluded_shards
 from shardwire.model import Shard, Version
 from shardwire.rpc.endpoint import Access, Caller, Empty
@@ -295,7 +296,9 @@ class SourceService:
             ticket=context.signer.sign(ticket),
             shards=shards,
             limit=pin.subset.limit,
-            layout=compute_checksum(repr([shard.row_count for shard in version.shards]).encode()),
+            layout=compute_checksum(
+                encode_record((OWN_RELEASE, [shard.row_count for shard in version.shards]))
+            ),
             addresses=tuple(member.address for member in members),
             suspects=tuple(member.node for member in members if not member.is_alive),
             checksum=checksum,
