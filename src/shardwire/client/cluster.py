@@ -34,7 +34,9 @@ class ClusterCommands:
             TimeoutError: Data remains after `timeout` seconds. The drain continues.
         """
         deadline = time.monotonic() + convert_argument("timeout", timeout, float)
-        while arrays := self._set_draining(DrainRequest(node)):
+        request = DrainRequest(node)
+        while arrays := self._set_draining(request):
+            request = DrainRequest(node, is_poll=True)
             if time.monotonic() >= deadline:
                 raise TimeoutError(
                     f"node {node} still holds data of arrays {arrays} after {timeout} s; "

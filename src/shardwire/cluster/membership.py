@@ -14,6 +14,7 @@ from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT
 from shardwire.catalog.identity import MEMBER_PREFIX
 from shardwire.catalog.state_files import StateFileWriter, try_load_state_file
+from shardwire.cluster.call_fence import fence_earlier_attempts
 from shardwire.cluster.directory import publish_admission, publish_view
 from shardwire.cluster.members import Member, MemberView, get_view_path
 from shardwire.config import NodeConfig
@@ -183,7 +184,8 @@ class Membership(MemberView):
                     f"node {node} is not a member of cluster {self._config.cluster!r}"
                 )
             member = replace(self._members[node], **changes)
-            revision = await self._catalog.commit(_build_update(member))
+            fence = await fence_earlier_attempts(self._catalog)
+            revision = await self._catalog.commit(_build_update(member) | fence)
             try:
                 await self.refresh()
             except CatalogUnavailableError:

@@ -78,6 +78,8 @@ class NodeRequest(Struct, frozen=True):
 
 class DrainRequest(NodeRequest, frozen=True):
     is_draining: bool = True
+    # A poll only reports, so that it cannot undo a cancellation.
+    is_poll: bool = False
 
 
 class DrainProgress(Struct, frozen=True):

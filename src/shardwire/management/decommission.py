@@ -5,6 +5,7 @@ from functools import partial
 from shardwire.arrays.records import list_versions
 from shardwire.backup.draining import copy_backups
 from shardwire.backup.operations import get_operations
+from shardwire.cluster.call_fence import fence_earlier_attempts
 from shardwire.cluster.messages import PING, DrainProgress, DrainRequest, NodeRequest
 from shardwire.context import ControlContext
 from shardwire.errors import ConflictError, InvalidRequestError, NodeUnreachableError
@@ -20,9 +21,12 @@ async def drain_node(
     context: ControlContext, request: DrainRequest, caller: Caller
 ) -> DrainProgress:
     await context.authorizer.require(caller, "admin", "*")
+    await fence_earlier_attempts(context.catalog)
     await context.membership.refresh()
     member = context.membership.get_member(request.node)
     if member is None or member.is_draining != request.is_draining:
+        if request.is_poll:
+            raise InvalidRequestError(f"the drain of node {request.node} was cancelled")
         await context.membership.set_draining(request.node, request.is_draining)
         context.audit.record(
             caller, "drain_node", "*", target_node=request.node, is_draining=request.is_draining
@@ -41,12 +45,13 @@ async def drain_node(
         return DrainProgress(["(keys of pulls)"])
     # Until now, a new backup could have put files on the node.
     copy = partial(copy_backups, context, request.node)
-    is_done = await get_operations(context).poll_job(request, copy) is not None
+    is_done = await get_operations(context).poll_job(DrainRequest(request.node), copy) is not None
     return DrainProgress([] if is_done else ["(backups)"])
 
 
 async def remove_node(context: ControlContext, request: NodeRequest, caller: Caller) -> Empty:
     await context.authorizer.require(caller, "admin", "*")
+    await fence_earlier_attempts(context.catalog)
     await context.membership.refresh()
     if context.membership.get_member(request.node) is None:
         return Empty()
