@@ -15,7 +15,7 @@ def is_upgraded():
 
 
 def encode_with_release(record):
-    if isinstance(record, tuple) and is_upgraded():
+    if isinstance(record, tuple) and record[0] is source.OWN_RELEASE and is_upgraded():
         record = replace(record[0], tzdata="upgraded"), *record[1:]
     return encode_record(record)
 

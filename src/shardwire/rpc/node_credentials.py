@@ -1,13 +1,16 @@
 """A node's TLS contexts, and the mapping from a peer's certificate to its cluster."""
 
 import ssl
+from contextlib import suppress
+from datetime import UTC, datetime
 from functools import lru_cache
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from shardwire.config import ANY_NODE, NodeConfig
-from shardwire.errors import PermissionDeniedError
+from shardwire.errors import InvalidRequestError, PermissionDeniedError
 from shardwire.rpc.credentials import (
     create_tls_context,
     get_server_name,
@@ -25,11 +28,13 @@ class NodeCredentials:
     def __init__(self, config: NodeConfig) -> None:
         self.tls = config.tls
         self.cluster = config.cluster
-        self.load_files(config)
+        self._certificates = _Certificates(config)
 
     def load_files(self, config: NodeConfig) -> None:
         """Switch to the certificates that `config` names, unless one of them is invalid."""
-        self._certificates = _Certificates(config)
+        certificates = _Certificates(config)
+        certificates.check_own_certificate(config.node)
+        self._certificates = certificates
 
     def get_server_context(self) -> ssl.SSLContext:
         return self._certificates.server_context
@@ -87,9 +92,24 @@ class _Certificates:
             for authority in x509.load_pem_x509_certificates(bundle.encode())
         ]
         pem = read_credential(files.certificate_file).encode()
-        self.issuer = x509.load_pem_x509_certificate(pem).issuer.rfc4514_string()
+        self._certificate = x509.load_pem_x509_certificate(pem)
+        self.issuer = self._certificate.issuer.rfc4514_string()
         self._cluster = config.cluster
         self.identify_node = lru_cache(maxsize=4096)(self._identify_node)
+
+    def check_own_certificate(self, node: int) -> None:
+        """Raise InvalidRequestError unless the other nodes would accept it from `node`."""
+        certificate, cluster = self._certificate, None
+        with suppress(ConnectionAbortedError):
+            cluster = self.identify_node(certificate.public_bytes(Encoding.DER)).name
+        is_current = (
+            certificate.not_valid_before_utc <= datetime.now(UTC) <= certificate.not_valid_after_utc
+        )
+        if cluster != self._cluster or not is_current or not _names_a_node(certificate, node):
+            raise InvalidRequestError(
+                f"certificate {certificate.subject.rfc4514_string()!r} is not a current one of "
+                f"node {node} of cluster {self._cluster!r}"
+            )
 
     def _identify_node(self, der_certificate: bytes) -> Caller:
         """Only the signing key determines the cluster: a CA can put any name in a certificate."""
@@ -106,9 +126,9 @@ class _Certificates:
         raise ConnectionAbortedError(f"the CA of certificate {subject!r} is no longer trusted")
 
 
-def _names_a_node(certificate: x509.Certificate) -> bool:
+def _names_a_node(certificate: x509.Certificate, node: int = ANY_NODE) -> bool:
     try:
         names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
     except x509.ExtensionNotFound:
         return False
-    return x509.DNSName(get_server_name(ANY_NODE)) in names.value
+    return x509.DNSName(get_server_name(node)) in names.value
