@@ -218,11 +218,6 @@ def test_init_expands_or_rejects_slurm_host_list(tmp_path, hosts):
     assert not any("[" in host_name for host_name in host_names), host_names
 
 
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="JO37: --hosts node[01-24] is misread",
-)
 def test_refresh_of_weighted_pull_succeeds_after_add_node():
     with shardwire.LocalPlatform({"mother": 1, "lab": 2}) as platform:
         mother, lab = platform.connect("mother"), platform.connect("lab")

@@ -44,6 +44,17 @@ def validate_partition(partition: str | Sequence[float], node_count: int) -> Non
         raise InvalidRequestError("partition weights must be finite, non-negative and not all zero")
 
 
+def adapt_partition(partition: str | Sequence[float], node_count: int) -> str | Sequence[float]:
+    """Fit an earlier pull's weights to a cluster that now has `node_count` nodes."""
+    if isinstance(partition, str) or len(partition) == node_count:
+        return partition
+    # Weights have no node IDs, so those of removed nodes are unknown.
+    if len(partition) > node_count:
+        return "bytes"
+    mean_weight = sum(weight / len(partition) for weight in partition)
+    return (*partition, *[mean_weight] * (node_count - len(partition)))
+
+
 def count_shard_rows(shard_runs: Sequence[Sequence[Size]]) -> tuple[int, ...]:
     return tuple(sum(run.row_count for run in runs) for runs in shard_runs)
 

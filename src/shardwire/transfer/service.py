@@ -32,7 +32,7 @@ from shardwire.limits import (
 from shardwire.model import generate_id
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.transfer import messages
-from shardwire.transfer.assignment import validate_partition
+from shardwire.transfer.assignment import adapt_partition, validate_partition
 from shardwire.transfer.coordinator.executor import build_exists_error, list_required_grants
 from shardwire.transfer.coordinator.takeover import WATCH_SECONDS, Supervisor
 from shardwire.transfer.dry_run import compute_plan
@@ -114,7 +114,9 @@ class TransferService:
                 f"array {name!r} has no recorded pull to repeat; pull it with replace=True first"
             )
         check_refreshable(version)
-        return pull.spec
+        await context.membership.refresh()
+        node_count = len(context.membership.list_members())
+        return replace(pull.spec, partition=adapt_partition(pull.spec.partition, node_count))
 
     async def plan_pull(self, spec: SliceSpec, caller: Caller) -> messages.PullPlan:
         await self._authorize_slice(spec, caller)

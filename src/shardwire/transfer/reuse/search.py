@@ -69,7 +69,8 @@ def check_refreshable(version: Version | None) -> None:
 
 
 def hash_spec(spec: SliceSpec) -> int:
-    return compute_checksum(encode_record(spec))
+    # The partition selects no rows, and a refresh adapts it to the node count.
+    return compute_checksum(encode_record(replace(spec, partition="bytes")))
 
 
 def check_refresh_base(record: TransferRecord, version: Version | None) -> None:
