@@ -398,6 +398,26 @@ def test_restore_undoes_an_update_in_a_full_cluster(new_name):
         assert client.read(new_name or "events").read_all().equals(table)
 
 
+def test_restore_shares_blocks_that_moved_while_the_members_stayed(tmp_path):
+    table = generate_table(1_000_000)
+    with start_platform({"lab": 2}) as platform:
+        assign_backup_directories(platform, tmp_path)
+        client = platform.connect("lab")
+        client.write_shards("events", [table, table[:0]], replicas=1)
+        backup = client.create_backup("events")
+        client.drain_node(0)
+        client.update("events", {"flag": "1"})
+        wait_until(lambda: client.get_status().nodes[0].used_bytes < backup.stored_bytes / 10)
+        # Node 0 has the only files, and node 1 the only blocks.
+        shutil.rmtree(tmp_path / "node-1")
+        client.cancel_drain(0)
+
+        client.restore_backup("events", new_name="restored")
+
+        assert sum(n.used_bytes for n in client.get_status().nodes) < 1.8 * backup.stored_bytes
+        assert client.read("restored").read_all().equals(table)
+
+
 def test_restore_replaces_copies_with_undetected_corruption():
     table = generate_table(300_000)
     with start_platform({"lab": 1}) as platform:

@@ -599,11 +599,6 @@ def test_removed_node_stops_if_it_starts_before_etcd(create_cluster, has_trigger
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="RE12: A restore needs memory for unchanged blocks that have moved",
-)
 def test_restore_shares_blocks_that_have_moved(create_cluster, has_trigger):
     """K7: after a node is replaced, undoing a one-row delete needs memory for unchanged rows."""
     cluster, expected = create_cluster(4), generate_random_table(440)

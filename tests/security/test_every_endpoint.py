@@ -30,6 +30,7 @@ NODE_ONLY = [
     "backups.begin",
     "backups.check_group",
     "backups.check_objects",
+    "backups.find_bases",
     "backups.list_directory",
     "backups.load_objects",
     "backups.load_shard",

@@ -11,6 +11,7 @@ from contextlib import suppress
 
 import numpy as np
 
+from shardwire.backup.messages import BlockSample
 from shardwire.encoding import Block
 from shardwire.encoding.tables import CHECKSUM
 from shardwire.errors import DataUnavailableError
@@ -18,6 +19,12 @@ from shardwire.store import BlockStore
 
 # This bounds the index of a wide table. One unchanged column among these identifies the base.
 _INDEXED_BLOCK_COUNT = 16
+# Every node has the small blocks of constant columns, so those must not decide the placement.
+_MIN_SHARED_FRACTION = 1 / 16
+
+
+def build_sample(sizes: Sequence[int], checksums: Sequence[int]) -> BlockSample:
+    return BlockSample(tuple(sizes[:_INDEXED_BLOCK_COUNT]), tuple(checksums[:_INDEXED_BLOCK_COUNT]))
 
 
 class BaseIndex:
@@ -47,6 +54,12 @@ class BaseIndex:
                 (checksums[order], owners[order], object_ids),
                 attempt_id,
             )
+
+    def has_base(self, sample: BlockSample) -> bool:
+        """Return whether the store has at least _MIN_SHARED_FRACTION of the sample's bytes."""
+        indexed, keys = self._index[0], np.array(sample.checksums, np.int64)
+        is_shared = indexed.searchsorted(keys) < indexed.searchsorted(keys, "right")
+        return bool(np.dot(sample.sizes, is_shared) >= _MIN_SHARED_FRACTION * sum(sample.sizes))
 
     def find_base(self, checksums: list[int]) -> str | None:
         """Return the object with the most of these blocks. A rare block counts most."""

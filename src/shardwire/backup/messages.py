@@ -175,6 +175,22 @@ class CheckObjectsRequest(BackupRequest, frozen=True):
     object_ids: tuple[str, ...]
     # If set, the backup lists the files, and these nodes supply each one that fails the check.
     source_nodes: tuple[tuple[int, ...], ...] = ()
+    returns_samples: bool = False
+
+
+class BlockSample(Struct, frozen=True):
+    """The first blocks of a saved object."""
+
+    sizes: tuple[int, ...]
+    checksums: tuple[int, ...]
+
+
+class FindBasesRequest(Struct, frozen=True):
+    """Confirms the objects that could share memory with those in the node's store."""
+
+    attempt_id: str
+    object_ids: tuple[str, ...]
+    samples: tuple[BlockSample, ...]
 
 
 class RestoreTarget(Struct, frozen=True):
@@ -188,9 +204,9 @@ class RestoreTarget(Struct, frozen=True):
 class LoadObjectsRequest(Struct, frozen=True):
     array: str
     target: RestoreTarget
-    # If set, an object is stored only if it shares memory with one that the store has.
-    requires_base: bool
     object_ids: tuple[str, ...]
+    # For each object that has a base on the node, the nodes that may supply its file.
+    source_nodes: tuple[tuple[int, ...], ...] = ()
 
 
 class ObjectResults(Struct, frozen=True):
@@ -201,6 +217,7 @@ class ObjectResults(Struct, frozen=True):
     # For a check: the kind of each failure, and whether a list of the backup has the objects.
     faults: dict[str, FileFault] = {}
     is_listed: bool = False
+    samples: dict[str, BlockSample] = {}
 
 
 class ShardSection(Struct, frozen=True):
@@ -211,8 +228,7 @@ class ShardSection(Struct, frozen=True):
     stop_row: int
 
 
-class LoadShardRequest(Struct, frozen=True):
-    array: str
+class LoadShardRequest(BackupRequest, frozen=True):
     target: RestoreTarget
     owner: int
     replicas: int
@@ -266,6 +282,7 @@ CHECK_GROUP = Endpoint(
 CHECK_OBJECTS = Endpoint("backups.check_objects", CheckObjectsRequest, _Objects, Access.NODE)
 READ_OBJECT = Endpoint("backups.read_object", ObjectRequest, BlockSizes, Access.NODE)
 LOAD_SHARD = Endpoint("backups.load_shard", LoadShardRequest, JobResponse[StagedShard], Access.NODE)
+FIND_BASES = Endpoint("backups.find_bases", FindBasesRequest, _Objects, Access.NODE)
 LOAD_OBJECTS = Endpoint("backups.load_objects", LoadObjectsRequest, _Objects, Access.NODE)
 REMOVE_BACKUPS = Endpoint("backups.remove", RemoveRequest, _Done, Access.NODE)
 REMOVE_RECORDS = Endpoint("backups.remove_records", RemoveRequest, _Done, Access.NODE)

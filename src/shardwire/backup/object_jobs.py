@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Generic
 
 from shardwire.arrays.placement import SCATTER_WIDTH
-from shardwire.backup.messages import FileFault, ObjectResults
+from shardwire.backup.messages import BlockSample, FileFault, ObjectResults
 from shardwire.context import WorkerContext
 from shardwire.errors import (
     RETRYABLE_ERRORS,
@@ -40,6 +40,7 @@ class ObjectJobs(Generic[Request]):
         self.faults: dict[tuple[str, int], FileFault] = {}
         # The confirmed nodes on which a list of the backup protects the file.
         self.listing_nodes = defaultdict[str, list[int]](list)
+        self.samples: dict[str, BlockSample] = {}
         # These nodes get no further requests.
         self.node_errors: dict[int, ShardwireError] = {}
         self.incarnations: set[tuple[int, str]] = set()
@@ -54,6 +55,7 @@ class ObjectJobs(Generic[Request]):
         for node, batches in zip(ids_by_node, outcomes, strict=True):
             for object_ids, results in batches.items():
                 self.written_bytes += results.written_bytes
+                self.samples |= results.samples
                 self.faults |= {(key, node): fault for key, fault in results.faults.items()}
                 for object_id in object_ids:
                     if object_id in results.failures:

@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from shardwire.arrays.messages import LEASE_TTL_SECONDS
 from shardwire.arrays.received_blocks import split_payload, verify_checksums
-from shardwire.backup.base_index import BaseIndex
+from shardwire.backup.base_index import BaseIndex, build_sample
 from shardwire.backup.directory import DAMAGE_SUFFIX, get_array_directory
 from shardwire.backup.file_format import (
     FileAccessError,
@@ -27,6 +27,7 @@ from shardwire.backup.messages import (
     Check,
     CheckObjectsRequest,
     FileFault,
+    FindBasesRequest,
     LoadObjectsRequest,
     ObjectRequest,
     ObjectResults,
@@ -98,7 +99,7 @@ class ObjectFiles:
 
     def check_objects(self, request: CheckObjectsRequest, lease: Lease) -> ObjectResults:
         directory = get_array_directory(self._context.config, request.array)
-        failures, faults = {}, {}
+        failures, faults, samples = {}, {}, {}
         if request.source_nodes:
             try:
                 directory.retain_objects(request.backup_id, request.object_ids)
@@ -116,6 +117,9 @@ class ObjectFiles:
                     if not source_nodes:
                         raise
                     return self._copy_file(request.array, object_id, source_nodes, path)
+                if request.returns_samples:
+                    header = _read_header(path, object_id)
+                    samples[object_id] = build_sample(header.block_sizes, header.checksums)
             except RETRYABLE_ERRORS as error:
                 # The caller would take a NodeUnreachableError for the failure of this node.
                 raise ConflictError(str(error)) from None
@@ -126,28 +130,47 @@ class ObjectFiles:
         sources = request.source_nodes or repeat(())
         written_bytes = sum(self._pool.map(check_object, request.object_ids, sources))
         is_listed = directory.has_list(request.backup_id, request.object_ids)
-        return ObjectResults(failures, written_bytes, faults=faults, is_listed=is_listed)
+        return ObjectResults(
+            failures, written_bytes, faults=faults, is_listed=is_listed, samples=samples
+        )
 
     def _copy_file(self, array: str, object_id: str, nodes: Sequence[int], path: Path) -> int:
         blocks = fetch_first_copy(self._context, nodes, array, object_id)
-        checksums = np.array(list(map(compute_checksum, blocks)), np.uint64)
-        byte_count = _write_blocks(path, object_id, blocks, checksums.view(np.int64).tolist())
+        byte_count = _write_blocks(path, object_id, blocks, _compute_checksums(blocks))
         sync_directory(path.parent)
         return byte_count
+
+    def find_bases(self, request: FindBasesRequest, lease: Lease) -> ObjectResults:
+        self._bases.update_index(request.attempt_id)
+        samples = zip(request.object_ids, request.samples, strict=True)
+        return ObjectResults({key: "" for key, each in samples if not self._bases.has_base(each)})
 
     def load_objects(self, request: LoadObjectsRequest, lease: Lease) -> ObjectResults:
         directory, failures = get_array_directory(self._context.config, request.array), {}
         self._bases.update_index(request.target.attempt_id)
 
-        def load_object(object_id: str) -> None:
+        def load_object(object_id: str, source_nodes: Sequence[int]) -> None:
             lease.require_valid()
             try:
                 self._load_object(request, directory.get_object_path(object_id), object_id)
             except DataUnavailableError as error:
-                failures[object_id] = str(error)
+                if not source_nodes or not self._load_remote_file(request, object_id, source_nodes):
+                    failures[object_id] = str(error)
 
-        list(self._pool.map(load_object, request.object_ids))
+        list(self._pool.map(load_object, request.object_ids, request.source_nodes or repeat(())))
         return ObjectResults(failures, incarnation=self._context.store.incarnation)
+
+    def _load_remote_file(
+        self, request: LoadObjectsRequest, object_id: str, nodes: Sequence[int]
+    ) -> bool:
+        """Derive the object from its base and the file of one of `nodes`. Return the success."""
+        new_id = derive_object_id(object_id, request.target.id_salt)
+        with suppress(DataUnavailableError):
+            blocks = fetch_first_copy(self._context, nodes, request.array, object_id)
+            if (base_id := self._bases.find_base(_compute_checksums(blocks))) is not None:
+                self._bases.derive_object(request.target.intent_id, new_id, base_id, blocks)
+                return True
+        return False
 
     def _load_object(self, request: LoadObjectsRequest, path: Path, object_id: str) -> None:
         store, intent_id = self._context.store, request.target.intent_id
@@ -163,8 +186,6 @@ class ObjectFiles:
             # The base may have been freed, or be corrupt.
             with suppress(DataUnavailableError):
                 return self._bases.derive_object(intent_id, new_id, base_id, blocks)
-        if request.requires_base:
-            raise DataUnavailableError(f"no object in memory shares a block with {object_id}")
         with ExitStack() as resources:
             with open_file(path, _ObjectHeader) as (header, file):
                 allocation = resources.enter_context(store.allocate(intent_id, header.block_sizes))
@@ -197,6 +218,12 @@ def fetch_first_copy(
         except (DataUnavailableError, InvalidRequestError) as error:
             errors[node] = error
     raise combine_errors(errors, CorruptDataError, f"cannot read a backup of array {array!r}")
+
+
+def _compute_checksums(blocks: Sequence[Block]) -> list[int]:
+    """Return signed values, as in a header."""
+    checksums = np.array(list(map(compute_checksum, blocks)), np.uint64)
+    return list(map(int, checksums.view(np.int64)))
 
 
 def _classify_error(error: DataUnavailableError) -> FileFault:

@@ -56,7 +56,7 @@ async def restore_backup(
         record = await read_record(context, location)
         if record.version.shards not in errors:
             try:
-                await _restore_record(context, request, caller, record)
+                await _restore_record(context, request, caller, location.backup_id, record)
                 return [location.backup]
             except CorruptDataError as error:
                 errors[record.version.shards] = error
@@ -64,7 +64,11 @@ async def restore_backup(
 
 
 async def _restore_record(
-    context: ControlContext, request: RestoreRequest, caller: Caller, record: BackupRecord
+    context: ControlContext,
+    request: RestoreRequest,
+    caller: Caller,
+    backup_id: str,
+    record: BackupRecord,
 ) -> None:
     array, catalog = request.new_name, context.catalog
     grants: list[tuple[Permission, str]] = [("admin", request.array), ("admin", array)]
@@ -75,7 +79,7 @@ async def _restore_record(
             return
         await context.membership.refresh()
         member_revision = context.membership.revision
-        version = await _load_version(context, request, record, intent.id)
+        version = await _load_version(context, request, backup_id, record, intent.id)
         receipt = Receipt(version.id, sum(shard.row_count for shard in record.version.shards))
         while base := await _load_commit_base(context, request):
             state, revision = base
@@ -108,7 +112,11 @@ async def _load_commit_base(
 
 
 async def _load_version(
-    context: ControlContext, request: RestoreRequest, record: BackupRecord, intent_id: str
+    context: ControlContext,
+    request: RestoreRequest,
+    backup_id: str,
+    record: BackupRecord,
+    intent_id: str,
 ) -> Version:
     array, operation_id = request.array, request.operation_id
     target = RestoreTarget(
@@ -131,16 +139,16 @@ async def _load_version(
         sections = tuple(section for section in plan[1] if section.start_row < section.stop_row)
         if not sections:
             return StagedShard(owner)
-        job = messages.LoadShardRequest(array, target, owner, replicas, sections, keeps_layout)
+        job = messages.LoadShardRequest(
+            array, backup_id, target, owner, replicas, sections, keeps_layout
+        )
         node = owner if owner in nodes else nodes[owner % len(nodes)]
         return await run_job(context, [node], messages.LOAD_SHARD, job)
 
     staged = await map_concurrently(load_shard, planned, MAX_SHARDS_PER_NODE * len(nodes))
     if record.keys is not None:
         # Their ID is their digest. The nodes that will hold them fetch them from any other.
-        job = messages.LoadObjectsRequest(
-            array, replace(target, id_salt=""), False, (record.keys.id,)
-        )
+        job = messages.LoadObjectsRequest(array, replace(target, id_salt=""), (record.keys.id,))
         await run_on_nodes(context, messages.LOAD_OBJECTS, job)
     version_id = generate_id()
     version = replace(

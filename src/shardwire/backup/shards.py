@@ -1,6 +1,6 @@
 """Directs the nodes that save or load the objects of one shard."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 
 import numpy as np
@@ -9,9 +9,10 @@ from msgspec.structs import replace
 from shardwire.arrays.messages import ShardProof, StagedShard
 from shardwire.arrays.placement import choose_holders, is_writable
 from shardwire.backup import messages
-from shardwire.backup.messages import LoadShardRequest, ShardBackupRequest
+from shardwire.backup.messages import Check, LoadShardRequest, ShardBackupRequest
 from shardwire.backup.object_jobs import ObjectJobs
 from shardwire.backup.objects import derive_object_id, fetch_first_copy
+from shardwire.cluster.members import Member
 from shardwire.context import WorkerContext
 from shardwire.errors import (
     ConflictError,
@@ -80,25 +81,23 @@ def load_shard(context: WorkerContext, request: LoadShardRequest, lease: Lease) 
         )
         candidates[extent.id] = [*chosen, *saved]
 
-    def create_jobs(requires_base: bool) -> ObjectJobs[messages.LoadObjectsRequest]:
-        arguments = request.array, request.target, requires_base
-        build_request = partial(messages.LoadObjectsRequest, *arguments)
-        jobs = ObjectJobs(context, messages.LOAD_OBJECTS, build_request, lease)
-        jobs.exclude_nodes(member.node for member in members if not member.is_alive)
-        return jobs
+    file_nodes, base_nodes = _find_bases(context, request, extents, members, lease)
 
-    if not request.keeps_holders:
-        # The copies that are still in memory stay there, because a full cluster cannot move them.
-        shared = create_jobs(requires_base=True)
-        shared.run_round((n, each.id) for each in extents for n in each.holders if n in writable)
-        for extent_id, nodes in shared.confirmed_nodes.items():
-            candidates[extent_id][:0] = nodes
-    jobs = create_jobs(requires_base=False)
+    def needs_source(extent_id: str) -> bool:
+        return not set(base_nodes[extent_id]).issubset(file_nodes[extent_id])
+
+    def build_request(object_ids: tuple[str, ...]) -> messages.LoadObjectsRequest:
+        sources = tuple(tuple(file_nodes[key]) if needs_source(key) else () for key in object_ids)
+        return messages.LoadObjectsRequest(request.array, request.target, object_ids, sources)
+
+    jobs = ObjectJobs(context, messages.LOAD_OBJECTS, build_request, lease)
+    jobs.exclude_nodes(member.node for member in members if not member.is_alive)
 
     def choose_next_nodes(extent_id: str) -> Iterable[int]:
         confirmed = jobs.confirmed_nodes[extent_id]
         failed = jobs.failures[extent_id].keys() | jobs.node_errors.keys()
-        nodes = [node for node in candidates[extent_id] if node not in failed]
+        # The copies that are still in memory stay there, because a full cluster cannot move them.
+        nodes = [n for n in (*base_nodes[extent_id], *candidates[extent_id]) if n not in failed]
         if not nodes and not confirmed:
             # The directories may have moved to other nodes.
             nodes = [node for node in domains if node not in failed]
@@ -118,6 +117,38 @@ def load_shard(context: WorkerContext, request: LoadShardRequest, lease: Lease) 
     shard = save_manifest(context, intent_id, request.owner, loaded, request.replicas)
     proof = ShardProof(intent_id, shard, sorted(jobs.incarnations))
     return StagedShard(request.owner, context.signer.sign(proof))
+
+
+def _find_bases(
+    context: WorkerContext,
+    request: LoadShardRequest,
+    extents: Sequence[Extent],
+    members: Sequence[Member],
+    lease: Lease,
+) -> tuple[Mapping[str, list[int]], Mapping[str, list[int]]]:
+    """Return the nodes that have each extent's file, and those that have its blocks in memory.
+
+    Repair, rebalancing and drains move both away from the saved holders, independently.
+    """
+    attempt_id, holders = request.target.attempt_id, {each.id: each.holders for each in extents}
+    arguments = request.array, request.backup_id, attempt_id, Check.HEADER
+    build_check = partial(messages.CheckObjectsRequest, *arguments, returns_samples=True)
+    files = ObjectJobs(context, messages.CHECK_OBJECTS, build_check, lease)
+    live_nodes = {member.node for member in members if member.is_alive}
+    files.run_round((node, key) for key in holders for node in holders[key] if node in live_nodes)
+    missing = holders.keys() - files.samples.keys()
+    files.run_round((node, key) for key in missing for node in live_nodes.difference(holders[key]))
+
+    def build_search(object_ids: tuple[str, ...]) -> messages.FindBasesRequest:
+        samples = tuple(files.samples[key] for key in object_ids)
+        return messages.FindBasesRequest(attempt_id, object_ids, samples)
+
+    bases = ObjectJobs(context, messages.FIND_BASES, build_search, lease)
+    writable = {member.node for member in members if is_writable(member)} - files.node_errors.keys()
+    bases.run_round((n, key) for key in files.samples for n in holders[key] if n in writable)
+    moved = [key for key in files.samples if len(bases.confirmed_nodes[key]) < request.replicas]
+    bases.run_round((node, key) for key in moved for node in writable.difference(holders[key]))
+    return files.confirmed_nodes, bases.confirmed_nodes
 
 
 def _rename_extent(extent: Extent, id_salt: str) -> Extent:

@@ -91,6 +91,7 @@ def register_worker(context: WorkerContext) -> None:
     register(messages.CHECK_GROUP, partial(check_group, context))
     register(messages.CHECK_OBJECTS, files.check_objects)
     register(messages.LOAD_SHARD, partial(load_shard, context))
+    register(messages.FIND_BASES, files.find_bases)
     register(messages.LOAD_OBJECTS, files.load_objects)
     register(messages.REMOVE_RECORDS, remove_records)
     register(messages.REMOVE_BACKUPS, remove_backups)
