@@ -61,6 +61,14 @@ def test_write_fails_if_its_only_copy_was_lost_before_its_commit(platform, event
     assert client.list_arrays() == []
 
 
+def test_pull_replaces_the_rows_that_were_lost_before_its_commit(platform, events):
+    platform.connect("mother").write("events", events)
+    client = platform.connect("lab")
+    transfer = client.pull("mother", "events", name="suspended", replicas=1)
+    run_with_fault(platform, lambda: transfer.wait(60), reboot_node)
+    assert client.read("suspended").read_all().equals(events)
+
+
 def test_staged_append_and_later_changes_avoid_drained_nodes(cluster, events):
     client = cluster.client
     client.write("events", events[:10])

@@ -14,10 +14,11 @@ from shardwire.arrays.records import (
     load_version,
 )
 from shardwire.catalog import Transaction
+from shardwire.cluster.holder_fence import list_holders, load_holder_fence
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayExistsError, StaleEpochError
 from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
-from shardwire.model import Version
+from shardwire.model import Shard, Version
 from shardwire.rpc.endpoint import Endpoint, Request, Response
 from shardwire.security.principals import Permission
 from shardwire.transfer import records
@@ -173,12 +174,22 @@ class Executor:
             state = await load_array(catalog, name) if self._spec.replace else ArrayState(name)
             if record.base_hashes:
                 check_refresh_base(record, state.version)
-            return build_publish(state, version)
+            return build_publish(state, version) | await self._load_fence(command, version, ())
         is_changed = command.shards or command.previous.is_replicating != record.is_replicating
         if not is_changed or not (loaded := await load_version(catalog, name, record.intent_id)):
             return Transaction()
         version, revision = loaded
         shards = command.shards or version.shards
-        return build_relocate(
-            replace(version, shards=shards, pending_transfer=pending_transfer), revision
+        relocated = replace(version, shards=shards, pending_transfer=pending_transfer)
+        fence = await self._load_fence(command, relocated, version.shards)
+        return build_relocate(relocated, revision) | fence
+
+    async def _load_fence(
+        self, command: events.SaveRecord, version: Version, published: tuple[Shard, ...]
+    ) -> Transaction:
+        if not command.shards:
+            return Transaction()
+        nodes = command.previous.list_nodes() | list_holders(published)
+        return await load_holder_fence(
+            self._context.membership, version, (), command.members_revision, nodes
         )
