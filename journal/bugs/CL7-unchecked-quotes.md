@@ -9,4 +9,5 @@
   and finds malformed quotes. The second reader is gone.
 - **Tests:** `test_load_refuses_unclosed_quote_before_last_chunk`, and a comparison with Python's
   strict parser in `tests/files/test_exact_csv.py`.
-- **Cost:** One thread scans text that has quotes, at 550 MB/s in one measurement.
+- **Cost:** One thread scans text that has quotes, at 550 MB/s in one measurement. With the
+  checks of CO12, reading 1.2 GB of sample events on four cores took 4.9 s instead of 2.2 s.

@@ -9,3 +9,4 @@
   `test_parquet_batches_are_bounded_after_small_values`.
 - **Cost:** Dictionary pages are decoded twice. One long value makes the batches of its row group
   small.
+  Reading 10 million sample events on four cores took 1.5 s instead of 0.6 s, in one measurement.

@@ -190,3 +190,14 @@ def test_export_and_load_have_the_same_row_limit(read_csv, tmp_path, monkeypatch
         export_and_read(pa.table({"text": ["x", "x" * 98]}), tmp_path / "long.csv")
     with pytest.raises(InvalidRequestError, match="not closed within the row limit"):
         read_csv('text\n"' + "x\n" * 100)
+
+
+def test_line_with_only_spaces_is_an_empty_line(read_csv):
+    assert read_csv('a,b\n  \n1,"x\n \ny"\n\t') == {"a": [1], "b": ["x\n \ny"]}
+    with pytest.raises(InvalidRequestError, match="got 1: x"):
+        read_csv("a,b\n  \nx\n")
+
+
+def test_wrong_delimiter_is_named_although_a_value_has_a_comma(read_csv):
+    with pytest.raises(InvalidRequestError, match="pass --delimiter ';'"):
+        read_csv("a;b\n1;2,5\n")

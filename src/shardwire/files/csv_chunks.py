@@ -23,8 +23,8 @@ class CsvSplitter:
         escape = rf"\x{ord(options.escape_character):02x}" if options.escape_character else ""
         escaped = f"|{escape}(?s:.)" if escape else ""
         separators = rf"\r\n{delimiter}"
-        quoted = f'"(?:[^"{escape}]|""{escaped})*+" *+'
-        value = f"(?:[^{separators}{escape}]{escaped})*+"
+        quoted = f'"(?:[^"{escape}]++|""{escaped})*+" *+'
+        value = f"(?:[^{separators}{escape}]++{escaped})*+"
         if options.has_quoting:
             # A quote inside an unquoted value is an ordinary character.
             value = f'(?:{quoted}|(?:[^"{separators}{escape}]{escaped}){value}|)'
@@ -33,7 +33,7 @@ class CsvSplitter:
         self._row_pattern = re.compile(row.encode())
         self._last_value_pattern = re.compile(f"({leading_values})({quoted})?".encode())
         # Arrow's engine never backtracks, and has no possessive quantifiers.
-        self._rows_pattern = f"^(?:{row.replace('*+', '*')})+"
+        self._rows_pattern = f"^(?:{row.replace('*+', '*').replace('++', '')})+"
         self._escape = (options.escape_character or "").encode()
         self._special_bytes = self._escape + b'"' * options.has_quoting
 

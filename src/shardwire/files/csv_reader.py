@@ -5,6 +5,7 @@ import re
 from codecs import BOM_UTF8
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from copy import copy
 from dataclasses import replace
 from functools import partial, reduce
 from itertools import chain
@@ -32,7 +33,7 @@ logger = logging.getLogger(__name__)
 
 BLOCK_BYTES = 4 << 20
 _MAX_THREAD_COUNT = 12
-_PREFETCHED_BATCH_COUNT = 8
+_PREFETCHED_BATCH_COUNT = 2
 _DELIMITER_SAMPLE_ROW_COUNT = 20
 
 
@@ -70,7 +71,14 @@ class CsvFile:
         self._parse_options.ignore_empty_lines = len(self._header) > 1
         self._first_chunk = next((each for each in self._read_chunks() if each.strip(b"\r\n")), b"")
         infer_types = partial(self._parse_chunk, options=self._build_convert_options({}))
-        [inferred] = self._map_chunks(infer_types, [self._first_chunk])
+        self._sample: pa.RecordBatch | None = None
+        try:
+            [inferred] = self._map_chunks(infer_types, [self._first_chunk])
+        except pa.ArrowInvalid as error:
+            # The message has the row, which splits at a comma although the header did not.
+            if self._has_default_delimiter and set(";|\t") & set(str(error)) & set(self._header[0]):
+                self._check_delimiter()
+            raise
         self.inferred_schema = inferred.schema
         self._sample = self._parse_texts(self._first_chunk) if inferred.num_rows else None
 
@@ -312,6 +320,14 @@ class CsvFile:
         # It also removes a byte order mark, which here is data.
         text = BOM_UTF8 + text if text.startswith(BOM_UTF8) else text
         read_options = csv.ReadOptions(use_threads=False, block_size=len(text), column_names=names)
+        try:
+            return csv.read_csv(pa.py_buffer(text), read_options, parse_options, options)
+        except pa.ArrowInvalid as error:
+            if not re.search(r"columns, got 1: [ \t]+$", str(error)):
+                raise
+        # A handler is set only now, because pyarrow prints a traceback if a row is not UTF-8.
+        parse_options = copy(self._parse_options)
+        parse_options.invalid_row_handler = lambda row: "skip" if row.text.isspace() else "error"
         return csv.read_csv(pa.py_buffer(text), read_options, parse_options, options)
 
     def _build_convert_options(self, column_types: Mapping[str, pa.DataType]) -> csv.ConvertOptions:

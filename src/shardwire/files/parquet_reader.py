@@ -40,13 +40,15 @@ def open_parquet(
         names = None if columns is None else [name for name in schema.names if name in columns]
         max_batch_rows = _choose_batch_rows(open_file(), names)
 
-        def limit_batch_rows(index: int) -> int:
-            row_bytes = _estimate_expanded_row_bytes(open_file, metadata, index, names)
-            return min(max_batch_rows, _count_batch_rows(row_bytes))
+        def read_part(indices: range) -> Iterator[pa.RecordBatch]:
+            row_bytes = max(
+                _estimate_expanded_row_bytes(open_file, metadata, index, names) for index in indices
+            )
+            batch_rows = min(max_batch_rows, _count_batch_rows(row_bytes))
+            yield from open_file().iter_batches(batch_rows, indices, names)
 
-        for indices, batch_rows in _coalesce_row_groups(metadata, limit_batch_rows):
-            batches = open_file().iter_batches(batch_rows, indices, names)
-            yield prefetch_items(batches, _PREFETCHED_BATCH_COUNT)
+        for indices in _coalesce_row_groups(metadata, max_batch_rows):
+            yield prefetch_items(read_part(indices), _PREFETCHED_BATCH_COUNT)
 
     schema = _infer_vector_types(open_file())
     return schema, iterate_parts()
@@ -183,14 +185,10 @@ def _measure_longest_value(strings: pa.Array) -> int:
     return int(pc.max(pc.binary_length(strings.cast(pa.large_binary()))).as_py())
 
 
-def _coalesce_row_groups(
-    metadata: pq.FileMetaData, limit_batch_rows: Callable[[int], int]
-) -> Iterator[tuple[range, int]]:
-    """Yield runs of row groups that fill a batch, each with its batch size."""
-    start, row_count, batch_rows = 0, 0, _MAX_BATCH_ROWS
+def _coalesce_row_groups(metadata: pq.FileMetaData, min_row_count: int) -> Iterator[range]:
+    start = row_count = 0
     for stop in range(1, metadata.num_row_groups + 1):
         row_count += metadata.row_group(stop - 1).num_rows
-        batch_rows = min(batch_rows, limit_batch_rows(stop - 1))
-        if row_count >= batch_rows or stop == metadata.num_row_groups:
-            yield range(start, stop), batch_rows
-            start, row_count, batch_rows = stop, 0, _MAX_BATCH_ROWS
+        if row_count >= min_row_count or stop == metadata.num_row_groups:
+            yield range(start, stop)
+            start, row_count = stop, 0
