@@ -11,5 +11,5 @@ scalars, and the zone of a time of day. `client/columns.py` converts or refuses 
 | Variance of integers and decimals | The reference value has one float for each 32 bits, and digits are subtracted before they are joined | Two floats hold 106 bits, fewer than a decimal128 |
 | Time zone rules | The `tzdata` package only | The host's database: on the test machine it disagreed with the package about Havana in November 2026 |
 | A large ordered dictionary | Refused when the array is created | Returning it unordered changes the schema silently |
-| Later rows with another order | Accepted as before: the first dictionary decides | Refusing them was built, and failed the 0.1.0 fixture, whose appends have other orders |
+| Later rows with another order | Accepted until [JO40](bugs/JO40-append-with-another-order.md) | Refusing them was built, and failed the 0.1.0 fixture, whose appends have other orders |
 | `TIME '24:00'` | Refused in assignments | Refusing the literal would break `t < TIME '24:00'` |

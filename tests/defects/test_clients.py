@@ -133,11 +133,6 @@ def test_polars_series_keys_select_their_own_rows(client, name, has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CL6: An appended Enum value reads as null in Polars",
-)
 def test_appended_enum_value_reads_back_in_polars(client, name, has_trigger):
     """A5, A6: values that the first dictionary lacks follow its own."""
     categories = ["a", "b", "c"]

@@ -134,11 +134,6 @@ def test_time_without_offset_is_refused_beside_local_zone(client, name, bound):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO5: An update reorders ordered categories",
-)
 def test_staged_write_keeps_order_of_categories(client, name, has_trigger):
     """A6: `begin_write` keeps the order and the unused values of a dictionary, as `write` does."""
     levels = pd.Categorical(["high", "low", "medium"] * 10, LEVELS, ordered=True)
@@ -154,11 +149,6 @@ def test_staged_write_keeps_order_of_categories(client, name, has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO5: An update reorders ordered categories",
-)
 def test_empty_first_shard_keeps_order_of_categories(client, name, has_trigger):
     """A6: shards may be empty, and `write` takes the dictionary of the first batch with rows."""
     table = pa.table({"level": pd.Categorical(["high", "low", "medium"], LEVELS, ordered=True)})
@@ -169,11 +159,6 @@ def test_empty_first_shard_keeps_order_of_categories(client, name, has_trigger):
 
 
 @list_cases("new_value_count", control=8, overflow=9)
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO5: An update reorders ordered categories",
-)
 def test_new_values_keep_order_of_int8_categories(client, name, new_value_count):
     """A6: values that the first dictionary lacks follow its own. int8 has 128 indices."""
     categories = [f"level_{index:03}" for index in range(120)]
@@ -612,11 +597,6 @@ def test_text_after_closing_quote_fails(client, name, tmp_path, part):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="JO40: An append with another order of categories is accepted",
-)
 def test_append_with_another_order_is_refused(client, name, has_trigger):
     """A6 (a documented limit): the appended rows must not silently take the array's order."""
     client.write(name, {"level": pd.Categorical(["low", "high"], LEVELS, ordered=True)})

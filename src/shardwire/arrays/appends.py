@@ -2,8 +2,11 @@
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from shardwire.arrays import layout
 from shardwire.arrays.assembly import assemble_shards, choose_shard_limits
+from shardwire.arrays.categories import merge_appended_categories
 from shardwire.arrays.commit_queue import Change
 from shardwire.arrays.compatibility import check_schemas_match
 from shardwire.arrays.messages import AppendRowsRequest, MutationRequest, WriteTicket
@@ -12,7 +15,7 @@ from shardwire.arrays.placement import is_writable
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InvalidRequestError, OverloadedError
 from shardwire.model import Shard, Version
-from shardwire.schema import deserialize_schema
+from shardwire.schema import deserialize_schema, serialize_schema
 
 
 class StagedAppend(MutationRequest, frozen=True):
@@ -29,6 +32,15 @@ def check_append(current: Version, schema: bytes, replicas: int | None) -> None:
         raise InvalidRequestError(
             f"cannot append with {replicas=}: {origin} has {current.replicas}"
         )
+
+
+def _extend_schema(current: Version, added_schemas: Sequence[bytes]) -> Version:
+    schema = original = deserialize_schema(current.schema)
+    has_rows = any(shard.row_count for shard in current.shards)
+    for added in dict.fromkeys(added_schemas):
+        if added != current.schema:
+            schema = merge_appended_categories(schema, deserialize_schema(added), has_rows)
+    return current if schema is original else replace(current, schema=serialize_schema(schema))
 
 
 def list_writable_nodes(context: ControlContext) -> list[int]:
@@ -49,11 +61,14 @@ async def append_staged_shards(
                 f"array {current.array!r} was replaced during the append, "
                 "with another schema or more replicas"
             )
+    current = _extend_schema(current, [append.ticket.schema for append in appends])
     added = [shard for append in appends for shard in append.shards]
     ticket = build_node_ticket(context, current, appends[0].intent_id)
     shards = await assemble_shards(context, ticket, current.shards, added)
     row_counts = [sum(shard.row_count for shard in append.shards) for append in appends]
-    return Change(shards, row_counts, min(append.member_revision for append in appends))
+    return Change(
+        shards, row_counts, min(append.member_revision for append in appends), current.schema
+    )
 
 
 async def append_inline_rows(
@@ -62,6 +77,7 @@ async def append_inline_rows(
     """Have one worker store the rows of all `requests` as one extent."""
     for request in requests:
         check_append(current, request.schema, request.replicas)
+    current = _extend_schema(current, [request.schema for request in requests])
     membership, nodes = context.membership, list_writable_nodes(context)
     limits = choose_shard_limits(context, current.shards)
     owners = layout.order_append_owners(current.shards, nodes, limits)
@@ -72,4 +88,8 @@ async def append_inline_rows(
         next(responsive, owners[0]), sum(row_counts), sum(part.logical_bytes for part in rows)
     )
     ticket = build_node_ticket(context, current, requests[0].intent_id)
-    return Change(await assemble_shards(context, ticket, current.shards, [added], rows), row_counts)
+    return Change(
+        await assemble_shards(context, ticket, current.shards, [added], rows),
+        row_counts,
+        schema=current.schema,
+    )

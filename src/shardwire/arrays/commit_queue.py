@@ -27,7 +27,7 @@ from shardwire.arrays.messages import MutationRequest, Receipt
 from shardwire.context import ControlContext
 from shardwire.errors import ConflictError, InvalidRequestError
 from shardwire.futures import await_shielded
-from shardwire.model import Shard, Version
+from shardwire.model import Shard, Version, generate_id
 
 # Each change adds two writes to a transaction that can have 120.
 MAX_GROUP_SIZE = 48
@@ -44,6 +44,8 @@ class Change(NamedTuple):
     row_counts: Sequence[int]
     # For copies that are older than the call of `build_change`: see load_holder_fence.
     member_revision: int | None = None
+    # Set if the change may have altered the schema's metadata.
+    schema: bytes | None = None
 
 
 BuildChange = Callable[[Version, Sequence[Mutation]], Awaitable[Change]]
@@ -174,23 +176,28 @@ async def _build_successor(
     batches = defaultdict[Hashable, list[_Entry]](list)
     for entry in group:
         batches[entry if entry.is_isolated else entry.build_change].append(entry)
-    shards, row_counts = base.shards, dict[str, int]()
+    shards, schema, row_counts = base.shards, base.schema, dict[str, int]()
     for batch in batches.values():
         requests = [entry.request for entry in batch]
         try:
             if base.pending_transfer is not None:
                 raise CommitConflictError
-            change = await batch[0].build_change(replace(base, shards=shards), requests)
+            change = await batch[0].build_change(
+                replace(base, shards=shards, schema=schema), requests
+            )
         except Exception as error:
             # An error on top of uncommitted changes is not final, so that batch stays queued.
             if not row_counts:
                 _fail_batch(batch, error)
             break
-        shards, counts, change_revision = change
+        shards, counts, change_revision, changed_schema = change
+        schema = changed_schema or schema
         if change_revision is not None:
             member_revision = min(member_revision, change_revision)
         row_counts.update(zip((request.intent_id for request in requests), counts, strict=True))
     version = derive_version(base, shards, any(row_counts.values()))
+    if schema != base.schema:
+        version = replace(version, id=generate_id(), schema=schema)
     return Successor(version, row_counts, member_revision, base.shards)
 
 

@@ -180,6 +180,8 @@ class StagedShard(Struct, frozen=True):
 class CommitWriteRequest(MutationRequest, frozen=True):
     ticket: bytes
     shards: Annotated[list[StagedShard], Meta(min_length=1, max_length=MAX_STAGED_SHARD_COUNT)]
+    # The ticket's schema, if the rows have added categories to its metadata.
+    schema: bytes | None = None
 
 
 class InlineRows(Struct, frozen=True):

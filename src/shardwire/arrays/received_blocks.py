@@ -6,11 +6,13 @@ from itertools import accumulate, pairwise
 import numpy as np
 import pyarrow as pa
 
+from shardwire.arrays.categories import check_enum_values, find_enum_key
 from shardwire.arrays.compatibility import get_plain_form
 from shardwire.arrays.messages import InlineRows, WriteTicket
 from shardwire.checksum import compute_checksum
 from shardwire.encoding import (
     Block,
+    decode_column,
     get_logical_bytes,
     get_statistics,
     is_valid_utf8,
@@ -37,6 +39,9 @@ def validate_inline_rows(rows: InlineRows, ticket: WriteTicket) -> list[Block]:
     check_user_values(blocks, schema)
     if (logical_bytes := sum(map(get_logical_bytes, blocks))) != rows.logical_bytes:
         raise InvalidRequestError(f"the blocks have {logical_bytes=}, not {rows.logical_bytes}")
+    for block, field in zip(blocks, schema, strict=True):
+        if find_enum_key(field):
+            check_enum_values(field, decode_column(block, pa.large_binary()))
     return blocks
 
 

@@ -2,6 +2,8 @@
 
 from functools import partial
 
+from msgspec.structs import replace
+
 from shardwire.arrays import intents, layout, messages, records
 from shardwire.arrays.access import authorize_array, load_current_version
 from shardwire.arrays.appends import (
@@ -22,6 +24,7 @@ from shardwire.arrays.placement import resolve_replicas
 from shardwire.context import ControlContext
 from shardwire.errors import (
     ArrayExistsError,
+    InvalidRequestError,
     PermissionDeniedError,
 )
 from shardwire.limits import check_limit
@@ -138,6 +141,11 @@ class WriteService:
         if (ticket.array, ticket.intent_id) != (request.array, request.intent_id):
             raise PermissionDeniedError("the write ticket belongs to another write")
         member_revision = context.membership.revision
+        if request.schema is not None:
+            validate_schema(schema := deserialize_schema(request.schema))
+            if schema != deserialize_schema(ticket.schema):
+                raise InvalidRequestError("a commit may change only the metadata of its schema")
+            ticket = replace(ticket, schema=request.schema)
         staged = await verify_staged_shards(context, ticket, request.shards)
         if ticket.mode == "append":
             append = StagedAppend(ticket.array, ticket.intent_id, ticket, staged, member_revision)

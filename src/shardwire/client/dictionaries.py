@@ -4,50 +4,109 @@ Blocks store only row values. The written dictionary is kept in the field's meta
 follows the column through transfers, and is hidden from the schemas that users see.
 """
 
-import msgspec
+from collections.abc import Iterable, Iterator
+from itertools import groupby
+
 import pyarrow as pa
 
-from shardwire.errors import InvalidRequestError
-from shardwire.schema import (
-    DICTIONARY_METADATA_KEY,
-    get_recorded_dictionary,
-    remove_recorded_dictionary,
+from shardwire.arrays.categories import (
+    MAX_DICTIONARY_BYTES,
+    find_enum_key,
+    get_categories,
+    has_order,
+    list_dictionary_indices,
+    list_new_values,
+    list_used_values,
+    merge_categories,
+    record_categories,
 )
-from shardwire.zstd import compress_frame
-
-# Every ticket carries the schema, so its dictionaries must compress to a small total.
-_MAX_COMPRESSED_BYTES = 16 << 10
-_MAX_DICTIONARY_BYTES = 256 << 10
+from shardwire.errors import InvalidRequestError
+from shardwire.schema import remove_recorded_dictionary
 
 
-def list_dictionary_indices(schema: pa.Schema) -> list[int]:
-    return [index for index, field in enumerate(schema) if pa.types.is_dictionary(field.type)]
+class DictionaryRecorder:
+    """Adds the dictionaries of a write's batches to `schema`: all ordered ones, else the first."""
 
+    def __init__(self, schema: pa.Schema, is_append: bool = False) -> None:
+        self.schema = schema
+        self._is_append = is_append
+        self._indices = [
+            i for i in list_dictionary_indices(schema) if has_order(schema[i]) or not is_append
+        ]
+        # By column index: the latest dictionary that has values.
+        self._dictionaries: dict[int, pa.Array] = {}
 
-def record_dictionaries(schema: pa.Schema, batch: pa.RecordBatch, is_append: bool) -> pa.Schema:
-    """Add the dictionaries of `batch` that fit to `schema`, starting with the ordered ones.
+    def record_batches(self, batches: Iterable[pa.RecordBatch]) -> Iterable[pa.RecordBatch]:
+        """Record a list at once, and a stream as the result is read."""
+        recorded = map(self._record_batch, batches)
+        return list(recorded) if isinstance(batches, list) else recorded
 
-    Those must fit, except in an append, which keeps the array's dictionaries.
-    """
-    free_bytes = _MAX_COMPRESSED_BYTES
-    for index in sorted(list_dictionary_indices(schema), key=lambda i: not schema[i].type.ordered):
-        field, dictionary = schema[index], batch.column(index).dictionary
-        if dictionary.nbytes <= _MAX_DICTIONARY_BYTES:
-            values = dictionary.cast(pa.large_binary()).drop_null().unique()
-            encoded = msgspec.msgpack.encode(values.to_pylist())
-            if (size := len(compress_frame(encoded))) <= free_bytes:
-                free_bytes -= size
-                # Latin-1 maps bytes to text, and Arrow requires metadata to be valid UTF-8.
-                entry = {DICTIONARY_METADATA_KEY: encoded.decode("latin-1")}
-                schema = schema.set(index, field.with_metadata((field.metadata or {}) | entry))
-                continue
-        if field.type.ordered and not is_append:
+    def record_schema(self, schema: pa.Schema) -> None:
+        """Add what another recorder has in the dictionary columns, which `schema` lists."""
+        changed = {}
+        for index in self._indices:
+            field = self.schema[index]
+            if has_order(field) or not get_categories(field):
+                changed[index] = merge_categories(field, get_categories(schema.field(field.name)))
+        self.schema = record_categories(self.schema, changed)
+
+    def _record_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
+        changed = {i: values for i in self._indices if (values := self._merge_column(i, batch[i]))}
+        try:
+            self.schema = record_categories(self.schema, changed)
+        except InvalidRequestError:
+            if not self._is_append or any(_needs_record(self.schema[i], batch[i]) for i in changed):
+                raise
+        return batch
+
+    def _merge_column(self, index: int, column: pa.Array) -> list[bytes]:
+        field, is_first = self.schema[index], index not in self._dictionaries
+        is_dictionary = isinstance(column, pa.DictionaryArray)
+        if not is_dictionary or (has_order(field) and not column.type.ordered):
+            new_values = list_new_values(field, column) if find_enum_key(field) else []
+            return new_values and get_categories(field) + new_values
+        if not len(column.dictionary) or not (is_first or has_order(field)):
+            return []
+        if not is_first and self._dictionaries[index].equals(column.dictionary):
+            return []
+        self._dictionaries[index] = dictionary = column.dictionary
+        # A view takes four times the bytes of an offset.
+        if not has_order(field) and dictionary.nbytes > 4 * MAX_DICTIONARY_BYTES:
+            return []
+        try:
+            dictionary.validate(full=True)
+        except pa.ArrowInvalid as error:
             raise InvalidRequestError(
-                f"cannot keep the order of the dictionary of column {field.name!r}: the limits are "
-                f"{_MAX_DICTIONARY_BYTES} bytes for one, and {_MAX_COMPRESSED_BYTES} compressed "
-                "bytes for all. Write it as strings or as an unordered dictionary"
-            )
-    return schema
+                f"column {field.name!r} has an invalid dictionary: {error}"
+            ) from None
+        values = list_used_values(dictionary)
+        try:
+            return merge_categories(field, values)
+        except InvalidRequestError:
+            # The next batch may use other values of the same dictionary.
+            del self._dictionaries[index]
+        return merge_categories(field, _sort_unused_values(column, get_categories(field)))
+
+
+def _needs_record(field: pa.Field, column: pa.Array) -> bool:
+    """Return whether readers, which put unrecorded values last, would misread `column`."""
+    if find_enum_key(field):
+        return True
+    values = list_used_values(column.dictionary)
+    order = list(dict.fromkeys(get_categories(field) + values))
+    return _sort_unused_values(column, order) != list(filter(set(values).__contains__, order))
+
+
+def _sort_unused_values(column: pa.Array, order: list[bytes]) -> list[bytes]:
+    """Return the dictionary with each run of unused values in `order`. Rows compare as before."""
+    used = set(list_used_values(column))
+    ranks = {value: rank for rank, value in enumerate(order)}
+    result = []
+    for is_used, group in groupby(list_used_values(column.dictionary), used.__contains__):
+        run = list(group)
+        known = iter(sorted(ranks.keys() & run, key=ranks.__getitem__))
+        result += [value if is_used or value not in ranks else next(known) for value in run]
+    return result
 
 
 def hide_dictionaries(schema: pa.Schema) -> pa.Schema:
@@ -59,10 +118,17 @@ def hide_dictionaries(schema: pa.Schema) -> pa.Schema:
 class DictionaryRestorer:
     def __init__(self, schema: pa.Schema) -> None:
         self._dictionaries = {
-            index: recorded
+            index: pa.array(categories, pa.large_binary())
             for index in list_dictionary_indices(schema)
-            if (recorded := get_recorded_dictionary(schema[index])) is not None
+            if (categories := get_categories(schema[index]))
         }
+        # Of each ordered column: the recorded values, and then those that were returned so far.
+        self._orders = {
+            index: self._dictionaries.get(index, pa.array([], pa.large_binary()))
+            for index in list_dictionary_indices(schema)
+            if has_order(schema[index])
+        }
+        self._is_first_batch = True
 
     def list_empty_batches(self, schema: pa.Schema) -> list[pa.RecordBatch]:
         """Return the batches of a result without rows: one if it has dictionaries to carry."""
@@ -89,3 +155,31 @@ class DictionaryRestorer:
                 )
                 batch = batch.set_column(index, field, recoded)
         return batch
+
+    def order_batch(self, batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
+        """Give the dictionaries of all restored batches, which arrive in row order, one order."""
+        if self._is_first_batch and any(
+            batch[index].dictionary[: len(recorded)].cast(pa.large_binary()) != recorded
+            for index, recorded in self._dictionaries.items()
+        ):
+            # The index type has no room for the recorded values beside those of this batch.
+            yield from self.list_empty_batches(batch.schema)
+        self._is_first_batch = False
+        for index, known in self._orders.items():
+            import pyarrow.compute as pc
+
+            field, column = batch.schema[index], batch[index]
+            if (values := column.dictionary.cast(pa.large_binary())) == known[: len(values)]:
+                continue
+            merged = pa.concat_arrays([known, values]).unique()
+            # A writer compares no more values than this.
+            if known.nbytes <= 2 * MAX_DICTIONARY_BYTES:
+                self._orders[index] = merged
+            order = pc.sort_indices(pc.index_in(values, merged))
+            recoded = pa.DictionaryArray.from_arrays(
+                pc.sort_indices(order).cast(field.type.index_type).take(column.indices),
+                values.take(order).cast(field.type.value_type),
+                ordered=field.type.ordered,
+            )
+            batch = batch.set_column(index, field, recoded)
+        yield batch

@@ -177,7 +177,7 @@ class _Scan:
             try:
                 _running_scans.add(token)
                 for batch in self._resume_batches():
-                    yield batch
+                    yield from self._restorer.order_batch(batch)
                     self._failure_count, progress_time, is_empty = 0, time.monotonic(), False
                 if is_empty:
                     yield from self._restorer.list_empty_batches(self.schema)

@@ -16,7 +16,6 @@ from shardwire.client.columns import (
     has_arrow_form,
     has_base_class,
 )
-from shardwire.client.dictionaries import list_dictionary_indices, record_dictionaries
 from shardwire.client.duckdb_checks import check_duckdb_batches
 from shardwire.client.streams import BatchCopier, consume_stream, forget_stream
 from shardwire.errors import InvalidRequestError
@@ -30,30 +29,12 @@ class Source:
     batches: list[pa.RecordBatch] | Iterator[pa.RecordBatch]
     # A low estimate of a stream's logical size. It allows larger, and so fewer, first extents.
     estimated_bytes: int = 0
-    has_recorded_dictionaries: bool = False
 
 
-def open_source(data: Any, is_append: bool = False) -> Source:
+def open_source(data: Any) -> Source:
     source = data if isinstance(data, Source) else convert_data(data)
-    schema, batches = source.schema, source.batches
-    validate_schema(schema)
-    if source.has_recorded_dictionaries or not list_dictionary_indices(schema):
-        return source
-    first = _find_first_batch(batches)
-    if first is None:
-        return source
-    schema = record_dictionaries(schema, first, is_append) if first.schema == schema else schema
-    batches = batches if isinstance(batches, list) else chain(iter([first]), batches)
-    return Source(schema, batches, source.estimated_bytes, has_recorded_dictionaries=True)
-
-
-def _find_first_batch(batches: Iterable[pa.RecordBatch]) -> pa.RecordBatch | None:
-    """Return the first batch with rows, or else the last batch. A stream loses only empty ones."""
-    batch = None
-    for batch in batches:
-        if batch.num_rows:
-            break
-    return batch
+    validate_schema(source.schema)
+    return source
 
 
 def _list_batches(table: pa.Table) -> list[pa.RecordBatch]:

@@ -10,12 +10,13 @@ from msgspec import Struct
 from shardwire.arrays.compatibility import check_schemas_match
 from shardwire.arrays.messages import MAX_STAGED_SHARD_COUNT, StagedShard, WriteMode, WritePlan
 from shardwire.client.arguments import require_instance
+from shardwire.client.dictionaries import DictionaryRecorder
 from shardwire.client.session import Session
 from shardwire.client.sources import open_source
 from shardwire.client.staging import Stager
 from shardwire.client.writing import OpenWrite
 from shardwire.errors import InvalidRequestError
-from shardwire.schema import deserialize_schema, validate_schema
+from shardwire.schema import deserialize_schema, serialize_schema, validate_schema
 
 
 class WriteHandle(Struct, frozen=True):
@@ -30,6 +31,8 @@ class ShardResult(Struct, frozen=True):
 
     index: int
     shard: StagedShard
+    # A schema of the dictionary columns, if the shard has added categories to them.
+    dictionaries: bytes | None = None
 
 
 class StagedWrite:
@@ -62,13 +65,15 @@ class StagedWrite:
         shards = {}
         for result in results:
             require_instance("results", result, ShardResult)
-            shards[result.index] = result.shard
+            shards[result.index] = result
         indices = range(self.handle.shard_count)
         if missing := [index for index in indices if index not in shards]:
             raise InvalidRequestError(
                 f"results lack {len(missing)} of {len(indices)} shards, such as {missing[:10]}"
             )
-        self._write.commit([shards[index] for index in indices])
+        for schema in filter(None, dict.fromkeys(shards[index].dictionaries for index in indices)):
+            self._write.recorder.record_schema(deserialize_schema(schema))
+        self._write.commit([shards[index].shard for index in indices])
 
     def abort(self) -> None:
         """Free the staged shards."""
@@ -94,6 +99,11 @@ def stage_shard(session: Session, handle: WriteHandle, index: int, data: Any) ->
         source = open_source(data)
         check_schemas_match(schema, source.schema, f"the write to array {plan.intent.array!r}")
         owner = plan.owners[index * len(plan.owners) // shard_count]
-        return ShardResult(index, stager.stage_shards([owner], [source.batches])[0])
+        recorder = DictionaryRecorder(schema, is_append=plan.mode == "append")
+        [shard] = stager.stage_shards([owner], [recorder.record_batches(source.batches)])
+        if recorder.schema is schema:
+            return ShardResult(index, shard)
+        fields = [field for field in recorder.schema if pa.types.is_dictionary(field.type)]
+        return ShardResult(index, shard, serialize_schema(pa.schema(fields)))
     finally:
         stop_renewal()

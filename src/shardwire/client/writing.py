@@ -10,6 +10,7 @@ import pyarrow as pa
 from shardwire.arrays import messages
 from shardwire.arrays.compatibility import check_schemas_match
 from shardwire.arrays.messages import StagedShard, WriteMode
+from shardwire.client.dictionaries import DictionaryRecorder
 from shardwire.client.session import Session
 from shardwire.client.sources import (
     Source,
@@ -39,14 +40,19 @@ class OpenWrite:
     ) -> None:
         self._session = session
         self.plan = _request_plan(session, name, serialize_schema(schema), mode, replicas)
-        self.stager = Stager(session, self.plan, deserialize_schema(self.plan.schema))
+        self._schema = deserialize_schema(self.plan.schema)
+        self.stager = Stager(session, self.plan, self._schema)
+        self.recorder = DictionaryRecorder(self._schema, is_append=mode == "append")
         self._stop_renewal = session.hold_record(self.plan.intent, self.stager.set_members)
 
     def commit(self, shards: list[StagedShard]) -> None:
-        intent = self.plan.intent
+        intent, recorded = self.plan.intent, self.recorder.schema
+        schema = None if recorded is self._schema else serialize_schema(recorded)
         self._session.commit_intent(
             messages.COMMIT_WRITE,
-            messages.CommitWriteRequest(intent.array, intent.intent_id, self.plan.ticket, shards),
+            messages.CommitWriteRequest(
+                intent.array, intent.intent_id, self.plan.ticket, shards, schema
+            ),
         )
         self.stop_renewal()
 
@@ -91,11 +97,13 @@ def write_array(
 ) -> None:
     if not is_in_memory(data):
         _check_write(session, name, mode, replicas)
-    source = open_source(data, is_append=mode == "append")
+    source = open_source(data)
     if mode == "append" and (rows := _encode_inline_rows(source.batches)):
-        schema = serialize_schema(source.schema)
-        # A staged write waits for memory to be freed.
-        with suppress(InsufficientMemoryError):
+        # A staged write waits for memory to be freed, and knows the array's categories.
+        with suppress(InsufficientMemoryError, InvalidRequestError):
+            recorder = DictionaryRecorder(source.schema)
+            recorder.record_batches(source.batches)
+            schema = serialize_schema(recorder.schema)
             session.run_mutation(
                 name,
                 messages.APPEND_ROWS,
@@ -106,7 +114,7 @@ def write_array(
             return
     with OpenWrite(session, name, source.schema, mode, replicas) as write:
         stager = write.stager
-        batches = _buffer_short_stream(source.batches)
+        batches = _buffer_short_stream(write.recorder.record_batches(source.batches))
         if isinstance(batches, list):
             total_bytes = measure_batches(batches)
             owners = stager.choose_owners(total_bytes)
@@ -162,6 +170,7 @@ def write_shards(
     schema, streams = _open_lazily(shards) if is_sequential else _open_eagerly(shards)
     with OpenWrite(session, name, schema, mode, replicas) as write:
         owners = _list_shard_owners(write.plan, len(shards))
+        streams = list(map(write.recorder.record_batches, streams))
         write.commit(write.stager.stage_shards(owners, streams, is_sequential=is_sequential))
 
 

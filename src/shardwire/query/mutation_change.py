@@ -18,8 +18,9 @@ from shardwire.query import messages
 from shardwire.query.dispatch import run_parser, scan_version
 from shardwire.query.mutation_queue import QueuedMutation, get_mutation_queue
 from shardwire.query.rebase import rebase_shards
-from shardwire.query.rewrite import compile_mutation
+from shardwire.query.rewrite import MutationPlan, compile_mutation
 from shardwire.rpc.gates import get_statement_shape
+from shardwire.schema import serialize_schema
 
 # How long the array's other writers wait for the scan of the extents that they have changed. The
 # limit doubles after each failure, so that a loaded cluster does not starve the mutation.
@@ -95,14 +96,17 @@ class MutationChange:
         return None if shards is None else change._replace(shards=shards)
 
     async def _compile_filter(self, version: Version) -> Filter | None:
+        return (await self._compile_plan(version)).filter
+
+    async def _compile_plan(self, version: Version) -> MutationPlan:
         mutation = self._request.mutation
         text_length = len(mutation.where or "") + sum(
             len(text) for _, text in mutation.assignments or ()
         )
-        plan = await run_parser(partial(compile_mutation, mutation, version.schema), text_length)
-        return plan.filter
+        return await run_parser(partial(compile_mutation, mutation, version.schema), text_length)
 
     async def _scan_for_change(self, version: Version) -> Change:
+        plan = await self._compile_plan(version)
         context, request, start_time = self._context, self._request, time.monotonic()
         scan_revision = context.membership.revision
         ticket = build_node_ticket(context, version, request.intent_id)
@@ -128,5 +132,7 @@ class MutationChange:
         )
         changed = dict(zip(staged, verified, strict=True))
         shards = tuple(changed.get(index, shard) for index, shard in enumerate(version.shards))
-        self._latest_scan = version, Change(shards, [response.row_count], member_revision)
+        has_new_schema = response.row_count and plan.next_schema is not plan.schema
+        schema = serialize_schema(plan.next_schema) if has_new_schema else None
+        self._latest_scan = version, Change(shards, [response.row_count], member_revision, schema)
         return self._latest_scan[1]

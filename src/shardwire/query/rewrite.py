@@ -12,6 +12,13 @@ import numpy.ma
 import pyarrow as pa
 from cachetools import LRUCache, cached
 
+from shardwire.arrays.categories import (
+    check_enum_values,
+    find_enum_key,
+    get_categories,
+    list_new_values,
+    record_categories,
+)
 from shardwire.encoding import Block, Indices, encode_column
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions import compile_filter, resolve_columns
@@ -54,6 +61,7 @@ class MutationPlan:
         self._assignments = None
         if mutation.assignments is not None:
             self._assignments = _compile_assignments(mutation.assignments, schema)
+        self.next_schema = _add_enum_constants(schema, self._assignments or {})
 
     def rewrite_extent(
         self, base: Extent, get_block: GetBlock, indices: Indices | None
@@ -89,11 +97,12 @@ class MutationPlan:
         matching_rows = BlockRows(self.schema, get_block, row_count, indices)
         replacements = {}
         for index, expression in assignments.items():
-            field = self.schema.field(index)
+            field = self.next_schema.field(index)
             with report_evaluation_errors(f"the assignment to column {field.name!r}"):
                 values = expression.evaluate(matching_rows)
                 if values.null_count and not field.nullable:
                     raise InvalidRequestError(f"cannot assign NULL to non-nullable {field.name!r}")
+                check_enum_values(field, values)
                 if indices is not None:
                     values = _replace_rows(all_rows.get_column(index), indices, values)
                 if pa.types.is_float16(field.type):
@@ -127,6 +136,15 @@ def _compile_assignments(
         except InvalidRequestError as error:
             raise InvalidRequestError(f"cannot assign to column {field.name!r}: {error}") from None
     return expressions
+
+
+def _add_enum_constants(schema: pa.Schema, assignments: Mapping[int, Expression]) -> pa.Schema:
+    changed = {}
+    for index, expression in assignments.items():
+        if find_enum_key(field := schema[index]) and expression.constant is not None:
+            new_values = list_new_values(field, pa.repeat(expression.constant, 1))
+            changed[index] = get_categories(field) + new_values
+    return record_categories(schema, changed)
 
 
 def _replace_rows(column: pa.Array, indices: Indices, values: pa.Array) -> pa.Array:

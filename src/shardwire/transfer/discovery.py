@@ -4,19 +4,20 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from shardwire.arrays import messages
+from shardwire.arrays.categories import remove_categories
 from shardwire.arrays.messages import ArrayRequest
 from shardwire.arrays.read_service import ReadService
 from shardwire.context import ControlContext
 from shardwire.maintenance.losses.control import describe_array
 from shardwire.rpc.endpoint import Caller, Empty
-from shardwire.schema import deserialize_schema, remove_recorded_dictionary, serialize_schema
+from shardwire.schema import deserialize_schema, serialize_schema
 from shardwire.transfer.source_client import SourceClient
 
 
 def _remove_values(version: messages.DescribedVersion) -> messages.DescribedVersion:
     """Remove what derives from row values: bounds, recorded dictionaries and the keys' digest."""
     schema = deserialize_schema(version.schema)
-    fields = map(remove_recorded_dictionary, schema)
+    fields = map(remove_categories, schema)
     return replace(
         version,
         schema=serialize_schema(pa.schema(fields, schema.metadata)),
