@@ -323,11 +323,6 @@ def test_pandas_index_keeps_times_or_is_refused(client, name, values):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="CO10: A named RangeIndex labels other rows after a change",
-)
 def test_named_range_index_stays_with_its_rows(client, name, has_trigger):
     """A5: pyarrow has a named RangeIndex only as metadata, which a delete makes stale."""
     frame = pd.DataFrame({"value": [10, 11, 12]}, pd.RangeIndex(10, 13, name="id"))

@@ -12,6 +12,7 @@ from shardwire.arrays.compatibility import check_schemas_match
 from shardwire.arrays.messages import AppendRowsRequest, MutationRequest, WriteTicket
 from shardwire.arrays.mutations import build_node_ticket
 from shardwire.arrays.placement import is_writable
+from shardwire.arrays.range_index import remove_stale_range_index
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InvalidRequestError, OverloadedError
 from shardwire.model import Shard, Version
@@ -40,6 +41,7 @@ def _extend_schema(current: Version, added_schemas: Sequence[bytes]) -> Version:
     for added in dict.fromkeys(added_schemas):
         if added != current.schema:
             schema = merge_appended_categories(schema, deserialize_schema(added), has_rows)
+    schema = remove_stale_range_index(schema)
     return current if schema is original else replace(current, schema=serialize_schema(schema))
 
 

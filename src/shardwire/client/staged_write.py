@@ -14,7 +14,7 @@ from shardwire.client.dictionaries import DictionaryRecorder
 from shardwire.client.session import Session
 from shardwire.client.sources import open_source
 from shardwire.client.staging import Stager
-from shardwire.client.writing import OpenWrite
+from shardwire.client.writing import OpenWrite, store_range_index
 from shardwire.errors import InvalidRequestError
 from shardwire.schema import deserialize_schema, serialize_schema, validate_schema
 
@@ -96,7 +96,7 @@ def stage_shard(session: Session, handle: WriteHandle, index: int, data: Any) ->
     stager.renew_intent()
     stop_renewal = session.lease.hold_record(plan.intent, stager.set_members)
     try:
-        source = open_source(data)
+        source = store_range_index(open_source(data), schema)
         check_schemas_match(schema, source.schema, f"the write to array {plan.intent.array!r}")
         owner = plan.owners[index * len(plan.owners) // shard_count]
         recorder = DictionaryRecorder(schema, is_append=plan.mode == "append")

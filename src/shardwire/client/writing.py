@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from itertools import chain
 from typing import Any, Self, get_args
 
@@ -10,6 +11,7 @@ import pyarrow as pa
 from shardwire.arrays import messages
 from shardwire.arrays.compatibility import check_schemas_match
 from shardwire.arrays.messages import StagedShard, WriteMode
+from shardwire.arrays.range_index import add_index_column, add_index_field, find_range_index
 from shardwire.client.dictionaries import DictionaryRecorder
 from shardwire.client.session import Session
 from shardwire.client.sources import (
@@ -95,9 +97,11 @@ def _check_write(
 def write_array(
     session: Session, name: str, data: Any, mode: WriteMode, replicas: int | None
 ) -> None:
-    if not is_in_memory(data):
-        _check_write(session, name, mode, replicas)
+    plan = None if is_in_memory(data) else _check_write(session, name, mode, replicas)
     source = open_source(data)
+    if find_range_index(source.schema):
+        plan = plan or _check_write(session, name, mode, replicas)
+        source = store_range_index(source, _get_array_schema(plan))
     if mode == "append" and (rows := _encode_inline_rows(source.batches)):
         # A staged write waits for memory to be freed, and knows the array's categories.
         with suppress(InsufficientMemoryError, InvalidRequestError):
@@ -124,6 +128,30 @@ def write_array(
         else:
             shards = stager.stage_stream(batches, max(STREAM_BUFFER_BYTES, source.estimated_bytes))
         write.commit(shards)
+
+
+def _get_array_schema(plan: messages.WritePlan) -> pa.Schema | None:
+    return deserialize_schema(plan.schema) if plan.mode == "append" else None
+
+
+def store_range_index(source: Source, array_schema: pa.Schema | None) -> Source:
+    """Make a column of a named RangeIndex if `array_schema` has one, or for a new array."""
+    if not (index := find_range_index(source.schema)):
+        return source
+    schema = add_index_field(source.schema, index[0])
+    if array_schema is None:
+        batches = _buffer_short_stream(source.batches)
+        if not isinstance(batches, list):
+            return replace(source, batches=iter(batches))
+        # A table that was filtered outside pandas keeps the range of the original.
+        with suppress(InvalidRequestError):
+            return Source(schema, list(add_index_column(source.schema, batches)))
+        return replace(source, batches=batches)
+    if index[0] not in array_schema.names:
+        return source
+    labeled = add_index_column(source.schema, source.batches)
+    is_list = isinstance(source.batches, list)
+    return replace(source, schema=schema, batches=list(labeled) if is_list else labeled)
 
 
 def _encode_inline_rows(batches: Iterable[pa.RecordBatch]) -> messages.InlineRows | None:
@@ -167,7 +195,7 @@ def write_shards(
     _list_shard_owners(plan, len(shards))
     # A DuckDB connection has one open result at a time.
     is_sequential = any(map(is_duckdb_result, shards))
-    schema, streams = _open_lazily(shards) if is_sequential else _open_eagerly(shards)
+    schema, streams = _open_lazily(shards) if is_sequential else _open_eagerly(shards, plan)
     with OpenWrite(session, name, schema, mode, replicas) as write:
         owners = _list_shard_owners(write.plan, len(shards))
         streams = list(map(write.recorder.record_batches, streams))
@@ -196,8 +224,13 @@ def _list_shard_owners(plan: messages.WritePlan, shard_count: int) -> list[int]:
     return owners
 
 
-def _open_eagerly(shards: Sequence[Any]) -> tuple[pa.Schema, list[Iterable[pa.RecordBatch]]]:
+def _open_eagerly(
+    shards: Sequence[Any], plan: messages.WritePlan
+) -> tuple[pa.Schema, list[Iterable[pa.RecordBatch]]]:
     sources = [open_source(shard) for shard in shards]
+    if plan.mode == "append" or all(isinstance(source.batches, list) for source in sources):
+        labeled = [store_range_index(source, _get_array_schema(plan)) for source in sources]
+        sources = labeled if len({len(source.schema) for source in labeled}) == 1 else sources
     schema = sources[0].schema
     return schema, [_get_matching_batches(source, schema) for source in sources]
 

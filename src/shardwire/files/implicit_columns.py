@@ -1,6 +1,5 @@
 """Columns that a file has only in its path or its metadata."""
 
-import json
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -67,15 +66,6 @@ def _convert_partition_values(texts: pa.Array) -> pa.Array:
     return texts
 
 
-def find_range_index(schema: pa.Schema) -> tuple[str, range] | None:
-    """Return the name and the values of a named pandas RangeIndex."""
-    with suppress(ValueError, LookupError, TypeError):
-        [index] = schema.pandas_metadata["index_columns"]
-        if index["name"] is not None and str(index["name"]) not in schema.names:
-            return str(index["name"]), range(index["start"], index["stop"], index["step"])
-    return None
-
-
 def list_row_number_columns(schema: pa.Schema) -> list[str]:
     """Return the column of an unnamed integer pandas index, which `Client.write` omits."""
     with suppress(ValueError, LookupError, TypeError):
@@ -83,16 +73,6 @@ def list_row_number_columns(schema: pa.Schema) -> list[str]:
         if name == UNNAMED_INDEX_COLUMN and pa.types.is_integer(schema.field(name).type):
             return [name]
     return []
-
-
-def add_index_field(schema: pa.Schema, name: str) -> pa.Schema:
-    """Append the column `name`, and tell pandas that it is the index."""
-    metadata = schema.pandas_metadata
-    types = {"pandas_type": "int64", "numpy_type": "int64", "metadata": None}
-    metadata["columns"].append({"name": name, "field_name": name, **types})
-    metadata["index_columns"] = [name]
-    schema = schema.append(pa.field(name, pa.int64()))
-    return schema.with_metadata(schema.metadata | {b"pandas": json.dumps(metadata)})
 
 
 def add_columns(

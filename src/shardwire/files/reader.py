@@ -13,14 +13,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from shardwire.arrays.compatibility import check_schemas_match
+from shardwire.arrays.range_index import add_index_field, find_range_index
 from shardwire.errors import InvalidRequestError
 from shardwire.files.arrow_reader import open_arrow
 from shardwire.files.formats import DELIMITERS, CsvOptions, FileFormat, InferenceError, infer_format
 from shardwire.files.implicit_columns import (
     UNNAMED_INDEX_COLUMN,
     add_columns,
-    add_index_field,
-    find_range_index,
     list_row_number_columns,
     parse_partitions,
     read_partitions,
