@@ -167,3 +167,10 @@ def test_unrepresentable_csv_key_is_null(tmp_path, data_type, keys):
     path.write_text("x\nnorth\n")
     with pytest.raises(InvalidRequestError, match=r"column 'x'.*north"):
         open_keys_file(path, schema).read_all()
+
+
+def test_row_numbers_of_only_some_files_are_omitted(tmp_path):
+    frame = pd.DataFrame({"x": [0, 1, 2, 3]})
+    paths = write_parquet_files(tmp_path, frame.iloc[[0, 1, 3]], frame[:1])
+    assert read_files(paths).to_pandas().to_dict("list") == {"x": [0, 1, 3, 0]}
+    assert read_files(paths[::-1]).to_pydict() == {"x": [0, 0, 1, 3]}

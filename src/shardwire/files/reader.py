@@ -130,11 +130,15 @@ def open_files(
     with _convert_errors(paths[0]):
         partitions = {} if is_keys_file else read_partitions(paths, array_schema)
         schema, first_parts = open_file(0)
-    # pandas gives the type null to a column that has no value in one file.
+    # pandas types a column without values as null, and saves row numbers only after a filter.
     for index in range(1, len(paths)):
-        if pa.null() in schema.types and formats[index] not in DELIMITERS:
+        has_row_numbers = not columns and list_row_number_columns(schema)
+        if (has_row_numbers or pa.null() in schema.types) and formats[index] not in DELIMITERS:
             with _convert_errors(paths[index]):
-                schema = _replace_null_types(schema, open_file(index)[0])
+                other_schema, _ = open_file(index)
+            schema = _replace_null_types(schema, other_schema)
+            if has_row_numbers and UNNAMED_INDEX_COLUMN not in other_schema.names:
+                schema = _select_fields(paths[0], schema, None, keeps_row_numbers=False)
     first_file = schema, (_convert_batches(part, schema) for part in first_parts)
 
     def open_parts() -> Iterator[tuple[Path, _Part]]:
