@@ -132,6 +132,21 @@ def test_minority_serves_an_intact_catalog_once_the_operator_accepts_it():
         assert client.read("events").read_all() == TABLE
 
 
+def test_unconfirmed_node_serves_once_paused_nodes_answer():
+    with start_platform(3) as platform:
+        client, nodes = connect_to_node(platform, 0), platform.list_nodes("lab")
+        for node in nodes:
+            node.pause()
+        time.sleep(3.5)
+        nodes[0].resume()
+
+        with pytest.raises(shardwire.DataUnavailableError, match="confirm that it is current"):
+            client.list_arrays()
+        for node in nodes[1:]:
+            node.resume()
+        wait_until(lambda: try_list_arrays(client) == [])
+
+
 def test_node_without_state_or_blocks_does_not_serve_the_empty_catalog():
     with start_platform(3) as platform:
         client, node = connect_to_node(platform, 0), platform.get_node("lab", 2)

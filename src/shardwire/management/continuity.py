@@ -29,7 +29,8 @@ _SAMPLE_SIZE = 8
 _MAX_READ_AGE_SECONDS = 3.0
 # How long the remaining nodes get, if enough have answered.
 _ANSWER_WAIT_SECONDS = 0.3
-_READER_WAIT_SECONDS = 0.8
+# Leaves the client time to try another node.
+_READER_WAIT_SECONDS = 1.0
 _CALL_TIMEOUT_SECONDS = 3.0
 _IMPAIRMENT_SECONDS = 5.0
 
@@ -65,7 +66,8 @@ class PeerContinuityCheck:
             self._survey = asyncio.create_task(self._survey_members())
             ignore_exception(self._survey)
         survey = self._survey
-        await asyncio.wait([survey], timeout=_READER_WAIT_SECONDS if self.silent_nodes else None)
+        has_timeout = self._context.membership.is_started or self.silent_nodes
+        await asyncio.wait([survey], timeout=_READER_WAIT_SECONDS if has_timeout else None)
         if not survey.done():
             raise self._build_silence_error()
         return survey.result()
@@ -118,6 +120,11 @@ class PeerContinuityCheck:
         return max((state.latest_revision for state in states.values()), default=0)
 
     def _build_silence_error(self) -> CatalogUnavailableError:
+        if not self.silent_nodes:
+            return CatalogUnavailableError(
+                f"the catalog is unavailable: node {self._context.config.node} is waiting for "
+                "other nodes to confirm that it is current"
+            )
         return CatalogUnavailableError(
             f"the catalog is unavailable: node {self._context.config.node} cannot confirm that it "
             f"is current, because nodes {self.silent_nodes} do not answer. Start them, or accept "

@@ -11,6 +11,7 @@ from shardwire.catalog.etcd_space import RECLAMATION_INTERVAL_SECONDS
 from shardwire.cluster import messages
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
+from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.collection import get_collection_loop
 from shardwire.maintenance.losses.control import update_store_marker
 from shardwire.management.checkpoints import (
@@ -20,7 +21,12 @@ from shardwire.management.checkpoints import (
     request_checkpoint,
 )
 from shardwire.management.commit_mirror import STORE_COMMIT, CommitMirror
-from shardwire.management.continuity import GET_CATALOG_STATE, fence_replacement, get_catalog_state
+from shardwire.management.continuity import (
+    GET_CATALOG_STATE,
+    fence_replacement,
+    get_catalog_state,
+    has_stalled_disk,
+)
 from shardwire.management.decommission import drain_node, remove_node
 from shardwire.management.failure_detector import PROBE_INTERVAL_SECONDS, FailureDetector
 from shardwire.management.leadership import check_leader
@@ -145,8 +151,13 @@ def _start_space_reclamation(context: ControlContext) -> None:
 
 def _start_checkpoints(context: ControlContext) -> None:
     async def save_local_checkpoint(request: Empty, caller: Caller) -> messages.SavedCheckpoint:
-        return messages.SavedCheckpoint(await save_checkpoint(context.catalog))
+        if has_stalled_disk(context.catalog):
+            raise DataUnavailableError(f"the disk of node {context.config.node} does not respond")
+        # A slow checkpoint must not replace a later one, nor a hanging disk take many threads.
+        async with lock:
+            return messages.SavedCheckpoint(await save_checkpoint(context.catalog))
 
+    lock = asyncio.Lock()
     scheduler = CheckpointScheduler(context)
     context.server.register(messages.SAVE_CHECKPOINT, save_local_checkpoint)
     context.start_task(run_periodically(scheduler.save_checkpoints, CHECKPOINT_INTERVAL_SECONDS))
