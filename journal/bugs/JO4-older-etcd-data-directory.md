@@ -9,7 +9,8 @@
   quorum tolerates one silent node or one other failure domain, since the cluster must serve after
   that loss. So a node that missed every later commit still accepts the copy if all who know better
   are in that domain.
-- **Failed attempts:** None.
+- **Failed attempts:** `recover --force` first waived the quorum for one read. An earlier survey
+  could then fail and undo that, as in 1 of 5 test runs. The waiver now lasts 10 s.
 - **Test:** `test_node_refuses_older_etcd_data_directory`, `tests/cluster/test_recovery_proof.py`.
 - **Cost:** After all nodes stop at once, a minority serves only once more nodes start, or after
   `recover --force`. A silent node adds 0.3 s to the first read after an outage.

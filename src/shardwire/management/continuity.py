@@ -5,6 +5,7 @@ newer. So a node that starts, or has lost contact with etcd, first asks what the
 """
 
 import asyncio
+import time
 from contextlib import suppress
 from functools import cache
 from typing import NamedTuple
@@ -33,6 +34,8 @@ _ANSWER_WAIT_SECONDS = 0.3
 _READER_WAIT_SECONDS = 1.0
 _CALL_TIMEOUT_SECONDS = 3.0
 _IMPAIRMENT_SECONDS = 5.0
+# Covers the surveys in progress, and the time until the silent nodes are reported as dead.
+_ACCEPTANCE_SECONDS = 10.0
 
 
 class CatalogState(Struct, frozen=True):
@@ -52,7 +55,7 @@ class PeerContinuityCheck:
         # An open SQLite file cannot be replaced, and its nodes all share one machine.
         self._is_local = bool(context.config.catalog.sqlite_path)
         self._survey: asyncio.Task[int] | None = None
-        self._accepts_silence = False
+        self._acceptance_deadline = 0.0
         # The nodes for lack of whose answers the latest survey failed.
         self.silent_nodes: list[int] = []
 
@@ -74,11 +77,8 @@ class PeerContinuityCheck:
 
     async def accept_catalog(self) -> None:
         """Pass the check without the silent nodes, on the operator's word."""
-        self._accepts_silence, self._survey, self.silent_nodes = True, None, []
-        try:
-            await self._context.catalog.get_revision()
-        finally:
-            self._accepts_silence = False
+        self._acceptance_deadline = time.monotonic() + _ACCEPTANCE_SECONDS
+        await self._context.catalog.get_revision()
 
     async def _survey_members(self) -> int:
         context, identity = self._context, self._context.catalog.identity
@@ -103,7 +103,7 @@ class PeerContinuityCheck:
         def is_conclusive() -> bool:
             return (
                 self._is_local
-                or self._accepts_silence
+                or time.monotonic() < self._acceptance_deadline
                 or any(item.is_confirmed and item.identity == identity for item in states.values())
                 or has_quorum(sample, states, context.config.failure_domain)
             )
