@@ -17,10 +17,9 @@ from shardwire.arrays.records import (
 )
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
+from shardwire.cluster.call_fence import RECEIPT_PREFIX
 from shardwire.errors import CatalogUnavailableError, DataUnavailableError, OutcomeUnknownError
 from shardwire.model import generate_id
-
-RECEIPT_PREFIX = "receipts/"
 
 
 @dataclass

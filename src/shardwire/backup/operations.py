@@ -8,11 +8,11 @@ from contextvars import ContextVar
 from functools import cache, partial
 from typing import TypeVar
 
-from shardwire.arrays.intents import RECEIPT_PREFIX
 from shardwire.arrays.messages import LEASE_TTL_SECONDS
 from shardwire.arrays.records import get_intent_key
 from shardwire.backup.messages import Backup, OperationRequest
 from shardwire.catalog import Transaction, decode_record, encode_record
+from shardwire.cluster.call_fence import RECEIPT_PREFIX
 from shardwire.cluster.jobs import JobTable
 from shardwire.context import ControlContext
 from shardwire.errors import RETRYABLE_ERRORS, DataUnavailableError, ShardwireError

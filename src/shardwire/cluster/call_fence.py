@@ -5,11 +5,12 @@ and each attempt compares that record when it commits. So once the client has an
 earlier attempt has either committed already or never will.
 """
 
-from shardwire.arrays.intents import RECEIPT_PREFIX
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT
 from shardwire.errors import OutcomeUnknownError
 from shardwire.rpc.control_server import current_call
+
+RECEIPT_PREFIX = "receipts/"
 
 
 async def fence_earlier_attempts(catalog: Catalog) -> Transaction:

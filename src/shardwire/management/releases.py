@@ -5,17 +5,16 @@ silent node may be running too, so it counts for the release that the cluster la
 """
 
 import asyncio
-import importlib.metadata
 import logging
 import random
 from collections import Counter
 from contextlib import suppress
 
-import shardwire
 from shardwire.catalog import decode_record, encode_record
 from shardwire.catalog.backend import KeyRange
 from shardwire.cluster.members import Member
 from shardwire.cluster.messages import GET_RELEASE, Release
+from shardwire.cluster.release import OWN_RELEASE as OWN_RELEASE
 from shardwire.context import ControlContext
 from shardwire.errors import (
     CatalogUnavailableError,
@@ -28,7 +27,6 @@ from shardwire.rpc.endpoint import Empty
 
 logger = logging.getLogger(__name__)
 
-OWN_RELEASE = Release(shardwire.__version__, importlib.metadata.version("tzdata"))
 OTHER_PROTOCOL = Release("(another protocol version)")
 _RELEASE_KEY = "release"
 _SAMPLE_SIZE = 6

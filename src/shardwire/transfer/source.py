@@ -23,6 +23,7 @@ from shardwire.arrays.records import ArrayState, load_array
 from shardwire.catalog import Transaction, decode_record, encode_record
 from shardwire.checksum import compute_checksum
 from shardwire.cluster.call_fence import fence_earlier_attempts
+from shardwire.cluster.release import OWN_RELEASE
 from shardwire.context import ControlContext
 from shardwire.errors import (
     ArrayNotFoundError,
@@ -36,7 +37,6 @@ from shardwire.limits import (
     check_slice_limits,
     validate_name,
 )
-from shardwire.management.releases import OWN_RELEASE
 from shardwire.manifest.pruning import list_excluded_shards
 from shardwire.model import Shard, Version
 from shardwire.rpc.endpoint import Access, Caller, Empty
