@@ -315,11 +315,6 @@ def test_missing_grant_is_audited(operation):
 
 
 @pytest.mark.parametrize("change", ["revoke_grant", "recreate_user", "drop_user_control"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="AC10: A query result can be fetched after revocation",
-)
 def test_query_result_is_refused_after_revocation(change):
     """S4, S6, S7: the rows of a result above 256 KiB are fetched in a second request."""
     with start_monitored_platform(1) as (platform, _):

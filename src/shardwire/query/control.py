@@ -59,7 +59,7 @@ async def _run_query(
     array = get_array_name(select)
     await authorize_array(context, caller, "read", array)
     version = await load_current_version(context, caller, array)
-    message = messages.RunQueryRequest(request, caller.name, version)
+    message = messages.RunQueryRequest(request, caller.name, caller.user_id, version)
     return await scan_version(
         context, version, messages.RUN_QUERY, message, request.timeout, caller.name
     )

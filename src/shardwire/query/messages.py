@@ -49,6 +49,7 @@ class MutateRequest(MutationRequest, frozen=True):
 class RunQueryRequest(Struct, frozen=True):
     query: QueryRequest
     user: str
+    user_id: str
     version: Version
 
 

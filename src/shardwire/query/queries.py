@@ -64,7 +64,7 @@ class QueryService:
             self,
             QueryJob(scatter.scan_id, version.array, sql, version.schema, request.query.timeout),
         )
-        return query.coordinate_shards(scatter, Caller(Access.USER, request.user))
+        return query.coordinate_shards(scatter, Caller(Access.USER, request.user, request.user_id))
 
     def query_shard(
         self, request: messages.QueryShardRequest, call: DataCall
@@ -89,7 +89,9 @@ class QueryService:
         return _Query(self, request.job).serve_batch(request.batch, call.caller)
 
     def fetch_result(self, request: messages.FetchResultRequest, call: DataCall) -> Empty:
-        call.reply_payload = [self.results.get_result(request.result_id, call.caller)]
+        array, data = self.results.get_result(request.result_id, call.caller)
+        self.context.authorizer.recheck_read_grant(call.caller, array)
+        call.reply_payload = [data]
         call.resources.callback(self.results.discard_result, request.result_id)
         return Empty()
 
@@ -267,7 +269,7 @@ class _Query:
         scan = self._get_scan()
 
         def publish_table() -> ResultReference:
-            reference = results.publish_table(build_table(), reader, scan_id)
+            reference = results.publish_table(build_table(), self._job.array, reader, scan_id)
             if reference.holder is not None:
                 # A cancellation during build_table did not find this result.
                 if scan_id is not None and scan.job.is_cancelled:

@@ -122,6 +122,7 @@ class _HeldResult:
     data: pa.Buffer
     scan_id: str | None
     reader: Caller
+    array: str
 
 
 class ResultStore:
@@ -133,7 +134,7 @@ class ResultStore:
         self._results: dict[str, _HeldResult] = {}
 
     def publish_table(
-        self, table: pa.Table, reader: Caller, scan_id: str | None
+        self, table: pa.Table, array: str, reader: Caller, scan_id: str | None
     ) -> ResultReference:
         # A growing stream would take up to three times the result's size.
         _write_table(table, counter := pa.MockOutputStream())
@@ -143,17 +144,18 @@ class ResultStore:
             return ResultReference(data.to_pybytes())
         result_id = generate_id()
         self._memory.set_usage(result_id, result_id, data.size)
-        self._results[result_id] = _HeldResult(data, scan_id, reader)
+        self._results[result_id] = _HeldResult(data, scan_id, reader, array)
         checksum = compute_checksum(memoryview(data))
         return ResultReference(holder=self._address, result_id=result_id, checksum=checksum)
 
-    def get_result(self, result_id: str, caller: Caller) -> memoryview:
+    def get_result(self, result_id: str, caller: Caller) -> tuple[str, memoryview]:
+        """Return the name of the queried array, and the result."""
         result = self._results.get(result_id)
         if result is None:
             raise DataUnavailableError(f"query result {result_id} was already fetched or expired")
-        if caller != result.reader:
+        if caller != result.reader or caller.user_id != result.reader.user_id:
             raise PermissionDeniedError(f"query result {result_id} belongs to another caller")
-        return memoryview(result.data)
+        return result.array, memoryview(result.data)
 
     def discard_result(self, result_id: str) -> None:
         if self._results.pop(result_id, None):
