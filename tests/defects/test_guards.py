@@ -185,11 +185,6 @@ def test_query_of_a_reader_stays_within_node_memory(sql):
 
 
 @pytest.mark.parametrize("message_size", [64 << 20, 1024], ids=["64_mib", "control"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="AC4: The same user allocates 64 MiB with 33 bytes",
-)
 def test_declared_message_sizes_do_not_exhaust_node_memory(message_size):
     """L2, L10: each connection of a user without grants sends 33 bytes of one frame."""
     with start_monitored_platform(1) as (platform, monitor), ExitStack() as streams:
@@ -202,11 +197,6 @@ def test_declared_message_sizes_do_not_exhaust_node_memory(message_size):
 
 
 @pytest.mark.parametrize("payload_size", [2 << 30, 1024], ids=["2_gib", "control"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="AC3: A user without grants blocks all writes with two frames a node",
-)
 def test_declared_payloads_of_a_user_without_grants_do_not_block_writes(payload_size):
     """S2, P3: two frames for each node declare a payload, and send none of it."""
     with start_monitored_platform(2) as (platform, _), ExitStack() as streams:

@@ -80,7 +80,7 @@ class Servers:
         self.credentials.tls = tls
         self.valid_tokens = {authority.admin_token}
         self.data = DataServer(self.credentials, self._authenticate)
-        self.data.register(ECHO, self._echo)
+        self.data.register(ECHO, self._echo, lambda request, caller: None)
         self.data.register(IDENTIFY, lambda _, call: self._identify(call.caller))
         self.control = ControlServer(self.credentials, self._authenticate_async)
         self.control.register(ECHO, lambda request, _: asyncio.sleep(0, request))

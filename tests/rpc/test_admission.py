@@ -8,10 +8,16 @@ import pytest
 
 from shardwire import limits
 from shardwire.errors import InvalidRequestError, OverloadedError, VersionMismatchError
-from shardwire.rpc.admission import AUTHENTICATION_TIMEOUT_SECONDS, ConnectionTable, RateLimiter
+from shardwire.rpc.admission import (
+    AUTHENTICATION_TIMEOUT_SECONDS,
+    CallerBudget,
+    ConnectionTable,
+    RateLimiter,
+)
 from shardwire.rpc.connection import Connection
 from shardwire.rpc.control_connection import ControlConnection
 from shardwire.rpc.data_client import DataClient
+from shardwire.rpc.endpoint import Access, Caller
 from shardwire.rpc.frames import decode_response
 from tests.rpc.servers import ECHO, TIMEOUT, Text, open_tls_socket, wait_until
 
@@ -123,3 +129,16 @@ def test_control_version_mismatch_names_both_versions(servers, close_after_test)
     connection = close_after_test(ControlConnection(servers.address, servers.credentials, TIMEOUT))
     _, body = connection.post("/v1/echo", b"{}", {}, lambda is_queued: TIMEOUT)
     assert b"received protocol version 1, but only 2 is supported" in body
+
+
+def test_caller_exhausts_only_its_own_budget():
+    budget = CallerBudget("message", 100)
+    first, second = Caller(Access.USER, "first"), Caller(Access.USER, "second")
+    for _ in range(2):
+        with (
+            budget.reserve_bytes(first, 100),
+            budget.reserve_bytes(second, 100),
+            pytest.raises(OverloadedError, match="100 of 100"),
+            budget.reserve_bytes(first, 1),
+        ):
+            pass

@@ -128,6 +128,11 @@ class ExtentWriter:
         manifest = build_manifest(*parts)
         return save_manifest(context, ticket.intent_id, request.owner, manifest, ticket.replicas)
 
+    def authorize_payload(
+        self, request: messages.PutExtentRequest | messages.SaveShardRequest, caller: Caller
+    ) -> None:
+        self._verify_ticket(request.ticket, caller)
+
     def _verify_ticket(self, signed_ticket: bytes, caller: Caller) -> WriteTicket:
         ticket = self._context.signer.verify(signed_ticket, WriteTicket)
         if caller.kind is not Access.NODE and caller.name != ticket.holder:
@@ -205,9 +210,9 @@ def _combine_proofs(ticket: WriteTicket, proofs: Sequence[ExtentProof]) -> Exten
 
 def register_worker(context: WorkerContext) -> None:
     writer, server = ExtentWriter(context), context.server
-    server.register(messages.PUT_EXTENT, writer.put_extent)
+    server.register(messages.PUT_EXTENT, writer.put_extent, writer.authorize_payload)
     server.register(messages.MOVE_EXTENT, writer.move_extent)
     server.register(messages.DISCARD_EXTENT, writer.discard_extent)
-    server.register(messages.SAVE_SHARD, writer.save_shard)
+    server.register(messages.SAVE_SHARD, writer.save_shard, writer.authorize_payload)
     server.register(messages.CHECK_STORE, writer.check_store)
     server.register(messages.MERGE_SHARDS, writer.merge_shards)

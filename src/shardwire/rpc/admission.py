@@ -3,6 +3,8 @@
 import socket
 import threading
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from shardwire import limits
 from shardwire.errors import OverloadedError
@@ -78,6 +80,31 @@ class RateLimiter:
         if balance < 1:
             raise OverloadedError(f"user {user!r} is above the limit of {rate} requests a second")
         self._buckets[user] = (balance - 1, now)
+
+
+class CallerBudget:
+    """Bounds the declared bytes of each caller's requests, so that it can exhaust only its own."""
+
+    def __init__(self, quantity: str, max_bytes: int) -> None:
+        self._quantity = quantity
+        self._max_bytes = max_bytes
+        self._lock = threading.Lock()
+        self._used_bytes = Counter[Caller]()
+
+    @contextmanager
+    def reserve_bytes(self, caller: Caller, byte_count: int) -> Iterator[None]:
+        with self._lock:
+            if (used_bytes := self._used_bytes[caller]) + byte_count > self._max_bytes:
+                raise OverloadedError(
+                    f"cannot buffer a {self._quantity} of {byte_count:,} bytes: "
+                    f"{describe_caller(caller)} has {used_bytes:,} of {self._max_bytes:,} in use"
+                )
+            self._used_bytes[caller] += byte_count
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._used_bytes[caller] -= byte_count
 
 
 class PayloadBudget:

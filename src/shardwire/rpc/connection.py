@@ -26,6 +26,7 @@ from shardwire.rpc.sockets import (
 
 _DELIVERY_POLL_SECONDS = 0.05
 _MAX_WINDOW_REDUCTION = 16
+_MAX_PREALLOCATED_BYTES = 64 << 10
 # From linux/tcp.h. Some builds of Python do not define it.
 _TCP_NOTSENT_LOWAT = 25
 
@@ -119,13 +120,18 @@ class Connection:
             if wait_count * _DELIVERY_POLL_SECONDS >= self.timeout:
                 raise TimeoutError("timed out")
 
-    def receive_frame(self, max_message_bytes: int = MAX_MESSAGE_BYTES) -> frames.Frame:
+    def receive_frame(
+        self,
+        max_message_bytes: int = MAX_MESSAGE_BYTES,
+        reserve_bytes: Callable[[int], None] = lambda byte_count: None,
+    ) -> frames.Frame:
         """Receive a frame up to its payload, which the caller reads through open_payload."""
         prefix = frames.parse_prefix(self._receive_bytes(frames.PREFIX_BYTES), max_message_bytes)
         if prefix.payload_size and not prefix.key_size and not self._accepts_plaintext:
             raise ConnectionError("received an unencrypted payload although tls is enabled")
         self._sends_plaintext = self._accepts_plaintext and prefix.accepts_plaintext
         self._has_received_payload |= prefix.payload_size > 0
+        reserve_bytes(prefix.body_size)
         return frames.parse_body(prefix, self._receive_bytes(prefix.body_size))
 
     def has_unread_bytes(self) -> bool:
@@ -139,8 +145,10 @@ class Connection:
         )
 
     def _receive_bytes(self, size: int) -> bytearray:
-        content = bytearray(size)
+        content = bytearray(min(size, _MAX_PREALLOCATED_BYTES))
         transfer_all(self._read_record, memoryview(content), self.timeout)
+        while len(content) < size:
+            content += self._receive_bytes(min(size - len(content), _MAX_PREALLOCATED_BYTES))
         return content
 
     def _read_record(self, output: memoryview) -> int:

@@ -12,14 +12,15 @@ from typing import Any, cast
 
 import uvloop
 
+from shardwire import limits
 from shardwire.errors import InvalidRequestError, PermissionDeniedError, ShardwireError
-from shardwire.rpc.admission import ConnectionTable, PayloadBudget
+from shardwire.rpc.admission import CallerBudget, ConnectionTable, PayloadBudget
 from shardwire.rpc.buffers import Buffer, allocate_view
 from shardwire.rpc.data_listener import AcceptedConnection, DataListener
-from shardwire.rpc.endpoint import Caller, Empty, Endpoint, Request, Response
+from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint, Request, Response
 from shardwire.rpc.frames import FAILURE, SUCCESS, Frame
 from shardwire.rpc.node_credentials import NodeCredentials
-from shardwire.rpc.payload import PayloadReader
+from shardwire.rpc.payload import LARGE_SEGMENT_BYTES, PayloadReader
 from shardwire.rpc.protocol import (
     AUTHENTICATE,
     TokenMessage,
@@ -73,17 +74,24 @@ class DataServer:
         self._authenticate_token = authenticate_token
         self._table = ConnectionTable()
         self._payload_budget = PayloadBudget()
+        self._caller_payloads = CallerBudget("payload", limits.MAX_PAYLOAD_BYTES)
+        self._user_messages = CallerBudget("message", limits.MAX_BUFFERED_MESSAGE_BYTES_PER_USER)
+        self._payload_authorizers: dict[str, Callable[[Any, Caller], object]] = {}
         self.register(AUTHENTICATE, lambda request, call: Empty())
 
     def register(
         self,
         endpoint: Endpoint[Request, Response],
         handler: Callable[[Request, DataCall], Response],
+        authorize_payload: Callable[[Request, Caller], object] | None = None,
     ) -> None:
+        """Without `authorize_payload`, only this cluster's nodes may send a payload."""
         if endpoint.name in self.endpoints:
             raise ValueError(f"data endpoint {endpoint.name!r} is already registered")
         self.endpoints[endpoint.name] = endpoint
         self._handlers[endpoint.name] = handler
+        if authorize_payload is not None:
+            self._payload_authorizers[endpoint.name] = authorize_payload
 
     def register_stream(
         self,
@@ -122,17 +130,19 @@ class DataServer:
         )
 
     def _serve_request(self, connection: AcceptedConnection) -> bool:
-        try:
-            frame = self._receive_frame(connection)
-        except ShardwireError as error:
-            # The offset of the next frame is unknown, so the connection cannot be reused.
-            connection.send_frame(FAILURE, describe_error("frame", error))
-            return False
-        reader = connection.open_payload(frame)
         with ExitStack() as resources:
+            try:
+                frame = self._receive_frame(connection, resources)
+            except ShardwireError as error:
+                # The offset of the next frame is unknown, so the connection cannot be reused.
+                connection.send_frame(FAILURE, describe_error("frame", error))
+                return False
+            reader = connection.open_payload(frame)
             try:
                 caller = self._authenticate(connection, frame)
                 request = self._decode_request(frame, caller)
+                if frame.payload_size and caller.kind is not Access.NODE:
+                    self._admit_payload(frame, request, caller, resources)
                 payload = self._receive_payload(reader, resources)
                 call = DataCall(
                     caller, payload, resources, connection.stream, connection.send_heartbeat
@@ -155,13 +165,19 @@ class DataServer:
                 _send_response(connection, frame.name, call, run_handler)
         return True
 
-    def _receive_frame(self, connection: AcceptedConnection) -> Frame:
+    def _receive_frame(self, connection: AcceptedConnection, resources: ExitStack) -> Frame:
         if connection.caller is None:
             certificate = connection.stream.getpeercert(binary_form=True)
             if certificate is None:
                 return connection.receive_frame(_MAX_UNAUTHENTICATED_MESSAGE_BYTES)
             self._assign_caller(connection, self._credentials.identify_node(certificate))
-        return connection.receive_frame()
+        caller = connection.caller
+        if caller is None or caller.kind is not Access.USER:
+            return connection.receive_frame()
+        return connection.receive_frame(
+            limits.MAX_USER_MESSAGE_BYTES,
+            lambda size: resources.enter_context(self._user_messages.reserve_bytes(caller, size)),
+        )
 
     def _authenticate(self, connection: AcceptedConnection, frame: Frame) -> Caller:
         if connection.caller is None and frame.name == AUTHENTICATE.name:
@@ -186,14 +202,28 @@ class DataServer:
         check_access(endpoint.name, endpoint.access, caller)
         return decode_msgpack(frame.message, endpoint.request_type)
 
+    def _admit_payload(
+        self, frame: Frame, request: object, caller: Caller, resources: ExitStack
+    ) -> None:
+        if (authorize_payload := self._payload_authorizers.get(frame.name)) is None:
+            raise InvalidRequestError(
+                f"data endpoint {frame.name!r} takes no payload, got {frame.payload_size:,} bytes"
+            )
+        authorize_payload(request, caller)
+        resources.enter_context(self._caller_payloads.reserve_bytes(caller, frame.payload_size))
+
     def _receive_payload(self, reader: PayloadReader, resources: ExitStack) -> memoryview:
         size = reader.remaining_bytes
         if not size:
             return memoryview(b"")
-        self._payload_budget.acquire(size)
-        resources.callback(self._payload_budget.release, size)
         payload = allocate_view(size)
-        reader.read_into(payload)
+        with ExitStack() as charges:
+            # Only bytes that have arrived take memory, so only they count against other callers.
+            for offset in range(0, size, LARGE_SEGMENT_BYTES):
+                reader.read_into(segment := payload[offset : offset + LARGE_SEGMENT_BYTES])
+                self._payload_budget.acquire(len(segment))
+                charges.callback(self._payload_budget.release, len(segment))
+            resources.push(charges.pop_all())
         return payload
 
     def _start_handler(

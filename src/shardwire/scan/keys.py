@@ -29,7 +29,7 @@ from shardwire.expressions import Filter
 from shardwire.expressions.subsets import compile_subset
 from shardwire.limits import MAX_KEY_BYTES, check_limit
 from shardwire.rpc.data_server import DataCall
-from shardwire.rpc.endpoint import Access, Empty
+from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.scan.key_filters import KeyFilterCache, ReserveBytes
 from shardwire.scan.key_format import decode_keys, verify_keys
 from shardwire.scan.key_messages import (
@@ -167,10 +167,17 @@ def _notify_holders(context: WorkerContext, ticket: bytes, holders: list[Member]
             send_keys(context.rpc, KeyRoute(ticket, (member.address,)), np.empty(0, np.uint8))
 
 
-def _put_keys(context: WorkerContext, request: PutKeysRequest, call: DataCall) -> Empty:
+def _verify_ticket(context: WorkerContext, request: PutKeysRequest, caller: Caller) -> KeyTicket:
     ticket = context.signer.verify(request.ticket, KeyTicket)
-    if call.caller.kind is not Access.NODE and call.caller.name != ticket.holder:
+    if caller.kind is not Access.NODE and caller.name != ticket.holder:
         raise PermissionDeniedError("the key ticket belongs to another caller")
+    if ticket.next_route is None and ticket.array is not None:
+        context.authorizer.recheck_read_grant(caller, ticket.array)
+    return ticket
+
+
+def _put_keys(context: WorkerContext, request: PutKeysRequest, call: DataCall) -> Empty:
+    ticket = _verify_ticket(context, request, call.caller)
     content = np.frombuffer(call.payload, np.uint8)
     # Blocks can be slightly larger than their values.
     check_limit("byte count of the encoded keys", len(content), 2 * MAX_KEY_BYTES)
@@ -179,8 +186,6 @@ def _put_keys(context: WorkerContext, request: PutKeysRequest, call: DataCall) -
     if ticket.next_route is not None:
         _forward_keys(context, call, ticket.next_route, content, node_count=1)
         return Empty()
-    if ticket.array is not None:
-        context.authorizer.recheck_read_grant(call.caller, ticket.array)
     _store_keys(context, ticket.digest, content)
     members = rank_key_holders(context.directory, ticket.digest)
     others = [member for member in members if member.node != context.config.node]
@@ -198,4 +203,4 @@ def _put_keys(context: WorkerContext, request: PutKeysRequest, call: DataCall) -
 
 def register_worker(context: WorkerContext) -> None:
     context.server.register(GET_KEYS, partial(_get_keys, context))
-    context.server.register(PUT_KEYS, partial(_put_keys, context))
+    context.server.register(PUT_KEYS, partial(_put_keys, context), partial(_verify_ticket, context))
