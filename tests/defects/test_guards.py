@@ -265,11 +265,6 @@ def test_schemas_of_replaced_arrays_do_not_exhaust_node_memory(schema_count):
 
 
 @pytest.mark.parametrize("has_short_timeout", [True, False], ids=["short_timeout", "control"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="AC8: Committed updates are missing from the audit log",
-)
 def test_every_committed_update_is_audited(has_short_timeout):
     """S12: the caller's timeout ends while the commit runs. No process crashes."""
     with start_monitored_platform(2) as (platform, _):

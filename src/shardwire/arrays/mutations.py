@@ -1,6 +1,8 @@
 """Authorizes, admits and audits mutations, and runs them on their array's commit node."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
@@ -8,17 +10,24 @@ from shardwire.arrays import intents
 from shardwire.arrays.access import build_not_found_error
 from shardwire.arrays.commit_routing import Mutation, get_commit_router
 from shardwire.arrays.leases import get_lease
-from shardwire.arrays.messages import Receipt, WriteTicket
+from shardwire.arrays.messages import MutationRequest, Receipt, WriteTicket
 from shardwire.arrays.pins import list_pins
 from shardwire.arrays.records import get_intent_key
 from shardwire.context import ControlContext
-from shardwire.errors import RETRYABLE_ERRORS, ArrayNotFoundError, InsufficientMemoryError
+from shardwire.errors import (
+    RETRYABLE_ERRORS,
+    ArrayNotFoundError,
+    CatalogUnavailableError,
+    InsufficientMemoryError,
+    OutcomeUnknownError,
+)
 from shardwire.limits import validate_name
 from shardwire.model import Version
 from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Access, Caller, Endpoint
 
 _MAX_LISTED_PIN_COUNT = 10
+_MIN_OUTCOME_POLL_SECONDS, _MAX_OUTCOME_POLL_SECONDS = 0.2, 5.0
 
 
 class Admission(NamedTuple):
@@ -26,6 +35,47 @@ class Admission(NamedTuple):
 
     shape: str
     min_limit: int
+
+
+class _CommitAuditor:
+    """Records each commit, also one that ends after its request has."""
+
+    def __init__(self, context: ControlContext, action: str) -> None:
+        self._context = context
+        self._action = action
+        # The array and ID of each intent whose outcome is unknown.
+        self._unsettled_intents: set[tuple[str, str]] = set()
+
+    async def audit_commit(
+        self, commit: Callable[[], Awaitable[Receipt]], request: MutationRequest, caller: Caller
+    ) -> Receipt:
+        intent = request.array, request.intent_id
+        try:
+            receipt = await commit()
+        except (asyncio.CancelledError, OutcomeUnknownError):
+            if intent not in self._unsettled_intents:
+                self._unsettled_intents.add(intent)
+                self._context.start_task(self._wait_for_outcome(caller, *intent))
+            raise
+        self._record_commit(caller, *intent, receipt)
+        return receipt
+
+    async def _wait_for_outcome(self, caller: Caller, array: str, intent_id: str) -> None:
+        delay = _MIN_OUTCOME_POLL_SECONDS
+        while (array, intent_id) in self._unsettled_intents:
+            await asyncio.sleep(delay)
+            delay = min(2 * delay, _MAX_OUTCOME_POLL_SECONDS)
+            with suppress(CatalogUnavailableError):
+                states = await intents.load_intents(self._context.catalog, array, [intent_id])
+                if states.receipts and (array, intent_id) in self._unsettled_intents:
+                    self._record_commit(caller, array, intent_id, states.receipts[intent_id])
+                elif not states.open_revisions:
+                    self._unsettled_intents.discard((array, intent_id))
+
+    def _record_commit(self, caller: Caller, array: str, intent_id: str, receipt: Receipt) -> None:
+        self._unsettled_intents.discard((array, intent_id))
+        details = {"version": receipt.version_id, "row_count": receipt.row_count}
+        self._context.audit.record(caller, self._action, array, **details)
 
 
 def register_mutation(
@@ -36,10 +86,12 @@ def register_mutation(
 ) -> None:
     """With `classify_request`, requests wait for admission, and `handler` can be cancelled."""
     run_locally = partial(_run_mutation, context, handler)
+    auditor = _CommitAuditor(context, endpoint.name.rpartition(".")[2])
 
     async def admit_mutation(request: Mutation, caller: Caller) -> Receipt:
         call, router = current_call.get(), get_commit_router(context)
-        route = partial(router.route_mutation, endpoint, request, run_locally, call.deadline)
+        commit = partial(router.route_mutation, endpoint, request, run_locally, call.deadline)
+        route = partial(auditor.audit_commit, commit, request, caller)
         if classify_request is None:
             return await route()
         shape, min_limit = classify_request(request)
@@ -55,7 +107,7 @@ def register_mutation(
         lease, intent_key = get_lease(context), get_intent_key(request.intent_id)
         try:
             with lease.hold_record(intent_key):
-                receipt = await admit_mutation(request, caller)
+                return await admit_mutation(request, caller)
         except RETRYABLE_ERRORS:
             lease.renew_record(intent_key)
             raise
@@ -64,10 +116,6 @@ def register_mutation(
             raise InsufficientMemoryError(f"{error}{summary}") from None
         except ArrayNotFoundError:
             raise await build_not_found_error(context, caller, request.array) from None
-        action = endpoint.name.rpartition(".")[2]
-        details = {"version": receipt.version_id, "row_count": receipt.row_count}
-        context.audit.record(caller, action, request.array, **details)
-        return receipt
 
     context.server.register(endpoint, handle_mutation, is_cancellable=classify_request is not None)
 
