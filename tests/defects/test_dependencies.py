@@ -226,11 +226,6 @@ def test_sqlite_catalog_opens_once_disk_has_space(tmp_path, is_triggered):
 
 @requires_mount
 @parametrize_trigger
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="DE9: The first audit event after a full disk is lost",
-)
 def test_audit_log_keeps_first_event_after_full_disk(tmp_path, is_triggered):
     """S12: write(2) stores a part of the line before it reports ENOSPC."""
     with mount_small_disk(tmp_path / "disk") as directory, start_platform() as platform:

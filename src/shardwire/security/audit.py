@@ -42,7 +42,10 @@ class AuditLog:
         line = msgspec.json.encode(event, enc_hook=str) + b"\n"
         try:
             # Opening the file for each event lets logrotate rename it without a signal.
-            with open(self._path, "ab", opener=_open_private) as file:
+            with open(self._path, "a+b", opener=_open_private) as file:
+                # A power loss or a full disk can leave a partial line.
+                if (size := file.tell()) and os.pread(file.fileno(), 1, size - 1) != b"\n":
+                    file.write(b"\n")
                 file.write(line)
         except OSError as error:
             # The action already took effect, so the request must not report a failure.
@@ -54,7 +57,7 @@ class AuditLog:
         with suppress(FileNotFoundError), open(self._path, "rb") as file:
             for line in file:
                 # A power loss or a full disk can leave a partial line.
-                with suppress(msgspec.DecodeError):
+                with suppress(msgspec.DecodeError, UnicodeDecodeError):
                     event = _decoder.decode(line)
                     if request.array in (None, event.array) and request.name in (None, event.name):
                         events.append(event)
