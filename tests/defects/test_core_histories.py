@@ -1,11 +1,13 @@
 """Pins and refreshes under faults. Each `control` case omits the trigger."""
 
+import mmap
 import signal
 import sqlite3
 import subprocess
 import sys
 import time
 from contextlib import ExitStack, closing
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -13,7 +15,7 @@ import pyarrow as pa
 import pytest
 
 import shardwire
-from tests.defects.support import capture_error
+from tests.defects.support import assert_readable, capture_error
 
 with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 
@@ -176,3 +178,48 @@ def test_pins_survive_silence_of_one_of_two_hosts(has_trigger):
             for version in set(versions) - pinned_versions
         ]
         assert not errors, f"{len(errors)} of {len(versions)} pins expired: {errors[0]!r}"
+
+
+def corrupt_values(node, values):
+    """Flip one bit in each of `values` that the node stores, and return their count."""
+    path = Path(node.config.store_directory, "segment")
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+        offsets = [memory.find(value.tobytes()[:7]) for value in values]
+        for offset in (offset for offset in offsets if offset >= 0):
+            memory[offset] ^= 1
+    return sum(offset >= 0 for offset in offsets)
+
+
+@with_control
+def test_refresh_keeps_rows_whose_reachable_copy_is_corrupt(has_trigger):
+    """The control has the same corruption and restart, but no refresh."""
+    values = np.random.default_rng(0).integers(0, 2**64, 3_000_000, np.uint64)
+    # Blocks store offsets from their minimum, so this keeps the low 7 bytes unchanged.
+    values[::1000], values[1::1000] = 0, 2**63
+    table = pa.table({"x": values})
+    with shardwire.LocalPlatform({"mother": 1, "lab": 4}) as platform:
+        mother, lab = platform.connect("mother"), platform.connect("lab")
+        mother.write("events", table)
+        lab.pull("mother", "events").wait(replicated=True)
+        assert corrupt_values(platform.get_node("lab", 0), values[500::20_000]), "setup"
+        platform.get_node("lab", 3).kill()
+        if has_trigger:
+            lab.refresh("events").wait()
+        platform.get_node("lab", 3).start()
+
+        assert_readable(lab, "events", table, 15)
+
+
+def test_replacing_pull_with_one_replica_keeps_no_corrupt_copy():
+    values = np.random.default_rng(0).integers(0, 2**64, 3_000_000, np.uint64)
+    values[::1000], values[1::1000] = 0, 2**63
+    table = pa.table({"x": values})
+    with shardwire.LocalPlatform({"mother": 1, "lab": 2}) as platform:
+        mother, lab = platform.connect("mother"), platform.connect("lab")
+        mother.write("events", table)
+        lab.pull("mother", "events").wait(replicated=True)
+        assert corrupt_values(platform.get_node("lab", 0), values[500::200_000]), "setup"
+
+        lab.pull("mother", "events", replace=True, replicas=1).wait(60, replicated=True)
+
+        assert lab.read("events").read_all().equals(table)

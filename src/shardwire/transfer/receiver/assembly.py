@@ -22,8 +22,10 @@ from shardwire.manifest.storage import save_manifest
 from shardwire.model import Extent, Shard
 from shardwire.transfer.receiver.ledger import Ledger
 from shardwire.transfer.receiver.messages import (
+    DISCARD_LINKS,
     LIST_EXTENTS,
     AssembleRequest,
+    DiscardLinksRequest,
     ListRequest,
     VerifiedStripe,
 )
@@ -71,6 +73,16 @@ def assemble_shard(
     return save_manifest(context, *arguments, replaced_id=request.replaced_id)
 
 
+def _discard_links(
+    context: WorkerContext, request: AssembleRequest, extent_ids: frozenset[str]
+) -> None:
+    """Make the receivers adopt these links again, or pull their rows if no holder has them."""
+    message = DiscardLinksRequest(request.intent_id, extent_ids)
+    for node in {node for each in request.stripes if each.stripe.reuse for node in each.nodes}:
+        address = context.directory.get_address(node)
+        context.rpc.call(address, DISCARD_LINKS, message, timeout=JOB_POLL_TIMEOUT_SECONDS)
+
+
 def _complete_copies(
     context: WorkerContext,
     pool: ThreadPoolExecutor,
@@ -100,6 +112,7 @@ def _complete_copies(
                 errors[node] = error
                 return
             if failures:
+                _discard_links(context, request, frozenset(failures))
                 raise DataUnavailableError(f"an extent has no copy: {min(failures.values())}")
             for extent in batch:
                 confirmed[extent.id].append(node)

@@ -186,6 +186,12 @@ class Ledger:
                 self._remove_items(start, [item for item in rows.items.values() if item.is_link])
             self.link_incarnations = {}
 
+    def discard_links(self, extent_ids: Collection[str]) -> None:
+        with self.lock:
+            for start, rows in self._stripes.items():
+                items = [rows.items[key] for key in rows.items.keys() & extent_ids]
+                self._remove_items(start, [item for item in items if item.is_link])
+
     def retain_extents(self, start: int, extent_ids: Collection[str]) -> set[str]:
         """Free the stripe's other extents, and return the IDs of those that remain."""
         with self.lock:

@@ -183,6 +183,11 @@ class ListRequest(Struct, frozen=True, array_like=True):
     first_index: int
 
 
+class DiscardLinksRequest(Struct, frozen=True, array_like=True):
+    intent_id: str
+    extent_ids: frozenset[str]
+
+
 class ExtentPage(Struct, frozen=True, array_like=True):
     # In row order.
     extents: list[Extent]
@@ -210,4 +215,5 @@ GET_CAPACITY = Endpoint("get_capacity", Empty, Capacity, Access.NODE)
 ASSIGN_STRIPES = Endpoint("assign_stripes", Assignment, PollResponse, Access.NODE)
 POLL_RECEIVER = Endpoint("poll_receiver", PollRequest, PollResponse, Access.NODE)
 LIST_EXTENTS = Endpoint("list_stripe_extents", ListRequest, ExtentPage, Access.NODE)
+DISCARD_LINKS = Endpoint("discard_links", DiscardLinksRequest, Empty, Access.NODE)
 ASSEMBLE_SHARD = Endpoint("assemble_shard", AssembleRequest, JobResponse[Shard], Access.NODE)

@@ -97,6 +97,10 @@ class Receiver:
         stop = request.first_index + _EXTENTS_PER_PAGE
         return messages.ExtentPage(extents[request.first_index : stop], stop >= len(extents))
 
+    def discard_links(self, request: messages.DiscardLinksRequest, call: DataCall) -> Empty:
+        self._get_ledger(request.intent_id).discard_links(request.extent_ids)
+        return Empty()
+
     def assemble_shard(self, request: messages.AssembleRequest, lease: Lease) -> Shard:
         return assemble_shard(self._context, self._get_ledger(request.intent_id), request, lease)
 
@@ -133,6 +137,7 @@ def register_worker(context: WorkerContext) -> None:
     context.server.register(messages.RESERVE, receiver.reserve_memory)
     context.server.register(messages.GET_CAPACITY, receiver.get_capacity)
     context.server.register(messages.LIST_EXTENTS, receiver.list_extents)
+    context.server.register(messages.DISCARD_LINKS, receiver.discard_links)
     context.server.register_async(messages.ASSIGN_STRIPES, receiver.assign_stripes)
     context.server.register_async(messages.POLL_RECEIVER, receiver.poll_receiver)
     register_job(context, messages.ASSEMBLE_SHARD, receiver.assemble_shard, _get_replicas)

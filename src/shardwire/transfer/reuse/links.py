@@ -42,7 +42,7 @@ from shardwire.transfer.reuse.messages import (
 
 # These bound the size and the duration of one call.
 _MAX_BATCH_EXTENT_COUNT = 1024
-_MAX_BATCH_TRIMMED_BYTES = 64 << 20
+_MAX_BATCH_BYTES = 64 << 20
 
 _decode_link = msgspec.msgpack.Decoder(Link).decode
 
@@ -149,20 +149,23 @@ class Linker:
         return LinkResponse(frozenset(missing_ids))
 
     def adopt_links(self, request: AdoptRequest) -> AdoptResponse:
-        context, trimmed_bytes = self._context, 0
+        context, read_bytes = self._context, 0
         response = AdoptResponse(context.store.incarnation, [], [], None)
         for start, stop, first_row, extent in self._intersect_ranges(request):
             is_full = len(response.extent_ids) >= _MAX_BATCH_EXTENT_COUNT
-            if start > request.start and (is_full or trimmed_bytes > _MAX_BATCH_TRIMMED_BYTES):
+            if start > request.start and (is_full or read_bytes > _MAX_BATCH_BYTES):
                 return replace(response, next_start=start)
+            read_bytes += extent.stored_bytes
             if stop - start < extent.row_count:
-                trimmed_bytes += extent.stored_bytes
                 rows = range(first_row, first_row + stop - start)
                 job = context.scheduler.get_job(context.config.cluster, request.intent_id)
                 try:
                     extent = job.run_task(partial(self._trim_extent, request, extent, rows))
                 except (DataUnavailableError, InsufficientMemoryError):
                     continue
+            else:
+                # The commit frees the base, so this link may become the rows' only copy.
+                context.store.report_corruption([extent.id])
             if context.store.contains(extent.id):
                 response.extent_ids.append(extent.id)
                 if not (request.omits_shared and request.receiver in extent.holders):
