@@ -10,6 +10,8 @@ from shardwire.maintenance.messages import Copy
 def fetch_objects(error, object_count):
     """Return the failures and the requests of copies from a source that raises `error`."""
     context = Mock(config=Mock(core_count=2))
+    # No object shares blocks.
+    context.rpc.call.return_value = {}, None
     context.rpc.open_call.side_effect = error
     copies = (Copy(str(index), 1000, (1,)) for index in range(object_count))
     failures = Copier(context).fetch_objects(copies, "intent")

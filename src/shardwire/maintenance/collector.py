@@ -6,8 +6,6 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from shardwire.arrays.records import RETIREMENT_GRACE_SECONDS
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.messages import RESTORE_INTENT, CollectRequest, Copy, StoreState
@@ -82,7 +80,6 @@ class Collector:
                 missing_ids = {copy.object_id for copy in missing}
                 current = (each for each in request.references if not each.is_retired)
                 retired_ids = missing_ids - references.select_listed(missing_ids, current)
-                missing = [replace(copy, may_share=not copy.is_manifest) for copy in missing]
             is_resolved = references.get_unreadable_sequence() is None
             return CollectionResult(
                 missing,

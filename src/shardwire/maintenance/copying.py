@@ -133,7 +133,8 @@ class _CopyJob(FetchJob):
 
     def _fetch_from(self, copy: Copy, source: int) -> None:
         context, object_id, sharing = self._context, copy.object_id, None
-        if copy.may_share:
+        # Only its holders know whether an extent shares blocks with another version or array.
+        if not copy.is_manifest:
             address, query = context.directory.get_address(source), ObjectIds([object_id])
             reply, _ = context.rpc.call(
                 address, DESCRIBE_SHARING, query, timeout=FETCH_TIMEOUT_SECONDS

@@ -85,8 +85,6 @@ class Copy(Struct, frozen=True, array_like=True, gc=False):
     stored_bytes: int
     sources: tuple[int, ...]
     is_manifest: bool = False
-    # Whether the object may share blocks with an extent of another version.
-    may_share: bool = False
 
 
 class ObjectIds(Struct, frozen=True):
@@ -146,8 +144,6 @@ class RelocateRequest(_Attempt, frozen=True):
     moves: tuple[Move, ...] = ()
     # The extents that background work repairs, each with the preferred nodes for its new copies.
     targets: tuple[tuple[str, tuple[int, ...]], ...] = ()
-    # Copy.may_share of the new copies.
-    may_share: bool = False
 
 
 class RebaseRequest(_Attempt, frozen=True):

@@ -186,10 +186,7 @@ class _Relocation:
     def _copy_to_target(self, target: int, indices: list[int]) -> None:
         for start in range(0, len(indices), OBJECTS_PER_JOB):
             batch = {i: self._extents[i] for i in indices[start : start + OBJECTS_PER_JOB]}
-            may_share = self._request.may_share
-            copies = tuple(
-                Copy(e.id, e.stored_bytes, e.holders, may_share=may_share) for e in batch.values()
-            )
+            copies = tuple(Copy(e.id, e.stored_bytes, e.holders) for e in batch.values())
             request = CopyRequest(self._request.intent_id, copies, self._request.is_background)
             try:
                 failures = run_nested_job(self._context, target, COPY_OBJECTS, request, self._lease)

@@ -113,20 +113,22 @@ class RepairPlanner:
         self._lock = asyncio.Lock()
         self._chooser = TargetChooser([], MemoryLoads())
         self._chooser_expiry_time = 0.0
-        # Both are by array. Later rounds and attempts find the copies that earlier ones made.
-        self._targets = defaultdict[str, Targets](dict)
+        # Later rounds, attempts and arrays find the copies that earlier ones made.
+        self._targets: Targets = {}
+        # By array.
         self._pending_bytes: dict[str, Counter[int]] = {}
 
     def retain_plans(self, arrays: Collection[str]) -> None:
-        for array in [array for array in self._targets if array not in arrays]:
-            del self._targets[array]
+        """Any of `arrays`, which await repair, may share blocks with one that is repaired."""
+        if not arrays:
+            self._targets = {}
 
     @asynccontextmanager
     async def plan_relocations(
         self, versions: Sequence[Version], intent_id: str, usable_nodes: frozenset[int]
     ) -> AsyncIterator[list[RelocateRequest]]:
         """Plan one round for versions of one array. Other plans allow for it until exit."""
-        array, may_share = versions[0].array, len(versions) > 1
+        array = versions[0].array
         domains = map_domains(self._context.membership.list_members())
         requests = {
             shard: DeficitRequest(shard, version.replicas, get_holders(shard) - usable_nodes)
@@ -140,8 +142,8 @@ class RepairPlanner:
             self._list_deficits, requests.values(), MAX_CONCURRENT_SHARDS
         )
         deficits: dict[Shard, list[Copy]] = dict(zip(requests, found, strict=True))
-        shared_bytes = await self._measure_sharing(found) if may_share else {}
-        targets, shard_targets = self._targets[array], {}
+        shared_bytes = await self._measure_sharing(found)
+        targets, shard_targets = self._targets, {}
         try:
             async with self._lock:
                 if any(found):
@@ -167,7 +169,6 @@ class RepairPlanner:
                     request.excluded_nodes,
                     is_background=True,
                     targets=shard_targets[shard],
-                    may_share=may_share,
                 )
                 for shard, request in requests.items()
             ]
