@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from functools import cache
 from itertools import islice
 from typing import Any, NamedTuple, TypeVar
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
@@ -74,8 +75,13 @@ class CommitQueue:
         self._context = context
         # Array name to intent ID to entry. A queue exists while a task drains it.
         self._queues: dict[str, dict[str, _Entry]] = {}
+        self._locks = WeakValueDictionary[str, asyncio.Lock]()
         # Called with the array's name after a commit that changed rows.
         self.observers: list[Callable[[str], None]] = []
+
+    def get_lock(self, array: str) -> asyncio.Lock:
+        """Return the lock that each of the array's groups holds while it commits."""
+        return self._locks.setdefault(array, asyncio.Lock())
 
     async def commit_change(
         self,
@@ -118,24 +124,30 @@ class CommitQueue:
 
     async def _drain_queue(self, array: str) -> None:
         queue = self._queues[array]
-        while group := _select_group(queue):
-            states = [records.get_known_state(self._context.catalog, array)]
-            states += [entry.state for entry in group]
-            state = max(states, key=lambda state: state.version_revision)
-            base = require_version(array, state.version)
-            successor = await _build_successor(base, group, self._context.membership.revision)
-            included = [queue[intent_id] for intent_id in successor.row_counts]
-            try:
-                receipts = await self._commit_group(state, included, successor) if included else {}
-                for intent_id, receipt in receipts.items():
-                    queue[intent_id].result.set_result(receipt)
-            except Exception as error:
-                for entry in included:
-                    entry.result.set_exception(error)
-            for entry in group:
-                if entry.result.done():
-                    del queue[entry.request.intent_id]
+        while queue:
+            async with self.get_lock(array):
+                if group := _select_group(queue):
+                    await self._run_group(array, group)
         del self._queues[array]
+
+    async def _run_group(self, array: str, group: Sequence[_Entry]) -> None:
+        queue = self._queues[array]
+        states = [records.get_known_state(self._context.catalog, array)]
+        states += [entry.state for entry in group]
+        state = max(states, key=lambda state: state.version_revision)
+        base = require_version(array, state.version)
+        successor = await _build_successor(base, group, self._context.membership.revision)
+        included = [queue[intent_id] for intent_id in successor.row_counts]
+        try:
+            receipts = await self._commit_group(state, included, successor) if included else {}
+            for intent_id, receipt in receipts.items():
+                queue[intent_id].result.set_result(receipt)
+        except Exception as error:
+            for entry in included:
+                entry.result.set_exception(error)
+        for entry in group:
+            if entry.result.done():
+                del queue[entry.request.intent_id]
 
     async def _commit_group(
         self, state: records.ArrayState, group: Sequence[_Entry], successor: Successor

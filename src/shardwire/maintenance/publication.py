@@ -1,14 +1,15 @@
-"""Commits relocated shards to whichever version is current, so that writers never wait."""
+"""Commits relocated shards to whichever version is current, so that writers rarely wait."""
 
 import asyncio
 import logging
 from collections.abc import Mapping
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 
 from msgspec.structs import replace
 
 from shardwire.arrays.commit import derive_version
+from shardwire.arrays.commit_pause import CommitPause
 from shardwire.arrays.records import (
     ANNOUNCE_GARBAGE,
     build_publish,
@@ -67,21 +68,29 @@ async def commit_replacements(
             return await run_job(context, relocations[0][1].manifest_holders, REBASE_SHARD, request)
         return shard
 
-    commit_shards = partial(_commit_shards, context, array, intent, member_revision, is_in_place)
-    applied, current = await commit_shards(pending)
-    has_progress = bool(applied)
-    pending = {old: new for old, new in pending.items() if old not in applied}
-    for _ in range(_MAX_REBASE_COUNT):
-        owners = {shard.node for shard in pending}
-        successors = [s for s in current if s.node in owners and s not in known_shards]
-        results = dict(zip(successors, await run_all(map(rebase_shard, successors)), strict=True))
-        known_shards.update(results, results.values())
-        if not (rebased := select_replacements(array, results)):
-            break
-        applied, current = await commit_shards(rebased)
-        has_progress |= bool(applied)
-        owners = {shard.node for shard in rebased.keys() - applied}
-        pending = {old: new for old, new in pending.items() if old.node in owners}
+    pause = CommitPause(context, array)
+    commit_shards = partial(
+        _commit_shards, context, array, intent, pause, member_revision, is_in_place
+    )
+    with closing(pause):
+        applied, current = await commit_shards(pending)
+        has_progress = bool(applied)
+        pending = {old: new for old, new in pending.items() if old not in applied}
+        for _ in range(_MAX_REBASE_COUNT):
+            owners = {shard.node for shard in pending}
+            successors = [s for s in current if s.node in owners and s not in known_shards]
+            results = dict(
+                zip(successors, await run_all(map(rebase_shard, successors)), strict=True)
+            )
+            known_shards.update(results, results.values())
+            if not (rebased := select_replacements(array, results)):
+                break
+            applied, current = await commit_shards(rebased)
+            has_progress |= bool(applied)
+            owners = {shard.node for shard in rebased.keys() - applied}
+            pending = {old: new for old, new in pending.items() if old.node in owners}
+            if pending:
+                await pause.acquire()
     return has_progress
 
 
@@ -89,6 +98,7 @@ async def _commit_shards(
     context: ControlContext,
     array: str,
     intent: ExclusiveIntent,
+    pause: CommitPause,
     member_revision: int,
     is_in_place: bool,
     replacements: Mapping[Shard, Shard],
@@ -115,6 +125,7 @@ async def _commit_shards(
         if await catalog.commit(transaction | fence):
             logger.info("relocated %d shards of array %r", len(applied), array)
             return applied, relocated.shards
+        await pause.acquire()
 
 
 def replace_shards(version: Version, replacements: Mapping[Shard, Shard]) -> Version:
