@@ -341,3 +341,24 @@ def test_repair_finishes_beside_appends_if_leader_has_slow_catalog(has_trigger):
             time.sleep(25)
 
             assert client.get_status().under_replicated_bytes == 0
+
+
+@with_control
+def test_compaction_ends_for_column_of_nan_and_null(has_trigger):
+    table = pa.table({"x": [float("nan") if has_trigger else 1.0, None]})
+    with shardwire.LocalPlatform({"mother": 2}) as platform:
+        client = platform.connect("mother")
+        client.write("events", table)
+        client.write("events", table, mode="append")
+        path = platform.get_node("mother", 0).config.catalog.sqlite_path
+
+        def load_revision():
+            with closing(sqlite3.connect(path)) as connection:
+                sql = "SELECT revision FROM entries WHERE key = 'arrays/events'"
+                return connection.execute(sql).fetchone()
+
+        time.sleep(4)
+        revision = load_revision()
+        time.sleep(3)
+
+        assert load_revision() == revision

@@ -17,6 +17,8 @@ BOUND_DTYPE = np.dtype([("column", "<u2"), ("flags", "u1"), ("minimum", "<i8"), 
 
 # At most one of the first three flags is set. It gives the type of the minimum and the maximum.
 SIGNED_RANGE, UNSIGNED_RANGE, FLOAT_RANGE, NO_NAN, NO_NULL, ONLY_NULL = (1 << i for i in range(6))
+# For a column of NaN and null, which has no other flag. Compaction rewrites extents without flags.
+MEASURED = 1 << 6
 RANGE_DTYPES = {SIGNED_RANGE: "i8", UNSIGNED_RANGE: "u8", FLOAT_RANGE: "f8"}
 
 MAX_EXTENT_COLUMN_COUNT = 32
@@ -67,7 +69,7 @@ def _encode_bounds(blocks: Mapping[int, Block]) -> bytes:
             | NO_NULL * (null_count == 0)
             | ONLY_NULL * (null_count == header[layout.ROW_COUNT])
         )
-        records.append((column, flags, *limits))
+        records.append((column, flags or MEASURED, *limits))
     return np.array(records, BOUND_DTYPE).tobytes()
 
 
