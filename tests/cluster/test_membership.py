@@ -9,6 +9,7 @@ import pytest
 import shardwire
 from shardwire.cli.main import main
 from shardwire.cluster.directory import Directory
+from shardwire.local.etcd import find_etcd
 from tests.polling import wait_until
 
 NODE_COUNT = 6
@@ -98,3 +99,16 @@ def test_commands_drain_and_remove_a_node(platform, capsys):
     status = client.get_status()
     assert (len(status.nodes), status.under_replicated_bytes) == (NODE_COUNT, 0)
     assert client.read("events").read_all() == table
+
+
+@pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed")
+def test_only_survivor_rejoins_and_reports_silent_nodes():
+    with shardwire.LocalPlatform({"mother": 3}, catalog="etcd") as platform:
+        *others, survivor = platform.list_nodes("mother")
+        survivor.pause()
+        wait_until(lambda: list_dead_nodes(read_worker_view(others[0])) == [2])
+        for node in others:
+            node.pause()
+        survivor.resume()
+
+        wait_until(lambda: list_dead_nodes(read_worker_view(survivor)) == [0, 1], timeout=90)

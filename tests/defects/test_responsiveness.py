@@ -85,12 +85,6 @@ def build_small_commands(client, prefix):
 
 @pytest.mark.parametrize("entry_node", [2, 1], ids=["cut_node", "healthy_node"])
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="HI2: Clients never leave a node that is cut from its peers: all their writes and "
-    "queries fail",
-)
 @pytest.mark.idle_cores
 def test_small_commands_are_prompt_while_a_node_is_cut_from_its_peers(has_trigger, entry_node):
     """P3.a: the control isolates the same node from the clients too."""
@@ -123,11 +117,6 @@ def test_small_commands_are_prompt_while_a_node_is_cut_from_its_peers(has_trigge
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="HI3: That node marks healthy nodes as failed",
-)
 def test_node_cut_from_its_peers_does_not_report_healthy_nodes_as_failed(has_trigger):
     """O6, O11: the control isolates the same node from etcd too."""
     with start_shaped_platform({"lab": 6}) as platform:
@@ -141,3 +130,14 @@ def test_node_cut_from_its_peers_does_not_report_healthy_nodes_as_failed(has_tri
             time.sleep(60)
         failed_nodes = {node.node for s in statuses for node in s.nodes if not node.is_alive}
         assert failed_nodes == {2}, f"get_status reported {failed_nodes=}"
+
+
+def test_new_client_leaves_its_only_seed_if_that_is_cut_from_its_peers():
+    with start_shaped_platform({"lab": 4}) as platform:
+        cut_from_peers(platform, "lab", 2)
+        time.sleep(6)
+
+        client = platform.connect("lab", addresses=platform.get_addresses("lab")[2:3])
+        client.write("array", SMALL_TABLE)
+
+        assert client.read("array").read_all().equals(SMALL_TABLE)

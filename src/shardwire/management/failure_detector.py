@@ -9,10 +9,13 @@ import logging
 import random
 import time
 from collections.abc import Sequence
+from enum import Enum, auto
 
 from shardwire.adaptive_timeout import AdaptiveTimeout
+from shardwire.catalog import Transaction
 from shardwire.cluster.members import Member
 from shardwire.cluster.messages import PING, PROBE_NODE, NodeProbeRequest
+from shardwire.cluster.quorum import sample_members
 from shardwire.context import ControlContext
 from shardwire.errors import NodeUnreachableError, OverloadedError, ShardwireError
 from shardwire.management.releases import (
@@ -31,7 +34,17 @@ PROBE_INTERVAL_SECONDS = 0.5
 _MIN_TIMEOUT_SECONDS = 0.7
 _MAX_TIMEOUT_SECONDS = 5.0
 _MAX_PROBE_WIDTH = 32
-_MAX_FAILED_REJOIN_COUNT = 15
+_SAMPLED_PEER_COUNT = 3
+_MAX_SILENT_PROBE_COUNT = 2
+_MAX_FAILED_REJOIN_COUNT = 5
+_REJOIN_PREFIX = "rejoin-requests/"
+
+
+class _ProbeResult(Enum):
+    ALIVE = auto()
+    # The target's host or the witness answered, so this node's own network works.
+    FAILED = auto()
+    SILENT = auto()
 
 
 def select_successors(members: Sequence[Member], node: int, count: int) -> list[Member]:
@@ -49,6 +62,7 @@ class FailureDetector:
         self._context = context
         self._timeout = AdaptiveTimeout(_MIN_TIMEOUT_SECONDS, _MAX_TIMEOUT_SECONDS)
         self._probe_width = 1
+        self._silent_probe_count = 0
         self._failed_rejoin_count = 0
         self._successors: list[Member] = []
         self._successors_revision = -1
@@ -73,6 +87,7 @@ class FailureDetector:
     async def probe_successors(self) -> None:
         membership = self._membership
         if not membership.is_alive(self._address.node):
+            self._silent_probe_count, self._probe_width = 0, 1
             return
         if self._successors_revision != membership.revision:
             self._successors_revision = membership.revision
@@ -88,14 +103,37 @@ class FailureDetector:
 
     async def maintain_registration(self) -> None:
         """Refresh the view, and register again if this node was wrongly reported as dead."""
-        await self._membership.refresh()
-        if not (self._membership.is_started and self._context.worker.is_alive):
-            return
+        is_isolated = False
+        try:
+            await self._membership.refresh()
+            if self._membership.is_started and self._context.worker.is_alive:
+                self._set_isolated(self._is_reported_dead())
+                await self._restore_registration()
+                is_isolated = self._is_reported_dead()
+        finally:
+            self._set_isolated(is_isolated)
+        await self._reject_rejoin_requests()
+
+    async def _reject_rejoin_requests(self) -> None:
+        """Show the dead nodes that reach only the catalog that the cluster has a live leader."""
+        membership, catalog = self._membership, self._context.catalog
+        if membership.is_leader() and not all(m.is_alive for m in membership.list_members()):
+            for entry in await catalog.list_prefix(_REJOIN_PREFIX, keys_only=True):
+                await catalog.commit(Transaction(deletes=[entry.key]))
+
+    def _is_reported_dead(self) -> bool:
         member = self._membership.get_member(self._address.node)
-        is_reported_dead = member is not None and not member.is_alive
-        self._failed_rejoin_count = self._failed_rejoin_count + 1 if is_reported_dead else 0
-        if self._membership.is_registered and not is_reported_dead:
-            return
+        return member is not None and not member.is_alive
+
+    def _set_isolated(self, is_isolated: bool) -> None:
+        message = f"the other nodes cannot reach node {self._address.node}"
+        self._context.server.isolation_message = message if is_isolated else None
+
+    async def _restore_registration(self) -> None:
+        if not self._is_reported_dead():
+            self._failed_rejoin_count = 0
+            if self._membership.is_registered:
+                return
         if await check_release(self._context) and (
             not self._membership.is_registered or await self._can_rejoin()
         ):
@@ -104,38 +142,56 @@ class FailureDetector:
     async def _can_rejoin(self) -> bool:
         """Keep a node that reaches the catalog, but that no node reaches, from flapping."""
         witnesses = [member for member in self._membership.list_members() if member.is_alive]
-        # The witnesses may all have failed too, with no live node left to report them.
-        if not witnesses or self._failed_rejoin_count > _MAX_FAILED_REJOIN_COUNT:
+        if not witnesses:
             return True
-        return await self._is_reachable(self._address, random.choice(witnesses))
+        if await self._run_probe(self._address, random.choice(witnesses)) is _ProbeResult.ALIVE:
+            return True
+        # The witnesses may all have failed too, with no live node left to report them. Then nobody
+        # deletes this node's request.
+        catalog, key = self._context.catalog, f"{_REJOIN_PREFIX}{self._address.node}"
+        if not self._failed_rejoin_count:
+            await catalog.commit(Transaction(puts={key: b""}))
+        self._failed_rejoin_count += 1
+        if self._failed_rejoin_count <= _MAX_FAILED_REJOIN_COUNT:
+            return False
+        self._failed_rejoin_count = 0
+        return await catalog.get(key) is not None
 
     async def _probe_member(self, member: Member) -> bool:
         """Return True after reporting `member` as dead."""
-        if await self._is_reachable(member.address):
+        if await self._run_probe(member.address) is _ProbeResult.ALIVE:
+            self._silent_probe_count = 0
             return False
         candidates = [other for other in self._successors if other.node != member.node]
-        witnesses = [None, *random.sample(candidates, min(1, len(candidates)))]
+        peers = sample_members(candidates, _SAMPLED_PEER_COUNT)
         start_time, timeout = time.monotonic(), self._timeout.seconds
-        results = await asyncio.gather(
-            *(self._is_reachable(member.address, witness) for witness in witnesses)
+        results, peer_results = await asyncio.gather(
+            asyncio.gather(*(self._run_probe(member.address, peer) for peer in [None, *peers])),
+            asyncio.gather(*(self._run_probe(peer.address) for peer in peers)),
         )
         # A timeout is no evidence if this process was paused, or if a late answer has arrived.
         if (
-            any(results)
+            _ProbeResult.ALIVE in results
             or max(time.monotonic() - start_time, self._timeout.seconds) > 1.2 * timeout
         ):
             return False
+        if peers and {*results, *peer_results} == {_ProbeResult.SILENT}:
+            # This node may be the one that is cut off. If so, the others report it first, which
+            # fences its own reports.
+            self._silent_probe_count += 1
+            if self._silent_probe_count <= _MAX_SILENT_PROBE_COUNT:
+                return False
         await self._membership.report_failure(member)
         logger.warning("node %d does not answer heartbeats", member.node)
         return True
 
-    async def _is_reachable(self, address: NodeAddress, witness: Member | None = None) -> bool:
+    async def _run_probe(self, address: NodeAddress, witness: Member | None = None) -> _ProbeResult:
         # The probe outlives the wait: its late answer raises the timeout and keeps its connection.
         probe = self._context.start_task(self._send_probe(address, witness))
         await asyncio.wait([probe], timeout=self._timeout.seconds)
-        return probe.done() and probe.result()
+        return probe.result() if probe.done() else _ProbeResult.SILENT
 
-    async def _send_probe(self, address: NodeAddress, witness: Member | None) -> bool:
+    async def _send_probe(self, address: NodeAddress, witness: Member | None) -> _ProbeResult:
         try:
             if witness is None:
                 await self.ping_node(address)
@@ -146,6 +202,10 @@ class FailureDetector:
                     NodeProbeRequest(address),
                     timeout=_MAX_TIMEOUT_SECONDS,
                 )
-        except (NodeUnreachableError, OverloadedError) as error:
-            return isinstance(error, OverloadedError)
-        return True
+        except OverloadedError:
+            pass
+        except NodeUnreachableError as error:
+            cause = error.__cause__
+            has_answer = cause is None or isinstance(cause, ConnectionRefusedError)
+            return _ProbeResult.FAILED if has_answer else _ProbeResult.SILENT
+        return _ProbeResult.ALIVE

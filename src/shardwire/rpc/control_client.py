@@ -219,6 +219,10 @@ class ControlClient:
                     raise refusal from error
                 is_refusal = isinstance(error, OverloadedError | NodeUnreachableError)
                 refusal = error if is_refusal and error.__cause__ is None else None
+                is_discovery_due = time.monotonic() >= self._discovery_time
+                if isinstance(refusal, NodeUnreachableError) and is_discovery_due:
+                    # The refusing node may be the only one that this client knows.
+                    self._discover_members()
                 failed.add(address)
                 if failed.issuperset(self._addresses) or isinstance(error, OverloadedError):
                     failed = {address}

@@ -102,6 +102,8 @@ class ControlServer:
         self.routes: dict[str, HttpRoute] = {}
         # Why this node serves no users or other clusters, if it does not.
         self.refusal: str | None = None
+        # Set while the other nodes report this one as failed. It then refuses most commands.
+        self.isolation_message: str | None = None
         self._gates = CommandGates()
         self._credentials = credentials
         self._authenticate_token = authenticate_token
@@ -203,6 +205,9 @@ class ControlServer:
                     _cancel_if_abandoned(routing, call) if is_cancellable else routing
                 )
         except Exception as error:
+            if type(error) is errors.DataUnavailableError and self._is_isolated_for(route):
+                # The command began before the report. This class makes the client fail over.
+                error = NodeUnreachableError(f"{self.isolation_message}: {error}")
             error_name = type(error).__name__
             response = _build_error_response(request, error)
         if route is not None:
@@ -247,6 +252,8 @@ class ControlServer:
         self._table.assign_caller(stream, caller)
         if self.refusal is not None and caller.kind is not Access.NODE:
             raise NodeUnreachableError(self.refusal)
+        if caller.kind is not Access.NODE and self._is_isolated_for(route):
+            raise NodeUnreachableError(self.isolation_message)
         if caller.kind is Access.USER:
             self._rate_limiter.admit_request(caller.name, time.monotonic())
         if protocol.SHED_HEADER in request.headers and (
@@ -263,6 +270,15 @@ class ControlServer:
         if request.method != route.method:
             raise InvalidRequestError(f"{request.path} takes {route.method}, not {request.method}")
         return route, caller
+
+    def _is_isolated_for(self, route: HttpRoute | None) -> bool:
+        """An isolated node still serves discovery, metrics and recovery."""
+        return (
+            self.isolation_message is not None
+            and route is not None
+            and route.needs_catalog
+            and route.name != protocol.LIST_ADDRESSES.name
+        )
 
     async def _authenticate(self, request: web.BaseRequest, needs_catalog: bool) -> Caller:
         if token := _get_token(request):
