@@ -355,11 +355,6 @@ def measure_read_latency_beside_pulls(directory, is_name_server_silent):
 
 @requires_mount
 @parametrize_trigger
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="DE3: A silent name server for the source delays local reads by 10 s",
-)
 @pytest.mark.idle_cores
 def test_silent_name_server_of_source_does_not_delay_local_reads(tmp_path, is_triggered):
     """P3: cancelling asyncio.to_thread does not stop getaddrinfo, which keeps its thread."""

@@ -12,8 +12,8 @@ from shardwire.model import NodeAddress
 from shardwire.rpc import frames, http, protocol
 from shardwire.rpc.credentials import create_tls_context, get_server_name
 from shardwire.rpc.endpoint import Endpoint, Request, Response
-from shardwire.rpc.hosts import is_ip_address, resolve_host
 from shardwire.rpc.node_credentials import NodeCredentials
+from shardwire.rpc.resolver import resolve_host_async
 from shardwire.rpc.sockets import set_socket_options
 from shardwire.rpc.stream_pool import Reply, Stream, StreamPool
 from shardwire.rpc.suspects import Suspects
@@ -160,9 +160,7 @@ def _convert_mismatch(
 async def _connect(
     address: NodeAddress, port: int, context: ssl.SSLContext
 ) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
-    host = address.host
-    if not is_ip_address(host):
-        host = await asyncio.to_thread(resolve_host, host)
+    host = await resolve_host_async(address.host)
     server_name = get_server_name(address.node)
     return await asyncio.open_connection(host, port, ssl=context, server_hostname=server_name)
 
