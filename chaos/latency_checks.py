@@ -51,6 +51,7 @@ def _get_latency(operation: Operation) -> float:
     is_answered = operation.is_successful or operation.has_error(
         "ArrayNotFoundError",
         "InsufficientMemoryError",
+        "InvalidRequestError",
         "PermissionDeniedError",
         "TransferFailedError",
     )

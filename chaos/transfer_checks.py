@@ -15,6 +15,7 @@ from chaos.history import (
     TransferStatus,
     Violation,
 )
+from chaos.model import count_rows
 
 # The allowed delay between a stall timeout and its report, and between a recovery and progress.
 _MARGIN_SECONDS = 2.0
@@ -65,6 +66,31 @@ def check_transfers(history: History) -> Iterator[Violation]:
             yield from _check_outcome(transfer, history)
             yield from _check_stalls(transfer, history)
             yield from _check_revocation(transfer, history)
+            yield from _check_local_changes(transfer, history)
+
+
+def list_local_changes(refresh: Operation, history: History) -> list[Operation]:
+    """Return the writes that may have changed the pulled array before `refresh` ended."""
+    if not refresh.request.refresh_id:
+        return []
+    return [
+        operation
+        for operation in history.operations
+        if operation.request.array == refresh.request.array
+        and operation.request.kind in ("create", *_VERSION_CHANGING_KINDS)
+        and operation.request.kind != "drop"
+        and operation.start <= refresh.end
+        and (operation.is_successful or operation.is_unknown)
+    ]
+
+
+def _check_local_changes(transfer: TransferHistory, history: History) -> Iterator[Violation]:
+    refresh = transfer.pulls[0]
+    if transfer.find_first_report(lambda status: status.state == "committed"):
+        for change in list_local_changes(refresh, history):
+            has_rows = change.response.row_count or count_rows(change.request.contents)
+            if change.is_successful and has_rows and change.end < refresh.start:
+                yield Violation("P6", f"{refresh.request.id} discarded {change.format_summary()}")
 
 
 def _check_identity(transfer: TransferHistory) -> Iterator[Violation]:

@@ -113,7 +113,13 @@ CREATE = build_call("create", 0, 1, written=OLD)
 CRASH = Fault("kill", "sender", "source", "0", 1, 2.5)
 UNKNOWN_APPEND = build_call("append", 2, 3, written=NEW, raised="OutcomeUnknownError")
 OVERLOAD = Fault("overload", "sender", "source", "all nodes", 0, 10)
+LOCAL_UPDATE = build_call("update", 24, 25, side="destination", row_count=8)
+REFUSED_REFRESH = replace(
+    build_report("pull", 30, None, refresh_id="refresh"),
+    response=Response(error_types=("InvalidRequestError",)),
+)
 PERMITTED_HISTORIES = {
+    "refresh is refused after a local change": [*build_transfer(), LOCAL_UPDATE, REFUSED_REFRESH],
     "pin and restore": build_restore(),
     "slow command 9 s after an overload": [
         OVERLOAD,
@@ -140,6 +146,8 @@ PERMITTED_HISTORIES = {
     ],
 }
 VIOLATING_HISTORIES = {
+    "P6 refresh discards a local change": [*build_refresh(NEW), LOCAL_UPDATE],
+    "error for a refresh without a local change": [*build_transfer(), REFUSED_REFRESH],
     "P1 pinned version has newer rows": build_pin(contents=NEW),
     "P1 restore has other rows": build_restore(NEW),
     "P3 one of many commands is slow 11 s after an overload": [
