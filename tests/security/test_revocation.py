@@ -1,5 +1,10 @@
 """Access ends with its grant, and a name does not carry access over to its next owner."""
 
+import os
+import signal
+import time
+from contextlib import closing
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -7,10 +12,13 @@ from msgspec.structs import replace
 
 import shardwire
 from shardwire.arrays import messages as arrays
+from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.scan.messages import COUNT_SHARD, CountRequest, ScanTicket
 from shardwire.schema import serialize_schema
 from shardwire.security.signer import load_signer
+from tests.defects.support import requires_etcd
+from tests.security.endpoints import NodeCaller
 
 
 def connect_new_user(platform, get_credentials, user):
@@ -60,3 +68,31 @@ def test_recreated_user_cannot_use_a_write_ticket(platform, get_credentials, ope
 
     with pytest.raises(shardwire.PermissionDeniedError, match="no write grant"):
         successor.call(arrays.DISCARD_EXTENT, arrays.DiscardExtentRequest(plan.ticket, "extent"))
+
+
+@requires_etcd
+def test_revoked_cluster_gets_no_rows_while_the_control_process_is_paused():
+    with shardwire.LocalPlatform(
+        {"mother": 3, "lab": 1}, catalog="etcd", preload=["tests.security.registrations"]
+    ) as platform:
+        node = platform.get_node("mother", 0)
+        credentials = platform.get_credentials("mother")
+        admin = shardwire.connect(
+            addresses=platform.get_addresses("mother")[1:], credentials=credentials
+        )
+        admin.write("events", {"x": [1]}, replicas=3)
+        with closing(NodeCaller(node, credentials)) as reader:
+            plan = reader.call(arrays.OPEN_READ, arrays.OpenReadRequest("events"))
+        signer = load_signer(node.config.credentials.secret_file)
+        ticket = signer.sign(replace(signer.verify(plan.ticket, ScanTicket), holder="lab"))
+        request = CountRequest(ticket, plan.shards[0])
+        with closing(DataClient(NodeCredentials(platform.get_node("lab", 0).config))) as peer:
+            assert peer.call(node.config.address, COUNT_SHARD, request, timeout=30)
+            os.kill(control_pid := node.pids[0], signal.SIGSTOP)
+            try:
+                admin.revoke_access("read", "*", cluster="lab")
+                time.sleep(3)
+                with pytest.raises(shardwire.DataUnavailableError):
+                    peer.call(node.config.address, COUNT_SHARD, request, timeout=2)
+            finally:
+                os.kill(control_pid, signal.SIGCONT)

@@ -4,7 +4,6 @@ import math
 import time
 from collections.abc import MutableMapping
 from concurrent.futures import Future
-from contextlib import suppress
 
 from cachetools import LRUCache, TTLCache
 
@@ -20,7 +19,9 @@ from shardwire.security.principals import Permission, Principal, build_denial
 from shardwire.security.tokens import hash_token
 
 _TOKEN_CHECK_TIMEOUT_SECONDS = 10.0
-_GRANT_CHECK_INTERVAL_SECONDS = 3.0
+# The age at which a peer's grant is checked again, and at which requests wait for that check.
+_GRANT_CHECK_INTERVAL_SECONDS = 2.0
+_MAX_GRANT_AGE_SECONDS = 3.0
 # Shorter than the inactivity after which a receiver suspects its sender.
 _GRANT_CHECK_TIMEOUT_SECONDS = 0.3
 _MAX_TRACKED_GRANT_COUNT = 65_536
@@ -36,9 +37,9 @@ class WorkerAuthorizer:
         # The latest record of each user, with the time at which its request started.
         self._users: dict[str, tuple[Principal, float]] = {}
         self._lock = create_short_lock()
-        # By cluster and array. None after a denial.
-        self._grant_expiry_times: MutableMapping[tuple[str, str], float | None] = LRUCache(
-            _MAX_TRACKED_GRANT_COUNT
+        # By cluster and array: when to renew the grant, and when it expires. None after a denial.
+        self._grant_expiry_times: MutableMapping[tuple[str, str], tuple[float, float] | None] = (
+            LRUCache(_MAX_TRACKED_GRANT_COUNT)
         )
 
     def authenticate_token(self, token: str) -> Caller:
@@ -83,27 +84,34 @@ class WorkerAuthorizer:
         """Wait for the catalog only after a denial, so that transfers outlast its outages."""
         key, now = (cluster, array), time.monotonic()
         with self._lock:
-            expiry_time = self._grant_expiry_times.get(key, -math.inf)
-            if expiry_time is not None:
-                if now < expiry_time:
+            times = self._grant_expiry_times.get(key, (-math.inf, -math.inf))
+            if times is not None and now < times[1]:
+                if now < times[0]:
                     return
-                if now < expiry_time + _GRANT_CHECK_INTERVAL_SECONDS:
-                    # During a scan, one request renews the grant while the others continue.
-                    self._grant_expiry_times[key] = now + _GRANT_CHECK_TIMEOUT_SECONDS
-        if expiry_time is None or self._is_denied_by_replica(cluster, array):
+                # During a scan, one request renews the grant while the others continue.
+                self._grant_expiry_times[key] = now + _GRANT_CHECK_TIMEOUT_SECONDS, times[1]
+        is_valid = times is not None and now < times[1]
+        timeout = _GRANT_CHECK_TIMEOUT_SECONDS if is_valid else _TOKEN_CHECK_TIMEOUT_SECONDS
+        try:
+            is_denied = times is None or self._is_denied_by_replica(cluster, array, timeout)
+        except DataUnavailableError:
+            if is_valid:
+                return
+            raise
+        if is_denied:
             with self._lock:
                 self._grant_expiry_times[key] = None
             self._control.call(messages.VERIFY_READ_GRANT, messages.ReadGrantRequest(*key))
         with self._lock:
-            self._grant_expiry_times[key] = now + _GRANT_CHECK_INTERVAL_SECONDS
+            self._grant_expiry_times[key] = (
+                now + _GRANT_CHECK_INTERVAL_SECONDS,
+                now + _MAX_GRANT_AGE_SECONDS,
+            )
 
-    def _is_denied_by_replica(self, cluster: str, array: str) -> bool:
+    def _is_denied_by_replica(self, cluster: str, array: str, timeout: float) -> bool:
         request = messages.ReadGrantRequest(cluster, array, use_replica=True)
         try:
-            with suppress(DataUnavailableError):
-                self._control.call(
-                    messages.VERIFY_READ_GRANT, request, timeout=_GRANT_CHECK_TIMEOUT_SECONDS
-                )
+            self._control.call(messages.VERIFY_READ_GRANT, request, timeout=timeout)
         except PermissionDeniedError:
             return True
         return False
