@@ -8,7 +8,7 @@ from typing import Concatenate, ParamSpec
 
 import pyarrow as pa
 
-from shardwire.errors import InvalidRequestError
+from shardwire.errors import InsufficientMemoryError, InvalidRequestError
 from shardwire.expressions.conditions import FALSE, NULL, OPAQUE, TRUE, Condition, InRanges
 from shardwire.expressions.data_types import (
     Kind,
@@ -23,6 +23,9 @@ from shardwire.limits import MAX_VALUE_BYTES, check_limit
 
 Parameters = ParamSpec("Parameters")
 _defers_errors = ContextVar("defers_errors", default=False)
+_max_value_bytes = ContextVar[int | None]("max_value_bytes", default=None)
+# Batches are sized for a quarter of this, by the mean size of a row.
+_MIN_VALUE_LIMIT_BYTES = 256 << 20
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -189,6 +192,25 @@ def check_string_size(row_count: int, *values: pa.Array | pa.Scalar) -> None:
         elif isinstance(value, pa.BinaryScalar) and value.is_valid:
             byte_count += row_count * value.as_buffer().size
     check_limit("byte count of a string expression on one block", byte_count, MAX_VALUE_BYTES)
+    check_value_bytes(byte_count)
+
+
+@contextmanager
+def limit_value_bytes(max_bytes: int) -> Iterator[None]:
+    """Bound the values that this thread computes from one batch of rows."""
+    token = _max_value_bytes.set(max(max_bytes, _MIN_VALUE_LIMIT_BYTES))
+    try:
+        yield
+    finally:
+        _max_value_bytes.reset(token)
+
+
+def check_value_bytes(byte_count: int) -> None:
+    if (max_bytes := _max_value_bytes.get()) is not None and byte_count > max_bytes:
+        raise InsufficientMemoryError(
+            f"the query's expressions take {byte_count:,} bytes on one batch of rows, "
+            f"above the memory limit of {max_bytes:,}"
+        )
 
 
 @contextmanager

@@ -1,15 +1,23 @@
 """The selected rows of a batch of extents, for plans that evaluate Arrow expressions."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import ArrayLike
 
-from shardwire.encoding import BlockTable, Selections, copy_verified_blocks, list_blocks
+from shardwire.encoding import (
+    BlockTable,
+    Selections,
+    copy_verified_blocks,
+    get_logical_bytes,
+    list_blocks,
+)
 from shardwire.expressions.filters import list_selected_rows
 from shardwire.expressions.rows import BlockRows
+
+MAX_EVALUATION_BYTES = 64 << 20
 
 
 @dataclass(frozen=True)
@@ -22,6 +30,8 @@ class RowBatch:
     selections: Selections
     # The most rows whose intermediate values may be in memory together.
     max_row_count: int
+    # By column index, how many values are computed from the column besides the first.
+    copy_counts: Mapping[int, int]
 
     def take_extents(self, mask: ArrayLike) -> "RowBatch":
         positions, (words, offsets, row_counts) = np.flatnonzero(mask), self.selections
@@ -29,7 +39,14 @@ class RowBatch:
             return self
         table = BlockTable(self.table.memory, self.table.entries[positions])
         selections = Selections(words, offsets[positions], row_counts[positions])
-        return RowBatch(self.schema, self.column_indices, table, selections, self.max_row_count)
+        return RowBatch(
+            self.schema,
+            self.column_indices,
+            table,
+            selections,
+            self.max_row_count,
+            self.copy_counts,
+        )
 
     def take_columns(self, column_indices: Sequence[int]) -> BlockTable:
         positions = np.searchsorted(self.column_indices, column_indices)
@@ -42,9 +59,16 @@ class RowBatch:
             blocks = dict(zip(self.column_indices, list_blocks(table, position), strict=True))
             indices = list_selected_rows(self.selections, position)
             rows = BlockRows(self.schema, blocks.__getitem__, row_count, indices)
-            if rows.row_count <= self.max_row_count:
+            copied_bytes = sum(
+                count * get_logical_bytes(blocks[index])
+                for index, count in self.copy_counts.items()
+                if index in blocks
+            )
+            fitting_count = MAX_EVALUATION_BYTES * row_count // max(copied_bytes, 1)
+            max_row_count = max(min(self.max_row_count, fitting_count), 1)
+            if rows.row_count <= max_row_count:
                 yield position, 0, rows
                 continue
-            for start in range(0, rows.row_count, self.max_row_count):
-                stop = min(start + self.max_row_count, rows.row_count)
+            for start in range(0, rows.row_count, max_row_count):
+                stop = min(start + max_row_count, rows.row_count)
                 yield position, start, rows.select_ranks(np.arange(start, stop, dtype=np.int32))

@@ -1,6 +1,7 @@
 """Query plans: each batch of extents yields state tables, and merged states yield the result."""
 
 from abc import ABC, abstractmethod
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 
@@ -18,7 +19,7 @@ from shardwire.expressions.caching import cache_compilation
 from shardwire.expressions.casts import build_assignment
 from shardwire.expressions.compiler import Compiler, check_comparable
 from shardwire.expressions.data_types import UUID_TYPE, view_physical_values
-from shardwire.expressions.expression import report_evaluation_errors
+from shardwire.expressions.expression import check_value_bytes, report_evaluation_errors
 from shardwire.expressions.masks import find_true_rows, pack_mask
 from shardwire.expressions.parsing import quote_sql
 from shardwire.expressions.rows import Rows
@@ -28,7 +29,7 @@ from shardwire.query.aggregation import (
     narrow_integer_sums,
     normalize_key,
 )
-from shardwire.query.batches import RowBatch
+from shardwire.query.batches import MAX_EVALUATION_BYTES, RowBatch
 from shardwire.query.groups import Groups
 from shardwire.query.statement import Statement, parse_select, resolve_statement
 from shardwire.query.totals import Totals
@@ -36,7 +37,6 @@ from shardwire.scan.engine import uses_arrow
 from shardwire.schema import deserialize_schema
 
 _ROW_INDEX = "row_index"
-_MAX_EVALUATION_BYTES = 64 << 20
 
 
 @cache_compilation(get_schema_key=bytes)
@@ -44,7 +44,7 @@ def compile_query(sql: str, serialized_schema: bytes) -> "QueryPlan":
     schema = deserialize_schema(serialized_schema)
     statement = resolve_statement(parse_select(sql), schema)
     # A row's intermediate values grow with the statement's constants and expressions.
-    max_row_count = _MAX_EVALUATION_BYTES // len(sql)
+    max_row_count = MAX_EVALUATION_BYTES // (len(sql) + statement.copied_length)
     if statement.group_keys is None and not statement.is_distinct:
         return _RowPlan(statement, schema, max_row_count)
     return _GroupPlan(statement, schema, max_row_count)
@@ -73,6 +73,12 @@ class QueryPlan(ABC):
             compiler.check_sortable(key.node)
         nodes = dict.fromkeys([*statement.outputs, *(key.node for key in statement.sort_keys)])
         names = {node: f"c{index}" for index, node in enumerate(nodes)}
+        counts = Counter(column.name for node in nodes for column in node.find_all(exp.Column))
+        self._copy_counts = {
+            self.schema.get_field_index(name): count - 1
+            for name, count in counts.items()
+            if count > 1
+        }
         self._expressions = {name: compiler.compile_node(node) for node, name in names.items()}
         for name in {names[node] for node in statement.outputs if not isinstance(node, exp.Column)}:
             expression = self._expressions[name]
@@ -105,7 +111,12 @@ class QueryPlan(ABC):
             is_needed &= row_counts.cumsum() - row_counts < self.prefix_row_count
         if is_needed.any():
             batch = RowBatch(
-                self.schema, self.column_indices, table, selections, self._max_row_count
+                self.schema,
+                self.column_indices,
+                table,
+                selections,
+                self._max_row_count,
+                self._copy_counts,
             )
             yield from self._compute_states(
                 batch.take_extents(is_needed), np.array(first_rows)[is_needed]
@@ -129,7 +140,13 @@ class QueryPlan(ABC):
         return self._statement.list_column_names()
 
     def _evaluate_expressions(self, rows: Rows) -> dict[str, pa.Array]:
-        return {name: expression.evaluate(rows) for name, expression in self._expressions.items()}
+        columns, byte_count = {}, 0
+        for name, expression in self._expressions.items():
+            columns[name] = expression.evaluate(rows)
+            if expression.column_index is None:
+                byte_count += columns[name].get_total_buffer_size()
+                check_value_bytes(byte_count)
+        return columns
 
     def _sort_and_limit(self, table: pa.Table) -> pa.Table:
         if not self._sort_keys:
@@ -138,8 +155,10 @@ class QueryPlan(ABC):
 
     def _select_outputs(self, table: pa.Table) -> pa.Table:
         table = self._sort_and_limit(table).slice(self._statement.offset)
-        columns = []
+        columns = {}
         for node, name in zip(self._statement.outputs, self._output_names, strict=True):
+            if name in columns:
+                continue
             column = table[name]
             if isinstance(node, exp.Min | exp.Max) and isinstance(node.this, exp.Column):
                 node = node.this
@@ -149,8 +168,8 @@ class QueryPlan(ABC):
                 stored_type = self.schema.field(node.name).type
                 if stored_type != column.type and not pa.types.is_dictionary(stored_type):
                     column = column.cast(stored_type)
-            columns.append(column)
-        return pa.table(columns, names=self._column_names)
+            columns[name] = column
+        return pa.table([columns[name] for name in self._output_names], names=self._column_names)
 
 
 class _RowPlan(QueryPlan):

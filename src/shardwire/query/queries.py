@@ -17,7 +17,7 @@ from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
 from shardwire.cluster.tasks import discard_task, run_all
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError, OverloadedError
-from shardwire.expressions.expression import report_evaluation_errors
+from shardwire.expressions.expression import limit_value_bytes, report_evaluation_errors
 from shardwire.manifest.pruning import select_extents
 from shardwire.manifest.storage import load_manifest
 from shardwire.manifest.table import Manifest
@@ -220,7 +220,10 @@ class _Query:
 
         def add_extents(extents: ExtentBatch) -> None:
             selections = select_rows(store, extents, len(plan.schema), plan.filter)
-            with store.open_table(extents.ids, plan.column_indices) as table:
+            with (
+                store.open_table(extents.ids, plan.column_indices) as table,
+                limit_value_bytes(self._service.memory.query_limit),
+            ):
                 for state in plan.compute_states(table, selections, extents.first_rows):
                     states.add_states([state])
 

@@ -14,6 +14,7 @@ from shardwire.errors import (
     OverloadedError,
     PermissionDeniedError,
 )
+from shardwire.expressions.expression import limit_value_bytes
 from shardwire.model import generate_id
 from shardwire.query.messages import ResultReference
 from shardwire.query.plan import QueryPlan
@@ -100,7 +101,7 @@ class StateAccumulator:
             return self.states[0]
 
     def compute_result(self) -> pa.Table:
-        with self._lock:
+        with self._lock, limit_value_bytes(self._memory.query_limit):
             return self._plan.compute_result(self._prepare_merge())
 
     def _prepare_merge(self) -> pa.Table:
@@ -138,12 +139,17 @@ class ResultStore:
     ) -> ResultReference:
         # A growing stream would take up to three times the result's size.
         _write_table(table, counter := pa.MockOutputStream())
-        data = pa.allocate_buffer(counter.size())
-        _write_table(table, pa.FixedSizeBufferWriter(data))
+        result_id = generate_id()
+        if counter.size() > _MAX_INLINE_BYTES:
+            self._memory.set_usage(result_id, result_id, counter.size())
+        try:
+            data = pa.allocate_buffer(counter.size())
+            _write_table(table, pa.FixedSizeBufferWriter(data))
+        except Exception:
+            self._memory.release_usage(result_id)
+            raise
         if data.size <= _MAX_INLINE_BYTES:
             return ResultReference(data.to_pybytes())
-        result_id = generate_id()
-        self._memory.set_usage(result_id, result_id, data.size)
         self._results[result_id] = _HeldResult(data, scan_id, reader, array)
         checksum = compute_checksum(memoryview(data))
         return ResultReference(holder=self._address, result_id=result_id, checksum=checksum)

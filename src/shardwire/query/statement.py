@@ -46,6 +46,8 @@ class Statement:
     sort_keys: list[SortKey]
     limit: int | None
     offset: int
+    # About the characters that replacing the aliases and ordinals would add to the text.
+    copied_length: int
 
     def list_column_names(self) -> list[str]:
         return [
@@ -105,6 +107,7 @@ def resolve_statement(select: exp.Select, schema: pa.Schema) -> Statement:
         sort_keys=sort_keys,
         limit=_parse_row_count(clauses.get("limit")),
         offset=_parse_row_count(clauses.get("offset")) or 0,
+        copied_length=scope.copied_length,
     )
 
 
@@ -117,7 +120,7 @@ class _Scope:
         self._qualifier = select.args["from_"].this.alias_or_name
         # By folded alias, and then by exact alias.
         self._aliased_outputs: dict[str, dict[str, exp.Expr]] = {}
-        self._copied_node_count = 0
+        self._copied_node_count = self.copied_length = 0
         self.aliases: list[str] = []
         self.outputs: list[exp.Expr] = []
         for item in select.expressions:
@@ -214,6 +217,10 @@ class _Scope:
     def _copy_output(self, output: exp.Expr) -> exp.Expr:
         self._copied_node_count += sum(1 for _ in output.walk())
         check_limit("size of the expanded aliases", self._copied_node_count, MAX_QUERY_LENGTH // 4)
+        self.copied_length += sum(
+            len(node.name) if isinstance(node, exp.Literal) else 1 for node in output.walk()
+        )
+        check_limit("length of the expanded aliases", self.copied_length, 4 * MAX_QUERY_LENGTH)
         return output.copy()
 
 
