@@ -345,11 +345,6 @@ def test_pin_above_the_handle_limit_is_refused_without_effect(handle_count):
 
 
 @pytest.mark.parametrize("name_length", [1_300_000, 1], ids=["1300_kb", "control"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="AC2: Large pins, or 100 pulls with long filters, exhaust etcd",
-)
 def test_pins_of_a_reader_do_not_exhaust_the_catalog(name_length):
     """L1: a column name has at most 1,024 bytes. Every node reads all pins repeatedly."""
     with start_monitored_platform(2) as (platform, monitor):
@@ -368,11 +363,6 @@ def test_pins_of_a_reader_do_not_exhaust_the_catalog(name_length):
 
 
 @pytest.mark.parametrize("value_count", [23_000, 10], ids=["253_kb", "control"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="AC2: Large pins, or 100 pulls with long filters, exhaust etcd",
-)
 def test_finished_pulls_with_long_filters_do_not_exhaust_the_catalog(value_count):
     """L1, O14: 100 pulls have an IN list within the length limit. A guest then opens the page."""
     with start_monitored_platform(2) as (platform, monitor):

@@ -21,9 +21,11 @@ from shardwire.arrays.records import (
     load_array,
 )
 from shardwire.arrays.version_records import decode_version
-from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
+from shardwire.catalog import Catalog, Transaction, decode_record
 from shardwire.catalog.backend import ABSENT, KeyRange
+from shardwire.catalog.serialization import encode_compressed_record
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError, PinReleasedError
+from shardwire.limits import MAX_COLUMN_NAME_BYTES, check_limit
 from shardwire.model import Version, get_original_id
 from shardwire.subset import KeySet, Subset
 
@@ -119,6 +121,8 @@ async def save_pin(catalog: Catalog, pin: Pin, state: ArrayState | None) -> Save
     With `state`, a recent result of load_array, a new pin takes the current version, whatever
     pin.version_id is.
     """
+    for name in pin.subset.keys.columns if pin.subset.keys else ():
+        check_limit("byte count of a key column name", len(name.encode()), MAX_COLUMN_NAME_BYTES)
     while state is not None:
         if (version := state.version) is not None:
             # This fails on a retired version, which collection may have pruned for other pins.
@@ -219,7 +223,7 @@ def _build_write(pin: Pin, pin_revision: int, version_revision: int) -> Transact
         TOMBSTONE_PREFIX + pin.id: ABSENT,
         get_version_key(pin.array, pin.version_id): version_revision,
     }
-    return Transaction(expected, {PIN_PREFIX + pin.id: encode_record(pin)})
+    return Transaction(expected, {PIN_PREFIX + pin.id: encode_compressed_record(pin)})
 
 
 def _build_released_error(pin: Pin) -> PinReleasedError:

@@ -15,6 +15,7 @@ from shardwire.arrays.records import build_close_intent, build_open_intent
 from shardwire.catalog import Catalog, Entry, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
+from shardwire.catalog.serialization import encode_compressed_record
 from shardwire.errors import StaleEpochError
 from shardwire.transfer.assignment import list_stripes
 from shardwire.transfer.messages import FINAL_STATES, TransferStatistics, TransferStatus
@@ -24,6 +25,9 @@ RECORD_PREFIX = "transfers/"
 ACTIVE_PREFIX = "active-transfers/"
 LOG_PREFIX = "transfer-log/"
 _MAX_UNIX_SECONDS = 10**12 - 1
+# etcd needs many times a response's size in memory. This exceeds the largest record.
+_PAGE_BYTES = 2 << 20
+_FIRST_PAGE_SIZE = 16
 
 
 class _LegacyPart(Struct, frozen=True, array_like=True):
@@ -200,9 +204,12 @@ def decode_entry(entry: Entry) -> TransferRecord:
 
 async def load_records(catalog: Catalog, transfer_ids: list[str]) -> list[TransferRecord]:
     keys = [RECORD_PREFIX + transfer_id for transfer_id in transfer_ids]
-    entries = []
-    for index in range(0, len(keys), MAX_OPERATION_COUNT):
-        entries += await catalog.get_many(keys[index : index + MAX_OPERATION_COUNT])
+    entries: list[Entry | None] = []
+    page_size = _FIRST_PAGE_SIZE
+    while page_keys := keys[len(entries) : len(entries) + page_size]:
+        entries += (page := await catalog.get_many(page_keys))
+        record_bytes = max(len(entry.value) if entry else 1 for entry in page)
+        page_size = min(_PAGE_BYTES // record_bytes, 2 * page_size, MAX_OPERATION_COUNT)
     return [decode_entry(entry) for entry in entries if entry is not None]
 
 
@@ -250,7 +257,7 @@ async def save_record(
 ) -> TransferRecord:
     """Write `record` and `extra` atomically, or raise StaleEpochError if a comparison fails."""
     transfer_id = record.status.id
-    puts = {RECORD_PREFIX + transfer_id: encode_record(replace(record, revision=ABSENT))}
+    puts = {RECORD_PREFIX + transfer_id: encode_compressed_record(replace(record, revision=ABSENT))}
     if record.revision == ABSENT:
         puts[get_log_key(record.creation_time, transfer_id)] = b""
     write = Transaction(puts=puts) | build_save_checkpoint(record, checkpoint)

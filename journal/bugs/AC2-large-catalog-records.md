@@ -1,0 +1,15 @@
+# AC2: Large records exhaust etcd's memory
+
+- **Found by:** A model that tested access control and limits.
+- **Symptom:** 91 pins with a 1.3 MB key column name took etcd to 25 GB, and 100 pulls with a 253 kB
+  filter to 2.9 GB.
+- **Cause:** Key column names had no limit. Pins and transfer records hold the filter, are rewritten
+  at each step, and were read 120 at a time.
+- **Fix:** A pin's key column names are checked. Both records are compressed from 16 KiB, and
+  transfer records are read in pages of about 2 MiB. Still open: pins are listed without paging, and
+  a user's pins have no limit in bytes.
+- **Failed attempts:** None.
+- **Test:** `test_pins_of_a_reader_do_not_exhaust_the_catalog` and
+  `test_finished_pulls_with_long_filters_do_not_exhaust_the_catalog`.
+- **Cost:** Earlier releases cannot read a compressed record, whose first byte is 0x81. Their
+  records open unchanged.
