@@ -1,6 +1,7 @@
 """Input limits and name validation. docs/limits.md lists the same values."""
 
 import difflib
+import heapq
 import re
 from collections.abc import Iterable, Sequence
 
@@ -40,6 +41,7 @@ MAX_LEASED_RECORDS_PER_USER = 16_384
 MAX_TOKENS_PER_USER = 64
 MAX_GRANTS_PER_PRINCIPAL = 1024
 
+_MAX_COMPARED_NAME_COUNT = _MAX_NAME_PIECE_COUNT = 32
 _NAME_PATTERN = re.compile(r"\w[\w.:@+=-]*")
 
 
@@ -67,6 +69,15 @@ def check_slice_limits(columns: Sequence[str] | None, where: str | None) -> None
 
 def suggest_name(name: str, candidates: Iterable[str]) -> str:
     """Return an error message suffix with the nearest candidate, or "" if none is near."""
-    by_folded_name = {candidate.casefold(): candidate for candidate in candidates}
-    matches = difflib.get_close_matches(name[:MAX_NAME_LENGTH].casefold(), by_folded_name, n=1)
+    name = name[:MAX_NAME_LENGTH].casefold()
+    by_folded_name = {each[:MAX_NAME_LENGTH].casefold(): each for each in candidates}
+    # difflib takes up to cubic time, so it gets only the names that share the most substrings.
+    step = 1 + len(name) // _MAX_NAME_PIECE_COUNT
+    pieces = [name[start : start + step + 1] for start in range(0, len(name), step)]
+    nearest = heapq.nlargest(
+        max(_MAX_COMPARED_NAME_COUNT // step, 1),
+        by_folded_name,
+        key=lambda each: (sum(map(each.__contains__, pieces)), -abs(len(each) - len(name))),
+    )
+    matches = difflib.get_close_matches(name, nearest, n=1)
     return f"; did you mean {by_folded_name[matches[0]]!r}?" if matches else ""

@@ -221,11 +221,6 @@ def test_denied_queries_do_not_delay_other_users(term_count):
 
 
 @pytest.mark.parametrize("spelling", ["senser", "sensor"], ids=["misspelled", "control"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="AC6: A misspelled column blocks the control process for 9 s",
-)
 @pytest.mark.idle_cores
 def test_misspelled_column_does_not_delay_other_users(spelling):
     """L6: one read names an unknown column of an array with 10,000 columns."""
