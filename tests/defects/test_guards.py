@@ -204,11 +204,6 @@ def test_declared_payloads_of_a_user_without_grants_do_not_block_writes(payload_
 
 
 @pytest.mark.parametrize("term_count", [65_000, 10], ids=["260_kb", "control"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="AC5: Denied queries stall other users for 11 s",
-)
 @pytest.mark.idle_cores
 def test_denied_queries_do_not_delay_other_users(term_count):
     """L6: a user without grants sends 12 queries at once, each within the length limit."""

@@ -6,7 +6,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from shardwire.arrays.access import authorize_array, load_current_version
+from shardwire.arrays.access import load_current_version
 from shardwire.arrays.commit_queue import get_commit_queue
 from shardwire.arrays.messages import Receipt
 from shardwire.arrays.mutations import Admission, register_mutation
@@ -16,14 +16,15 @@ from shardwire.errors import (
     OverloadedError,
     StatementTimeoutError,
 )
+from shardwire.limits import MAX_QUERY_LENGTH, check_limit
 from shardwire.query import messages
-from shardwire.query.dispatch import run_parser, scan_version
+from shardwire.query.authorization import authorize_query
+from shardwire.query.dispatch import scan_version
 from shardwire.query.mutation_change import MutationChange
-from shardwire.query.statement import get_array_name, parse_select
 from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Caller
 from shardwire.rpc.gates import get_statement_shape
-from shardwire.statement_time import bind_time
+from shardwire.statement_time import bind_time, split_time
 
 # The statements of one shape that a node runs at a time, however slow they are.
 _MIN_QUERY_LIMIT, _MIN_MUTATION_LIMIT = 8, 4
@@ -54,10 +55,9 @@ async def _admit_query(
 async def _run_query(
     context: ControlContext, request: messages.QueryRequest, caller: Caller
 ) -> messages.ResultReference:
+    check_limit("query length", len(split_time(request.sql)[0]), MAX_QUERY_LENGTH)
     request = replace(request, sql=bind_time(request.sql, time.time()))
-    select = await run_parser(partial(parse_select, request.sql), len(request.sql))
-    array = get_array_name(select)
-    await authorize_array(context, caller, "read", array)
+    array = await authorize_query(context, caller, request.sql)
     version = await load_current_version(context, caller, array)
     message = messages.RunQueryRequest(request, caller.name, caller.user_id, version)
     return await scan_version(
