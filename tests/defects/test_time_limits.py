@@ -347,11 +347,6 @@ def test_small_commands_are_prompt_beside_pulls_with_costly_filters(has_trigger)
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="TL8: 48 classes of long queries: appends take 14 s",
-)
 @pytest.mark.idle_cores
 def test_small_appends_are_prompt_beside_long_queries_of_many_classes(has_trigger):
     """L6: 48 long queries have 48 classes, and in the control 24. Both saturate the cores."""

@@ -37,7 +37,7 @@ async def _admit_query(
 ) -> messages.ResultReference:
     timeout = min(request.timeout, current_call.get().get_remaining_seconds())
     async with context.server.admit_command(
-        caller, get_statement_shape(request.sql), _MIN_QUERY_LIMIT, timeout
+        caller, (messages.QUERY.name, get_statement_shape(request.sql)), _MIN_QUERY_LIMIT, timeout
     ) as wait_seconds:
         if wait_seconds < _MIN_WAIT_FRACTION * timeout:
             return await _run_query(context, request, caller)

@@ -24,7 +24,7 @@ _STARVATION_DIVISOR = 4
 _SLOW_SECONDS = 1.0
 # A command is refused while it has this fraction of its timeout left.
 _RESERVED_TIMEOUT_FRACTION = 0.1
-# The classes of a user beyond this count share one gate.
+# The classes of a user beyond this count share one gate for each endpoint.
 _MAX_CLASS_COUNT = 32
 _LITERALS = re.compile(r"(?:'[^']*'|\b\d[\d.]*|[\s,-])+")
 _MAX_SHAPE_LENGTH = 2000
@@ -144,7 +144,8 @@ class CommandGates:
         """Yield the seconds that the command waited, or raise OverloadedError within `timeout`."""
         gates = self._gates[user]
         if command_class not in gates and len(gates) >= _MAX_CLASS_COUNT:
-            command_class = None
+            # The classes of an endpoint that has several are tuples, which start with its name.
+            command_class = command_class[:1] if isinstance(command_class, tuple) else None
         if (gate := gates.get(command_class)) is None:
             gate = gates[command_class] = _Gate(min_limit, self._cpu)
         try:
