@@ -1,18 +1,26 @@
 """Validation and serialization of array schemas."""
 
+from bisect import bisect_left
 from collections import Counter
-from functools import lru_cache
+from collections.abc import Callable
+from functools import lru_cache, wraps
+from typing import Any, TypeVar, cast
 
 import msgspec
 import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import MAX_COLUMN_COUNT, MAX_COLUMN_NAME_BYTES, MAX_VALUE_BYTES, check_limit
-from shardwire.zstd import compress_frame, decompress_frame
+from shardwire.zstd import compress_frame, decompress_frame, get_content_size
+
+Function = TypeVar("Function", bound=Callable[..., Any])
 
 # The compressed schema is part of each version record, which must fit in a catalog transaction.
 MAX_SERIALIZED_SCHEMA_BYTES = 256 * 1024
 _MAX_UNCOMPRESSED_SCHEMA_BYTES = 16 * 1024 * 1024
+# A cache holds this many uncompressed bytes of each size class.
+_CACHED_SCHEMA_BYTES = 64 << 20
+_SIZE_CLASSES = (256 << 10, 2 << 20, _MAX_UNCOMPRESSED_SCHEMA_BYTES)
 
 # The field metadata with the dictionary that a column was written with.
 DICTIONARY_METADATA_KEY = b"shardwire.dictionary"
@@ -137,7 +145,37 @@ def serialize_schema(schema: pa.Schema) -> bytes:
     return data
 
 
-@lru_cache(maxsize=256)
+def compute_cache_weight(schema: bytes | pa.Schema, capacity: int) -> int:
+    """Return how much of a cache's `capacity` an entry takes that keeps `schema` in memory."""
+    size = get_content_size(schema) if isinstance(schema, bytes) else int(schema.serialize().size)
+    return min(1 + capacity * size // (2 * _CACHED_SCHEMA_BYTES), capacity)
+
+
+def cache_by_schema_size(
+    get_schema: Callable[..., bytes], max_count: int
+) -> Callable[[Function], Function]:
+    """Like lru_cache, but bounded also by the uncompressed size of `get_schema(*arguments)`.
+
+    It has no lock, which a forked client could inherit in its locked state.
+    """
+
+    def decorate(function: Function) -> Function:
+        caches = [
+            lru_cache(min(max_count, _CACHED_SCHEMA_BYTES // size))(function)
+            for size in _SIZE_CLASSES
+        ]
+
+        @wraps(function)
+        def call_cached(*arguments: Any) -> Any:
+            size = get_content_size(get_schema(*arguments))
+            return caches[bisect_left(_SIZE_CLASSES, size, hi=len(caches) - 1)](*arguments)
+
+        return cast(Function, call_cached)
+
+    return decorate
+
+
+@cache_by_schema_size(lambda data: data, 256)
 def deserialize_schema(data: bytes) -> pa.Schema:
     """Invert serialize_schema. Raises InvalidRequestError if data is malformed."""
     try:

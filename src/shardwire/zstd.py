@@ -40,3 +40,11 @@ def decompress_frame(frame: bytes | memoryview, max_bytes: int) -> bytes:
     if not decompressor.eof:
         raise ValueError(f"frame does not end after the {size} bytes that it declares")
     return content
+
+
+def get_content_size(frame: bytes) -> int:
+    """Return the size that frame declares, or 0 if it is malformed or declares none."""
+    try:
+        return zstd.get_frame_info(frame).decompressed_size or 0
+    except zstd.ZstdError:
+        return 0

@@ -234,11 +234,6 @@ def test_misspelled_column_does_not_delay_other_users(spelling):
 
 
 @pytest.mark.parametrize("schema_count", [60, 1], ids=["distinct", "control"])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="AC7: Cached schemas exhaust a node",
-)
 def test_schemas_of_replaced_arrays_do_not_exhaust_node_memory(schema_count):
     """L10: 60 writes replace a one-row array. Each schema compresses to under 1 kB."""
     with start_monitored_platform(1) as (platform, monitor):

@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 from cachetools import LRUCache, cached
 
 from shardwire.limits import MAX_FILTER_LENGTH
+from shardwire.schema import compute_cache_weight
 
 Schema = TypeVar("Schema")
 Result = TypeVar("Result")
@@ -33,14 +34,15 @@ def cache_compilation(
             condition=threading.Condition(),
         )
         def compile_entry(text: str, schema: Schema) -> tuple[Result, int]:
+            weight = compute_cache_weight(schema, _CACHED_TEXT_LENGTH)
             if len(text) <= _SHORT_TEXT_LENGTH:
-                return compile_text(text, schema), _SHORT_TEXT_LENGTH
+                return compile_text(text, schema), max(weight, _SHORT_TEXT_LENGTH)
             with _long_text_lock:
                 # Collections of the growing syntax tree would take over half of the time.
                 was_enabled = gc.isenabled()
                 gc.disable()
                 try:
-                    return compile_text(text, schema), len(text)
+                    return compile_text(text, schema), max(weight, len(text))
                 finally:
                     if was_enabled:
                         gc.enable()

@@ -2,14 +2,13 @@
 
 from collections.abc import Iterable
 from contextlib import suppress
-from functools import lru_cache
 
 from shardwire.encoding import get_row_count, select_all_rows
 from shardwire.errors import ShardwireError
 from shardwire.expressions import Filter, compile_filter
 from shardwire.expressions.columns import ColumnResolver
 from shardwire.maintenance.messages import PinnedSelection
-from shardwire.schema import deserialize_schema
+from shardwire.schema import cache_by_schema_size, deserialize_schema
 from shardwire.store import BlockStore, StoredObject
 
 
@@ -39,7 +38,7 @@ def prune_extent(
         store.retain_blocks(extent_id, retained_columns, excluding_filters, max_sequence)
 
 
-@lru_cache(maxsize=64)
+@cache_by_schema_size(lambda selection: selection.schema, 64)
 def _compile_selection(selection: PinnedSelection) -> tuple[list[int], Filter | None]:
     schema = deserialize_schema(selection.schema)
     row_filter = None if selection.where is None else compile_filter(selection.where, schema)

@@ -36,7 +36,7 @@ from shardwire.manifest.deletions import (
 from shardwire.manifest.lineage import mark_changed_rows, select_lineage
 from shardwire.model import Extent, Lineage
 from shardwire.query.messages import Mutation
-from shardwire.schema import deserialize_schema, is_string_type
+from shardwire.schema import compute_cache_weight, deserialize_schema, is_string_type
 
 
 class RewrittenBlocks(NamedTuple):
@@ -114,7 +114,10 @@ class MutationPlan:
         return replacements
 
 
-@cached(LRUCache(64), condition=threading.Condition())
+@cached(
+    LRUCache(64, lambda plan: compute_cache_weight(plan.next_schema, 64)),
+    condition=threading.Condition(),
+)
 def compile_mutation(mutation: Mutation, serialized_schema: bytes) -> MutationPlan:
     return MutationPlan(mutation, deserialize_schema(serialized_schema))
 

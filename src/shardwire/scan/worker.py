@@ -33,6 +33,7 @@ from shardwire.scan.locating_messages import (
 from shardwire.scan.selection import Selection
 from shardwire.scan.sender import Sender
 from shardwire.scan.tickets import verify_ranges, verify_shard
+from shardwire.schema import compute_cache_weight
 
 # The count of a shard with 50,000 selected extents takes 2.4 MB.
 _MIN_COUNTER_BUDGET_BYTES = 32 << 20
@@ -46,7 +47,9 @@ class ScanService:
         self._bitmaps = BitmapCache(context.config.memory_bytes)
         self.sender = Sender(context)
         self._lock = threading.Lock()
-        self._selections: MutableMapping[bytes, Selection] = LRUCache(512)
+        self._selections: MutableMapping[bytes, Selection] = LRUCache(
+            512, lambda selection: compute_cache_weight(selection.ticket.schema, 512)
+        )
         # Receivers list their pieces shortly after the coordinator's count.
         budget_bytes = max(
             _MIN_COUNTER_BUDGET_BYTES, context.config.memory_bytes * _COUNTER_MEMORY_SHARE
