@@ -38,7 +38,7 @@ _OBJECT_KINDS: dict[str, Any] = {
     # The check of the schema refuses these.
     "container": list | tuple | dict | set,
 }
-_TIME_KINDS = {"timedelta64", "datetime64", "datetime", "date", "time", "timedelta"}
+_TIME_KINDS = {"datetime", "date", "time", "timedelta"}
 _NULL_TYPE_NAMES = {"NoneType", "NAType", "NaTType", "MaskedConstant"}
 # Polars exports objects as their addresses, and 128-bit integers in a private format.
 _NON_ARROW_POLARS_TYPES = {"Object", "Int128", "UInt128"}
@@ -129,6 +129,11 @@ def _convert_objects(values: Any, is_nan_null: bool = False) -> pa.Array | pa.Ch
     kinds = set(map(_get_object_kind, types))
     if len(kinds) > 1 and kinds not in ({"int", "float"}, {"int", "Decimal"}):
         raise ValueError(f"its values mix the types {' and '.join(sorted(kinds))}")
+    if kinds & {"datetime64", "timedelta64"}:
+        null = (np.datetime64 if kinds == {"datetime64"} else np.timedelta64)("NaT")
+        if len(units := {v.dtype for v in values if v is not None} - {null.dtype}) > 1:
+            raise ValueError(f"its values mix the types {' and '.join(sorted(map(str, units)))}")
+        return pa.array(_convert_time_unit(np.array([null if v is None else v for v in values])))
     if kinds & _TIME_KINDS:
         return _convert_times(values, pa.array(values))
     if kinds == {"int", "Decimal"}:
@@ -217,9 +222,6 @@ def _convert_times(values: list[Any], column: pa.Array) -> pa.Array:
         raise ValueError(f"its values mix the types {' and '.join(sorted(kinds))}")
     if kinds == {"time with a time zone"}:
         raise ValueError("a time of day cannot have a time zone")
-    if kinds & {"datetime64", "timedelta64"}:
-        null = (np.datetime64 if kinds == {"datetime64"} else np.timedelta64)("NaT")
-        return pa.array(_convert_time_unit(np.array([null if t is None else t for t in times])))
     # Arrow reads a pandas scalar as its base class, which has a smaller range.
     for value in values:
         if getattr(value, "unit", "ns") != "ns" and not _is_in_python_range(value):

@@ -20,6 +20,7 @@ from shardwire.arrays.categories import (
     merge_categories,
     record_categories,
 )
+from shardwire.client.splitting import merge_small_batches
 from shardwire.errors import InvalidRequestError
 from shardwire.schema import remove_recorded_dictionary
 
@@ -39,7 +40,8 @@ class DictionaryRecorder:
     def record_batches(self, batches: Iterable[pa.RecordBatch]) -> Iterable[pa.RecordBatch]:
         """Record a list at once, and a stream as the result is read."""
         recorded = map(self._record_batch, batches)
-        return list(recorded) if isinstance(batches, list) else recorded
+        # Merging unifies dictionaries, so it must follow the recording.
+        return list(recorded) if isinstance(batches, list) else merge_small_batches(recorded)
 
     def record_schema(self, schema: pa.Schema) -> None:
         """Add what another recorder has in the dictionary columns, which `schema` lists."""

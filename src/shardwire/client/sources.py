@@ -77,6 +77,8 @@ def convert_data(data: Any) -> Source:
             data = _convert_pandas_frame(data)
         elif _is_data_frame(data, "polars"):
             data = _convert_polars_frame(data)
+        elif isinstance(data, pa.ChunkedArray) or has_base_class(data, "polars", "Series"):
+            data = _flatten_struct_column(data)
         if isinstance(data, pa.Table):
             return Source(data.schema, _list_batches(data))
         if hasattr(data, "__arrow_c_stream__"):
@@ -88,6 +90,15 @@ def convert_data(data: Any) -> Source:
             ) from error
         raise InvalidRequestError(f"data cannot be converted to an Arrow table: {error}") from error
     return _convert_iterable(data)
+
+
+def _flatten_struct_column(data: Any) -> Any:
+    """The C stream interface cannot import structs with nulls or an offset as batches."""
+    column = convert_column("data", data)
+    if not pa.types.is_struct(column.type):
+        return data
+    fields = [field.with_nullable(field.nullable or column.null_count > 0) for field in column.type]
+    return pa.table(column.flatten(), schema=pa.schema(fields))
 
 
 def _convert_pandas_frame(frame: Any) -> pa.Table:
@@ -102,6 +113,9 @@ def _convert_pandas_frame(frame: Any) -> pa.Table:
         # Without rows, Arrow could not infer the type of objects.
         if entry["pandas_type"] == "empty":
             entry["pandas_type"] = pa.pandas_compat.get_logical_type(column.type)
+    # Arrow restores the label False as True, and fails on categorical labels. They stay text.
+    if any(level["pandas_type"] in ("bool", "categorical") for level in metadata["column_indexes"]):
+        metadata["column_indexes"] = []
     return pa.table(columns, names=schema.names, metadata={"pandas": json.dumps(metadata)})
 
 

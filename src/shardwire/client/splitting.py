@@ -1,7 +1,8 @@
-"""Cuts record batches by logical size, without copying them."""
+"""Cuts record batches by logical size without copying them, and merges tiny ones."""
 
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
@@ -9,6 +10,10 @@ from numpy.typing import NDArray
 
 from shardwire.encoding.arrow import get_format
 from shardwire.schema import get_fixed_size, is_string_type
+
+# Below this size, the objects of a column may take more memory than its values.
+_SMALL_COLUMN_BYTES = 4096
+_MERGED_BATCH_COUNT = 256
 
 
 class _RowSizes:
@@ -48,6 +53,27 @@ def _get_offsets(column: pa.Array) -> NDArray[np.signedinteger]:
 
 def measure_batches(batches: Iterable[pa.RecordBatch]) -> float:
     return sum(_RowSizes(batch).measure_rows(0, batch.num_rows) for batch in batches)
+
+
+def merge_small_batches(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+    """Merge runs of tiny batches, so that their logical size also bounds their memory."""
+    pending: list[pa.RecordBatch] = []
+    pending_bytes = 0.0
+    for batch in batches:
+        if pending and batch.schema != pending[0].schema:
+            yield from pending
+            pending, pending_bytes = [], 0.0
+        pending.append(batch)
+        pending_bytes += measure_batches([batch])
+        is_full = pending_bytes >= _SMALL_COLUMN_BYTES * batch.num_columns
+        if is_full or len(pending) == _MERGED_BATCH_COUNT:
+            # The union of several dictionaries may not fit their index type.
+            with suppress(pa.ArrowInvalid):
+                pending = [pa.concat_batches(pending)] if len(pending) > 1 else pending
+            if is_full or len(pending) > 1:
+                yield from pending
+                pending, pending_bytes = [], 0.0
+    yield from pending
 
 
 class BatchCursor:

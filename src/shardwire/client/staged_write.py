@@ -15,7 +15,7 @@ from shardwire.client.session import Session
 from shardwire.client.sources import open_source
 from shardwire.client.staging import Stager
 from shardwire.client.writing import OpenWrite, store_range_index
-from shardwire.errors import InvalidRequestError
+from shardwire.errors import InvalidRequestError, OutcomeUnknownError, ShardwireError
 from shardwire.schema import deserialize_schema, serialize_schema, validate_schema
 
 
@@ -52,6 +52,8 @@ class StagedWrite:
         validate_schema(schema)
         self._write = OpenWrite(session, name, schema, mode, replicas)
         self.handle = WriteHandle(self._write.plan, shard_count)
+        # The shards of a commit that has, or may have, taken effect.
+        self._committed_shards: list[StagedShard] | None = None
         weakref.finalize(self, self._write.stop_renewal)
         try:
             session.lease.renew()
@@ -71,9 +73,20 @@ class StagedWrite:
             raise InvalidRequestError(
                 f"results lack {len(missing)} of {len(indices)} shards, such as {missing[:10]}"
             )
+        staged, previous = [shards[index].shard for index in indices], self._committed_shards
+        if previous not in (None, staged):
+            raise InvalidRequestError(
+                "results differ from those of an earlier commit of this write: begin a new write"
+            )
         for schema in filter(None, dict.fromkeys(shards[index].dictionaries for index in indices)):
             self._write.recorder.record_schema(deserialize_schema(schema))
-        self._write.commit([shards[index].shard for index in indices])
+        self._committed_shards = staged
+        try:
+            self._write.commit(staged)
+        except ShardwireError as error:
+            if not isinstance(error, OutcomeUnknownError):
+                self._committed_shards = previous
+            raise
 
     def abort(self) -> None:
         """Free the staged shards."""

@@ -20,7 +20,7 @@ from shardwire.expressions.conditions import (
     Not,
     SortsBefore,
 )
-from shardwire.expressions.data_types import get_physical_range
+from shardwire.expressions.data_types import get_storage_range
 from shardwire.expressions.expression import Expression
 
 Parameters = ParamSpec("Parameters")
@@ -59,7 +59,7 @@ def build_comparison_test(
     if _may_saturate([bound], data_type):
         return OPAQUE
     is_float = pa.types.is_floating(data_type)
-    minimum, maximum = (-math.inf, math.inf) if is_float else get_physical_range(data_type)
+    minimum, maximum = (-math.inf, math.inf) if is_float else get_storage_range(data_type)
     if pa.types.is_boolean(data_type):
         minimum, maximum = 0, 1
     limit = minimum if is_upper_bound else maximum

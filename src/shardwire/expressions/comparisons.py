@@ -25,7 +25,7 @@ from shardwire.expressions.data_types import (
     OperandError,
     build_decimal_type,
     get_kind,
-    get_physical_range,
+    get_storage_range,
     get_unit,
     view_physical_values,
 )
@@ -220,7 +220,7 @@ def _find_equivalent_bound(
             below = float(nearest if float(nearest) <= value else np.nextafter(nearest, -np.inf))
             above = float(nearest if float(nearest) >= value else np.nextafter(nearest, np.inf))
     else:
-        minimum, maximum = get_physical_range(data_type)
+        minimum, maximum = get_storage_range(data_type)
         if not minimum <= value <= maximum:
             return None
         below, above = math.floor(value), math.ceil(value)

@@ -111,6 +111,11 @@ def get_unit(data_type: pa.DataType) -> Fraction | int:
 def get_physical_range(data_type: pa.DataType) -> tuple[int, int]:
     if pa.types.is_decimal(data_type):
         return 1 - 10**data_type.precision, 10**data_type.precision - 1
+    return get_storage_range(data_type)
+
+
+def get_storage_range(data_type: pa.DataType) -> tuple[int, int]:
+    """Include decimals beyond their precision, which Arrow arrays and files can hold."""
     if pa.types.is_unsigned_integer(data_type):
         return 0, (1 << data_type.bit_width) - 1
     return -(1 << data_type.bit_width - 1), (1 << data_type.bit_width - 1) - 1

@@ -16,7 +16,7 @@ from sqlglot.dialects import Dialect
 from sqlglot.errors import TokenError
 from sqlglot.tokenizer_core import Token, TokenType
 
-from shardwire.expressions.data_types import get_physical_range
+from shardwire.expressions.data_types import get_storage_range
 
 # No float32 overflows with this many digits.
 _MAX_NUMBER_LENGTH = 38
@@ -133,6 +133,6 @@ def parse_members(texts: list[str], data_type: pa.DataType) -> list[Any] | None:
     if data_type in (pa.float32(), pa.float64()):
         return list(pa.array(texts).cast(data_type).to_numpy().tolist())
     if pa.types.is_integer(data_type) and "." not in characters:
-        minimum, maximum = get_physical_range(data_type)
+        minimum, maximum = get_storage_range(data_type)
         return [value for value in map(int, texts) if minimum <= value <= maximum]
     return None
