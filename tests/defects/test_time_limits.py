@@ -325,11 +325,6 @@ def test_pulls_that_wait_for_a_slot_fail_within_stall_timeout(has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="TL6: Twelve pulls with costly filters: updates take 23 s",
-)
 @pytest.mark.idle_cores
 def test_small_commands_are_prompt_beside_pulls_with_costly_filters(has_trigger):
     """P3.a, B3: the control has 4 pulls instead of 12. Both saturate the cores."""

@@ -108,6 +108,23 @@ def test_overrunning_task_does_not_block_other_jobs():
     scheduler.get_job(LOCAL_TENANT, "query").submit_task(has_finished.set).result(30)
 
 
+@pytest.mark.parametrize(
+    ("tenant", "used_seconds"), [(LOCAL_TENANT, 0), (LOCAL_TENANT, 1), ("lab", 0)]
+)
+def test_overrunning_pulls_leave_threads_for_small_jobs(tenant, used_seconds):
+    scheduler, has_finished = Scheduler(1, 0), threading.Event()
+    for index in range(20):
+        pull = scheduler.get_job("lab", f"pull{index}")
+        pull.cpu_seconds = pull.expected_task_seconds = 10
+        blocked = pull.submit_task(has_finished.wait)
+    # Without a reserve, the pulls take all spare threads within 0.5 s.
+    wait([blocked], 1)
+    job = scheduler.get_job(tenant, "small")
+    job.cpu_seconds = job.expected_task_seconds = used_seconds
+
+    job.submit_task(has_finished.set).result(10)
+
+
 def test_memory_is_refused_until_it_is_released():
     budget = MemoryBudget(100)
     with (

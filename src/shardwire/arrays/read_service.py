@@ -16,6 +16,7 @@ from shardwire.manifest.pruning import list_excluded_shards
 from shardwire.model import Version, get_original_id
 from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.scan.messages import ScanTicket
+from shardwire.scan.scheduler import READ_JOB_PREFIX
 from shardwire.scan.tickets import sign_shards
 from shardwire.schema import deserialize_schema
 
@@ -42,7 +43,7 @@ class ReadService:
         # Equal reads get equal tickets, so they share the senders' cached selections.
         identity = msgpack.encode((caller.name, version.id, column_indices, request.where, subset))
         ticket = ScanTicket(
-            id=f"read:{hashlib.sha256(identity).hexdigest()}",
+            id=f"{READ_JOB_PREFIX}{hashlib.sha256(identity).hexdigest()}",
             holder=caller.name,
             array=version.array,
             version_id=version.id,

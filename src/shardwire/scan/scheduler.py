@@ -31,6 +31,8 @@ LOCAL_TENANT = "local requests"
 COMPACTION_TENANT = "background compaction"
 # Gets a third of the CPU time however many other tenants are busy.
 REPAIR_TENANT = "background repair"
+# Starts the job ID of a client's read, whose tenant is its user.
+READ_JOB_PREFIX = "read:"
 
 _INITIAL_WEIGHT = 64
 # A job's weight halves each time that it has used all cores for this long.
@@ -44,6 +46,8 @@ _TASK_SECONDS = 0.005
 _OVERRUN_SECONDS = 0.05
 # Spare threads have normal priority, and also run the first tasks of local requests.
 _SPARE_THREAD_COUNT = 8
+# A job leaves this many idle if its tasks overrun, and as many again unless it is a user's command.
+_RESERVED_SPARE_COUNT = 2
 _RETAINED_JOB_COUNT = 4096
 
 _get_virtual_time = attrgetter("virtual_time")
@@ -222,9 +226,21 @@ class Scheduler:
         is_overrun = time.monotonic() - latest_time > _OVERRUN_SECONDS
         for tenant in sorted(self._waiting_tenants, key=_get_virtual_time):
             idle_jobs = (job for job in tenant.waiting_jobs if not job.running_count)
-            if jobs := [job for job in idle_jobs if is_overrun or job.is_interactive]:
+            if jobs := [
+                job
+                for job in idle_jobs
+                if job.is_interactive or (is_overrun and self._may_take_spare(job))
+            ]:
                 return min(jobs, key=_get_virtual_time)
         return None
+
+    def _may_take_spare(self, job: Job) -> bool:
+        """A task cannot be preempted, so costly pulls must not occupy every spare thread."""
+        is_costly = job.expected_task_seconds > _OVERRUN_SECONDS
+        is_bulk = job.tenant.name != LOCAL_TENANT and not job.id.startswith(READ_JOB_PREFIX)
+        unstarted_count = self.thread_count + _SPARE_THREAD_COUNT - self._started_thread_count
+        reserved_count = _RESERVED_SPARE_COUNT * (is_costly + is_bulk)
+        return self._idle_spare_count + unstarted_count > reserved_count
 
     def _run_next_task(self, wait_for_job: Callable[[], Job]) -> None:
         with self._lock:
