@@ -532,11 +532,6 @@ def test_small_commands_are_prompt_10_seconds_after_an_overload(has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="TL9: A query that times out raises NodeUnreachableError",
-)
 @pytest.mark.idle_cores
 def test_query_that_exceeds_its_timeout_raises_a_timeout_error(has_trigger):
     """L7, C3: 24 long queries of different classes run at once, and in the control one."""

@@ -30,6 +30,8 @@ from shardwire.statement_time import bind_time, split_time
 _MIN_QUERY_LIMIT, _MIN_MUTATION_LIMIT = 8, 4
 # A shorter wait for admission does not explain a timeout.
 _MIN_WAIT_FRACTION = 0.05
+_ERROR_MARGIN_SECONDS = 0.9
+_MIN_SCAN_TIMEOUT_SECONDS = 0.1
 
 
 async def _admit_query(
@@ -60,9 +62,10 @@ async def _run_query(
     array = await authorize_query(context, caller, request.sql)
     version = await load_current_version(context, caller, array)
     message = messages.RunQueryRequest(request, caller.name, caller.user_id, version)
-    return await scan_version(
-        context, version, messages.RUN_QUERY, message, request.timeout, caller.name
-    )
+    # A retry has less time left than the statement's limit, and the error must reach the caller.
+    remaining_seconds = current_call.get().get_remaining_seconds() - _ERROR_MARGIN_SECONDS
+    timeout = min(request.timeout, max(remaining_seconds, _MIN_SCAN_TIMEOUT_SECONDS))
+    return await scan_version(context, version, messages.RUN_QUERY, message, timeout, caller.name)
 
 
 async def _run_mutation(

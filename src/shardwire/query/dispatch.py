@@ -1,6 +1,7 @@
 """Keeps a statement's work off the event loop: parsing on a thread, and scans on the worker."""
 
 import asyncio
+import time
 from collections.abc import Callable
 
 from shardwire.arrays import records
@@ -9,6 +10,8 @@ from shardwire.context import ControlContext
 from shardwire.errors import (
     ConflictError,
     DataUnavailableError,
+    NodeUnreachableError,
+    StatementTimeoutError,
 )
 from shardwire.model import Version
 from shardwire.rpc.endpoint import Endpoint, Request, Response
@@ -31,6 +34,7 @@ async def scan_version(
     timeout: float,
     holder: str,
 ) -> Response:
+    deadline = time.monotonic() + timeout
     call = context.rpc.call_data(
         context.config.address, endpoint, request, timeout=timeout + _WORKER_MARGIN_SECONDS
     )
@@ -38,6 +42,11 @@ async def scan_version(
         with get_lease(context).hold_version(version, holder):
             return await context.worker.wait_for_call(call)
     except DataUnavailableError as error:
+        if isinstance(error, NodeUnreachableError) and time.monotonic() >= deadline:
+            # A busy worker starts its timer late. No scan commits, so the statement had no effect.
+            raise StatementTimeoutError(
+                f"the statement exceeded its time limit, timeout={timeout:.3g} s"
+            ) from None
         # The rows may have been moved, or collected before the pin. The client retries this error.
         if (await records.load_array(context.catalog, version.array)).version != version:
             raise ConflictError(f"array {version.array!r} changed during a scan: {error}") from None
