@@ -28,7 +28,7 @@ from shardwire.errors import (
     InvalidRequestError,
     PermissionDeniedError,
 )
-from shardwire.limits import check_limit
+from shardwire.limits import MAX_LEASED_RECORDS_PER_USER, check_limit
 from shardwire.model import Version, generate_id
 from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Caller
@@ -108,6 +108,9 @@ class WriteService:
         self, request: messages.RenewLeaseRequest, caller: Caller
     ) -> messages.MemberList:
         """Skip the records whose grant was revoked, so that they expire and the others do not."""
+        # A client that has just passed its limit must still renew its earlier handles.
+        handle_count = len(request.intents) + len(request.pins)
+        check_limit("handle count of a lease", handle_count, 2 * MAX_LEASED_RECORDS_PER_USER)
         is_allowed = partial(self._context.authorizer.is_allowed, caller)
         keys = [
             records.get_intent_key(intent.intent_id)

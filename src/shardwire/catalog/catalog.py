@@ -51,6 +51,8 @@ from shardwire.limits import check_limit
 # etcd's default limits (128 operations, 1.5 MiB), less room for the epoch and the writer slot.
 MAX_OPERATION_COUNT = 120
 MAX_TRANSACTION_BYTES = 1_400_000
+# Requests supply parts of keys. The longest valid key has a few names.
+_MAX_KEY_LENGTH = 4096
 _STATE_FILE = "catalog-state"
 
 
@@ -199,6 +201,7 @@ class Catalog:
 
     async def read(self, ranges: Sequence[KeyRange]) -> ReadResult:
         check_limit("catalog read count", len(ranges), MAX_OPERATION_COUNT)
+        _validate_keys(key_range.start for key_range in ranges)
         try:
             return await self._read_verified(ranges)
         except CatalogUnavailableError:
@@ -376,8 +379,17 @@ async def _read_with_offset(
     )
 
 
+def _validate_keys(keys: Iterable[str]) -> None:
+    check_limit(
+        "length of a name or ID with its catalog prefix",
+        max(map(len, keys), default=0),
+        _MAX_KEY_LENGTH,
+    )
+
+
 def _validate_transaction(transaction: Transaction) -> None:
     puts, deletes = transaction.puts, transaction.deletes
+    _validate_keys([*transaction.expected, *puts, *deletes])
     if duplicates := puts.keys() & set(deletes):
         raise ValueError(f"transaction both puts and deletes {sorted(duplicates)}")
     check_limit("catalog comparison count", len(transaction.expected), MAX_OPERATION_COUNT)

@@ -16,7 +16,7 @@ from shardwire.errors import (
     OverloadedError,
     StatementTimeoutError,
 )
-from shardwire.limits import MAX_QUERY_LENGTH, check_limit
+from shardwire.limits import MAX_COLUMN_COUNT, MAX_FILTER_LENGTH, MAX_QUERY_LENGTH, check_limit
 from shardwire.query import messages
 from shardwire.query.authorization import authorize_query
 from shardwire.query.dispatch import scan_version
@@ -86,6 +86,10 @@ def _classify_mutation(request: messages.MutateRequest) -> Admission:
 
 
 def _bind_mutation(mutation: messages.Mutation, unix_seconds: float) -> messages.Mutation:
+    check_limit("filter length", len(split_time(mutation.where or "")[0]), MAX_FILTER_LENGTH)
+    check_limit("assignment count", len(mutation.assignments or ()), MAX_COLUMN_COUNT)
+    length = sum(len(split_time(text)[0]) for _, text in mutation.assignments or ())
+    check_limit("length of the assignments", length, MAX_QUERY_LENGTH)
     assignments = mutation.assignments and tuple(
         (column, bind_time(text, unix_seconds)) for column, text in mutation.assignments
     )

@@ -22,9 +22,14 @@ from shardwire.errors import (
     OverloadedError,
     PermissionDeniedError,
 )
-from shardwire.limits import MAX_REQUEST_BYTES, check_limit, suggest_name
+from shardwire.limits import (
+    MAX_BUFFERED_REQUEST_BYTES_PER_USER,
+    MAX_REQUEST_BYTES,
+    check_limit,
+    suggest_name,
+)
 from shardwire.rpc import protocol
-from shardwire.rpc.admission import ConnectionTable, RateLimiter
+from shardwire.rpc.admission import CallerBudget, ConnectionTable, RateLimiter
 from shardwire.rpc.control_listener import ControlListener, HttpConnection
 from shardwire.rpc.endpoint import Access, Caller, Endpoint, Request, Response
 from shardwire.rpc.gates import CommandGates
@@ -111,6 +116,7 @@ class ControlServer:
         self._predict_caller = predict_caller
         self._table = ConnectionTable()
         self._rate_limiter = RateLimiter()
+        self._user_bodies = CallerBudget("request", MAX_BUFFERED_REQUEST_BYTES_PER_USER)
 
     def register(
         self,
@@ -225,7 +231,9 @@ class ControlServer:
         prediction = self._predict_request(request, route)
         if route is None or prediction is None:
             route, caller = await self._admit_request(request, stream, route)
-            result = await route.respond(await _read_body(request), caller)
+            size = min(request.content_length or 0, MAX_REQUEST_BYTES)
+            with self._user_bodies.reserve_bytes(caller, size if caller.kind is Access.USER else 0):
+                result = await route.respond(await _read_body(request), caller)
         else:
             body = await _read_body(request)
             speculation = asyncio.ensure_future(route.respond(body, prediction.caller))
