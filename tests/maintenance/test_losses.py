@@ -7,6 +7,7 @@ import pytest
 
 import shardwire
 from shardwire.cli.main import main
+from tests.cluster.test_membership import list_dead_nodes, read_worker_view
 from tests.polling import wait_until
 from tests.security.endpoints import NodeCaller
 
@@ -100,8 +101,11 @@ def test_rows_of_an_unreachable_holder_are_deleted_only_on_request(cluster):
     cluster.get_node(3).resume()
     assert client.delete_lost_rows("ids", include_unavailable=True) == 0
     wait_until(lambda: client.describe("ids").unavailable_ranges == [])
+    wait_until(lambda: not list_dead_nodes(read_worker_view(cluster.get_node(0))))
 
     cluster.get_node(3).kill(wipe=True)
     wait_until(lambda: client.describe("ids").unavailable_ranges == ranges)
+    # The deletion is refused until the node's failure has been reported.
+    wait_until(lambda: list_dead_nodes(read_worker_view(cluster.get_node(0))) == [3])
     assert client.delete_lost_rows("ids", include_unavailable=True) == len(ranges[0])
     assert_only_ranges_are_missing(client, "ids", 1_000_000, ranges)
