@@ -120,6 +120,8 @@ class _Scope:
         self._qualifier = select.args["from_"].this.alias_or_name
         # By folded alias, and then by exact alias.
         self._aliased_outputs: dict[str, dict[str, exp.Expr]] = {}
+        self._quoted_aliases: set[str] = set()
+        self._group_keys: list[exp.Expr] = []
         self._copied_node_count = self.copied_length = 0
         self.aliases: list[str] = []
         self.outputs: list[exp.Expr] = []
@@ -146,7 +148,10 @@ class _Scope:
             # Constants next to an aggregate are not keys, so empty input still gives one row.
             has_aggregate = len(keys) < len(self.outputs)
             return [key for key in keys if key.find(exp.Column) or not has_aggregate]
-        return [self._find_by_ordinal(key) or self.resolve_names(key) for key in group.expressions]
+        self._group_keys = [
+            self._find_by_ordinal(key) or self.resolve_names(key) for key in group.expressions
+        ]
+        return self._group_keys
 
     def resolve_sort_key(self, key: exp.Ordered) -> SortKey:
         check_arguments(key, "this", "desc", "nulls_first")
@@ -170,27 +175,43 @@ class _Scope:
         self.outputs.append(output)
         if item.alias:
             self._aliased_outputs.setdefault(item.alias.casefold(), {})[item.alias] = output
+            if item.args["alias"].args.get("quoted"):
+                self._quoted_aliases.add(item.alias)
 
     def _resolve_column(
         self, column: exp.Column, prefers_alias: Callable[[exp.Expr], bool]
     ) -> exp.Expr:
         self._check_qualifier(column)
-        aliased = None if column.table else self._find_aliased_output(column.name)
-        if aliased and not self._resolver.list_matches(column.name):
-            return self._copy_output(aliased)
-        resolved = _build_column(self._schema.field(self._resolver.get_index(column.name)).name)
-        if aliased and prefers_alias(resolved) and not column.find_ancestor(exp.AggFunc):
-            return self._copy_output(aliased)
+        name = column.name
+        has_alias = not column.table and name.casefold() in self._aliased_outputs
+        if has_alias and not self._resolver.list_matches(name):
+            return self._copy_output(self._find_aliased_output(name))
+        resolved = _build_column(self._schema.field(self._resolver.get_index(name)).name)
+        if (
+            has_alias
+            and prefers_alias(resolved)
+            and not column.find_ancestor(exp.AggFunc)
+            and not self._is_alias_shadowed(name)
+        ):
+            return self._copy_output(self._find_aliased_output(name))
         return resolved
 
-    def _find_aliased_output(self, name: str) -> exp.Expr | None:
-        """An exact alias or column name takes precedence over an alias in another letter case."""
-        outputs = self._aliased_outputs.get(name.casefold(), {})
-        if name in outputs or self._schema.get_field_index(name) >= 0:
-            return outputs.get(name)
+    def _is_alias_shadowed(self, name: str) -> bool:
+        """An output column hides an alias in another letter case; a group key, a quoted one."""
+        aliases, column = self._aliased_outputs[name.casefold()], _build_column(name)
+        return name not in aliases and (
+            ("", column) in zip(self.aliases, self.outputs, strict=True)
+            or (column in self._group_keys and self._quoted_aliases.issuperset(aliases))
+        )
+
+    def _find_aliased_output(self, name: str) -> exp.Expr:
+        """An exact alias takes precedence over an alias in another letter case."""
+        outputs = self._aliased_outputs[name.casefold()]
+        if name in outputs:
+            return outputs[name]
         if len(outputs) > 1:
             raise InvalidRequestError(f"name {name!r} is ambiguous: it matches several aliases")
-        return next(iter(outputs.values()), None)
+        return next(iter(outputs.values()))
 
     def _check_qualifier(self, column: exp.Column) -> None:
         if column.table and column.table.casefold() != self._qualifier.casefold():
