@@ -1,11 +1,15 @@
 """Regressions and gaps of the fixes to SQL, files and Python input. Each `control` passes."""
 # ruff: noqa: F811
 
+import numpy as np
+
 from tests.defects.test_connectors import (
+    check_command,
     client,  # noqa: F401
     list_cases,
     name,  # noqa: F401
     platform,  # noqa: F401
+    read_column,
 )
 
 
@@ -29,3 +33,12 @@ def test_order_by_prefers_unquoted_alias_to_unselected_column(client, name, alia
     client.write(name, {"delta": [-9, 1]})
     sql = f"SELECT abs(delta) AS {alias} FROM {name} ORDER BY delta DESC LIMIT 1"
     assert client.query(sql)[0].to_pylist() == [9]
+
+
+@list_cases("text", control="149597.8707", distance="149597870.7", exponent="6.02214076e23")
+def test_large_measurement_appends_to_float32(client, name, tmp_path, text):
+    """FV3."""
+    client.write(name, {"x": np.ones(1, np.float32)})
+    path = write_text(tmp_path / "rows.csv", f"x\n{text}\n")
+    check_command("load", name, path, "--mode", "append")
+    assert read_column(client, name, "x") == [1, np.float32(text)]

@@ -16,7 +16,7 @@ class RoundedNumber:
     text: str
     # False if the text is the float printed with surplus digits, as by %.17g.
     has_lost_digits: bool
-    # False if only the fraction is rounded, even up to the next integer.
+    # False if only the fraction is rounded, even up to the next integer, and for a measurement.
     has_other_whole_part: bool
 
 
@@ -48,7 +48,16 @@ def iterate_rounded_numbers(texts: pa.Array, values: pa.Array) -> Iterator[Round
         if number not in (exact, Decimal(str(value)), Decimal(str(float(value)))):
             has_lost_digits = _EXACT_CONTEXT.quantize(exact, number) != number
             error = _EXACT_CONTEXT.subtract(number, exact).copy_abs() if exact else 0
-            yield RoundedNumber(text, has_lost_digits, has_lost_digits and error >= 1)
+            is_changed = has_lost_digits and error >= 1
+            is_measurement = _is_measurement(text, number, values.type)
+            yield RoundedNumber(text, has_lost_digits, is_changed and not is_measurement)
+
+
+def _is_measurement(text: str, number: Decimal, data_type: pa.DataType) -> bool:
+    """Return whether `text` omits whole digits, or has float notation and a narrow `data_type`."""
+    if data_type == pa.float64():
+        return int(number.as_tuple().exponent) > 0
+    return not text.lstrip("+-").isdecimal()
 
 
 def _extract_digits(texts: pa.Array) -> pa.Array:
