@@ -42,3 +42,17 @@ def test_large_measurement_appends_to_float32(client, name, tmp_path, text):
     path = write_text(tmp_path / "rows.csv", f"x\n{text}\n")
     check_command("load", name, path, "--mode", "append")
     assert read_column(client, name, "x") == [1, np.float32(text)]
+
+
+@list_cases(
+    ("text", "type_name"),
+    control=("0.1", "float32"),
+    float32=("48.8583701", "float32"),
+    float64=("3.14159265358979323846", "float64"),
+)
+def test_csv_key_matches_the_row_loaded_from_it(client, name, tmp_path, text, type_name):
+    """FV1."""
+    path = write_text(tmp_path / "keys.csv", f"x\n{text}\n")
+    check_command("load", name, path, "--type", f"x={type_name}")
+    assert client.read(name, where=f"x = {text}").read_all().num_rows == 1
+    assert len(check_command("export", name, "-", "--keys", path).stdout.splitlines()) == 2

@@ -5,6 +5,7 @@ from contextlib import suppress
 from decimal import Decimal
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from shardwire.expressions.rounding import parse_numbers
 from shardwire.files.csv_types import normalize_numbers
@@ -40,11 +41,30 @@ def parse_keys(texts: pa.Array, target: pa.DataType) -> pa.Array:
     """Return null, which matches no row, for a valid number or time that `target` cannot hold."""
     if is_timestamp_or_date(target):
         return TimeParser().parse_times(texts, target, is_lenient=True)
+    if pa.types.is_floating(target):
+        return _parse_float_keys(normalize_numbers(texts, "."), target)
     with suppress(ValueError):
         return parse_values(texts, target)
     return _parse_number_keys(
         pa.array(map(_format_plain_number, texts.to_pylist()), pa.string()), target
     )
+
+
+def _parse_float_keys(texts: pa.Array, target: pa.DataType) -> pa.Array:
+    """Round as a load does. Overflow, underflow and a changed integer give null."""
+    # A load parses float16 as float64.
+    values = texts.cast(pa.float64() if pa.types.is_float16(target) else target).cast(target)
+    numbers = iterate_rounded_numbers(texts, values)
+    changed_texts = pa.array(
+        (each.text for each in numbers if each.has_other_whole_part), texts.type
+    )
+    widened = values.cast(pa.float64())
+    is_out_of_range = pc.and_(
+        pc.or_(pc.is_inf(widened), pc.equal(widened, 0)),
+        pc.match_substring_regex(texts, "^[^eE]*[1-9]"),
+    )
+    is_null = pc.or_(is_out_of_range, pc.is_in(texts, changed_texts))
+    return pc.if_else(is_null, None, widened).cast(target)
 
 
 def _format_plain_number(text: str | None) -> str | None:
