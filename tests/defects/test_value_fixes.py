@@ -56,3 +56,11 @@ def test_csv_key_matches_the_row_loaded_from_it(client, name, tmp_path, text, ty
     check_command("load", name, path, "--type", f"x={type_name}")
     assert client.read(name, where=f"x = {text}").read_all().num_rows == 1
     assert len(check_command("export", name, "-", "--keys", path).stdout.splitlines()) == 2
+
+
+@list_cases("postcode", control=110099, like_month=110001)
+def test_timestamp_format_keeps_other_integer_columns(client, name, tmp_path, postcode):
+    """FV2."""
+    path = write_text(tmp_path / "rows.csv", f"month,postcode\n202401,{postcode}\n")
+    check_command("load", name, path, "--timestamp-format", "%Y%m", "--type", "month=timestamp[s]")
+    assert read_column(client, name, "postcode") == [postcode]

@@ -205,3 +205,8 @@ def test_line_with_only_spaces_is_an_empty_line(read_csv):
 def test_wrong_delimiter_is_named_although_a_value_has_a_comma(read_csv):
     with pytest.raises(InvalidRequestError, match="pass --delimiter ';'"):
         read_csv("a;b\n1;2,5\n")
+
+
+def test_times_inferred_from_integers_give_a_warning(read_csv, caplog):
+    read_csv("x\n110001\n", timestamp_formats=["%Y%m"])
+    assert "loads as times" in caplog.text

@@ -164,6 +164,9 @@ class CsvFile:
         field, data_type = self.inferred_schema.field(index), self._choose_type(index)
         if data_type == field.type and self._sample is not None:
             warn_about_column(self._path, field, self._sample[index])
+        elif field.type == pa.int64() and is_timestamp_or_date(data_type):
+            message = "warning: integer column %r of %s loads as times; see --type"
+            logger.warning(message, field.name, self._path)
         return data_type
 
     def _choose_type(self, index: int) -> pa.DataType:
@@ -182,14 +185,20 @@ class CsvFile:
         formats = self._options.timestamp_formats
         if not formats or (is_timestamp_or_date(field.type) and self._time_parser.accepts_iso):
             return None
-        # A single directive, such as %Y or %s, also matches numbers that are not times.
-        if field.type == pa.int64() and any(each.count("%") < 2 for each in formats):
+        if field.type == pa.int64() and not self._can_infer_times_from_integers():
             return None
         try:
             return self._time_parser.infer_type(texts.view(pa.string()))
         except ValueError as error:
             message = self._format_column_error(field.with_type(pa.timestamp("s")), error)
             raise InvalidRequestError(message) from None
+
+    def _can_infer_times_from_integers(self) -> bool:
+        """A format also matches other numbers, above all a single directive such as %Y or %s."""
+        types = map(parse_type, self._options.column_types.values())
+        return not any(map(is_timestamp_or_date, types)) and all(
+            each.count("%") > 1 for each in self._options.timestamp_formats
+        )
 
     def _format_column_error(self, field: pa.Field, error: Exception) -> str:
         hint = ", or check --timestamp-format" if is_timestamp_or_date(field.type) else ""
