@@ -64,3 +64,14 @@ def test_timestamp_format_keeps_other_integer_columns(client, name, tmp_path, po
     path = write_text(tmp_path / "rows.csv", f"month,postcode\n202401,{postcode}\n")
     check_command("load", name, path, "--timestamp-format", "%Y%m", "--type", "month=timestamp[s]")
     assert read_column(client, name, "postcode") == [postcode]
+
+
+@list_cases("subdirectory", control=".", nested="data")
+def test_constant_partition_above_a_varying_one_is_loaded(client, name, tmp_path, subdirectory):
+    """FV8."""
+    paths = [
+        write_text(tmp_path / f"year=2026/month={month}/{subdirectory}/rows.csv", "x\n1\n")
+        for month in (1, 2)
+    ]
+    check_command("load", name, *paths)
+    assert client.describe(name).schema.names == ["x", "year", "month"]

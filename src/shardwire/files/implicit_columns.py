@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
-from itertools import takewhile
+from itertools import groupby, takewhile
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -26,11 +26,17 @@ def read_partitions(paths: Sequence[Path], array_schema: pa.Schema | None) -> di
         parts = (part for part in reversed(path.parent.parts) if not part.startswith(_UNION_PREFIX))
         matches = takewhile(bool, map(_PARTITION_PATTERN.fullmatch, parts))
         names.update(unquote(match[1]) for match in matches if match)
+    names.update(name for row in rows for name, _ in row.items() ^ rows[0].items())
+    # Adjacent partition directories belong to one data set.
+    for path in paths:
+        for _, run in groupby(map(_PARTITION_PATTERN.fullmatch, path.parent.parts), bool):
+            if (run_names := {unquote(match[1]) for match in run if match}) & names:
+                names |= run_names
     columns = {}
     for name in dict.fromkeys(name for row in rows for name in row):
         texts = pa.array([row.get(name) for row in rows], pa.string())
         # A common ancestor, such as run=5/output/, is outside the data set.
-        if name not in names and len(texts.unique()) == 1:
+        if name not in names:
             continue
         if array_schema is None:
             columns[name] = _convert_partition_values(texts)
