@@ -1,7 +1,10 @@
 """Regressions and gaps of the fixes to SQL, files and Python input. Each `control` passes."""
 # ruff: noqa: F811
 
+from datetime import datetime
+
 import numpy as np
+import pyarrow as pa
 
 from tests.defects.test_connectors import (
     check_command,
@@ -75,3 +78,24 @@ def test_constant_partition_above_a_varying_one_is_loaded(client, name, tmp_path
     ]
     check_command("load", name, *paths)
     assert client.describe(name).schema.names == ["x", "year", "month"]
+
+
+@list_cases(
+    ("text", "time_format"),
+    control=("2 Jan 2024", "%d %b %Y"),
+    full_name=("2 January 2024", "%d %b %Y"),
+    short_name=("2 Jan 2024", "%d %B %Y"),
+)
+def test_month_directive_matches_both_name_forms(client, name, tmp_path, text, time_format):
+    """FV6."""
+    path = write_text(tmp_path / "rows.csv", f"x\n{text}\n")
+    check_command("load", name, path, "--timestamp-format", time_format)
+    assert read_column(client, name, "x") == [datetime(2024, 1, 2)]
+
+
+@list_cases("suffix", control="UTC", directive="%Z")
+def test_utc_text_appends_to_the_type_of_earlier_loads(client, name, tmp_path, suffix):
+    """FV6: 0.4.0 created timestamp[s] from this file and format."""
+    client.write(name, {"x": pa.array([0], pa.timestamp("s"))})
+    path = write_text(tmp_path / "rows.csv", "x\n2024-01-02 03:04:05 UTC\n")
+    check_command("load", name, path, "--mode", "append", "--timestamp-format", f"%F %T {suffix}")

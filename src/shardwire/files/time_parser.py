@@ -8,6 +8,8 @@ import re
 from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
+from functools import cache
+from itertools import product
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -43,6 +45,8 @@ class TimeMismatchError(ValueError):
 class _Time(NamedTuple):
     nanoseconds: int
     has_zone: bool
+    # True for the names UTC and GMT, whose ticks are the same in a type without a zone.
+    has_utc_name: bool = False
 
 
 class TimeParser:
@@ -83,7 +87,7 @@ class TimeParser:
 
         def count_ticks(text: str) -> int | None:
             time = self._parse_time(text)
-            if time.has_zone != (not is_date and bool(target.tz)):
+            if not time.has_utc_name and time.has_zone != (not is_date and bool(target.tz)):
                 article = "a" if time.has_zone else "no"
                 raise ValueError(f"{text!r} has {article} zone offset, unlike the type {target}")
             unit = _UNIT_NANOSECONDS["day" if is_date else target.unit]
@@ -145,15 +149,31 @@ def _apply_format(text: str, time_format: str) -> _Time | None:
         time_format = time_format.replace("%Z", "GMT" if "GMT" in text else "UTC")
     if time_format.endswith("%z") and re.search(r"[+-]\d\d$", text):
         text += "00"
-    try:
-        value = datetime.strptime(text, time_format)
-    except (ValueError, re.error):
+    if (value := _parse_datetime(text, time_format)) is None:
         return None
     # Numbers without a separator need all their digits: strptime reads 241112 as 2411-01-02.
     for part in _ADJACENT_NUMBERS_PATTERN.findall(time_format):
         if value.strftime(part.replace("%Y", f"{value.year:04}")) not in text:
             return None
-    return _convert_datetime(value.replace(tzinfo=value.tzinfo or UTC) if has_zone_name else value)
+    time = _convert_datetime(value)
+    return _Time(time.nanoseconds, True, True) if has_zone_name and not time.has_zone else time
+
+
+def _parse_datetime(text: str, time_format: str) -> datetime | None:
+    for variant in _list_name_variants(time_format):
+        with suppress(ValueError, re.error):
+            return datetime.strptime(text, variant)
+    return None
+
+
+@cache
+def _list_name_variants(time_format: str) -> list[str]:
+    """As in the C library, a month or weekday directive matches the full and the short name."""
+    choices = [
+        (part, part.swapcase()) if part in ("%a", "%A", "%b", "%B") else (part,)
+        for part in re.split("(%.)", time_format)
+    ]
+    return list(map("".join, product(*choices)))
 
 
 def _parse_iso(text: str) -> _Time | None:
