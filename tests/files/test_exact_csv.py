@@ -10,7 +10,7 @@ import pyarrow as pa
 import pytest
 
 from shardwire import InvalidRequestError
-from shardwire.files import csv_chunks, csv_reader, writer
+from shardwire.files import csv_chunks, csv_reader, time_parser, writer
 from shardwire.files.formats import CsvOptions, infer_format
 from shardwire.files.reader import open_files
 
@@ -210,3 +210,18 @@ def test_wrong_delimiter_is_named_although_a_value_has_a_comma(read_csv):
 def test_times_inferred_from_integers_give_a_warning(read_csv, caplog):
     read_csv("x\n110001\n", timestamp_formats=["%Y%m"])
     assert "loads as times" in caplog.text
+
+
+@pytest.mark.parametrize("time_format", ["%d/%m/%Y %H:%M:%S", "%Y%m%d%H", "%H.%M (%Y-%d-%m)"])
+def test_padded_times_are_not_parsed_in_python(read_csv, monkeypatch, time_format):
+    monkeypatch.delattr(time_parser.TimeParser, "_parse_time")
+    expected = datetime(2024, 3, 4, 5)
+    actual = read_csv(f"x\n{expected:{time_format}}\n\n", timestamp_formats=[time_format])
+    assert actual == {"x": [expected, None]}
+
+
+@pytest.mark.parametrize("text", ["29/02/2023 00", "01/01/2024 24", "01/01/9999 00"])
+def test_padded_time_out_of_range_is_refused(read_csv, text):
+    options = {"timestamp_formats": ["%d/%m/%Y %H"], "column_types": {"x": "timestamp[ns]"}}
+    with pytest.raises(InvalidRequestError, match=text):
+        read_csv(f"x\n{text}\n", **options)

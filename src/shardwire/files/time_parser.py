@@ -13,6 +13,7 @@ from itertools import product
 from typing import NamedTuple
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from shardwire.errors import InvalidRequestError
 
@@ -62,6 +63,8 @@ class TimeParser:
 
     def infer_type(self, texts: pa.Array) -> pa.DataType | None:
         """Return the timestamp type of these strings, or None if they are not all times."""
+        if self._parse_padded_numbers(texts, pa.timestamp("s")) is not None:
+            return pa.timestamp("s")
         try:
             times = [self._parse_time(text.as_py()) for text in texts.drop_null().unique()]
         except TimeMismatchError:
@@ -83,6 +86,8 @@ class TimeParser:
             with suppress(pa.ArrowInvalid):
                 texts[:1].cast(target)
                 return texts.cast(target)
+        if (times := self._parse_padded_numbers(texts, target)) is not None:
+            return times
         is_date = pa.types.is_date(target)
 
         def count_ticks(text: str) -> int | None:
@@ -103,6 +108,25 @@ class TimeParser:
         return (
             pa.array(ticks, pa.date32() if is_date else target).cast(target).take(encoded.indices)
         )
+
+    def _parse_padded_numbers(self, texts: pa.Array, target: pa.DataType) -> pa.Array | None:
+        """Reorder the fields into ISO 8601 for Arrow. Return None if any text needs strptime."""
+        parts = re.split("%(.)", self._formats[0]) if len(self._formats) == 1 else []
+        directives = parts[1::2]
+        iso_order = "YmdHMS"[: max(3, len(directives))]
+        if sorted(directives) != sorted(iso_order):
+            return None
+        parts[::2] = map(re.escape, parts[::2])
+        parts[1::2] = (r"([1-9]\d{3})" if each == "Y" else r"(\d\d)" for each in directives)
+        pattern = f"^{''.join(parts)}$"
+        replacement = "".join(
+            rf"{separator}\{directives.index(each) + 1}"
+            for separator, each in zip(["", *"-- ::"], iso_order, strict=False)
+        )
+        with suppress(pa.ArrowInvalid):
+            if pc.all(pc.match_substring_regex(texts, pattern)).as_py():
+                return pc.replace_substring_regex(texts, pattern, replacement).cast(target)
+        return None
 
     def _parse_time(self, text: str) -> _Time:
         text = text.strip()
