@@ -99,3 +99,11 @@ def test_utc_text_appends_to_the_type_of_earlier_loads(client, name, tmp_path, s
     client.write(name, {"x": pa.array([0], pa.timestamp("s"))})
     path = write_text(tmp_path / "rows.csv", "x\n2024-01-02 03:04:05 UTC\n")
     check_command("load", name, path, "--mode", "append", "--timestamp-format", f"%F %T {suffix}")
+
+
+@list_cases("header", control="a b", quoted='"a" "b"')
+def test_space_delimited_file_loads(client, name, tmp_path, header):
+    """FV14: the default format of R's write.table."""
+    path = write_text(tmp_path / "rows.csv", f'{header}\n"x y" 1\n')
+    check_command("load", name, path, "--delimiter", " ")
+    assert read_column(client, name, "a") == ["x y"]

@@ -23,7 +23,8 @@ class CsvSplitter:
         escape = rf"\x{ord(options.escape_character):02x}" if options.escape_character else ""
         escaped = f"|{escape}(?s:.)" if escape else ""
         separators = rf"\r\n{delimiter}"
-        quoted = f'"(?:[^"{escape}]++|""{escaped})*+" *+'
+        padding = "" if options.delimiter == " " else " *+"
+        quoted = f'"(?:[^"{escape}]++|""{escaped})*+"{padding}'
         value = f"(?:[^{separators}{escape}]++{escaped})*+"
         if options.has_quoting:
             # A quote inside an unquoted value is an ordinary character.
