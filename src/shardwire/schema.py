@@ -24,6 +24,8 @@ _SIZE_CLASSES = (256 << 10, 2 << 20, _MAX_UNCOMPRESSED_SCHEMA_BYTES)
 
 # The field metadata with the dictionary that a column was written with.
 DICTIONARY_METADATA_KEY = b"shardwire.dictionary"
+# Present if the writes have determined only a part of the recorded order.
+PARTIAL_ORDER_METADATA_KEY = DICTIONARY_METADATA_KEY + b"_partial_order"
 
 _STRING_TYPE_IDS = frozenset(
     data_type.id
@@ -130,6 +132,7 @@ def remove_recorded_dictionary(field: pa.Field) -> pa.Field:
     metadata = dict(field.metadata or {})
     if metadata.pop(DICTIONARY_METADATA_KEY, None) is None:
         return field
+    metadata.pop(PARTIAL_ORDER_METADATA_KEY, None)
     return pa.field(field.name, field.type, field.nullable, metadata or None)
 
 

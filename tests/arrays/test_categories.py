@@ -1,5 +1,7 @@
 """Categories keep their values and order through appends and updates."""
 
+import random
+
 import pandas as pd
 import polars as pl
 import pytest
@@ -84,3 +86,33 @@ def test_computed_value_must_be_in_the_enum(lab, array_name):
 def test_description_from_another_cluster_hides_enum_values(mother, lab, array_name):
     mother.write(array_name, build_enum("a", "a"))
     assert not lab.describe(array_name, cluster="mother").schema[0].metadata
+
+
+@with_append_paths
+def test_only_stated_orders_are_enforced(lab, array_name, repeat_count):
+    lab.write(array_name, build_ordered("ac", "ac"))
+    lab.write(array_name, build_ordered("ab" * repeat_count, "ab"), mode="append")
+    assert not lab.describe(array_name).schema[0].metadata
+    with pytest.raises(InvalidRequestError, match="'a' before 'b'"):
+        lab.write(array_name, build_ordered("ab" * repeat_count, "ba"), mode="append")
+    lab.write(array_name, build_ordered("bc" * repeat_count, "bc"), mode="append")
+    assert read_categories(lab, array_name) == "abc"
+    with pytest.raises(InvalidRequestError, match="'b' before 'c'"):
+        lab.write(array_name, build_ordered("bc" * repeat_count, "cb"), mode="append")
+
+
+def test_append_orders_an_assigned_enum_value(lab, array_name):
+    lab.write(array_name, build_enum("lh", "lh"))
+    lab.update(array_name, {"x": "'m'"}, where="x = 'l'")
+    lab.write(array_name, build_enum("lmh", "lmh"), mode="append")
+    assert_enum_equals(lab, array_name, "mhlmh", "lmh")
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_subsets_of_one_order_are_merged(lab, array_name, seed):
+    rng, expected = random.Random(seed), "qwertyuiop"
+    subsets = [sorted(rng.sample(expected, 3), key=expected.index) for _ in range(12)]
+    lab.write(array_name, [build_ordered(each, each) for each in subsets[:6]])
+    for each in [*subsets[6:], expected]:
+        lab.write(array_name, build_ordered(each, each), mode="append")
+    assert read_categories(lab, array_name) == expected

@@ -4,6 +4,7 @@
 from datetime import datetime
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 
 from tests.defects.test_connectors import (
@@ -107,3 +108,12 @@ def test_space_delimited_file_loads(client, name, tmp_path, header):
     path = write_text(tmp_path / "rows.csv", f'{header}\n"x y" 1\n')
     check_command("load", name, path, "--delimiter", " ")
     assert read_column(client, name, "a") == ["x y"]
+
+
+@list_cases("grades", control=["AB", "AC", "ABC"], subsets=["AC", "AB", "ABC"])
+def test_consistent_ordered_categories_append(client, name, grades):
+    """FV4: every dictionary agrees with A < B < C."""
+    for index, values in enumerate(grades):
+        frame = pd.DataFrame({"grade": pd.Categorical(list(values), ordered=True)})
+        client.write(name, frame, mode="append" if index else "create")
+    assert list(client.read(name).read_pandas()["grade"].cat.categories) == list("ABC")

@@ -1,6 +1,10 @@
 """Records the values of dictionary columns, in their order, in the metadata of a schema."""
 
 from collections.abc import Mapping
+from dataclasses import dataclass
+from graphlib import CycleError, TopologicalSorter
+from heapq import heappop, heappush
+from itertools import pairwise
 
 import msgspec
 import pyarrow as pa
@@ -8,6 +12,7 @@ import pyarrow as pa
 from shardwire.errors import InvalidRequestError
 from shardwire.schema import (
     DICTIONARY_METADATA_KEY,
+    PARTIAL_ORDER_METADATA_KEY,
     get_recorded_dictionary,
     remove_recorded_dictionary,
 )
@@ -18,6 +23,17 @@ MAX_DICTIONARY_BYTES = 256 << 10
 _MAX_COMPRESSED_BYTES = 16 << 10
 # Polars lists an Enum's values here, each as "LENGTH;TEXT", and reads any other value as null.
 _ENUM_KEYS = (b"_PL_ENUM_VALUES2", b"_PL_ENUM_VALUES")
+
+
+@dataclass(frozen=True)
+class CategoryOrder:
+    values: list[bytes]
+    # The (lower, higher) pairs that writes have stated. A merge may change the rest of the order.
+    pairs: frozenset[tuple[bytes, bytes]] = frozenset()
+
+
+def build_total_order(values: list[bytes]) -> CategoryOrder:
+    return CategoryOrder(values, frozenset(pairwise(values)))
 
 
 def list_dictionary_indices(schema: pa.Schema) -> list[int]:
@@ -77,37 +93,90 @@ def check_enum_values(field: pa.Field, column: pa.Array) -> None:
         )
 
 
-def merge_categories(field: pa.Field, added: list[bytes]) -> list[bytes]:
+def get_category_order(field: pa.Field) -> CategoryOrder:
+    values = get_categories(field)
+    text = (field.metadata or {}).get(PARTIAL_ORDER_METADATA_KEY, b"[]")
+    try:
+        ranks = msgspec.json.decode(text, type=list[tuple[int, int]])
+        differences = {(values[lower], values[higher]) for lower, higher in ranks}
+    except (IndexError, msgspec.DecodeError) as error:
+        raise InvalidRequestError(
+            f"the category order in the metadata of column {field.name!r} is malformed: {error}"
+        ) from None
+    return CategoryOrder(values, frozenset(pairwise(values)) ^ differences)
+
+
+def _encode_partial_order(order: CategoryOrder) -> bytes:
+    """Encode how the pairs differ from the adjacent ones. A total order needs no bytes."""
+    adjacent_pairs = set(pairwise(order.values))
+    if adjacent_pairs <= order.pairs:
+        return b""
+    ranks = {value: rank for rank, value in enumerate(order.values)}
+    differences = order.pairs ^ adjacent_pairs
+    return msgspec.json.encode(
+        sorted((ranks[lower], ranks[higher]) for lower, higher in differences)
+    )
+
+
+def merge_categories(field: pa.Field, added: CategoryOrder) -> CategoryOrder:
     """Return an order that agrees with the categories of `field` and with `added`."""
-    known = get_categories(field)
+    order = get_category_order(field)
+    known, pairs = order.values, order.pairs | added.pairs
     ranks = {value: rank for rank, value in enumerate(known)}
     merged, new_values, start = list[bytes](), list[bytes](), 0
-    for value in added:
+    conflicts = []
+    for value in added.values:
         if (rank := ranks.get(value)) is None:
             new_values.append(value)
         elif rank < start:
-            raise InvalidRequestError(
-                f"column {field.name!r} orders the category {_format_value(value)} before "
-                f"{_format_value(known[start - 1])}, but the new rows have the opposite order: "
-                "reorder their categories, or write them as strings"
-            )
+            conflicts.append((value, known[start - 1]))
         else:
             merged += [*known[start:rank], *new_values, value]
             new_values, start = [], rank + 1
-    return merged + known[start:] + new_values
+    merged += known[start:] + new_values
+    try:
+        total = build_total_order(_sort_topologically(merged, pairs) if conflicts else merged)
+    except CycleError:
+        lower, higher = next((pair for pair in conflicts if pair in order.pairs), conflicts[0])
+        raise InvalidRequestError(
+            f"column {field.name!r} orders the category {_format_value(lower)} before "
+            f"{_format_value(higher)}, but the new rows have the opposite order: "
+            "reorder their categories, or write them as strings"
+        ) from None
+    return total if total.pairs <= pairs else CategoryOrder(total.values, pairs)
+
+
+def _sort_topologically(values: list[bytes], pairs: frozenset[tuple[bytes, bytes]]) -> list[bytes]:
+    """Where `pairs` leave a choice, take the value that is first in `values`."""
+    ranks = {value: rank for rank, value in enumerate(values)}
+    sorter = TopologicalSorter[int](dict.fromkeys(ranks.values(), ()))
+    for lower, higher in pairs:
+        sorter.add(ranks[higher], ranks[lower])
+    sorter.prepare()
+    result, ready_ranks = list[bytes](), list[int]()
+    while sorter.is_active():
+        for rank in sorter.get_ready():
+            heappush(ready_ranks, rank)
+        sorter.done(rank := heappop(ready_ranks))
+        result.append(values[rank])
+    return result
 
 
 def _format_value(value: bytes) -> str:
     return repr(value[:64].decode(errors="replace"))
 
 
-def record_categories(schema: pa.Schema, changed: Mapping[int, list[bytes]]) -> pa.Schema:
+def record_categories(schema: pa.Schema, changed: Mapping[int, CategoryOrder]) -> pa.Schema:
     """Set the categories of the columns with these indices. Only ordered ones must fit."""
-    if all(get_categories(schema[index]) == values for index, values in changed.items()):
+    if all(get_category_order(schema[index]) == order for index, order in changed.items()):
         return schema
     fields, free_bytes = list(schema), _MAX_COMPRESSED_BYTES
+    partial_orders = {}
     for index in sorted(list_dictionary_indices(schema), key=lambda i: not has_order(fields[i])):
-        values = changed[index] if index in changed else get_categories(fields[index])
+        order = changed[index] if index in changed else get_category_order(fields[index])
+        values = order.values
+        if has_order(fields[index]) and (text := _encode_partial_order(order)):
+            partial_orders[index] = text
         field = fields[index] = remove_recorded_dictionary(fields[index])
         if not values:
             continue
@@ -128,13 +197,19 @@ def record_categories(schema: pa.Schema, changed: Mapping[int, list[bytes]]) -> 
                 f"{MAX_DICTIONARY_BYTES} bytes for one, and {_MAX_COMPRESSED_BYTES} compressed "
                 "bytes for all. Write it as strings or as an unordered dictionary"
             )
+    # A partial order that does not fit becomes total.
+    for index, text in partial_orders.items():
+        if (size := len(compress_frame(text))) <= free_bytes:
+            free_bytes -= size
+            metadata = fields[index].metadata | {PARTIAL_ORDER_METADATA_KEY: text}
+            fields[index] = fields[index].with_metadata(metadata)
     return pa.schema(fields, schema.metadata)
 
 
 def merge_appended_categories(schema: pa.Schema, added: pa.Schema, has_rows: bool) -> pa.Schema:
     """Extend the ordered categories of `schema`. Rows without recorded ones keep their own."""
     changed = {
-        index: merge_categories(field, get_categories(added[index]))
+        index: merge_categories(field, get_category_order(added[index]))
         for index, field in enumerate(schema)
         if has_order(field) and has_order(added[index]) and (get_categories(field) or not has_rows)
     }

@@ -11,8 +11,11 @@ import pyarrow as pa
 
 from shardwire.arrays.categories import (
     MAX_DICTIONARY_BYTES,
+    CategoryOrder,
+    build_total_order,
     find_enum_key,
     get_categories,
+    get_category_order,
     has_order,
     list_dictionary_indices,
     list_new_values,
@@ -49,7 +52,8 @@ class DictionaryRecorder:
         for index in self._indices:
             field = self.schema[index]
             if has_order(field) or not get_categories(field):
-                changed[index] = merge_categories(field, get_categories(schema.field(field.name)))
+                added = get_category_order(schema.field(field.name))
+                changed[index] = merge_categories(field, added)
         self.schema = record_categories(self.schema, changed)
 
     def _record_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
@@ -61,20 +65,20 @@ class DictionaryRecorder:
                 raise
         return batch
 
-    def _merge_column(self, index: int, column: pa.Array) -> list[bytes]:
+    def _merge_column(self, index: int, column: pa.Array) -> CategoryOrder | None:
         field, is_first = self.schema[index], index not in self._dictionaries
         is_dictionary = isinstance(column, pa.DictionaryArray)
         if not is_dictionary or (has_order(field) and not column.type.ordered):
             new_values = list_new_values(field, column) if find_enum_key(field) else []
-            return new_values and get_categories(field) + new_values
+            return merge_categories(field, CategoryOrder(new_values)) if new_values else None
         if not len(column.dictionary) or not (is_first or has_order(field)):
-            return []
+            return None
         if not is_first and self._dictionaries[index].equals(column.dictionary):
-            return []
+            return None
         self._dictionaries[index] = dictionary = column.dictionary
         # A view takes four times the bytes of an offset.
         if not has_order(field) and dictionary.nbytes > 4 * MAX_DICTIONARY_BYTES:
-            return []
+            return None
         try:
             dictionary.validate(full=True)
         except pa.ArrowInvalid as error:
@@ -83,11 +87,12 @@ class DictionaryRecorder:
             ) from None
         values = list_used_values(dictionary)
         try:
-            return merge_categories(field, values)
+            return merge_categories(field, build_total_order(values))
         except InvalidRequestError:
             # The next batch may use other values of the same dictionary.
             del self._dictionaries[index]
-        return merge_categories(field, _sort_unused_values(column, get_categories(field)))
+        values = _sort_unused_values(column, get_categories(field))
+        return merge_categories(field, build_total_order(values))
 
 
 def _needs_record(field: pa.Field, column: pa.Array) -> bool:

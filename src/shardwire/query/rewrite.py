@@ -13,10 +13,11 @@ import pyarrow as pa
 from cachetools import LRUCache, cached
 
 from shardwire.arrays.categories import (
+    CategoryOrder,
     check_enum_values,
     find_enum_key,
-    get_categories,
     list_new_values,
+    merge_categories,
     record_categories,
 )
 from shardwire.encoding import Block, Indices, encode_column
@@ -146,7 +147,7 @@ def _add_enum_constants(schema: pa.Schema, assignments: Mapping[int, Expression]
     for index, expression in assignments.items():
         if find_enum_key(field := schema[index]) and expression.constant is not None:
             new_values = list_new_values(field, pa.repeat(expression.constant, 1))
-            changed[index] = get_categories(field) + new_values
+            changed[index] = merge_categories(field, CategoryOrder(new_values))
     return record_categories(schema, changed)
 
 
