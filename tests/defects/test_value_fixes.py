@@ -117,3 +117,26 @@ def test_consistent_ordered_categories_append(client, name, grades):
         frame = pd.DataFrame({"grade": pd.Categorical(list(values), ordered=True)})
         client.write(name, frame, mode="append" if index else "create")
     assert list(client.read(name).read_pandas()["grade"].cat.categories) == list("ABC")
+
+
+def write_growing_categories(client, name, category_count):
+    categories = [f"c{index:03}" for index in range(category_count)]
+    rows = np.random.default_rng(0).choice(categories, 3000)
+    client.write(name, pd.DataFrame({"x": pd.Categorical(categories[::3], ordered=True)}))
+    frame = pd.DataFrame({"x": pd.Categorical(rows, categories, ordered=True)})
+    client.write(name, frame, mode="append")
+    return categories
+
+
+@list_cases("category_count", control=120, above_int8=300)
+def test_merged_categories_keep_their_order(client, name, category_count):
+    """FV15."""
+    categories = write_growing_categories(client, name, category_count)
+    assert list(client.read(name).read_pandas()["x"].cat.categories) == categories
+
+
+@list_cases("category_count", control=120, above_int8=300)
+def test_array_with_merged_categories_can_be_copied(client, name, category_count):
+    """FV15."""
+    write_growing_categories(client, name, category_count)
+    client.write(f"{name}_copy", client.read(name))

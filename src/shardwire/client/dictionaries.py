@@ -122,6 +122,10 @@ def hide_dictionaries(schema: pa.Schema) -> pa.Schema:
     return schema
 
 
+def _get_index_capacity(index_type: pa.DataType) -> int:
+    return int(2 ** (index_type.bit_width - pa.types.is_signed_integer(index_type)))
+
+
 class DictionaryRestorer:
     def __init__(self, schema: pa.Schema) -> None:
         self._dictionaries = {
@@ -138,11 +142,21 @@ class DictionaryRestorer:
         self._is_first_batch = True
 
     def list_empty_batches(self, schema: pa.Schema) -> list[pa.RecordBatch]:
-        """Return the batches of a result without rows: one if it has dictionaries to carry."""
-        if not any(map(len, self._dictionaries.values())):
-            return []
-        columns = [pa.nulls(0, data_type) for data_type in schema.types]
-        return [self.restore_batch(pa.record_batch(columns, schema=schema))]
+        """Return batches without rows that carry the recorded dictionaries, if there are any."""
+        batches: list[list[pa.Array]] = []
+        for index, recorded in self._dictionaries.items():
+            data_type = schema[index].type
+            capacity = _get_index_capacity(data_type.index_type)
+            # Consecutive slices share one value, so that together they state the whole order.
+            for batch_index, start in enumerate(range(0, max(len(recorded) - 1, 1), capacity - 1)):
+                if batch_index == len(batches):
+                    batches.append([pa.nulls(0, each) for each in schema.types])
+                batches[batch_index][index] = pa.DictionaryArray.from_arrays(
+                    pa.array([], data_type.index_type),
+                    pa.concat_arrays([recorded.slice(start, capacity)]).cast(data_type.value_type),
+                    ordered=data_type.ordered,
+                )
+        return [pa.record_batch(columns, schema=schema) for columns in batches]
 
     def restore_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
         """Recode to the recorded dictionaries, followed by any values that they lack."""
@@ -154,7 +168,7 @@ class DictionaryRestorer:
             values = column.dictionary.cast(pa.large_binary())
             merged = pa.concat_arrays([recorded, values]).unique()
             index_type = field.type.index_type
-            if len(merged) <= 2 ** (index_type.bit_width - pa.types.is_signed_integer(index_type)):
+            if len(merged) <= _get_index_capacity(index_type):
                 recoded = pa.DictionaryArray.from_arrays(
                     pc.index_in(values, merged).cast(index_type).take(column.indices),
                     merged.cast(field.type.value_type),
