@@ -7,6 +7,7 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 
+from shardwire import InvalidRequestError
 from tests.defects.test_connectors import (
     check_command,
     client,  # noqa: F401
@@ -140,3 +141,16 @@ def test_array_with_merged_categories_can_be_copied(client, name, category_count
     """FV15."""
     write_growing_categories(client, name, category_count)
     client.write(f"{name}_copy", client.read(name))
+
+
+@pytest.mark.parametrize("vector", [[0.5, 1], [300, 1], [1], ["1", "2"], [None, 1], {1, 2}])
+def test_inexact_list_among_vectors_is_refused(client, name, vector):
+    with pytest.raises(InvalidRequestError, match="column 'x'"):
+        client.write(name, pd.DataFrame({"x": [np.ones(2, np.int8), vector]}))
+
+
+@list_cases("default", control=np.zeros(2), plain_list=[0.0, 0.0])
+def test_pandas_vectors_accept_a_list_among_arrays(client, name, default):
+    """FV10."""
+    client.write(name, pd.DataFrame({"x": [np.ones(2), default]}))
+    assert read_column(client, name, "x") == [[1, 1], [0, 0]]

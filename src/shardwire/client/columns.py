@@ -127,6 +127,9 @@ def _convert_objects(values: Any, is_nan_null: bool = False) -> pa.Array | pa.Ch
         values = [None if type(value) in null_types else value for value in values]
     types -= null_types
     kinds = set(map(_get_object_kind, types))
+    if kinds == {"ndarray", "container"}:
+        dtype = next(value.dtype for value in values if isinstance(value, np.ndarray))
+        return _convert_vectors([_convert_list_vector(value, dtype) for value in values])
     if len(kinds) > 1 and kinds not in ({"int", "float"}, {"int", "Decimal"}):
         raise ValueError(f"its values mix the types {' and '.join(sorted(kinds))}")
     if kinds & {"datetime64", "timedelta64"}:
@@ -166,6 +169,20 @@ def _convert_numbers(values: list[Any], types: set[type]) -> pa.Array:
         if not all(isinstance(value, int | None) for value in values):
             raise
         return pa.array(values, pa.uint64())
+
+
+def _convert_list_vector(value: Any, dtype: np.dtype[Any]) -> NDArray[Any] | None:
+    if value is None or isinstance(value, np.ndarray):
+        return value
+    if isinstance(value, list | tuple) and dtype.kind in "iuf":
+        numbers = _convert_objects(value).to_pylist()
+        if set(map(type, numbers)) <= {int, float}:
+            with np.errstate(over="ignore"):
+                vector = np.array(numbers, dtype)
+            pairs = zip(vector.tolist(), numbers, strict=True)
+            if all(stored == given or stored != stored for stored, given in pairs):
+                return vector
+    raise ValueError(f"its values mix {dtype} arrays and a {type(value).__name__} of other values")
 
 
 def _convert_vectors(values: list[Any]) -> pa.Array:
