@@ -154,3 +154,10 @@ def test_pandas_vectors_accept_a_list_among_arrays(client, name, default):
     """FV10."""
     client.write(name, pd.DataFrame({"x": [np.ones(2), default]}))
     assert read_column(client, name, "x") == [[1, 1], [0, 0]]
+
+
+@list_cases("output", control="max(x) // 2", total="sum(x) // 2")
+def test_integer_quotient_of_a_sum_is_not_decimal256(client, name, output):
+    """FV11: Polars and DuckDB have no 256-bit decimals."""
+    client.write(name, {"x": [6]})
+    assert not pa.types.is_decimal256(client.query(f"SELECT {output} FROM {name}")[0].type)

@@ -80,6 +80,7 @@ class QueryPlan(ABC):
             if count > 1
         }
         self._expressions = {name: compiler.compile_node(node) for node, name in names.items()}
+        self._quotient_names = {names[node] for node in names if isinstance(node, exp.IntDiv)}
         for name in {names[node] for node in statement.outputs if not isinstance(node, exp.Column)}:
             expression = self._expressions[name]
             if pa.types.is_time(expression.type):
@@ -262,7 +263,8 @@ class _GroupPlan(QueryPlan):
             groups = groups.take_rows(find_true_rows(self._having.evaluate(groups)))
         columns = self._evaluate_expressions(groups)
         for name, expression in self._expressions.items():
-            if self._aggregation.is_integer_sum(expression):
+            is_wide_quotient = name in self._quotient_names and pa.types.is_decimal(expression.type)
+            if is_wide_quotient or self._aggregation.is_integer_sum(expression):
                 columns[name] = narrow_integer_sums(columns[name])
         if not self._statement.is_distinct or self._statement.group_keys is None:
             return self._select_outputs(pa.table(columns))
