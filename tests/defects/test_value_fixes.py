@@ -1,11 +1,13 @@
 """Regressions and gaps of the fixes to SQL, files and Python input. Each `control` passes."""
 # ruff: noqa: F811
 
+import os
 from datetime import datetime
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 from shardwire import InvalidRequestError
 from tests.defects.test_connectors import (
@@ -15,6 +17,7 @@ from tests.defects.test_connectors import (
     name,  # noqa: F401
     platform,  # noqa: F401
     read_column,
+    with_control,
 )
 
 
@@ -161,3 +164,20 @@ def test_integer_quotient_of_a_sum_is_not_decimal256(client, name, output):
     """FV11: Polars and DuckDB have no 256-bit decimals."""
     client.write(name, {"x": [6]})
     assert not pa.types.is_decimal256(client.query(f"SELECT {output} FROM {name}")[0].type)
+
+
+def measure_command_cpu_seconds(*arguments):
+    initial_seconds = os.times().children_user
+    check_command(*arguments)
+    return os.times().children_user - initial_seconds
+
+
+@with_control
+def test_one_long_parquet_value_does_not_slow_all_rows(client, name, tmp_path, has_trigger):
+    """FV12."""
+    table = pa.table({"text": ["ok"] * 1000 + ["x" * 9_000_000] + ["ok"] * 300_000})
+    seconds = []
+    for use_dictionary in (False, has_trigger):
+        pq.write_table(table, path := tmp_path / "rows.parquet", use_dictionary=use_dictionary)
+        seconds.append(measure_command_cpu_seconds("load", name, path, "--mode", "replace"))
+    assert seconds[1] < 5 * seconds[0]

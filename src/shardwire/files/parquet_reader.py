@@ -4,6 +4,7 @@ import mmap
 from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -16,6 +17,10 @@ _SAMPLE_ROW_COUNT = 256
 _PREFETCHED_BATCH_COUNT = 4
 # The metadata gives no bound for the prefix that a value shares with the previous one.
 _ASSUMED_PREFIX_BYTES = 4096
+# A column chunk with a longer value is read twice, first to measure the values of its rows.
+_LONG_VALUE_BYTES = 16 << 10
+# That read holds all distinct values of the chunk.
+_MAX_MEASURED_CHUNK_BYTES = 64 << 20
 
 
 def open_parquet(
@@ -157,7 +162,7 @@ def _estimate_expanded_row_bytes(
     columns: list[str] | None,
 ) -> int:
     """Return the most bytes that lists and repeated strings add to a row of row group `index`."""
-    group, row_bytes, names = metadata.row_group(index), 0, []
+    group, row_bytes, chunk_bytes = metadata.row_group(index), 0, {}
     for column_index in range(group.num_columns if group.num_rows else 0):
         chunk = group.column(column_index)
         if chunk.num_values > group.num_rows:
@@ -168,15 +173,30 @@ def _estimate_expanded_row_bytes(
             if "DELTA_BYTE_ARRAY" in chunk.encodings:
                 row_bytes += min(chunk.total_uncompressed_size, _ASSUMED_PREFIX_BYTES)
             if any(encoding.endswith("_DICTIONARY") for encoding in chunk.encodings):
-                names.append(chunk.path_in_schema)
-    if names:
+                chunk_bytes[chunk.path_in_schema] = chunk.total_uncompressed_size
+    if names := list(chunk_bytes):
+        file = open_file(read_dictionary=names)
         # The first row has the whole dictionary page, even if its value is null.
-        for column in next(
-            open_file(read_dictionary=names).iter_batches(1, [index], names)
-        ).columns:
+        first_row = next(file.iter_batches(1, [index], names))
+        for name, column in zip(first_row.schema.names, first_row.columns, strict=True):
             if isinstance(column, pa.DictionaryArray) and len(column.dictionary):
-                row_bytes += _measure_longest_value(column.dictionary)
+                size = _measure_longest_value(column.dictionary)
+                if size > _LONG_VALUE_BYTES and chunk_bytes[name] <= _MAX_MEASURED_CHUNK_BYTES:
+                    batches = file.iter_batches(_MAX_BATCH_ROWS, [index], [name])
+                    size = max(_measure_peak_row_bytes(batch[0]) for batch in batches)
+                row_bytes += size
     return row_bytes
+
+
+def _measure_peak_row_bytes(column: pa.DictionaryArray) -> int:
+    """Return the mean value size in the fewest consecutive rows that fill a batch."""
+    import pyarrow.compute as pc
+
+    sizes = pc.binary_length(column.dictionary.cast(pa.large_binary())).take(column.indices)
+    offsets = np.append(0, np.cumsum(sizes.fill_null(0).to_numpy()))
+    stops = np.searchsorted(offsets, offsets + _BATCH_BYTES)
+    row_counts = (stops - np.arange(len(offsets)))[stops < len(offsets)]
+    return int(_BATCH_BYTES // row_counts.min() if len(row_counts) else offsets[-1] // len(column))
 
 
 def _measure_longest_value(strings: pa.Array) -> int:
