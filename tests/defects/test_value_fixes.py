@@ -8,6 +8,7 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 from shardwire import InvalidRequestError
 from tests.defects.test_connectors import (
