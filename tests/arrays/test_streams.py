@@ -97,3 +97,13 @@ def test_repeated_stage_shard_refuses_consumed_stream(lab, array_name, stream):
             lab.stage_shard(write.handle, 0, stream)
         write.commit([result])
     assert read_table(lab, array_name).to_pydict() == EXPECTED
+
+
+@pytest.mark.parametrize("shard_count", [0, 2, 5])
+@pytest.mark.parametrize("convert", [pa.Table.to_batches, pa.Table.to_reader])
+def test_wrong_number_of_generated_shards_is_refused(lab, array_name, shard_count, convert):
+    shards = (convert(pa.table(EXPECTED)) for _ in range(shard_count))
+    with pytest.raises(InvalidRequestError, match=f"got {shard_count} shards"):
+        lab.write_shards(array_name, shards)
+    with pytest.raises(ArrayNotFoundError):
+        lab.describe(array_name)

@@ -182,3 +182,19 @@ def test_one_long_parquet_value_does_not_slow_all_rows(client, name, tmp_path, h
         pq.write_table(table, path := tmp_path / "rows.parquet", use_dictionary=use_dictionary)
         seconds.append(measure_command_cpu_seconds("load", name, path, "--mode", "replace"))
     assert seconds[1] < 5 * seconds[0]
+
+
+@list_cases(
+    "convert", control=lambda table: table, batches=pa.Table.to_batches, reader=pa.Table.to_reader
+)
+def test_generated_shards_with_reused_buffer_keep_their_rows(client, name, convert):
+    """FV7."""
+    buffer = np.zeros(1, np.int64)
+
+    def generate_shards():
+        for index in range(3):
+            buffer[:] = index
+            yield convert(pa.table({"x": buffer}))
+
+    client.write_shards(name, generate_shards())
+    assert read_column(client, name, "x") == [0, 1, 2]

@@ -1,9 +1,9 @@
 """Atomic writes from one process: open an intent, stage the shards, commit."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Sized
 from contextlib import suppress
 from dataclasses import replace
-from itertools import chain
+from itertools import chain, islice
 from typing import Any, Self, get_args
 
 import pyarrow as pa
@@ -191,27 +191,46 @@ def write_shards(
     if is_table or not isinstance(shards, Iterable):
         raise InvalidRequestError("shards must be a list with one table or stream for each node")
     plan = _check_write(session, name, mode, replicas)
-    shards = shards if isinstance(shards, list | tuple) else _collect_shards(shards)
-    _list_shard_owners(plan, len(shards))
+    shard_count = len(shards) if isinstance(shards, Sized) else len(plan.members)
+    _list_shard_owners(plan, shard_count)
+    if not isinstance(shards, list | tuple):
+        shards = _collect_shards(_iterate_shards(shards, plan))
     # A DuckDB connection has one open result at a time.
-    is_sequential = any(map(is_duckdb_result, shards))
-    schema, streams = _open_lazily(shards) if is_sequential else _open_eagerly(shards, plan)
+    is_sequential = isinstance(shards, Iterator) or any(map(is_duckdb_result, shards))
+    schema, streams = (
+        _open_lazily(iter(shards), shard_count)
+        if is_sequential
+        else _open_eagerly(list(shards), plan)
+    )
     with OpenWrite(session, name, schema, mode, replicas) as write:
-        owners = _list_shard_owners(write.plan, len(shards))
+        owners = _list_shard_owners(write.plan, shard_count)
         streams = list(map(write.recorder.record_batches, streams))
         write.commit(write.stager.stage_shards(owners, streams, is_sequential=is_sequential))
 
 
-def _collect_shards(shards: Iterable[Any]) -> list[Any]:
-    """Copy each table before the producer of `shards` can overwrite it."""
-    copier = BatchCopier()
-    collected = [
-        copy_source(convert_data(shard), copier)
-        if isinstance(shard, Mapping) or is_in_memory(shard)
-        else shard
-        for shard in consume_stream(shards)
-    ]
+def _iterate_shards(shards: Iterable[Any], plan: messages.WritePlan) -> Iterator[Any]:
+    """Yield one shard for each node, and then check the number of `shards`."""
+    items, shard_count = consume_stream(shards), 0
+    for shard in islice(items, len(plan.members)):
+        shard_count += 1
+        yield shard
+    shard_count += sum(1 for _ in items)
     forget_stream(shards)
+    _list_shard_owners(plan, shard_count)
+
+
+def _collect_shards(shards: Iterator[Any]) -> list[Any] | Iterator[Any]:
+    """Copy each table before the producer of `shards` can overwrite it.
+
+    At the first stream, return an iterator: each stream must be read before the producer advances.
+    """
+    copier, collected = BatchCopier(), list[Source]()
+    for shard in shards:
+        parts = shard if isinstance(shard, list | tuple) else [shard]
+        if not all(isinstance(part, Mapping) or is_in_memory(part) for part in parts):
+            return chain(collected, [shard], shards)
+        source = convert_data(shard)
+        collected.append(copy_source(replace(source, batches=list(source.batches)), copier))
     return collected
 
 
@@ -235,13 +254,20 @@ def _open_eagerly(
     return schema, [_get_matching_batches(source, schema) for source in sources]
 
 
-def _open_lazily(shards: Sequence[Any]) -> tuple[pa.Schema, list[Iterable[pa.RecordBatch]]]:
-    first = open_source(shards[0])
+def _open_lazily(
+    shards: Iterator[Any], shard_count: int
+) -> tuple[pa.Schema, list[Iterable[pa.RecordBatch]]]:
+    """The returned streams must be read in order, each to its end."""
+    first = open_source(next(shards))
 
-    def iterate_batches(shard: Any) -> Iterator[pa.RecordBatch]:
-        yield from _get_matching_batches(open_source(shard), first.schema)
+    def iterate_batches(index: int) -> Iterator[pa.RecordBatch]:
+        source = open_source(next(shards)) if index else first
+        yield from _get_matching_batches(source, first.schema)
+        if index == shard_count - 1:
+            # A surplus shard or an error of the producer must fail the write before its commit.
+            next(shards, None)
 
-    return first.schema, [first.batches, *map(iterate_batches, shards[1:])]
+    return first.schema, list(map(iterate_batches, range(shard_count)))
 
 
 def _get_matching_batches(source: Source, schema: pa.Schema) -> Iterable[pa.RecordBatch]:
