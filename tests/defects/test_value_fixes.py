@@ -198,3 +198,12 @@ def test_generated_shards_with_reused_buffer_keep_their_rows(client, name, conve
 
     client.write_shards(name, generate_shards())
     assert read_column(client, name, "x") == [0, 1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FV9")
+@list_cases("identifiers", control=[10, 11, 13], range_index=[10, 11, 12])
+def test_sorted_table_stores_no_wrong_labels(client, name, identifiers):
+    """FV9: pandas 3 makes a RangeIndex of consecutive IDs."""
+    frame = pd.DataFrame({"id": identifiers, "x": [3, 1, 2]}).set_index("id")
+    client.write(name, pa.Table.from_pandas(frame).sort_by("x"))
+    assert client.read(name, where="x = 3").read_all().to_pylist()[0].get("id", 10) == 10

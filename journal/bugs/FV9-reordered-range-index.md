@@ -1,0 +1,11 @@
+# FV9: a table that was sorted outside pandas gets stale labels
+
+- **Found by:** A model that tested the fixes to SQL, files and Python input.
+- **Symptom:** `pa.Table.from_pandas(frame).sort_by("x")` stores the labels of a named RangeIndex in
+  their original order, as its own `to_pandas()` does.
+- **Cause:** Arrow keeps the range in the metadata, and the fix of CO10 stores it as a column.
+- **Fix:** Open. The sorted table equals, metadata included, the table of a frame that really has
+  those labels. Dropping or refusing the range would fail CO10's case, which requires them.
+  `preserve_index=True` avoids it.
+- **Tests:** `test_sorted_table_stores_no_wrong_labels`.
+- **Cost:** None.
