@@ -36,6 +36,7 @@ def check_arrays(history: History) -> Iterator[Violation]:
             if abs(fraction - SAMPLE_ARGUMENTS["sample"]) > _MAX_SAMPLE_DEVIATION:
                 yield Violation("P2", f"{SAMPLE_ARGUMENTS} selects {fraction:.3f} of the rows")
     for key, array_operations in operations.items():
+        yield from _check_read_columns(array_operations)
         steps[key] += _build_version_steps(array_operations)
     for transfer in group_transfers(history):
         key = "destination", transfer.request.array
@@ -188,6 +189,14 @@ def _check_columns(transfer: TransferHistory, delivery: Operation | None) -> Ite
     expected = transfer.request.columns or tuple(SCHEMA.names)
     if delivery is not None and delivery.response.columns not in (None, expected):
         yield Violation("P1", f"expected columns {expected}: {delivery.format_summary()}")
+
+
+def _check_read_columns(operations: list[Operation]) -> Iterator[Violation]:
+    """Only a pull with `columns` gives an array fewer than all columns."""
+    pulled = {each.request.columns for each in operations if each.request.kind == "pull"}
+    for operation in operations:
+        if operation.response.columns not in (None, tuple(SCHEMA.names), *pulled):
+            yield Violation("P1", f"unexpected columns: {operation.format_summary()}")
 
 
 def _build_commit_steps(transfer: TransferHistory, delivery: Operation | None) -> Iterator[Step]:

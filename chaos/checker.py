@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from chaos.array_checks import check_arrays
+from chaos.availability_checks import check_failover
 from chaos.balance_checks import check_balance
 from chaos.history import FINAL_CLIENT, REVOCATION_KINDS, History, Operation, Violation
 from chaos.latency_checks import check_latency
@@ -14,6 +15,7 @@ def check_history(history: History) -> list[Violation]:
     return [
         *history.violations,
         *_check_errors(history),
+        *check_failover(history),
         *check_arrays(history),
         *check_transfers(history),
         *check_latency(history),

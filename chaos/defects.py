@@ -9,10 +9,15 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from shardwire.arrays import placement
+from shardwire.maintenance.restoration import Restorer
+from shardwire.management import status
 from shardwire.model import Shard
+from shardwire.query import scatter
+from shardwire.query.mutation_queue import MutationQueue
 from shardwire.scan import sender
 from shardwire.transfer import service
 from shardwire.transfer.coordinator import executor, pinning, planning, reporting
+from shardwire.transfer.coordinator import state as coordinator_state
 from shardwire.transfer.coordinator.events import RECORD_KEY
 from shardwire.transfer.source_client import SourceClient
 
@@ -74,6 +79,30 @@ def _store_one_copy() -> None:
     placement.DEFAULT_REPLICAS -= 1
 
 
+def _omit_failover() -> None:
+    def call_first_holder(call_holders, holders, *arguments):
+        return call_holders(list(holders)[:1], *arguments)
+
+    wrap_attribute(scatter, "call_any_holder")(call_first_holder)
+
+
+def _hide_missing_copies() -> None:
+    """A node that restarts empty restores nothing, and reports that it lacks nothing."""
+    wrap_attribute(Restorer, "set_missing_copies")(lambda *_, **__: None)
+    wrap_attribute(status, "measure_under_replicated_bytes")(lambda *_: 0)
+
+
+def _delay_mutations() -> None:
+    @wrap_attribute(MutationQueue, "enter")
+    async def enter_after_delay(enter, *arguments):
+        await asyncio.sleep(2.5)
+        return await enter(*arguments)
+
+
+def _ignore_stalls() -> None:
+    wrap_attribute(coordinator_state, "_check_timeouts")(lambda *_: None)
+
+
 def _corrupt_some_chunks() -> None:
     @wrap_attribute(sender, "compute_chunk_checksum")
     def compute_wrong_checksum(compute_checksum, *arguments):
@@ -92,5 +121,9 @@ DEFECTS = {
     "pin_leak": Defect("P4", _leak_pins),
     "ignored_conflict": Defect("P5", _ignore_request_conflicts),
     "single_copy": Defect("P6", _store_one_copy),
+    "slow_mutations": Defect("P3", _delay_mutations),
+    "ignored_stall": Defect("P4", _ignore_stalls),
+    "hidden_loss": Defect("P6", _hide_missing_copies),
+    "no_failover": Defect("failover", _omit_failover),
     "corrupt_sender": Defect("error", _corrupt_some_chunks),
 }

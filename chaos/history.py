@@ -22,6 +22,9 @@ CORRUPTION_MARKER = "corruption that no fault caused"
 ACTIVITY_MARKER = "committed a round of"
 FINAL_STATES = ("committed", "cancelled", "failed")
 REVOCATION_KINDS = ("revoke", "revoke_committed")
+QUORUM_KINDS = ("kill_quorum", "pause_quorum")
+LEADER_KINDS = ("kill_leader", "pause_leader")
+CLUSTER_OUTAGE_KINDS = (*QUORUM_KINDS, *LEADER_KINDS, "kill_all", "pause_all")
 _HARMLESS_KINDS = ("skew_clock", "cancel_pin")
 # The workload's concurrent requests fit on a node that has used or reserved less of its budget.
 _FULL_NODE_FRACTION = 0.9
@@ -208,7 +211,7 @@ class Usage(Struct, frozen=True, tag=True):
 
 
 class Violation(Struct, frozen=True, tag=True):
-    # "P1" to "P6", or "error" for a crash or an undocumented exception.
+    # "P1" to "P6", "failover", or "error" for a crash or an undocumented exception.
     promise: str
     message: str
     # An overloaded machine can cause it too.

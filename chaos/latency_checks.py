@@ -6,8 +6,11 @@ from collections.abc import Iterator
 
 from chaos import model
 from chaos.history import (
+    CLUSTER_OUTAGE_KINDS,
     FINAL_CLIENT,
+    LEADER_KINDS,
     PROBE_CLIENT,
+    QUORUM_KINDS,
     RECOVERY_SECONDS,
     Fault,
     History,
@@ -20,8 +23,11 @@ LATENCY_LIMIT = 2.0
 # The period after an overload's recovery that is checked by itself.
 RECOVERED_SECONDS = 5.0
 _MAX_SMALL_ROW_COUNT = 500
-_QUORUM_KINDS = ("kill_quorum", "pause_quorum")
-_CLUSTER_OUTAGE_KINDS = (*_QUORUM_KINDS, "kill_leader", "pause_leader", "kill_all", "pause_all")
+# Each of these is also a class by itself, so that faster kinds cannot hide it.
+_SEPARATE_KINDS = ("read", "update", "delete", "drop", "status", "cancel")
+# The other etcd members have a new leader within this time.
+_ELECTION_SECONDS = 5.0
+_ROW_KINDS = ("query", "totals", "append", "read", "update", "delete")
 _SOURCE_CUT_KINDS = ("cut_clusters", "flap_clusters")
 
 
@@ -68,6 +74,8 @@ def list_timed_operations(history: History) -> list[tuple[str, Operation]]:
             operations.append((f"commands at the {request.side}", operation))
         elif (request.side, request.array) in sent_arrays and _is_small(operation):
             operations.append(("commands on pulled source arrays", operation))
+        if _is_timed_separately(operation):
+            operations.append((f"{request.kind} calls", operation))
     overloads = [fault for fault in history.faults if fault.kind == "overload"]
     return [
         (name, operation)
@@ -90,6 +98,18 @@ def _is_small(operation: Operation) -> bool:
         operation.client != FINAL_CLIENT
         and request.kind in ("describe", "totals", "append")
         and model.count_rows(request.contents) <= _MAX_SMALL_ROW_COUNT
+    )
+
+
+def _is_timed_separately(operation: Operation) -> bool:
+    """Other checks judge errors. The rows of a pulled array may be waiting for replication."""
+    request = operation.request
+    may_be_pulled = request.side == "destination" and operation.client != PROBE_CLIENT
+    return (
+        operation.client != FINAL_CLIENT
+        and operation.is_successful
+        and request.kind in _SEPARATE_KINDS
+        and not (may_be_pulled and request.kind in ("read", "update", "delete"))
     )
 
 
@@ -116,14 +136,19 @@ def _prevents_answer(fault: Fault, operation: Operation, history: History) -> bo
     request = operation.request
     if fault.role == "client":
         return operation.client.startswith(fault.target)
+    if fault.kind in LEADER_KINDS and operation.start > fault.start + _ELECTION_SECONDS:
+        return False
     if request.kind == "pull":
-        return fault.kind in _CLUSTER_OUTAGE_KINDS + _SOURCE_CUT_KINDS
+        return fault.kind in CLUSTER_OUTAGE_KINDS + _SOURCE_CUT_KINDS
     if fault.side != request.side:
         return False
-    needs_holder = history.replicas == 1 and request.kind in ("query", "totals", "append")
+    needs_holder = history.replicas == 1 and request.kind in _ROW_KINDS
     return (
-        fault.kind in _CLUSTER_OUTAGE_KINDS
-        or (fault.kind == "fill_memory" and request.kind in ("replace", "append"))
+        fault.kind in CLUSTER_OUTAGE_KINDS
+        or (
+            fault.kind == "fill_memory"
+            and request.kind in ("replace", "append", "update", "delete")
+        )
         or (needs_holder and fault.role != "etcd" and fault.outage_seconds > 0)
     )
 
@@ -136,6 +161,6 @@ def _check_quorum_errors(history: History) -> Iterator[Violation]:
         if not is_listing or operation.end <= deadline:
             continue
         match history.list_cluster_faults(operation.start, deadline, operation.request.side):
-            case [fault] if fault.kind in _QUORUM_KINDS and fault.covers(operation.start, deadline):
+            case [fault] if fault.kind in QUORUM_KINDS and fault.covers(operation.start, deadline):
                 message = f"no prompt error without a quorum: {operation.format_summary()}"
                 yield Violation("P3", message, is_timing=True)

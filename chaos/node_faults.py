@@ -114,7 +114,7 @@ class NodeFaults:
                 return transfer_id
             case "reset":
                 node.reset_connections()
-            case "isolate" | "cut" | "cut_one_way" | "cut_clusters":
+            case "isolate" | "cut" | "cut_one_way" | "cut_pair" | "cut_clusters":
                 self._cut_network(kind, node, generator, undo)
             case _ if kind in PERIODIC_KINDS:
                 self._repeat_fault(kind, node, generator, undo)
@@ -265,6 +265,8 @@ class NodeFaults:
         else:
             # Unlike an isolated node, this one still reaches its catalog and the clients.
             peers = set(generator.choice([*clusters, clusters[0] + clusters[1]]))
+            if kind == "cut_pair":
+                peers = {generator.choice(sorted(peers - {node.host.index}))}
             groups = generator.sample([{node.host.index}, peers - {node.host.index}], 2)
             network.cut(*groups, one_way=kind == "cut_one_way")
 

@@ -90,6 +90,15 @@ PROFILES = {
         is_sequential=True,
         workload=replace(_LIGHT, max_row_count=400_000, stall_timeout=8.0),
     ),
+    # Each cut outlasts `stall_timeout`, so a pull completes only if it avoids the cut links.
+    "partial_cuts": Profile(
+        sender_mbit=2.0,
+        fault_count=12,
+        kinds=("cut", "cut_one_way", "cut_pair"),
+        duration_ranges=((20.0, 23.0),),
+        is_sequential=True,
+        workload=replace(_LIGHT, max_row_count=400_000, stall_timeout=15.0),
+    ),
     "operations": Profile(
         fault_count=150,
         kinds=("kill", "pause", *_LOSS_KINDS, "drain", "revoke", "revoke_committed", "cancel_pin"),

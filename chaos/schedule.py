@@ -15,6 +15,7 @@ _NODE_WEIGHTS = {
     "isolate": 2,
     "cut": 1,
     "cut_one_way": 2,
+    "cut_pair": 3,
     "reset": 2,
     "corrupt": 3,
     "skew_clock": 2,
@@ -44,7 +45,7 @@ _WEIGHTS_BY_ROLE = {
 }
 FAULT_KINDS = sorted({kind for weights in _WEIGHTS_BY_ROLE.values() for kind in weights})
 NETWORK_KINDS = (
-    *("isolate", "cut", "cut_one_way", "cut_clusters"),
+    *("isolate", "cut", "cut_one_way", "cut_pair", "cut_clusters"),
     *("reset", "flap", "flap_clusters", "slow_link"),
 )
 

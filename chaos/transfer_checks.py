@@ -6,9 +6,12 @@ from dataclasses import dataclass, field
 from itertools import accumulate, groupby
 
 from chaos.history import (
+    CLUSTER_OUTAGE_KINDS,
     FINAL_CLIENT,
     FINAL_STATES,
+    RECOVERY_SECONDS,
     REVOCATION_KINDS,
+    Fault,
     History,
     Operation,
     Request,
@@ -19,6 +22,9 @@ from chaos.model import count_rows
 
 # The allowed delay between a stall timeout and its report, and between a recovery and progress.
 _MARGIN_SECONDS = 2.0
+# The documented delay of a failure beyond the duration of a takeover.
+_TAKEOVER_SECONDS = 3.0
+_PARTIAL_CUT_KINDS = ("cut", "cut_one_way", "cut_pair")
 # A few of the workload's largest slices take this long at the lowest cap.
 _MAX_CAP_WAIT_SECONDS = 15.0
 # The size of the workload's longest row before encoding.
@@ -183,10 +189,17 @@ def _is_failure_permitted(transfer: TransferHistory, failure: Operation, history
         return True
     if status.source_version is None and status.error_type == "ArrayNotFoundError":
         return True  # The array checks decide whether the source array was absent.
-    if not faults:
+    if not faults or "no progress" not in status.error:
         return False
-    longest_outage = max(fault.outage_seconds for fault in faults)
+    longest_outage = max(_get_blocking_seconds(fault, history) for fault in faults)
     return min(end - attempt_start, longest_outage + _MARGIN_SECONDS) >= request.stall_timeout
+
+
+def _get_blocking_seconds(fault: Fault, history: History) -> float:
+    """A partial cut leaves other nodes that can send, receive and coordinate."""
+    if fault.kind in _PARTIAL_CUT_KINDS and history.replicas != 1:
+        return min(fault.outage_seconds, RECOVERY_SECONDS)
+    return fault.outage_seconds
 
 
 def _may_have_changed(array: str, start: float, end: float, history: History) -> bool:
@@ -199,11 +212,10 @@ def _may_have_changed(array: str, start: float, end: float, history: History) ->
 
 
 def _check_stalls(transfer: TransferHistory, history: History) -> Iterator[Violation]:
-    """A status is current only while the destination's nodes and catalog are reachable.
+    """A stall is reported in time, apart from the delay that faults explain.
 
-    Only a new maximum is progress, so rows that are sent again do not count. Without a fault,
-    a short wait that the configured cap explains is no stall. Nor is a wait for an overloaded
-    source.
+    Only a new maximum is progress, so rows that are sent again do not count. If the source is
+    intact, a short wait that the configured cap explains is no stall.
     """
     statuses = [report.response.status for report in transfer.reports]
     positions = map(_get_position, transfer.reports)
@@ -215,14 +227,36 @@ def _check_stalls(transfer: TransferHistory, history: History) -> Iterator[Viola
         start, end = reports[0].end, reports[-1].start
         excess_seconds = end - start - transfer.request.stall_timeout - _MARGIN_SECONDS
         faults = history.list_cluster_faults(start, end) if excess_seconds > 0 else []
-        if excess_seconds <= 0 or any(
-            fault.side == "destination" or fault.kind == "overload" for fault in faults
-        ):
+        coordinators = {str(report.response.status.coordinator) for report in reports}
+        excess_seconds -= _compute_delay_seconds(faults, coordinators, start, end)
+        if excess_seconds <= 0:
             continue
-        may_wait = not faults and end - start <= _MAX_CAP_WAIT_SECONDS
+        is_source_intact = all(fault.side != "source" for fault in faults)
+        may_wait = is_source_intact and end - start <= _MAX_CAP_WAIT_SECONDS
         if not may_wait or excess_seconds > _compute_cap_seconds(history, start, end):
             message = f"no progress for {end - start:.1f} s: {reports[-1].format_summary()}"
             yield Violation("P4", message, is_timing=True)
+
+
+def _compute_delay_seconds(
+    faults: list[Fault], coordinators: set[str], start: float, end: float
+) -> float:
+    """Return how much of a period `faults` may add to the report of a stall.
+
+    The report needs a coordinator and its catalog. Other receivers are replaced after
+    `RECOVERY_SECONDS`, so that their faults add no more in total.
+    """
+    blocked_seconds = receiver_seconds = 0.0
+    for fault in faults:
+        seconds = min(end, fault.end + _TAKEOVER_SECONDS) - max(start, fault.start)
+        if fault.kind == "overload":
+            blocked_seconds += seconds
+        elif fault.side == "destination":
+            if fault.kind in CLUSTER_OUTAGE_KINDS or fault.target in coordinators:
+                blocked_seconds += seconds
+            elif fault.role != "etcd":
+                receiver_seconds += seconds
+    return blocked_seconds + min(receiver_seconds, RECOVERY_SECONDS)
 
 
 def _compute_cap_seconds(history: History, start: float, end: float) -> float:

@@ -25,6 +25,7 @@ _GENERATION_SECONDS = 20.0
 _MAX_PULL_CALL_COUNT = 3
 _MAX_REQUEST_DELAY = 0.1
 _PROBE_INTERVAL = 0.15
+_PROBE_KINDS = ("list", "describe", "query", "replace", "read", "update", "delete")
 _PROBE_THREAD_COUNT = 64
 _SMALL_ROW_COUNT = 100
 _MUTATION_WEIGHTS = {"append": 8, "update": 7, "delete": 3, "replace": 2, "create": 1, "drop": 1}
@@ -109,11 +110,15 @@ class Workload:
         """Issue small commands open-loop, so that a slow response does not hide later ones."""
         with ThreadPoolExecutor(_PROBE_THREAD_COUNT) as pool:
             while not self._stop.wait(_PROBE_INTERVAL):
-                kind = self._random.choice(["list", "describe", "query", "replace"])
+                kind = self._random.choice(_PROBE_KINDS)
                 name = self._config.format_name(f"probe{self._random.randrange(3)}")
                 batch = generate_batch(self._random, _SMALL_ROW_COUNT)
                 side = self._random.choice(SIDES)
-                pool.submit(self._execute, self._build_write(kind, side, name, (batch,)))
+                if kind in ("update", "delete"):
+                    request = self._generate_row_mutation(kind, side, name)
+                else:
+                    request = self._build_write(kind, side, name, (batch,))
+                pool.submit(self._execute, request)
 
     def run_small_requests(self) -> None:
         """Cover group commits and tiny pulls, which requests on large arrays rarely reach."""

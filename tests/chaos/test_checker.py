@@ -111,6 +111,7 @@ def build_restore(contents=OLD, version="v1", **fields):
 
 CREATE = build_call("create", 0, 1, written=OLD)
 CRASH = Fault("kill", "sender", "source", "0", 1, 2.5)
+CLUSTER_CRASH = replace(CRASH, kind="kill_all")
 UNKNOWN_APPEND = build_call("append", 2, 3, written=NEW, raised="OutcomeUnknownError")
 OVERLOAD = Fault("overload", "sender", "source", "all nodes", 0, 10)
 LOCAL_UPDATE = build_call("update", 24, 25, side="destination", row_count=8)
@@ -134,7 +135,7 @@ PERMITTED_HISTORIES = {
         build_call("read", 3, 5, contents=OLD),
     ],
     "unknown write takes effect late": [
-        CRASH,
+        CLUSTER_CRASH,
         CREATE,
         UNKNOWN_APPEND,
         build_call("read", 4, 5, contents=OLD),
@@ -146,6 +147,14 @@ PERMITTED_HISTORIES = {
     ],
 }
 VIOLATING_HISTORIES = {
+    "P1 read lacks columns": [
+        CREATE,
+        build_call("read", 2, 3, contents=OLD, columns=tables.KEY_COLUMNS),
+    ],
+    "P4 failure during an outage is no stall": [
+        replace(CLUSTER_CRASH, end=19),
+        *build_failure(replace(FAILED, error="internal error")),
+    ],
     "P6 refresh discards a local change": [*build_refresh(NEW), LOCAL_UPDATE],
     "error for a refresh without a local change": [*build_transfer(), REFUSED_REFRESH],
     "P1 pinned version has newer rows": build_pin(contents=NEW),
@@ -156,7 +165,10 @@ VIOLATING_HISTORIES = {
         *(build_call("list", t, t + 1, client="probe", names=frozenset()) for t in range(30, 230)),
     ],
     "P6 pinned version is gone": build_pin(raised="ArrayNotFoundError"),
-    "P6 pinned version stays unreadable": [CRASH, *build_pin(raised="DataUnavailableError")],
+    "P6 pinned version stays unreadable": [
+        replace(CLUSTER_CRASH, end=6),
+        *build_pin(raised="DataUnavailableError"),
+    ],
     "P6 restore takes another backup": build_restore(version="v0"),
     "P6 backup is gone": build_restore(NEW, raised="ArrayNotFoundError"),
     "P6 backup is not listed": [*build_restore(), build_call("list_backups", 20, 21, backups={})],
@@ -176,14 +188,14 @@ VIOLATING_HISTORIES = {
         build_call("totals", 4, 5, totals=model.compute_totals(OLD)),
     ],
     "P1 unknown write is rolled back": [
-        CRASH,
+        CLUSTER_CRASH,
         CREATE,
         UNKNOWN_APPEND,
         build_call("read", 4, 5, contents=OLD + NEW),
         build_call("read", 6, 7, contents=OLD),
     ],
     "P1 failed write takes effect": [
-        CRASH,
+        CLUSTER_CRASH,
         CREATE,
         build_call("append", 2, 3, written=NEW, raised="DataUnavailableError"),
         build_call("read", 4, 5, contents=OLD + NEW),
@@ -274,9 +286,72 @@ def test_transfer_may_fail_only_after_an_outage_of_stall_timeout(outage_seconds,
 
 
 @pytest.mark.parametrize(("client", "expected"), [("a", []), ("probe", ["P3"]), ("final", ["P6"])])
-def test_unavailable_rows_during_a_fault(client, expected):
+def test_unavailable_rows_while_two_nodes_are_down(client, expected):
     read = build_call("read", 2, 3, client=client, raised="DataUnavailableError")
-    assert list_broken_promises([CREATE, CRASH, read]) == expected
+    assert list_broken_promises([CREATE, CRASH, replace(CRASH, target="1"), read]) == expected
+
+
+@pytest.mark.parametrize("error", ["DataUnavailableError", "OutcomeUnknownError"])
+@pytest.mark.parametrize(
+    ("changes", "replicas", "expected"),
+    [
+        ([{}], None, ["failover"]),
+        ([{}], 1, []),
+        ([{}, {"kind": "pause"}], None, ["failover"]),
+        ([{}, {"target": "1"}], 3, ["failover"]),
+        ([{}, {"target": "1", "side": "destination"}], None, ["failover"]),
+        ([{}, {"target": "1", "end": 15}], None, ["failover"]),
+        ([{}, {"target": "1", "end": 15, "kind": "wipe"}], None, []),
+        ([{}, {"target": "member-1", "role": "etcd"}], None, ["failover"]),
+        ([{"kind": "kill_quorum", "role": "etcd"}], None, []),
+        ([{"kind": "kill_all", "end": 15}], None, ["failover"]),
+        ([{"kind": "kill_all", "side": "destination"}], None, ["failover"]),
+        ([{"kind": "cut_clusters"}], None, ["failover"]),
+        ([{"kind": "cut"}], None, ["failover"]),
+    ],
+)
+def test_call_may_fail_only_if_failover_is_impossible(error, changes, replicas, expected):
+    faults = [replace(CRASH, **{"end": 21, **fields}) for fields in changes]
+    operations = [CREATE, build_call("update", 20, 21, raised=error)]
+    assert list_broken_promises(operations, faults=faults, replicas=replicas) == expected
+
+
+@pytest.mark.parametrize(("start", "expected"), [(18, []), (30, ["failover"])])
+def test_pulled_array_may_need_one_node_only_until_it_is_replicated(start, expected):
+    fault = Fault("kill", "receiver", "destination", "1", start, start + 1)
+    read = build_call("read", start, start + 1, side="destination", raised="DataUnavailableError")
+    assert list_broken_promises([*build_transfer(), fault, read]) == expected
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected"),
+    [
+        (Fault("pause", "coordinator", "destination", "0", 10, 10.1), ["P4"]),
+        (Fault("pause", "receiver", "destination", "1", 5, 45), ["P4"]),
+        (Fault("pause", "etcd", "destination", "member-1", 5, 45), ["P4"]),
+        (Fault("pause_quorum", "etcd", "destination", "member-1,member-2", 10, 11), ["P4"]),
+        (Fault("pause_quorum", "etcd", "destination", "member-1,member-2", 10, 44), []),
+        (replace(OVERLOAD, end=15), ["P4"]),
+        (replace(OVERLOAD, end=35), []),
+    ],
+)
+def test_fault_excuses_only_its_own_share_of_a_stall(fault, expected):
+    assert list_broken_promises([*build_slow_transfer({4: {}, 45: {}}), fault]) == expected
+
+
+@pytest.mark.parametrize(("seconds", "expected"), [(1.9, []), (2.1, ["P3"])])
+@pytest.mark.parametrize("kind", ["read", "update", "delete", "drop"])
+def test_fast_commands_do_not_hide_a_slow_kind(kind, seconds, expected):
+    probes = [build_call("describe", t, t + 1, client="probe", row_count=8) for t in range(2, 200)]
+    call = build_call(kind, 300, 300 + seconds, contents=OLD, row_count=8)
+    assert list_broken_promises([CREATE, *probes, call]) == expected
+
+
+@pytest.mark.parametrize(("kind", "expected"), [("cut_pair", ["P4"]), ("cut_clusters", [])])
+def test_transfer_must_complete_during_a_partial_cut(kind, expected):
+    operations = [CREATE, build_report("pull", 2, STREAMING, stall_timeout=15), build_failure()[-1]]
+    fault = Fault(kind, "sender", "source", "0", 3, 25)
+    assert list_broken_promises([*operations, fault]) == expected
 
 
 @pytest.mark.parametrize(("resent_bytes", "expected"), [(0, []), (100, ["P4"])])
@@ -365,6 +440,23 @@ def test_no_node_is_far_above_the_mean_of_those_that_kept_their_copies(fractions
         for time, values in ((2, [0.0, 0.7, 0.7, 0.7]), (30, fractions))
     ]
     assert list_broken_promises([CRASH], samples=samples) == expected
+
+
+@pytest.mark.parametrize(
+    ("fault_end", "fractions", "expected"),
+    [
+        (2.5, {2: 0.8, 4: 0.8, 6: 0.2}, ["P6"]),
+        (20, {19: 0.8, 22: 0.8, 24: 0.2}, []),
+        (2.5, {2: 0.0, 100: 0.0}, ["P6"]),
+    ],
+    ids=["after a short fault", "replaced by repair", "never refilled"],
+)
+def test_faulted_node_counts_in_the_mean_again(fault_end, fractions, expected):
+    samples = [
+        Sample("source", time, node_fractions=dict(enumerate([value, 0.8, 0.8, 0.8])))
+        for time, value in fractions.items()
+    ]
+    assert list_broken_promises([replace(CRASH, end=fault_end)], samples=samples) == expected
 
 
 def test_status_with_lost_rows_violates_p6():
