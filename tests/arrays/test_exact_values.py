@@ -5,7 +5,6 @@ import statistics
 import subprocess
 import sys
 import zoneinfo
-from contextlib import suppress
 from datetime import UTC, date, datetime, time
 from decimal import Decimal
 from fractions import Fraction
@@ -115,13 +114,17 @@ def test_query_command_prints_nanoseconds_of_time_of_day(platform, client):
     assert json.loads(output) == [{"trade_time": "00:00:01.234567891"}]
 
 
-def test_csv_export_of_local_year_10000_is_refused_or_loads(platform, client, tmp_path):
+def test_local_year_10000_is_refused_as_csv_and_exact_as_arrow(platform, client, tmp_path):
     end_time, path = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC), tmp_path / "leases.csv"
     client.write("leases", {"valid_to": pa.array([end_time], pa.timestamp("s", "Europe/Berlin"))})
-    with suppress(AssertionError):
+    with pytest.raises(AssertionError, match="'valid_to' has a local year outside 0 to 9999"):
         run_command(platform, "export", "leases", path)
-    if path.exists():
-        run_command(platform, "load", "leases", path, "--mode", "append")
+    assert not path.exists()
+    path = path.with_suffix(".arrow")
+    run_command(platform, "export", "leases", path)
+    run_command(platform, "load", "leases", path, "--mode", "append")
+    seconds = client.read("leases").read_all()["valid_to"].cast(pa.int64())
+    assert seconds.to_pylist() == [int(end_time.timestamp())] * 2
 
 
 def test_update_rounds_to_nearest_float16(client):

@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -22,6 +21,7 @@ from tests.polling import wait_until
 SLOW_RESTORE_MODULE = """
 import time
 from pathlib import Path
+from shardwire.backup import restore
 from shardwire.backup.objects import ObjectFiles
 
 original_load_objects = ObjectFiles.load_objects
@@ -33,6 +33,16 @@ def load_objects(*arguments):
     return original_load_objects(*arguments)
 
 ObjectFiles.load_objects = load_objects
+
+original_restore_record = restore._restore_record
+
+async def restore_record(*arguments):
+    try:
+        await original_restore_record(*arguments)
+    finally:
+        Path(__file__).with_name("restore_ended").touch()
+
+restore._restore_record = restore_record
 """
 
 
@@ -199,7 +209,7 @@ def test_restore_does_not_commit_after_its_user_is_dropped(tmp_path, create_prel
         admin.write("events", {"x": [2]}, mode="replace")
         assert isinstance(restore.exception(timeout=60), shardwire.ShardwireError)
         (tmp_path / "restore_resumed").touch()
-        time.sleep(3)
+        wait_until((tmp_path / "restore_ended").exists)
         assert read_values(admin, "events") == [2]
 
 

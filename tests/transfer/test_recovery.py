@@ -132,6 +132,20 @@ def test_revoked_grant_withholds_lost_rows_but_keeps_them(clusters, committed):
     assert_replicates(clusters, committed.transfer)
 
 
+def test_one_loss_under_a_revoked_grant_loses_no_rows(clusters, committed):
+    clusters.mother.revoke_access("read", "*", cluster="lab")
+    try:
+        clusters.mother.drop("noise")
+        with pytest.raises(shardwire.DataUnavailableError, match="no read grant"):
+            committed.transfer.wait(60, replicated=True)
+        committed.receiver.kill(wipe=True)
+        committed.receiver.start()
+        committed.resume_replication()
+    finally:
+        clusters.mother.grant_access("read", "*", cluster="lab")
+    assert_replicates(clusters, committed.transfer)
+
+
 def test_drain_waits_for_a_pull_that_writes_to_the_node(clusters):
     with throttle_transfers(clusters.mother, node_mbit=16):
         transfer = clusters.lab.pull("mother", "noise", replicas=1)

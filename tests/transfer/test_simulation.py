@@ -44,13 +44,7 @@ def test_schedules_with_a_loose_bound_have_no_violation(monkeypatch):
         ]
 
     monkeypatch.setattr(platform, "count_runs", count_loose_runs)
-    # The bound changes the stripes of unequal parts, for whose margins a full node has no room.
-    schedules = {seed: Schedule(seed) for seed in SEEDS[:600]}
-    outcomes = Counter(
-        run_schedule(seed)
-        for seed, each in schedules.items()
-        if each.memory_share < 1 or isinstance(each.record.status.request.partition, str)
-    )
+    outcomes = Counter(map(run_schedule, SEEDS[:600]))
     assert outcomes["replicated"] > outcomes["failed"] > outcomes["cancelled"] > 0
 
 
@@ -129,6 +123,19 @@ def commit_without_comparing_grants(monkeypatch):
         state.events.AuthorizeOwner,
         lambda attempt, command, conditions: record_grants(attempt, command, type(conditions)()),
     )
+
+
+def test_simulation_detects_a_published_manifest_with_a_lost_holder(monkeypatch):
+    keep_manifests_of_lost_holders(monkeypatch)
+    undetected = {"a lost copy was confirmed", "rows without a holder were published"}
+    for seed in SEEDS:
+        try:
+            run_schedule(seed)
+        except AssertionError as error:
+            undetected = {violation for violation in undetected if violation not in str(error)}
+        if not undetected:
+            break
+    assert undetected == set()
 
 
 @pytest.mark.parametrize(
