@@ -54,7 +54,7 @@ def test_seed_has_no_violation(tmp_path):
     kinds = {operation.request.kind for operation in history.operations if operation.is_successful}
     assert kinds >= {"pull", "create", "read", "query", "drop"}
     if violations:
-        pytest.xfail(f"TE1: a call can fail beside one paused node: {violations}")
+        pytest.xfail(f"TE1: a lost reply hides a mutation's error: {violations}")
 
 
 @pytest.mark.exclusive

@@ -212,3 +212,19 @@ def test_plan_covers_the_memory_that_the_pull_uses(clusters, build_tables):
         clusters.lab.pull("mother", "table", where="x % 10 < 3").wait(60, replicated=True)
     for node, receiver in zip(clusters.lab.get_status().nodes, plan.receivers, strict=True):
         assert 0 < node.used_bytes <= receiver.required_bytes
+
+
+@pytest.mark.xfail(
+    reason="TE2: compaction can enlarge the source. It passes if compaction precedes the plan.",
+    raises=AssertionError,
+    strict=False,
+)
+def test_plan_covers_a_pull_after_a_compaction_of_the_source(clusters):
+    for index, table in enumerate(build_counter_tables(np.random.default_rng(0))):
+        clusters.mother.write("table", table, mode="append" if index else "create")
+    plan = clusters.lab.plan_pull("mother", "table", where="x % 10 < 3")
+    # Compaction starts about 1 s after the last append.
+    time.sleep(4)
+    clusters.lab.pull("mother", "table", where="x % 10 < 3").wait(60, replicated=True)
+    for node, receiver in zip(clusters.lab.get_status().nodes, plan.receivers, strict=True):
+        assert 0 < node.used_bytes <= receiver.required_bytes

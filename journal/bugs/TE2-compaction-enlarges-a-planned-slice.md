@@ -1,0 +1,9 @@
+# TE2: compaction can enlarge an array, so that a pull exceeds its plan (open)
+
+- **Found by** a model that removed a retry loop from a test of `plan_pull`.
+- **Symptom.** Compaction grew 20 appends of integers from 1.0 MB to 3.7 MB. A pull then used 520 to
+  623 kB a node, where the earlier plan required 284 to 305 kB.
+- **Cause.** Inferred: each append has a narrow range at its own offset, and a merged extent is encoded
+  with their common range. Compaction does not compare the sizes.
+- **Fix.** None was tried.
+- **Test.** `test_plan_covers_a_pull_after_a_compaction_of_the_source`, expected to fail.
