@@ -108,17 +108,26 @@ class Workload:
 
     def run_probes(self) -> None:
         """Issue small commands open-loop, so that a slow response does not hide later ones."""
+        written_arrays: set[tuple[Side, str]] = set()
+
+        def execute_probe(request: Request) -> None:
+            if self._execute(request).is_successful and request.kind == "replace":
+                written_arrays.add((request.side, request.array))
+
         with ThreadPoolExecutor(_PROBE_THREAD_COUNT) as pool:
             while not self._stop.wait(_PROBE_INTERVAL):
                 kind = self._random.choice(_PROBE_KINDS)
                 name = self._config.format_name(f"probe{self._random.randrange(3)}")
                 batch = generate_batch(self._random, _SMALL_ROW_COUNT)
                 side = self._random.choice(SIDES)
+                if kind in ("update", "delete") and (side, name) not in written_arrays:
+                    # Only a mutation that succeeds is timed by itself.
+                    kind = "replace"
                 if kind in ("update", "delete"):
                     request = self._generate_row_mutation(kind, side, name)
                 else:
                     request = self._build_write(kind, side, name, (batch,))
-                pool.submit(self._execute, request)
+                pool.submit(execute_probe, request)
 
     def run_small_requests(self) -> None:
         """Cover group commits and tiny pulls, which requests on large arrays rarely reach."""
