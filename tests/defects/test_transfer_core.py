@@ -82,11 +82,6 @@ def pull_across_cut(select_nodes, *, node_mbit=None, first_receiver_mbit=40):
 
 @requires_root
 @pytest.mark.parametrize("is_complete_cut", [False, pytest.param(True, id="control")])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="TR2: A pull fails if one receiver loses the source",
-)
 def test_stripe_moves_from_receiver_without_source(is_complete_cut):
     """T5, P4.b: another holder takes the started stripe of a receiver that receives nothing."""
 

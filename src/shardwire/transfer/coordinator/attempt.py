@@ -66,6 +66,8 @@ class Receiver(Struct, frozen=True, kw_only=True):
     pull_seconds: float = 0.0
     # The reports in which a stripe had fewer rows than before.
     discard_count: int = 0
+    # For how long the node has received nothing from a source that answers the coordinator.
+    stalled_seconds: float = 0.0
 
 
 class Holdings(NamedTuple):

@@ -1,7 +1,7 @@
 """Decides which holder receives each missing stripe from the source.
 
 The owner starts. A holder that has no rows left to receive takes stripes from the far end of the
-node that will finish last. A silent node is the slowest.
+node that will finish last. A node that is silent, or has lost the source, is the slowest.
 """
 
 import math
@@ -13,6 +13,10 @@ from shardwire.transfer.receiver.messages import MIN_POLL_SECONDS, ReceiverStatu
 
 # A move of a started stripe discards rows, and rests on estimates. It must gain this factor.
 _RESTART_FACTOR = 2
+# A node without the source loses its stripes after this share of stall_timeout, within the bounds.
+_STALL_SHARE = 1 / 6
+_MIN_STALLED_SECONDS = 1.0
+_MAX_STALLED_SECONDS = 5.0
 
 
 def measure_missing_bytes(status: ReceiverStatus, stripes: Iterable[Stripe]) -> float:
@@ -73,6 +77,10 @@ def _move_stripes(
             return None
         if (end := ends[node]) == math.inf:
             return end, True, stripe.start
+        if _has_lost_source(attempt, node, helper):
+            return math.inf, True, stripe.start
+        if _has_lost_source(attempt, helper, node):
+            return None
         status = attempt.get_status(node)
         is_started = stripe.start in status.arriving_row_counts or status.get_row_count(stripe) > 0
         may_restart = is_started and node == stripe.holders[0] and _is_own_limit(status)
@@ -94,6 +102,16 @@ def _move_stripes(
             queues[helper].append(stripe)
             ends[node] = estimate_end(node)
             helpers.append(helper)
+
+
+def _has_lost_source(attempt: Attempt, node: int, other_node: int) -> bool:
+    """Return whether `node` has failed to receive rows for much longer than `other_node`."""
+    receivers = attempt.delivery.receivers
+    if not attempt.get_status(node).fault:
+        return False
+    other_seconds = receivers[other_node].stalled_seconds if other_node in receivers else 0.0
+    timeout = max(attempt.record.stall_timeout * _STALL_SHARE, _MIN_STALLED_SECONDS)
+    return receivers[node].stalled_seconds - other_seconds >= min(timeout, _MAX_STALLED_SECONDS)
 
 
 def _is_own_limit(status: ReceiverStatus) -> bool:

@@ -205,6 +205,8 @@ def record_report(
     is_new = isinstance(request, Assignment)
     start_time = command.reply_time - MIN_POLL_SECONDS if is_new else previous.report_time
     receivers[node] = _add_rate_sample(previous, receiver, receiver.report_time - start_time)
+    if events.PIN_KEY in attempt.backoffs:
+        receivers[node] = replace(receivers[node], stalled_seconds=0.0)
     if status.serving_nodes:
         times = dict.fromkeys(status.serving_nodes, receiver.report_time)
         attempt.nodes.serving_times = {**attempt.nodes.serving_times, **times}
@@ -218,11 +220,14 @@ def _add_rate_sample(previous: Receiver, receiver: Receiver, seconds: float) -> 
     before, after = (
         balancing.measure_missing_bytes(r.status, stripes) for r in (previous, receiver)
     )
+    idle_seconds = receiver.status.idle_seconds
+    max_stalled_seconds = math.inf if idle_seconds is None else idle_seconds
     weight = math.exp(-seconds / _RATE_DECAY_SECONDS)
     return replace(
         receiver,
         pulled_bytes=max(0.0, weight * previous.pulled_bytes + before - after),
         pull_seconds=weight * previous.pull_seconds + seconds,
+        stalled_seconds=min(previous.stalled_seconds + seconds, max_stalled_seconds),
     )
 
 
