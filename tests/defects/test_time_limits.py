@@ -253,11 +253,6 @@ def test_cancel_of_a_failed_transfer_does_not_cancel_its_retry(has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="TL3: Three short pauses during the count fail a healthy pull",
-)
 @pytest.mark.idle_cores
 def test_count_survives_short_pauses_of_three_destination_nodes(has_trigger):
     """P4.b, O2: the control pauses two nodes. None of them is the coordinator or has rows yet."""

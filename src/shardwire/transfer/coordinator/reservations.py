@@ -135,6 +135,9 @@ def record_capacity(attempt: Attempt, command: events.ReserveMemory, capacity: C
 def record_unreachable(attempt: Attempt, node: int, start_time: float) -> None:
     if node not in attempt.nodes.unreachable_times:
         attempt.nodes.unreachable_times[node], timers = start_time, attempt.timers
+        if not attempt.record.parts:
+            # The source counts, and no receiver has work to repeat.
+            return
         # An outage of several nodes is one interruption.
         timers.interruption_count += attempt.now - timers.interruption_time > RETRY_SECONDS
         timers.interruption_time = attempt.now
