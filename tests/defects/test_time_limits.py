@@ -268,11 +268,6 @@ def test_count_survives_short_pauses_of_three_destination_nodes(has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="TL4: 100 pulls fail after twice their stall_timeout",
-)
 @pytest.mark.idle_cores
 def test_many_streaming_pulls_fail_within_stall_timeout(has_trigger):
     """P4.a, B4: the control has 8 pulls instead of 100."""

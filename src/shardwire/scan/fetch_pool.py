@@ -14,6 +14,8 @@ from shardwire.threads import create_bulk_pool
 _TICK_SECONDS = 0.05
 _UNSCALED_JOB_COUNT = 3
 _MAX_DELAY_SECONDS = 3.0
+# Several heartbeat intervals.
+_MAX_SILENCE_SECONDS = 1.0
 
 Step = Callable[[], None]
 
@@ -31,7 +33,7 @@ class FetchJob(ABC):
         """Return a function that blocks and does not raise, or None if no step is ready."""
 
     def check_timers(self, is_queued: bool) -> None:  # noqa: B027
-        """Called periodically. `is_queued` says that other jobs occupy all the threads."""
+        """Called periodically. `is_queued`: the job lacks a thread, and its cluster answers."""
 
 
 class FetchPool:
@@ -48,7 +50,16 @@ class FetchPool:
         self._step_counts: Counter[FetchJob | LinkTuner] = Counter()
         self._running_count = 0
         self._tuners: dict[str, LinkTuner] = {}
+        self._response_times: dict[LinkTuner, float] = {}
         self._has_timer_thread = False
+
+    def record_response(self, job: FetchJob) -> None:
+        """Record that the cluster of `job` has sent a reply, a heartbeat or bytes."""
+        self._response_times[job.tuner] = time.monotonic()
+
+    def _is_cluster_silent(self, tuner: LinkTuner) -> bool:
+        seconds = time.monotonic() - self._response_times.get(tuner, 0.0)
+        return self._step_counts[tuner] > 0 and seconds > _MAX_SILENCE_SECONDS
 
     def get_tuner(self, cluster: str) -> LinkTuner:
         return self._tuners.setdefault(cluster, LinkTuner(self._core_count))
@@ -122,5 +133,6 @@ class FetchPool:
                     return
                 is_full = self._running_count >= self._thread_count
                 for job in self._jobs:
-                    job.check_timers(is_full and not self._step_counts[job])
+                    is_queued = is_full and not self._step_counts[job]
+                    job.check_timers(is_queued and not self._is_cluster_silent(job.tuner))
                 self.start_steps()

@@ -124,6 +124,7 @@ class CopyJob(FetchJob):
                 if handle.received_bytes > self._seen_bytes.get(handle, 0):
                     self._seen_bytes[handle] = handle.received_bytes
                     self._reception.serving_nodes.add(node)
+                    self._reception.pool.record_response(self)
         self._reception.record_unsealed_bytes(self, byte_count)
 
     def _run_request(
@@ -144,6 +145,7 @@ class CopyJob(FetchJob):
             self._request_counts[node] -= 1
             if error is None:
                 reception.serving_nodes.add(node)
+                reception.pool.record_response(self)
             if error is None or not self._is_current(copy):
                 return
             if entry is not None and copy.entries is not None:

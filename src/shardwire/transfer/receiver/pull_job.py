@@ -156,6 +156,9 @@ class PullJob(FetchJob):
             if handle.heartbeat_time > activity.arrival_time:
                 activity.arrival_time = handle.heartbeat_time
                 reception.record_wait(now)
+                self._pool.record_response(self)
+            if handle.received_bytes > activity.received_bytes:
+                self._pool.record_response(self)
             self._hedge_policy.record_bytes(activity, handle.received_bytes, now)
         unsealed_bytes = sum(stream.handle.received_bytes for stream in self._streams.values())
         reception.record_unsealed_bytes(self, unsealed_bytes)
@@ -265,6 +268,7 @@ class PullJob(FetchJob):
     def _record_scan(self, is_progressing: bool) -> None:
         """A holder is counting the shard again, which is progress too."""
         self._require_needed()
+        self._pool.record_response(self)
         if is_progressing:
             self._reception.progress_time = time.monotonic()
 
@@ -410,6 +414,7 @@ class PullJob(FetchJob):
         self.tuner.max_bytes_per_second = max_bytes_per_second * len(self.source.sources)
         with self._pool.lock:
             now, limit_seconds = time.monotonic(), self._reception.times.limit_seconds
+            self._pool.record_response(self)
             scheduler.record_load(fetch, header.load, now)
             if header.retry_seconds is not None:
                 seconds = now - stream.activity.start_time + header.retry_seconds
