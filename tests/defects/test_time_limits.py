@@ -351,11 +351,6 @@ def test_small_appends_are_prompt_beside_long_queries_of_many_classes(has_trigge
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="TL7: One user's burst delays another's pull by 10 s",
-)
 @pytest.mark.idle_cores
 def test_burst_of_one_user_does_not_delay_another_users_pull(has_trigger):
     """T12, P3.a: the control omits the 12 long pulls of the user "batch"."""

@@ -26,6 +26,7 @@ _MAX_UNBATCHED_SECONDS = 0.01
 # A queued pull takes a longer pin and renews it later, so that the renewal rate grows with the
 # logarithm of the queue's length.
 _PIN_SECONDS_PER_POSITION = 0.05
+_BITS_PER_SIZE_CLASS = 4
 
 
 class Coordinator:
@@ -121,10 +122,16 @@ class Coordinator:
         """Request a slot for the first count, and release it before the clean-up."""
         record = self.record
         if self._slot is None and not record.parts and events.COUNT_KEY in self._state.pending:
-            self._slot = self._pacer.request_slot(record.status.owner)
+            self._slot = self._pacer.request_slot(self._get_size_class())
             self._slot.add_done_callback(lambda _: self._events.put_nowait(events.TimerExpired()))
         elif self._slot is not None and not record.is_running:
             self._pacer.release_slot(self._slot)
+
+    def _get_size_class(self) -> int:
+        """Pulls of small arrays take turns with those of large ones, instead of following them."""
+        snapshot = self._state.pin.snapshot
+        row_count = sum(each.shard.row_count for each in snapshot.shards) if snapshot else 0
+        return row_count.bit_length() // _BITS_PER_SIZE_CLASS
 
     async def _execute_in_slot(self, command: events.Command) -> object:
         """While the slot is queued, only execute commands on the record and the pin."""

@@ -1,4 +1,4 @@
-"""Limits how many pulls from one source a node starts at once.
+"""Limits how many pulls of one user from one source a node starts at once.
 
 A running pull costs polls and catalog writes for as long as it lasts, so pulls that share the CPUs
 cost more in total than the same pulls in sequence. journal/pull-bursts.md has the measurements.

@@ -43,7 +43,7 @@ class Supervisor:
         self.get_source = cache(partial(SourceClient, context))
         self._context = context
         self._retention_clock = RetentionClock(context.catalog)
-        self._get_pacer = cache(lambda source: StartPacer(lambda: source.min_call_seconds))
+        self._get_pacer = cache(lambda source, owner: StartPacer(lambda: source.min_call_seconds))
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._suspected: set[Entry] = set()
         # Nodes' clocks may differ, so a record's age is the time for which this node has seen it.
@@ -58,7 +58,7 @@ class Supervisor:
                 return current
             self._tasks[transfer_id].cancel()
         source = self.get_source(record.status.request.source_cluster)
-        pacer = self._get_pacer(source)
+        pacer = self._get_pacer(source, record.status.owner)
         coordinator = Coordinator(self._context, source, pacer, record, checkpoint)
         self.coordinators[transfer_id] = coordinator
         self._tasks[transfer_id] = self._context.start_task(coordinator.run())
