@@ -422,11 +422,6 @@ def test_small_commands_are_prompt_beside_pulls_on_slow_links(has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="JO32: Keyed pulls take 4 s beside one paused node",
-)
 @pytest.mark.idle_cores
 def test_keyed_pulls_are_prompt_beside_a_paused_node(has_trigger):
     """P3.a, JO32."""

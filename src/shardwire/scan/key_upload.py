@@ -1,24 +1,37 @@
 """Sends a key set along a route, from a client or a worker."""
 
 from shardwire.encoding.jit import Bytes
-from shardwire.errors import DataUnavailableError, InsufficientMemoryError, ShardwireError
+from shardwire.errors import (
+    DataUnavailableError,
+    InsufficientMemoryError,
+    NodeUnreachableError,
+    ShardwireError,
+)
 from shardwire.rpc.data_client import DataClient
 from shardwire.scan.key_messages import PUT_KEYS, KeyRoute, PutKeysRequest
 
 KEY_TIMEOUT_SECONDS = 3.0
+# A preferred holder that is silent for this long is tried again only after all other nodes.
+_FIRST_TIMEOUT_SECONDS = 0.6
 
 
 def send_keys(client: DataClient, route: KeyRoute, content: Bytes, node_count: int = 1) -> None:
     """Send `content` to the first `node_count` workers of the route that accept it."""
     failure: ShardwireError = DataUnavailableError("too few nodes can store the keys")
     request = PutKeysRequest(route.ticket)
-    for address in route.addresses:
+    attempts = [
+        (address, _FIRST_TIMEOUT_SECONDS if index < node_count else KEY_TIMEOUT_SECONDS)
+        for index, address in enumerate(route.addresses)
+    ]
+    for address, timeout in attempts:
         if node_count == 0:
             return
         try:
-            client.call(address, PUT_KEYS, request, payload=[content], timeout=KEY_TIMEOUT_SECONDS)
+            client.call(address, PUT_KEYS, request, payload=[content], timeout=timeout)
             node_count -= 1
         except (DataUnavailableError, InsufficientMemoryError) as error:
             failure = error
+            if isinstance(error, NodeUnreachableError) and timeout < KEY_TIMEOUT_SECONDS:
+                attempts.append((address, KEY_TIMEOUT_SECONDS))
     if node_count:
         raise failure

@@ -30,6 +30,7 @@ from shardwire.expressions.subsets import compile_subset
 from shardwire.limits import MAX_KEY_BYTES, check_limit
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
+from shardwire.rpc.protocol import HEARTBEAT_INTERVAL_SECONDS
 from shardwire.scan.key_filters import KeyFilterCache, ReserveBytes
 from shardwire.scan.key_format import decode_keys, verify_keys
 from shardwire.scan.key_messages import (
@@ -155,7 +156,7 @@ def _forward_keys(
 ) -> None:
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(send_keys, context.rpc, route, content, node_count)
-        while not wait([future], KEY_TIMEOUT_SECONDS / 4).done:
+        while not wait([future], HEARTBEAT_INTERVAL_SECONDS).done:
             call.send_heartbeat()
         future.result()
 

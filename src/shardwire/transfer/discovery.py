@@ -11,7 +11,7 @@ from shardwire.context import ControlContext
 from shardwire.maintenance.losses.control import describe_array
 from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.schema import deserialize_schema, serialize_schema
-from shardwire.transfer.source_client import SourceClient
+from shardwire.transfer.source_client import get_source_client
 
 
 def _remove_values(version: messages.DescribedVersion) -> messages.DescribedVersion:
@@ -33,7 +33,7 @@ def register_control(context: ControlContext) -> None:
     async def list_arrays(request: messages.SourceRequest, caller: Caller) -> messages.ArrayNames:
         if request.source_cluster == context.config.cluster:
             return await reads.list_arrays(Empty(), caller)
-        source = SourceClient(context, request.source_cluster)
+        source = get_source_client(context, request.source_cluster)
         return await source.call_any_node(messages.LIST_ARRAYS, Empty())
 
     async def describe_source_array(
@@ -41,7 +41,7 @@ def register_control(context: ControlContext) -> None:
     ) -> messages.DescribedVersion:
         if request.source_cluster == context.config.cluster:
             return await describe_array(context, ArrayRequest(request.array), caller)
-        source = SourceClient(context, request.source_cluster)
+        source = get_source_client(context, request.source_cluster)
         version = await source.call_any_node(messages.DESCRIBE_ARRAY, ArrayRequest(request.array))
         # The source has checked this cluster's grant. The user may have none.
         return _remove_values(version)

@@ -24,7 +24,7 @@ from shardwire.scan.key_messages import (
 from shardwire.scan.keys import MIN_KEY_COPY_COUNT, rank_key_holders
 from shardwire.schema import deserialize_schema
 from shardwire.subset import Subset
-from shardwire.transfer.source_client import SourceClient
+from shardwire.transfer.source_client import SourceClient, get_source_client
 
 
 class KeyStagingService:
@@ -95,7 +95,7 @@ class KeyStagingService:
             await authorize_array(context, caller, "read", request.array)
             return None
         await authorize_array(context, caller, "write", request.name)
-        return SourceClient(context, cluster)
+        return get_source_client(context, cluster)
 
 
 def _get_pin_id(request: StageKeysRequest, caller: Caller) -> str:

@@ -4,6 +4,7 @@ import math
 import random
 import time
 from contextlib import suppress
+from functools import lru_cache
 
 from shardwire.context import ControlContext
 from shardwire.errors import (
@@ -69,8 +70,16 @@ class SourceClient:
             self._failure_count += 1
             failed = (address.host, address.control_port)
             others = [a for a in self._live_addresses + seeds if (a.host, a.control_port) != failed]
-            self._address = random.choice(others or seeds)
+            # A concurrent call may already have chosen a node that answers.
+            if self._address == address:
+                self._address = random.choice(others or seeds)
             raise
         self._failure_count = 0
         self.min_call_seconds = min(self.min_call_seconds, time.monotonic() - start_time)
         return response
+
+
+@lru_cache(maxsize=1024)
+def get_source_client(context: ControlContext, cluster: str) -> SourceClient:
+    """Return the node's one client for `cluster`, so that all calls avoid a silent node."""
+    return SourceClient(context, cluster)

@@ -19,7 +19,7 @@ from shardwire.transfer.coordinator.state import TRANSIENT_ERRORS, continue_chec
 from shardwire.transfer.messages import LIST_COORDINATED
 from shardwire.transfer.records import Checkpoint, TransferRecord, decode_active_record
 from shardwire.transfer.retention import RetentionClock
-from shardwire.transfer.source_client import SourceClient
+from shardwire.transfer.source_client import get_source_client
 
 logger = logging.getLogger(__name__)
 
@@ -40,7 +40,7 @@ _NEW_WATCHER_ROUND_COUNT = 4
 class Supervisor:
     def __init__(self, context: ControlContext) -> None:
         self.coordinators: dict[str, Coordinator] = {}
-        self.get_source = cache(partial(SourceClient, context))
+        self.get_source = partial(get_source_client, context)
         self._context = context
         self._retention_clock = RetentionClock(context.catalog)
         self._get_pacer = cache(lambda source, owner: StartPacer(lambda: source.min_call_seconds))
