@@ -112,11 +112,6 @@ def test_pull_commits_across_cut_between_two_receivers(is_complete_cut):
 
 @requires_root
 @pytest.mark.parametrize("is_complete_cut", [False, pytest.param(True, id="control")])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="TR4: It fails at 100% if only the coordinator loses the source",
-)
 def test_pull_commits_if_only_coordinator_loses_source(is_complete_cut):
     """P4.b, T4: a pull whose rows have all arrived commits while other nodes reach the source."""
 

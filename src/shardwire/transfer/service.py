@@ -50,6 +50,7 @@ from shardwire.transfer.records import (
     load_records,
     save_record,
 )
+from shardwire.transfer.relay import register_relay
 from shardwire.transfer.reuse.search import check_refreshable, decode_pull, hash_spec
 from shardwire.transfer.source import register_source
 
@@ -370,6 +371,7 @@ def register_control(context: ControlContext) -> None:
     context.server.register(messages.CANCEL_TRANSFER, service.cancel_transfer)
     context.server.register(messages.LIST_COORDINATED, service.list_coordinated)
     register_source(context)
+    register_relay(context)
     context.start_task(supervisor.resume_own_transfers())
     context.start_task(run_periodically(supervisor.take_over_transfers, WATCH_SECONDS))
     context.start_task(run_periodically(supervisor.expire_records, _EXPIRY_SECONDS))

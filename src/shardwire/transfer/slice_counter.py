@@ -29,6 +29,7 @@ from shardwire.scan.pieces import sum_sizes
 from shardwire.transfer.assignment import GroupedSizes, count_shard_rows
 from shardwire.transfer.messages import Snapshot
 from shardwire.transfer.receiver.messages import Stripe
+from shardwire.transfer.relay import call_source
 
 # Passing a few pieces through the coordinator saves each receiver of a small pull a call.
 _MAX_INLINE_PIECE_COUNT = 32
@@ -146,10 +147,11 @@ class SliceCounter:
         for node in holders:
             request = replace(request, suspects=(*snapshot.suspects, *self._failure_counts))
             timeout = get_count_timeout(self._failure_counts[node])
+            may_relay = self._failure_counts[node] > 0
             try:
                 while True:
-                    response = await self._context.rpc.call_data(
-                        addresses[node], COUNT_SHARD, request, timeout=timeout
+                    response, _ = await call_source(
+                        self._context, addresses[node], COUNT_SHARD, request, timeout, may_relay
                     )
                     if response.is_complete or response.is_progressing:
                         self._record_progress(0.0)

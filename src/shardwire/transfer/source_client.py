@@ -21,8 +21,13 @@ from shardwire.transfer.messages import (
     Snapshot,
     UnpinRequest,
 )
+from shardwire.transfer.relay import call_source
 
 _NODE_ERRORS = (NodeUnreachableError, CatalogUnavailableError, OutcomeUnknownError)
+# After this many consecutive failures, the fault may be in this node's own links.
+_RELAY_FAILURE_COUNT = 2
+# Bounds what many pulls from an unreachable source cost the other nodes.
+_RELAY_RETRY_SECONDS = 0.1
 
 
 class SourceClient:
@@ -34,6 +39,7 @@ class SourceClient:
         self._live_addresses: list[NodeAddress] = []
         self._address: NodeAddress | None = None
         self._failure_count = 0
+        self._next_relay_time = -math.inf
         # The duration of the fastest call, which is an upper bound on the round trip.
         self.min_call_seconds = math.inf
 
@@ -62,11 +68,16 @@ class SourceClient:
         self._address = address = self._address or random.choice(seeds)
         timeout = min(1.0 + self._failure_count / 2, 3.0)
         start_time = time.monotonic()
+        may_relay = (
+            self._failure_count >= _RELAY_FAILURE_COUNT and start_time >= self._next_relay_time
+        )
         try:
-            response = await self._context.rpc.call_control(
-                address, endpoint, request, timeout=timeout
+            response, is_relayed = await call_source(
+                self._context, address, endpoint, request, timeout, may_relay
             )
         except _NODE_ERRORS:
+            if may_relay:
+                self._next_relay_time = time.monotonic() + _RELAY_RETRY_SECONDS
             self._failure_count += 1
             failed = (address.host, address.control_port)
             others = [a for a in self._live_addresses + seeds if (a.host, a.control_port) != failed]
@@ -74,7 +85,8 @@ class SourceClient:
             if self._address == address:
                 self._address = random.choice(others or seeds)
             raise
-        self._failure_count = 0
+        if not is_relayed:
+            self._failure_count = 0
         self.min_call_seconds = min(self.min_call_seconds, time.monotonic() - start_time)
         return response
 

@@ -1,0 +1,101 @@
+"""Sends a call to a source node through another node of this cluster, around a lost link."""
+
+import asyncio
+import random
+from collections.abc import Awaitable
+from contextlib import suppress
+from functools import partial
+from typing import Any, cast
+
+from msgspec import defstruct
+
+from shardwire.cluster.tasks import discard_task
+from shardwire.context import ControlContext
+from shardwire.errors import DataUnavailableError, NodeUnreachableError
+from shardwire.model import NodeAddress
+from shardwire.rpc.endpoint import Access, Caller, Endpoint, Request, Response
+from shardwire.scan.key_messages import RELEASE_KEYS, STAGE_KEYS
+from shardwire.scan.messages import COUNT_SHARD
+from shardwire.transfer.messages import PIN_SNAPSHOT, UNPIN_SNAPSHOT
+
+# A direct call that succeeds within this time is not duplicated.
+_RELAY_DELAY_SECONDS = 0.3
+# All are idempotent, because the direct and the relayed call can both arrive.
+_SOURCE_ENDPOINTS: tuple[Endpoint[Any, Any], ...] = (
+    COUNT_SHARD,
+    PIN_SNAPSHOT,
+    UNPIN_SNAPSHOT,
+    STAGE_KEYS,
+    RELEASE_KEYS,
+)
+
+
+def _build_relay_endpoint(endpoint: Endpoint[Any, Any]) -> Endpoint[Any, Any]:
+    fields = [("address", NodeAddress), ("request", endpoint.request_type), ("timeout", float)]
+    request_type = defstruct("RelayRequest", fields, frozen=True)
+    return Endpoint(f"relay_{endpoint.name}", request_type, endpoint.response_type, Access.NODE)
+
+
+_RELAY_ENDPOINTS = {each: _build_relay_endpoint(each) for each in _SOURCE_ENDPOINTS}
+
+
+def _call_directly(
+    context: ControlContext,
+    address: NodeAddress,
+    endpoint: Endpoint[Request, Response],
+    request: Request,
+    timeout: float,
+) -> Awaitable[Response]:
+    if endpoint.name == COUNT_SHARD.name:
+        return context.rpc.call_data(address, endpoint, request, timeout=timeout)
+    return context.rpc.call_control(address, endpoint, request, timeout=timeout)
+
+
+async def call_source(
+    context: ControlContext,
+    address: NodeAddress,
+    endpoint: Endpoint[Request, Response],
+    request: Request,
+    timeout: float,
+    may_relay: bool,
+) -> tuple[Response, bool]:
+    """Return the first response and whether it was relayed, or raise the direct call's error."""
+    call = _call_directly(context, address, endpoint, request, timeout)
+    members = context.membership.list_members() if may_relay else []
+    relays = [m.address for m in members if m.is_alive and m.node != context.config.node]
+    if not relays or (relay_endpoint := _RELAY_ENDPOINTS.get(endpoint)) is None:
+        return await call, False
+    direct = asyncio.ensure_future(call)
+
+    async def relay_call() -> Response:
+        await asyncio.wait([direct], timeout=_RELAY_DELAY_SECONDS)
+        if direct.done() and not isinstance(direct.exception(), NodeUnreachableError):
+            return direct.result()
+        message = relay_endpoint.request_type(address, request, timeout)
+        relay = random.choice(relays)
+        return cast(
+            Response,
+            await context.rpc.call_control(
+                relay, relay_endpoint, message, timeout=timeout - _RELAY_DELAY_SECONDS
+            ),
+        )
+
+    relayed = asyncio.ensure_future(relay_call())
+    try:
+        await asyncio.wait([direct, relayed], return_when=asyncio.FIRST_COMPLETED)
+        if not direct.done() or isinstance(direct.exception(), NodeUnreachableError):
+            with suppress(DataUnavailableError):
+                return await relayed, True
+        return await direct, False
+    finally:
+        discard_task(relayed)
+        discard_task(direct)
+
+
+def register_relay(context: ControlContext) -> None:
+    async def relay_call(endpoint: Endpoint[Any, Any], message: Any, caller: Caller) -> Any:
+        arguments = (message.address, endpoint, message.request, message.timeout)
+        return await _call_directly(context, *arguments)
+
+    for endpoint, relay_endpoint in _RELAY_ENDPOINTS.items():
+        context.server.register(relay_endpoint, partial(relay_call, endpoint))
