@@ -40,8 +40,14 @@ class SourceClient:
         self._address: NodeAddress | None = None
         self._failure_count = 0
         self._next_relay_time = -math.inf
+        self._response_time = -math.inf
+        self._outage_start_time = math.inf
         # The duration of the fastest call, which is an upper bound on the round trip.
         self.min_call_seconds = math.inf
+
+    def get_outage_seconds(self) -> float:
+        """Return for how long the calls of all pulls have failed."""
+        return max(0.0, time.monotonic() - self._outage_start_time)
 
     async def pin_snapshot(self, request: PinRequest) -> Snapshot:
         snapshot = await self._call_control(PIN_SNAPSHOT, request)
@@ -79,12 +85,15 @@ class SourceClient:
             if may_relay:
                 self._next_relay_time = time.monotonic() + _RELAY_RETRY_SECONDS
             self._failure_count += 1
+            failure_time = max(start_time, self._response_time)
+            self._outage_start_time = min(self._outage_start_time, failure_time)
             failed = (address.host, address.control_port)
             others = [a for a in self._live_addresses + seeds if (a.host, a.control_port) != failed]
             # A concurrent call may already have chosen a node that answers.
             if self._address == address:
                 self._address = random.choice(others or seeds)
             raise
+        self._response_time, self._outage_start_time = time.monotonic(), math.inf
         if not is_relayed:
             self._failure_count = 0
         self.min_call_seconds = min(self.min_call_seconds, time.monotonic() - start_time)

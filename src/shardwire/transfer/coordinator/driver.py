@@ -50,6 +50,7 @@ class Coordinator:
         self._timer: asyncio.TimerHandle | None = None
         self._record_changed = asyncio.Event()
         self._has_ended = False
+        self._source = source
         self._pacer = pacer
         self._slot: asyncio.Future[None] | None = None
         # What the latest renewal added to the pin's time to live, if the source confirmed it.
@@ -86,8 +87,8 @@ class Coordinator:
                 batch = [await self._events.get()]
                 batch += [self._events.get_nowait() for _ in range(self._events.qsize())]
                 if was_queued and pinning.is_source_usable(self._state):
-                    # Waiting for other pulls is not a stall.
-                    batch.insert(0, events.Scanned(0.0))
+                    # Waiting for other pulls is not a stall, for as long as the source answers.
+                    batch.insert(0, events.Scanned(self._source.get_outage_seconds()))
                 if (revision := self._membership.revision) != self._state.members_revision:
                     batch.insert(0, events.MembersChanged(self._get_members(), revision))
                 start_seconds = time.thread_time()
