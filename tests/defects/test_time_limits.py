@@ -374,11 +374,6 @@ def test_burst_of_one_user_does_not_delay_another_users_pull(has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="TL5: 700 idle queued pulls: updates take 76 s",
-)
 @pytest.mark.idle_cores
 def test_small_commands_are_prompt_beside_queued_pulls(has_trigger):
     """P3.a, P3.b, T10: 700 pulls wait behind max_transfers, and in the control 100."""

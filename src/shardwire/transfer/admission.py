@@ -24,6 +24,10 @@ async def admit_pin(catalog: Catalog, pin: Pin, max_transfers: int | None) -> in
     prefix, admission_key = PIN_PREFIX + get_pin_prefix(pin.holder), _ADMISSION_PREFIX + pin.holder
     ranges = [KeyRange(prefix, get_prefix_stop(prefix)), KeyRange(admission_key)]
     key = PIN_PREFIX + pin.id
+    compared_keys = [key, admission_key]
+    if max_transfers is None:
+        # A lifted limit admits the whole queue at once, and those admissions must not conflict.
+        ranges[0], compared_keys = KeyRange(key), [key]
     while True:
         entries, admissions = (await catalog.read(ranges)).ranges
         pins = {entry.key: decode_record(entry.value, Pin) for entry in entries}
@@ -31,21 +35,36 @@ async def admit_pin(catalog: Catalog, pin: Pin, max_transfers: int | None) -> in
             raise PinReleasedError(f"pin {pin.id!r} was released while it was queued")
         if (pin := pins[key]).phase != "queued":
             return 0
-        if position := _compute_position(pin, pins.values(), max_transfers):
+        if position := _compute_positions(pins.values(), max_transfers).get(pin.id):
             return position
         revisions = {entry.key: entry.revision for entry in (*entries, *admissions)}
-        expected = {name: revisions.get(name, ABSENT) for name in (key, admission_key)}
+        expected = {name: revisions.get(name, ABSENT) for name in compared_keys}
         puts = {key: encode_record(replace(pin, phase="sending")), admission_key: b""}
         if await catalog.transact(expected, puts):
             return 0
 
 
-def _compute_position(pin: Pin, pins: Collection[Pin], max_transfers: int | None) -> int:
+async def load_queue_positions(
+    catalog: Catalog, cluster: str, max_transfers: int | None
+) -> dict[str, int]:
+    """Return, by pin ID, the positions of the pins of `cluster` whose turn has not come."""
+    if max_transfers is None:
+        return {}
+    entries = await catalog.list_prefix(PIN_PREFIX + get_pin_prefix(cluster))
+    return _compute_positions([decode_record(entry.value, Pin) for entry in entries], max_transfers)
+
+
+def _compute_positions(pins: Collection[Pin], max_transfers: int | None) -> dict[str, int]:
+    if max_transfers is None:
+        return {}
     # A committed transfer needs no slot, and a retry takes that of its earlier attempt.
-    running_ids = {other.transfer_id for other in pins if other.phase in ("sending", "committing")}
-    if max_transfers is None or pin.transfer_id in running_ids:
-        return 0
+    running_ids = {pin.transfer_id for pin in pins if pin.phase in ("sending", "committing")}
     queue = sorted((p.arrival_revision, p.id, p.transfer_id) for p in pins if p.phase == "queued")
     queued_ids = list(dict.fromkeys(transfer_id for _, _, transfer_id in queue))
     free_slot_count = max(0, max_transfers - len(running_ids))
-    return max(0, queued_ids.index(pin.transfer_id) + 1 - free_slot_count)
+    positions = {each: index + 1 for index, each in enumerate(queued_ids[free_slot_count:])}
+    return {
+        pin_id: positions[transfer_id]
+        for _, pin_id, transfer_id in queue
+        if transfer_id in positions and transfer_id not in running_ids
+    }

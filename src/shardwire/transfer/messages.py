@@ -232,6 +232,11 @@ class Snapshot(Struct, frozen=True, kw_only=True):
     queue_position: int = 0
 
 
+class QueuePositions(Struct, frozen=True):
+    # By pin_key, the caller's pins whose turn has not come.
+    positions: dict[str, int]
+
+
 class UnpinRequest(Struct, frozen=True):
     pin_key: str
     # The attempt's totals, for the source's audit log.
@@ -277,6 +282,7 @@ class DestinationLimits(Struct, frozen=True):
 _DESTINATIONS = Access.PEER | Access.NODE
 PIN_SNAPSHOT = Endpoint("pin_snapshot", PinRequest, Snapshot, _DESTINATIONS)
 UNPIN_SNAPSHOT = Endpoint("unpin_snapshot", UnpinRequest, Empty, _DESTINATIONS)
+LIST_QUEUE = Endpoint("list_queue", Empty, QueuePositions, _DESTINATIONS)
 LIST_OUTBOUND = Endpoint("list_outbound", Empty, OutboundList, Access.USER)
 CANCEL_OUTBOUND = Endpoint("cancel_outbound", PinReference, Empty, Access.USER)
 LIMIT_DESTINATION = Endpoint("limit_destination", DestinationLimits, Empty, Access.USER)

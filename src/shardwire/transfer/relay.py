@@ -16,7 +16,7 @@ from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Access, Caller, Endpoint, Request, Response
 from shardwire.scan.key_messages import RELEASE_KEYS, STAGE_KEYS
 from shardwire.scan.messages import COUNT_SHARD
-from shardwire.transfer.messages import PIN_SNAPSHOT, UNPIN_SNAPSHOT
+from shardwire.transfer.messages import LIST_QUEUE, PIN_SNAPSHOT, UNPIN_SNAPSHOT
 
 # A direct call that succeeds within this time is not duplicated.
 _RELAY_DELAY_SECONDS = 0.3
@@ -25,6 +25,7 @@ _SOURCE_ENDPOINTS: tuple[Endpoint[Any, Any], ...] = (
     COUNT_SHARD,
     PIN_SNAPSHOT,
     UNPIN_SNAPSHOT,
+    LIST_QUEUE,
     STAGE_KEYS,
     RELEASE_KEYS,
 )

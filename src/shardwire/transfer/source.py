@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from functools import lru_cache, partial
+from functools import cache, lru_cache, partial
 
 import pyarrow as pa
 from msgspec import to_builtins
@@ -44,8 +44,9 @@ from shardwire.scan.messages import REVOKE_TICKET, RevokeRequest, ScanTicket, Si
 from shardwire.scan.tickets import sign_shards
 from shardwire.schema import deserialize_schema, serialize_schema
 from shardwire.transfer import messages
-from shardwire.transfer.admission import admit_pin, get_pin_prefix
+from shardwire.transfer.admission import admit_pin, get_pin_prefix, load_queue_positions
 from shardwire.transfer.messages import DestinationLimits, PinRequest, Snapshot
+from shardwire.transfer.shared_call import SharedCall
 
 _LIMITS_PREFIX = "destination-limits/"
 _MAX_PIN_KEY_LENGTH = 512
@@ -115,6 +116,14 @@ def describe_pin(pin: Pin) -> messages.OutboundPin:
 class SourceService:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
+        self._get_queue = cache(lambda cluster: SharedCall(partial(self._load_queue, cluster), 0.0))
+
+    async def list_queue(self, request: Empty, caller: Caller) -> messages.QueuePositions:
+        positions = await self._get_queue(caller.name).fetch_result()
+        prefix = get_pin_prefix(caller.name)
+        return messages.QueuePositions(
+            {pin_id.removeprefix(prefix): position for pin_id, position in positions.items()}
+        )
 
     async def pin_snapshot(self, request: PinRequest, caller: Caller) -> Snapshot:
         context = self._context
@@ -131,7 +140,7 @@ class SourceService:
         # An earlier call may have taken the pin and failed before the checks below.
         is_new = is_new or not pin.version_id
         checksum = compute_checksum(encode_record((version, context.membership.revision, limits)))
-        queue_position = await admit_pin(context.catalog, stored, limits.max_transfers)
+        queue_position = await self._admit_pin(stored, limits)
         if queue_position and not is_new:
             return Snapshot(version_id=version.id, queue_position=queue_position)
         if checksum == request.known_checksum and not is_new:
@@ -304,6 +313,16 @@ class SourceService:
             checksum=checksum,
         )
 
+    async def _admit_pin(self, pin: Pin, limits: DestinationLimits) -> int:
+        if pin.phase != "queued":
+            return 0
+        position = (await self._get_queue(pin.holder).fetch_result()).get(pin.id)
+        return position or await admit_pin(self._context.catalog, pin, limits.max_transfers)
+
+    async def _load_queue(self, cluster: str) -> dict[str, int]:
+        limits = await self._load_limits(cluster)
+        return await load_queue_positions(self._context.catalog, cluster, limits.max_transfers)
+
     async def _load_limits(self, cluster: str) -> DestinationLimits:
         entry = await self._context.catalog.get(_LIMITS_PREFIX + cluster)
         return (
@@ -315,6 +334,7 @@ def register_source(context: ControlContext) -> None:
     service = SourceService(context)
     context.server.register(messages.PIN_SNAPSHOT, service.pin_snapshot)
     context.server.register(messages.UNPIN_SNAPSHOT, service.unpin_snapshot)
+    context.server.register(messages.LIST_QUEUE, service.list_queue)
     context.server.register(messages.LIST_OUTBOUND, service.list_outbound)
     context.server.register(messages.CANCEL_OUTBOUND, service.cancel_outbound)
     context.server.register(messages.LIMIT_DESTINATION, service.limit_destination)

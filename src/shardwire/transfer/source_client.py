@@ -9,12 +9,15 @@ from functools import lru_cache
 from shardwire.context import ControlContext
 from shardwire.errors import (
     CatalogUnavailableError,
+    InvalidRequestError,
     NodeUnreachableError,
     OutcomeUnknownError,
+    VersionMismatchError,
 )
 from shardwire.model import NodeAddress
-from shardwire.rpc.endpoint import Endpoint, Request, Response
+from shardwire.rpc.endpoint import Empty, Endpoint, Request, Response
 from shardwire.transfer.messages import (
+    LIST_QUEUE,
     PIN_SNAPSHOT,
     UNPIN_SNAPSHOT,
     PinRequest,
@@ -22,12 +25,14 @@ from shardwire.transfer.messages import (
     UnpinRequest,
 )
 from shardwire.transfer.relay import call_source
+from shardwire.transfer.shared_call import SharedCall
 
 _NODE_ERRORS = (NodeUnreachableError, CatalogUnavailableError, OutcomeUnknownError)
 # After this many consecutive failures, the fault may be in this node's own links.
 _RELAY_FAILURE_COUNT = 2
 # Bounds what many pulls from an unreachable source cost the other nodes.
 _RELAY_RETRY_SECONDS = 0.1
+_MAX_QUEUE_PAUSE_SECONDS = 0.25
 
 
 class SourceClient:
@@ -42,6 +47,11 @@ class SourceClient:
         self._next_relay_time = -math.inf
         self._response_time = -math.inf
         self._outage_start_time = math.inf
+        self._queue = SharedCall(
+            lambda: self._call_control(LIST_QUEUE, Empty()), _MAX_QUEUE_PAUSE_SECONDS
+        )
+        # The position at which the latest new pull entered the source's queue.
+        self.queue_length = 0
         # The duration of the fastest call, which is an upper bound on the round trip.
         self.min_call_seconds = math.inf
 
@@ -53,7 +63,17 @@ class SourceClient:
         snapshot = await self._call_control(PIN_SNAPSHOT, request)
         if live := [item for item in snapshot.addresses if item.node not in snapshot.suspects]:
             self._live_addresses = live
+        if request.version_id is None:
+            self.queue_length = snapshot.queue_position
         return snapshot
+
+    async def fetch_queue_position(self, pin_key: str) -> int:
+        """Return 0 if the pin's turn has come, or it is gone. All queued pulls share one call."""
+        try:
+            return (await self._queue.fetch_result()).positions.get(pin_key, 0)
+        except (InvalidRequestError, VersionMismatchError):
+            # A source of release 0.4.0 reports a position only in reply to a renewal.
+            return 0
 
     async def release_pin(self, request: UnpinRequest) -> None:
         await self._call_control(UNPIN_SNAPSHOT, request)

@@ -35,6 +35,12 @@ RESTART_WAIT_SECONDS = 10.0
 MAX_REPEAT_COUNT = 3
 # Polls, retries and checkpoints have intervals of this fraction of the time that they have lasted.
 INTERVAL_FRACTION = 0.02
+_MAX_QUEUED_WRITE_SECONDS = 300.0
+
+
+def get_queued_write_seconds(queue_position: int) -> float:
+    """Return the interval of a queued pull's catalog writes. Their total rate is logarithmic."""
+    return min(queue_position * RENEWAL_SECONDS, _MAX_QUEUED_WRITE_SECONDS)
 
 
 class NodeReport(NamedTuple):
@@ -110,6 +116,7 @@ class Timers(Struct, kw_only=True):
     phase_start_time: float
     phase_seconds: Mapping[str, float]
     checkpoint_time: float
+    has_stalled_checkpoint: bool = True
     # Delivery.receivers at the latest checkpoints, oldest first.
     rate_samples: tuple[Mapping[int, Receiver], ...] = ()
 

@@ -12,10 +12,11 @@ from shardwire.cluster.members import Member
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
 from shardwire.transfer.coordinator import events, pinning, reporting
+from shardwire.transfer.coordinator.attempt import get_queued_write_seconds
 from shardwire.transfer.coordinator.executor import Executor
 from shardwire.transfer.coordinator.pacing import StartPacer
 from shardwire.transfer.coordinator.state import apply_events, create_state
-from shardwire.transfer.messages import Milestone, TransferStatus
+from shardwire.transfer.messages import Milestone, Snapshot, TransferStatus
 from shardwire.transfer.records import Checkpoint, TransferRecord
 from shardwire.transfer.source_client import SourceClient
 
@@ -55,6 +56,8 @@ class Coordinator:
         self._slot: asyncio.Future[None] | None = None
         # What the latest renewal added to the pin's time to live, if the source confirmed it.
         self._pin_extension_seconds = 0.0
+        # Until this time, a pin in the source's queue needs no renewal.
+        self._queued_renewal_time = -math.inf
 
     @property
     def record(self) -> TransferRecord:
@@ -136,6 +139,8 @@ class Coordinator:
 
     async def _execute_in_slot(self, command: events.Command) -> object:
         """While the slot is queued, only execute commands on the record and the pin."""
+        if isinstance(command, events.PinSnapshot) and command.request.phase == "queued":
+            return await self._request_admission(command)
         slot = self._slot
         if slot is None or slot.done() or command.key == events.RECORD_KEY:
             return await self._executor.execute_command(command)
@@ -149,6 +154,24 @@ class Coordinator:
         request = replace(command.request, ttl=command.request.ttl + seconds)
         snapshot = await self._executor.execute_command(replace(command, request=request))
         self._pin_extension_seconds = seconds
+        return snapshot
+
+    async def _request_admission(self, command: events.PinSnapshot) -> object:
+        """Only read the position of a queued pin, until its turn or its renewal is due."""
+        pin, start_time = self._state.pin, time.monotonic()
+        if (
+            pin.snapshot is not None
+            and pin.queue_position
+            and start_time < self._queued_renewal_time
+            and (position := await self._source.fetch_queue_position(command.request.pin_key))
+        ):
+            return Snapshot(version_id=pin.snapshot.version_id, queue_position=position)
+        seconds = get_queued_write_seconds(pin.queue_position or self._source.queue_length)
+        request = replace(command.request, ttl=command.request.ttl + seconds)
+        # A call that fails may still have shortened the time to live.
+        self._queued_renewal_time = -math.inf
+        snapshot = await self._executor.execute_command(replace(command, request=request))
+        self._queued_renewal_time = start_time + seconds
         return snapshot
 
     async def _execute_command(self, command: events.Command) -> None:

@@ -13,6 +13,7 @@ from shardwire.transfer.coordinator.attempt import (
     MAX_REPEAT_COUNT,
     RENEWAL_SECONDS,
     Attempt,
+    get_queued_write_seconds,
 )
 from shardwire.transfer.coordinator.bottleneck import find_bottleneck
 from shardwire.transfer.coordinator.events import (
@@ -155,6 +156,7 @@ def _build_checkpoint(attempt: Attempt) -> Checkpoint:
     samples = attempt.timers.rate_samples[1 - _RATE_SAMPLE_COUNT :]
     attempt.timers.rate_samples = (*samples, dict(attempt.delivery.receivers))
     idle_seconds = statistics.idle_seconds
+    attempt.timers.has_stalled_checkpoint = idle_seconds >= MIN_STALL_SECONDS
     row_counts = {n: attempt.get_status(n).count_rows() for n in _list_reporting_nodes(attempt)}
     return Checkpoint(
         statistics.elapsed_seconds,
@@ -172,6 +174,12 @@ def save_checkpoint(attempt: Attempt) -> None:
     due_time = attempt.timers.checkpoint_time + min(
         max(seconds, MIN_STALL_SECONDS), RENEWAL_SECONDS
     )
+    is_stalled = attempt.now - attempt.timers.progress_time >= MIN_STALL_SECONDS
+    is_current = is_stalled == attempt.timers.has_stalled_checkpoint
+    if attempt.pin.queue_position and is_current and CHECKPOINT_KEY not in attempt.backoffs:
+        # A successor adds the checkpoint's age to the timers, and nothing else changes in a queue.
+        seconds = get_queued_write_seconds(attempt.pin.queue_position)
+        due_time = attempt.timers.checkpoint_time + seconds
     if attempt.can_issue(CHECKPOINT_KEY) and attempt.has_passed(due_time):
         command = events.SaveCheckpoint(CHECKPOINT_KEY, attempt.record, _build_checkpoint(attempt))
         attempt.issue_command(command)

@@ -17,6 +17,7 @@ from shardwire.transfer.coordinator.driver import Coordinator
 from shardwire.transfer.coordinator.pacing import StartPacer
 from shardwire.transfer.coordinator.state import TRANSIENT_ERRORS, continue_checkpoint
 from shardwire.transfer.messages import LIST_COORDINATED
+from shardwire.transfer.receiver.messages import Fence
 from shardwire.transfer.records import Checkpoint, TransferRecord, decode_active_record
 from shardwire.transfer.retention import RetentionClock
 from shardwire.transfer.source_client import get_source_client
@@ -45,6 +46,7 @@ class Supervisor:
         self._retention_clock = RetentionClock(context.catalog)
         self._get_pacer = cache(lambda source, owner: StartPacer(lambda: source.min_call_seconds))
         self._tasks: dict[str, asyncio.Task[None]] = {}
+        self._confirmed_states: dict[str, tuple[Fence, int | None]] = {}
         self._suspected: set[Entry] = set()
         # Nodes' clocks may differ, so a record's age is the time for which this node has seen it.
         self._first_seen_times: dict[Entry, float] = {}
@@ -76,11 +78,23 @@ class Supervisor:
         """
         catalog = self._context.catalog
         local = {key: value.record for key, value in self.coordinators.items()}
-        checks = await run_all(records.is_record_current(catalog, r) for r in local.values())
-        current = set(compress(local, checks))
+        # Each write of a record also writes its active key, so one read shows which are unchanged.
+        entries = await catalog.list_prefix(records.ACTIVE_PREFIX, keys_only=True)
+        revisions = {_get_transfer_id(entry): entry.revision for entry in entries}
+        states = {key: (record.fence, revisions.get(key)) for key, record in local.items()}
+        changed = [
+            key
+            for key in local
+            if revisions.get(key) != local[key].revision
+            and self._confirmed_states.get(key) != states[key]
+        ]
+        checks = await run_all(records.is_record_current(catalog, local[key]) for key in changed)
+        current = (local.keys() - changed) | set(compress(changed, checks))
         # The coordinator itself may have written the others since.
         stored = await records.load_records(catalog, list(local.keys() - current))
-        return current | {r.status.id for r in stored if r.fence == local[r.status.id].fence}
+        current |= {r.status.id for r in stored if r.fence == local[r.status.id].fence}
+        self._confirmed_states = {key: states[key] for key in current}
+        return current
 
     async def resume_own_transfers(self) -> None:
         """Take back the transfers of this node's previous process, without waiting for watchers."""
