@@ -94,11 +94,6 @@ def test_stripe_moves_from_receiver_without_source(is_complete_cut):
 
 @requires_root
 @pytest.mark.parametrize("is_complete_cut", [False, pytest.param(True, id="control")])
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="TR3: It fails at 100% if two receivers lose each other",
-)
 def test_pull_commits_across_cut_between_two_receivers(is_complete_cut):
     """P4.b, T5: the commit needs only one copy of each stripe, and no link between receivers."""
 

@@ -1,15 +1,22 @@
 """Builds the manifest of a part from the ledgers of its stripes' holders."""
 
+import random
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import chain
 
 from msgspec.structs import replace
 
 from shardwire.arrays.placement import SCATTER_WIDTH, is_writable
 from shardwire.context import WorkerContext
-from shardwire.errors import CorruptDataError, DataUnavailableError, InsufficientMemoryError
+from shardwire.errors import (
+    CorruptDataError,
+    DataUnavailableError,
+    InsufficientMemoryError,
+    NodeUnreachableError,
+)
 from shardwire.maintenance.jobs import Lease, run_nested_job
 from shardwire.maintenance.messages import (
     COPY_OBJECTS,
@@ -26,22 +33,49 @@ from shardwire.transfer.receiver.messages import (
     LIST_EXTENTS,
     AssembleRequest,
     DiscardLinksRequest,
+    ExtentPage,
     ListRequest,
     VerifiedStripe,
 )
 
 
+def fetch_extent_page(context: WorkerContext, node: int, request: ListRequest) -> ExtentPage:
+    address = context.directory.get_address(node)
+    return context.rpc.call(address, LIST_EXTENTS, request, timeout=JOB_POLL_TIMEOUT_SECONDS)[0]
+
+
 def fetch_extents(
-    context: WorkerContext, intent_id: str, verified: VerifiedStripe, node: int
+    context: WorkerContext,
+    intent_id: str,
+    verified: VerifiedStripe,
+    node: int,
+    target_node: int | None = None,
 ) -> list[Extent]:
-    """Return the stripe's extents in row order, as the ledger of `node` lists them."""
-    address, extents = context.directory.get_address(node), list[Extent]()
+    """Return the stripe's extents in row order, from `node`, or from `target_node` through it."""
+    start, extents = verified.stripe.start, list[Extent]()
     while True:
-        request = ListRequest(intent_id, verified.stripe.start, verified.digest, len(extents))
-        page, _ = context.rpc.call(address, LIST_EXTENTS, request, timeout=JOB_POLL_TIMEOUT_SECONDS)
+        request = ListRequest(intent_id, start, verified.digest, len(extents), target_node)
+        page = fetch_extent_page(context, node, request)
         extents += page.extents
         if page.is_last:
             return extents
+
+
+def _fetch_with_relay(
+    context: WorkerContext, request: AssembleRequest, verified: VerifiedStripe
+) -> list[Extent]:
+    """The coordinator reaches the stripe's holder, so a failed call may be one lost link."""
+    holder = verified.nodes[0]
+    try:
+        return fetch_extents(context, request.intent_id, verified, holder)
+    except NodeUnreachableError:
+        excluded = request.excluded_nodes | {holder, context.config.node}
+        members = context.directory.list_members()
+        if relays := [m.node for m in members if m.is_alive and m.node not in excluded]:
+            with suppress(NodeUnreachableError):
+                relay = random.choice(relays)
+                return fetch_extents(context, request.intent_id, verified, relay, holder)
+        raise
 
 
 def assemble_shard(
@@ -52,7 +86,7 @@ def assemble_shard(
         if context.config.node in verified.nodes:
             extents = ledger.list_extents(stripe.start, verified.digest)
         else:
-            extents = fetch_extents(context, request.intent_id, verified, verified.nodes[0])
+            extents = _fetch_with_relay(context, request, verified)
         if (row_count := sum(extent.row_count for extent in extents)) != stripe.row_count:
             raise CorruptDataError(f"a ledger lists {row_count} rows; expected={stripe.row_count}")
         return extents if stripe.reuse else [replace(e, holders=verified.nodes) for e in extents]

@@ -181,6 +181,8 @@ class ListRequest(Struct, frozen=True, array_like=True):
     start: int
     digest: int
     first_index: int
+    # If set, the called node relays the request to this one.
+    target_node: int | None = None
 
 
 class DiscardLinksRequest(Struct, frozen=True, array_like=True):

@@ -6,6 +6,7 @@ import time
 from collections.abc import Awaitable, MutableMapping
 
 from cachetools import LRUCache
+from msgspec.structs import replace
 
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, StaleEpochError
@@ -15,7 +16,7 @@ from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Empty
 from shardwire.scan.fetch_pool import FetchPool
 from shardwire.transfer.receiver import messages
-from shardwire.transfer.receiver.assembly import assemble_shard
+from shardwire.transfer.receiver.assembly import assemble_shard, fetch_extent_page
 from shardwire.transfer.receiver.assigned_work import AssignedWork
 from shardwire.transfer.receiver.ledger import Ledger
 from shardwire.transfer.receiver.messages import (
@@ -93,6 +94,8 @@ class Receiver:
         return _wait_for_response(work, min(request.wait_seconds, MAX_POLL_SECONDS))
 
     def list_extents(self, request: messages.ListRequest, call: DataCall) -> messages.ExtentPage:
+        if (node := request.target_node) is not None:
+            return fetch_extent_page(self._context, node, replace(request, target_node=None))
         extents = self._get_ledger(request.intent_id).list_extents(request.start, request.digest)
         stop = request.first_index + _EXTENTS_PER_PAGE
         return messages.ExtentPage(extents[request.first_index : stop], stop >= len(extents))
