@@ -52,6 +52,8 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
     stall_timeout: float
     deadline: float | None
     replicas: int
+    # The nodes to which the request's partition weights refer. Release 0.4.0 recorded none.
+    weighted_nodes: tuple[int, ...] = ()
     # For a refresh, hash_spec of the pulls whose results it may replace.
     base_hashes: tuple[int, ...] = ()
     # The pull calls that started the most recent attempts.

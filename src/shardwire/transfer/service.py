@@ -266,6 +266,7 @@ class TransferService:
         pin_key = f"{context.catalog.cluster_uuid}/{status.id}/{status.attempt}/{intent_id[:8]}"
         call_ids = previous.call_ids[1 - _MAX_CALL_ID_COUNT :] if previous else ()
         base_specs = (request.refreshed_spec, request.spec) if request.refreshed_spec else ()
+        nodes = tuple(member.node for member in context.membership.list_members())
         return TransferRecord(
             status=status,
             owner_id=previous.owner_id if previous else caller.user_id,
@@ -276,6 +277,7 @@ class TransferService:
             deadline=request.deadline,
             base_hashes=(previous and previous.base_hashes) or tuple(map(hash_spec, base_specs)),
             replicas=self._resolve_placement(request.spec),
+            weighted_nodes=() if isinstance(request.spec.partition, str) else nodes,
             call_ids=(*call_ids, request.call_id),
             intent_id=intent_id,
             epoch=previous.epoch + 1 if previous else 1,

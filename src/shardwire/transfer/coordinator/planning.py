@@ -15,6 +15,7 @@ from shardwire.scan.pieces import sum_sizes
 from shardwire.transfer.assignment import (
     MARGIN_BYTES,
     GroupedSizes,
+    adapt_partition,
     apply_grouped_sizes,
     count_shard_rows,
     list_unsized_stripes,
@@ -25,7 +26,7 @@ from shardwire.transfer.coordinator.attempt import RENEWAL_SECONDS, RETRY_SECOND
 from shardwire.transfer.coordinator.events import COUNT_KEY, RECORD_KEY, SliceCount
 from shardwire.transfer.coordinator.holdings import list_usable_holders
 from shardwire.transfer.holders import Parts, add_holders, compute_free_bytes, fit_holders
-from shardwire.transfer.messages import Snapshot
+from shardwire.transfer.messages import SliceSpec, Snapshot
 from shardwire.transfer.receiver.messages import MAX_POLL_SECONDS, Stripe
 from shardwire.transfer.records import TransferRecord
 from shardwire.transfer.reuse.parts import plan_parts
@@ -77,12 +78,24 @@ def _list_usable_nodes(attempt: Attempt) -> list[int]:
     return [n for n, m in members if is_writable(m) and n not in attempt.nodes.unreachable_times]
 
 
+def _resolve_weights(attempt: Attempt) -> SliceSpec:
+    """Return the request with one weight for each current member. A node added since gets none."""
+    spec, nodes = attempt.record.status.request, attempt.record.weighted_nodes
+    if isinstance(spec.partition, str):
+        return spec
+    if not nodes:
+        return replace(spec, partition=adapt_partition(spec.partition, len(attempt.members)))
+    node_weights = dict(zip(nodes, spec.partition, strict=True))
+    weights = tuple(node_weights.get(node, 0.0) for node in attempt.members)
+    return replace(spec, partition=weights if any(weights) else "bytes")
+
+
 def _propose_plan(attempt: Attempt, snapshot: Snapshot, count: SliceCount) -> None:
     record, plan, nodes = attempt.record, attempt.plan, _list_usable_nodes(attempt)
     if "count" not in attempt.timers.phase_seconds:
         attempt.finish_phase("count")
     try:
-        arguments = (attempt.members, nodes, record.status.request, record.replicas)
+        arguments = (attempt.members, nodes, _resolve_weights(attempt), record.replicas)
         parts = plan_parts(count.shard_runs, count.reuse, *arguments)
     except DataUnavailableError as error:
         plan.fault = error
