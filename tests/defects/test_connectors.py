@@ -558,11 +558,6 @@ def test_malformed_sql_is_refused(client, name, clause):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=True,
-    reason="JO21: The status page shows rates for dead receivers",
-)
 def test_outbound_rate_is_zero_without_receivers(has_trigger):
     """O14, T9: the status page shows these fields of a pin."""
     with shardwire.LocalPlatform({"mother": 1, "lab": 2}) as platform:

@@ -62,6 +62,8 @@ class Pin(Struct, frozen=True):
     wire_bytes: int = 0
     bytes_per_second: float = 0.0
     subset: Subset = Subset()
+    # The Unix time at which the source received `bytes_per_second`. It serves only the status.
+    report_time: float = 0.0
 
     @property
     def retained_columns(self) -> tuple[str, ...] | None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from functools import cache, lru_cache, partial
 
 import pyarrow as pa
@@ -50,6 +51,8 @@ from shardwire.transfer.shared_call import SharedCall
 
 _LIMITS_PREFIX = "destination-limits/"
 _MAX_PIN_KEY_LENGTH = 512
+# Five renewal intervals of a streaming transfer.
+_MAX_RATE_AGE_SECONDS = 10.0
 # Compiling a longer filter would block the event loop for more than a few milliseconds.
 _MAX_INLINE_FILTER_LENGTH = 256
 
@@ -95,10 +98,12 @@ def _build_pin(request: PinRequest, caller: Caller) -> Pin:
         user=request.user,
         wire_bytes=request.wire_bytes,
         bytes_per_second=request.bytes_per_second,
+        report_time=time.time(),
     )
 
 
 def describe_pin(pin: Pin) -> messages.OutboundPin:
+    is_rate_current = time.time() - pin.report_time < _MAX_RATE_AGE_SECONDS
     return messages.OutboundPin(
         pin_id=pin.id,
         holder=pin.holder,
@@ -109,7 +114,7 @@ def describe_pin(pin: Pin) -> messages.OutboundPin:
         phase=pin.phase if pin.transfer_id else None,
         user=pin.user if pin.transfer_id else pin.holder,
         wire_bytes=pin.wire_bytes,
-        bytes_per_second=pin.bytes_per_second,
+        bytes_per_second=pin.bytes_per_second if is_rate_current else 0.0,
     )
 
 
