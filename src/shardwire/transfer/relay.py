@@ -2,8 +2,8 @@
 
 import asyncio
 import random
+import time
 from collections.abc import Awaitable
-from contextlib import suppress
 from functools import partial
 from typing import Any, cast
 
@@ -20,6 +20,10 @@ from shardwire.transfer.messages import LIST_QUEUE, PIN_SNAPSHOT, UNPIN_SNAPSHOT
 
 # A direct call that succeeds within this time is not duplicated.
 _RELAY_DELAY_SECONDS = 0.3
+# Bounds what many pulls from an unreachable source cost the other nodes.
+_RELAY_RETRY_SECONDS = 0.1
+# By source cluster.
+_next_relay_times: dict[str, float] = {}
 # All are idempotent, because the direct and the relayed call can both arrive.
 _SOURCE_ENDPOINTS: tuple[Endpoint[Any, Any], ...] = (
     COUNT_SHARD,
@@ -62,6 +66,7 @@ async def call_source(
 ) -> tuple[Response, bool]:
     """Return the first response and whether it was relayed, or raise the direct call's error."""
     call = _call_directly(context, address, endpoint, request, timeout)
+    may_relay &= time.monotonic() >= _next_relay_times.get(address.cluster, 0.0)
     members = context.membership.list_members() if may_relay else []
     relays = [m.address for m in members if m.is_alive and m.node != context.config.node]
     if not relays or (relay_endpoint := _RELAY_ENDPOINTS.get(endpoint)) is None:
@@ -85,8 +90,10 @@ async def call_source(
     try:
         await asyncio.wait([direct, relayed], return_when=asyncio.FIRST_COMPLETED)
         if not direct.done() or isinstance(direct.exception(), NodeUnreachableError):
-            with suppress(DataUnavailableError):
+            try:
                 return await relayed, True
+            except DataUnavailableError:
+                _next_relay_times[address.cluster] = time.monotonic() + _RELAY_RETRY_SECONDS
         return await direct, False
     finally:
         discard_task(relayed)

@@ -30,8 +30,6 @@ from shardwire.transfer.shared_call import SharedCall
 _NODE_ERRORS = (NodeUnreachableError, CatalogUnavailableError, OutcomeUnknownError)
 # After this many consecutive failures, the fault may be in this node's own links.
 _RELAY_FAILURE_COUNT = 2
-# Bounds what many pulls from an unreachable source cost the other nodes.
-_RELAY_RETRY_SECONDS = 0.1
 _MAX_QUEUE_PAUSE_SECONDS = 0.25
 
 
@@ -44,7 +42,6 @@ class SourceClient:
         self._live_addresses: list[NodeAddress] = []
         self._address: NodeAddress | None = None
         self._failure_count = 0
-        self._next_relay_time = -math.inf
         self._response_time = -math.inf
         self._outage_start_time = math.inf
         self._queue = SharedCall(
@@ -94,16 +91,12 @@ class SourceClient:
         self._address = address = self._address or random.choice(seeds)
         timeout = min(1.0 + self._failure_count / 2, 3.0)
         start_time = time.monotonic()
-        may_relay = (
-            self._failure_count >= _RELAY_FAILURE_COUNT and start_time >= self._next_relay_time
-        )
+        may_relay = self._failure_count >= _RELAY_FAILURE_COUNT
         try:
             response, is_relayed = await call_source(
                 self._context, address, endpoint, request, timeout, may_relay
             )
         except _NODE_ERRORS:
-            if may_relay:
-                self._next_relay_time = time.monotonic() + _RELAY_RETRY_SECONDS
             self._failure_count += 1
             failure_time = max(start_time, self._response_time)
             self._outage_start_time = min(self._outage_start_time, failure_time)
