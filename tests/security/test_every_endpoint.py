@@ -90,6 +90,12 @@ NODE_ONLY = [
     "query.run_mutation",
     "query.run_query",
     "read_node_audit_log",
+    "relay_count_shard",
+    "relay_keys.release",
+    "relay_keys.stage",
+    "relay_list_queue",
+    "relay_pin_snapshot",
+    "relay_unpin_snapshot",
     "assemble_shard",
     "assign_stripes",
     "list_stripe_extents",
@@ -178,7 +184,7 @@ ANY_USER = [
     "source.list",
 ]
 # A cluster can release its own pins after it has lost its grant.
-ANY_PEER = ["arrays.list", "unpin_snapshot"]
+ANY_PEER = ["arrays.list", "list_queue", "unpin_snapshot"]
 ALL_NAMES = list(dict.fromkeys(NODE_ONLY + AUTHORIZED + ANY_USER + ANY_PEER))
 
 

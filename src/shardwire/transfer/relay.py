@@ -24,15 +24,6 @@ _RELAY_DELAY_SECONDS = 0.3
 _RELAY_RETRY_SECONDS = 0.1
 # By source cluster.
 _next_relay_times: dict[str, float] = {}
-# All are idempotent, because the direct and the relayed call can both arrive.
-_SOURCE_ENDPOINTS: tuple[Endpoint[Any, Any], ...] = (
-    COUNT_SHARD,
-    PIN_SNAPSHOT,
-    UNPIN_SNAPSHOT,
-    LIST_QUEUE,
-    STAGE_KEYS,
-    RELEASE_KEYS,
-)
 
 
 def _build_relay_endpoint(endpoint: Endpoint[Any, Any]) -> Endpoint[Any, Any]:
@@ -41,7 +32,21 @@ def _build_relay_endpoint(endpoint: Endpoint[Any, Any]) -> Endpoint[Any, Any]:
     return Endpoint(f"relay_{endpoint.name}", request_type, endpoint.response_type, Access.NODE)
 
 
-_RELAY_ENDPOINTS = {each: _build_relay_endpoint(each) for each in _SOURCE_ENDPOINTS}
+RELAY_COUNT_SHARD = _build_relay_endpoint(COUNT_SHARD)
+RELAY_PIN_SNAPSHOT = _build_relay_endpoint(PIN_SNAPSHOT)
+RELAY_UNPIN_SNAPSHOT = _build_relay_endpoint(UNPIN_SNAPSHOT)
+RELAY_LIST_QUEUE = _build_relay_endpoint(LIST_QUEUE)
+RELAY_STAGE_KEYS = _build_relay_endpoint(STAGE_KEYS)
+RELAY_RELEASE_KEYS = _build_relay_endpoint(RELEASE_KEYS)
+# All are idempotent, because the direct and the relayed call can both arrive.
+_RELAY_ENDPOINTS: dict[Endpoint[Any, Any], Endpoint[Any, Any]] = {
+    COUNT_SHARD: RELAY_COUNT_SHARD,
+    PIN_SNAPSHOT: RELAY_PIN_SNAPSHOT,
+    UNPIN_SNAPSHOT: RELAY_UNPIN_SNAPSHOT,
+    LIST_QUEUE: RELAY_LIST_QUEUE,
+    STAGE_KEYS: RELAY_STAGE_KEYS,
+    RELEASE_KEYS: RELAY_RELEASE_KEYS,
+}
 
 
 def _call_directly(
