@@ -27,6 +27,9 @@ TABLE = pa.table({"value": np.random.default_rng(1).random(50_000)})
 NODE_ONLY = [
     "arrays.check_store",
     "arrays.merge_shards",
+    "discard_links",
+    "arrays.resume_commits",
+    "arrays.pause_commits",
     "backups.begin",
     "backups.check_group",
     "backups.check_objects",
