@@ -8,6 +8,7 @@ reordered, replayed or truncated segment fails. journal/payload-encryption.md ha
 
 import math
 import socket
+import ssl
 from collections.abc import Callable, Sequence
 from functools import partial
 
@@ -22,6 +23,7 @@ from shardwire.rpc.buffers import (
     merge_buffers,
     split_segments,
 )
+from shardwire.rpc.egress import MIN_SLICE_BYTES, SlicedSender
 
 # Smaller segments need more system calls, and larger ones leave the cache before they are sent.
 SEGMENT_BYTES = 2_000_000
@@ -40,7 +42,10 @@ def send_payload(
     stream: socket.socket, views: Sequence[memoryview], key: bytes, timeout: float = math.inf
 ) -> None:
     """Send the concatenation of `views`, unencrypted if `key` is empty."""
-    send, size = partial(socket.socket.send, stream), sum(map(len, views))
+    send: Callable[[memoryview], int] = partial(socket.socket.send, stream)
+    size = sum(map(len, views))
+    if size > MIN_SLICE_BYTES and isinstance(stream, ssl.SSLSocket) and stream.server_side:
+        send = SlicedSender(stream).send_bytes
     segment_bytes = _get_segment_bytes(size)
     if not key:
         for segment in split_segments(views, segment_bytes):

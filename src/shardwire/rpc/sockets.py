@@ -21,10 +21,13 @@ _TCP_RTO_MAX_MS = 44  # Linux 6.15 and later.
 _MEMINFO_WMEM_ALLOC = struct.Struct("8xI")
 _TCP_ESTABLISHED = 1
 _TCP_INFO_STATE = struct.Struct("B")
+_TCP_INFO_UNACKED = struct.Struct("24xI")
+_TCP_INFO_RTT = struct.Struct("68xI")
 _TCP_INFO_ADVERTISED_MSS = struct.Struct("84xI")
 _TCP_INFO_BYTES_RECEIVED = struct.Struct("128xQ")
 _TCP_INFO_NOTSENT_BYTES = struct.Struct("144xI")
 _TCP_INFO_MIN_RTT = struct.Struct("148xI")
+_TCP_INFO_SEND_WINDOW = struct.Struct("228xI")
 # An acknowledgement is charged only a few bytes.
 _MIN_PACKET_MEMORY_BYTES = 1024
 _OPTIONS = (
@@ -112,6 +115,23 @@ def _get_max_fixed_buffer_bytes() -> int:
 def get_round_trip_seconds(stream: socket.socket) -> float:
     """Return the lowest round-trip time that the kernel has measured on the connection."""
     return _get_tcp_info(stream, _TCP_INFO_MIN_RTT) / 1e6
+
+
+def get_send_window_bytes(stream: socket.socket) -> int:
+    """Return the window that the other end advertises. Before Linux 5.4, return the maximum."""
+    try:
+        return _get_tcp_info(stream, _TCP_INFO_SEND_WINDOW)
+    except struct.error:
+        return _MAX_WINDOW_BYTES
+
+
+def get_queueing_delay_seconds(stream: socket.socket) -> float:
+    """Return the excess of the smoothed round-trip time over the lowest one."""
+    return _get_tcp_info(stream, _TCP_INFO_RTT) / 1e6 - get_round_trip_seconds(stream)
+
+
+def has_unacknowledged_segments(stream: socket.socket) -> bool:
+    return _get_tcp_info(stream, _TCP_INFO_UNACKED) > 0
 
 
 def has_unsent_bytes(stream: socket.socket) -> bool:

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from shardwire.errors import OverloadedError
 from shardwire.locks import create_short_lock
-from shardwire.rpc.sockets import has_queued_packets
+from shardwire.rpc.egress import is_waiting_for_link
 
 # A sender is never silent for longer. This is below a receiver's hedging threshold.
 MAX_SILENCE_SECONDS = 0.2
@@ -110,7 +110,8 @@ class FairGate:
             return
         cutoff_time = time.monotonic() - _SEND_SECONDS
         free_count = self._slot_count - sum(
-            slot.send_time > cutoff_time or has_queued_packets(slot.stream) for slot in self._active
+            slot.send_time > cutoff_time or is_waiting_for_link(slot.stream)
+            for slot in self._active
         )
         tickets = Counter(slot.ticket_id for slot in self._active)
         while len(self._active) < self._slot_count * _OVERCOMMIT_FACTOR:
