@@ -108,6 +108,8 @@ class Catalog:
         self.is_lost = False
         # Whether this process created the node's state.
         self.is_first_start = False
+        # Whether only the store names the identity, and so it may be that of a deleted cluster.
+        self.is_identity_provisional = False
         self._rolled_back_identity: Identity | None = None
         self.commit_log = self._open_commit_log()
 
@@ -127,14 +129,14 @@ class Catalog:
         """
         path = state_directory / _STATE_FILE
         state = load_state_file(path, _RememberedState)
-        is_first_start = state is None
+        is_first_start, is_provisional = state is None, False
         if store_directory and (
             copy := try_load_state_file(store_directory / _STATE_FILE, _RememberedState)
         ):
             if state and state.identity.cluster_uuid == copy.identity.cluster_uuid:
                 state = max(copy, state, key=lambda item: item.latest_revision)
             elif has_blocks:
-                state = copy
+                state, is_provisional = copy, True
         if state is None:
             if has_blocks and not (await backend.read([KeyRange(IDENTITY_KEY)])).ranges[0]:
                 raise CatalogUnavailableError(
@@ -142,10 +144,11 @@ class Catalog:
                     "`shardwire recover` on the other nodes, or delete that directory to discard it"
                 )
             state = _RememberedState(await load_or_create_identity(backend, cluster), 0)
-        if is_first_start:
+        if is_first_start and not is_provisional:
             await asyncio.to_thread(save_state_file, path, state)
         catalog = cls(backend, state, state_directory, store_directory)
         catalog.is_first_start = is_first_start
+        catalog.is_identity_provisional = is_provisional
         for proposal in (await catalog.commit_log.load_contents()).proposals:
             catalog._latest_revision = max(catalog._latest_revision, proposal.revision or 0)
         await catalog.save_store_state()
@@ -238,15 +241,24 @@ class Catalog:
                 self._latest_revision = max(self._latest_revision, snapshot.revision)
                 self._read_time = time.monotonic()
                 self.is_lost = self.is_disconnected = False
+                if self.is_identity_provisional:
+                    self.is_identity_provisional = False
+                    await self.save_state()
                 return snapshot
             self._epoch_revision = None
             if found is None or found.is_restoring or identity.epoch not in found.previous_epochs:
                 self.is_lost = True
+                remedy = "run `shardwire recover`"
+                if self.is_identity_provisional:
+                    remedy += (
+                        f" through another node. If store_directory {self._store_directory} is "
+                        "from a deleted cluster, stop this node and delete that directory instead"
+                    )
                 raise CatalogUnavailableError(
                     "the catalog is unavailable because it lost its contents: expected epoch "
                     f"{identity.epoch} at revision {latest_revision} or later, found epoch "
                     f"{found and found.epoch} at revision {snapshot.revision}. "
-                    "The nodes keep their data; run `shardwire recover`"
+                    f"The nodes keep their data; {remedy}"
                 )
             self.identity = found
             if found.cluster_uuid != identity.cluster_uuid:
@@ -344,7 +356,9 @@ class Catalog:
     async def save_state(self) -> None:
         """Remember the epoch and revision, to detect a lost catalog after a restart too."""
         await self.save_store_state()
-        await self._state_writer.save_record(_RememberedState(self.identity, self._latest_revision))
+        if not self.is_identity_provisional:
+            state = _RememberedState(self.identity, self._latest_revision)
+            await self._state_writer.save_record(state)
 
     async def save_store_state(self) -> None:
         """Like save_state, but without access to a disk, and only until the next reboot."""

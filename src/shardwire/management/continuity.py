@@ -176,7 +176,9 @@ async def inspect_backend(catalog: Catalog) -> BackendContents | None:
 
 async def fence_replacement(catalog: Catalog) -> None:
     """Stop a node without state from serving the lost catalog's empty replacement as a new one."""
-    if not catalog.is_lost or (found := await inspect_backend(catalog)) is None:
+    if not catalog.is_lost or catalog.is_identity_provisional:
+        return
+    if (found := await inspect_backend(catalog)) is None:
         return
     own, other = catalog.identity, found.identity
     is_new = not (found.has_arrays or other.previous_epochs)
