@@ -15,16 +15,19 @@ from msgspec.structs import replace
 
 from shardwire.arrays.records import ARRAY_PREFIX
 from shardwire.catalog import Catalog, Transaction, decode_record
-from shardwire.catalog.backend import KeyRange, get_prefix_stop, scan_entries
+from shardwire.catalog.backend import INTERNAL_PREFIX, KeyRange, get_prefix_stop, scan_entries
 from shardwire.catalog.identity import IDENTITY_KEY, MEMBER_PREFIX, Identity
 from shardwire.catalog.serialization import encode_record
 from shardwire.cluster.members import Member
 from shardwire.cluster.quorum import has_quorum, sample_members
 from shardwire.context import ControlContext
-from shardwire.errors import CatalogUnavailableError, ShardwireError
+from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError, ShardwireError
 from shardwire.futures import ignore_exception
+from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
 
+# The new address of a node that cannot register until it has passed this check.
+_ANNOUNCEMENT_PREFIX = INTERNAL_PREFIX + "addresses/"
 _SAMPLE_SIZE = 8
 # Nodes read the catalog about every second.
 _MAX_READ_AGE_SECONDS = 3.0
@@ -52,7 +55,7 @@ GET_CATALOG_STATE = Endpoint("cluster.get_catalog_state", Empty, CatalogState, A
 class PeerContinuityCheck:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
-        # An open SQLite file cannot be replaced, and its nodes all share one machine.
+        # The nodes of a SQLite catalog all share one machine.
         self._is_local = bool(context.config.catalog.sqlite_path)
         self._survey: asyncio.Task[int] | None = None
         self._acceptance_deadline = 0.0
@@ -82,9 +85,17 @@ class PeerContinuityCheck:
 
     async def _survey_members(self) -> int:
         context, identity = self._context, self._context.catalog.identity
-        others = []
-        async for entry in scan_entries(context.catalog.backend.read, MEMBER_PREFIX, False):
+        others, has_moved, read = [], False, context.catalog.backend.read
+        announcements = {
+            entry.key: entry async for entry in scan_entries(read, _ANNOUNCEMENT_PREFIX, False)
+        }
+        async for entry in scan_entries(read, MEMBER_PREFIX, False):
             member = decode_record(entry.value, Member)
+            announcement = announcements.get(f"{_ANNOUNCEMENT_PREFIX}{member.node}")
+            if announcement and announcement.revision > entry.revision:
+                member = replace(member, address=decode_record(announcement.value, NodeAddress))
+            if member.node == context.config.node:
+                has_moved = member.address != context.config.address
             if context.membership.detect_removal(member):
                 raise CatalogUnavailableError(f"node {member.node} was removed from its cluster")
             if member.node != context.config.node and not member.is_removed:
@@ -115,9 +126,24 @@ class PeerContinuityCheck:
             _, calls = await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
         if not is_conclusive():
             self.silent_nodes = sorted(item.node for item in sample if item.node not in states)
+            if has_moved:
+                await self._announce_address()
             raise self._build_silence_error()
         self.silent_nodes = []
-        return max((state.latest_revision for state in states.values()), default=0)
+        revisions = [state.latest_revision for state in states.values()]
+        unconfirmed = [state.latest_revision for state in states.values() if not state.is_confirmed]
+        # Announcements also advance an old copy's revision, so they alone prove nothing.
+        announced = {entry.revision + identity.revision_offset for entry in announcements.values()}
+        required_revision = max([context.catalog.latest_revision, *unconfirmed])
+        while required_revision in announced:
+            required_revision += 1
+        return max([required_revision, *revisions])
+
+    async def _announce_address(self) -> None:
+        address = self._context.config.address
+        puts = {f"{_ANNOUNCEMENT_PREFIX}{address.node}": encode_record(address)}
+        with suppress(CatalogUnavailableError, OutcomeUnknownError):
+            await self._context.catalog.backend.commit(Transaction(puts=puts))
 
     def _build_silence_error(self) -> CatalogUnavailableError:
         if not self.silent_nodes:
