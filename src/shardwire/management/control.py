@@ -61,6 +61,7 @@ def register_control(context: ControlContext) -> None:
 
     recovery = CatalogRecovery(context)
     server.register(messages.RECOVER_CATALOG, recovery.recover_catalog, needs_catalog=False)
+    server.refusal_exemptions.add(messages.RECOVER_CATALOG.name)
     server.register(GET_BACKUP, recovery.get_backup)
     server.register(RESTORE_CATALOG, recovery.restore_catalog)
 

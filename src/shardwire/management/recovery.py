@@ -35,6 +35,7 @@ from shardwire.errors import (
 from shardwire.management.checkpoints import request_checkpoint
 from shardwire.management.commit_mirror import RECORD_PREFIXES
 from shardwire.management.continuity import get_continuity_check, inspect_backend
+from shardwire.management.releases import accept_release, check_release, list_silent_voters
 from shardwire.model import NodeAddress, generate_id, get_original_id
 from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
 from shardwire.security.replication import PRINCIPAL_PREFIX
@@ -132,8 +133,10 @@ class CatalogRecovery:
         await context.authorizer.require(caller, "admin", "*")
         with suppress(CatalogUnavailableError):
             await context.catalog.get_revision()
-        if get_continuity_check(context).silent_nodes and not context.catalog.is_lost:
-            report = await self._accept_catalog(request)
+        silent_nodes = {*await list_silent_voters(context)}
+        silent_nodes.update(get_continuity_check(context).silent_nodes)
+        if silent_nodes and not context.catalog.is_lost:
+            report = await self._accept_catalog(request, sorted(silent_nodes))
         else:
             evidence = await self._collect_evidence()
             address = evidence.addresses[evidence.find_checkpoint_holder()]
@@ -148,17 +151,20 @@ class CatalogRecovery:
             context.audit.record(caller, "recover_catalog", "*", force=request.force)
         return report
 
-    async def _accept_catalog(self, request: RecoveryRequest) -> RecoveryReport:
+    async def _accept_catalog(
+        self, request: RecoveryRequest, silent_nodes: list[int]
+    ) -> RecoveryReport:
         """Continue with a catalog that looks intact, but that too few nodes can confirm."""
         check = get_continuity_check(self._context)
         entries = scan_entries(self._context.catalog.backend.read, records.ARRAY_PREFIX, True)
         names = [entry.key.removeprefix(records.ARRAY_PREFIX) async for entry in entries]
-        report = RecoveryReport(
-            arrays=names, unverified_arrays=names, missing_nodes=check.silent_nodes
-        )
+        report = RecoveryReport(arrays=names, unverified_arrays=names, missing_nodes=silent_nodes)
         if not request.dry_run:
             _check_report(report, request)
             await check.accept_catalog()
+            if self._context.server.refusal is not None:
+                await accept_release(self._context)
+                await check_release(self._context)
         return report
 
     async def restore_catalog(self, request: RecoveryRequest, caller: Caller) -> RecoveryReport:

@@ -19,6 +19,7 @@ from shardwire.context import ControlContext
 from shardwire.errors import (
     CatalogUnavailableError,
     InvalidRequestError,
+    NodeUnreachableError,
     OutcomeUnknownError,
     ShardwireError,
     VersionMismatchError,
@@ -33,33 +34,54 @@ _SAMPLE_SIZE = 6
 _TIMEOUT_SECONDS = 0.5
 
 
+async def _fetch_release(context: ControlContext, member: Member) -> Release | None:
+    try:
+        return await context.rpc.call_control(
+            member.address, GET_RELEASE, Empty(), timeout=_TIMEOUT_SECONDS
+        )
+    except InvalidRequestError:
+        # The node lacks the endpoint.
+        return Release()
+    except ShardwireError as error:
+        return OTHER_PROTOCOL if is_version_mismatch(error) else None
+
+
 async def elect_release(context: ControlContext, recorded: Release | None = None) -> Release:
     """Return the most common release among a sample of the running nodes and this one.
 
     Replacing the `recorded` release takes a vote of all nodes.
     """
-
-    async def fetch_release(member: Member) -> Release | None:
-        try:
-            return await context.rpc.call_control(
-                member.address, GET_RELEASE, Empty(), timeout=_TIMEOUT_SECONDS
-            )
-        except InvalidRequestError:
-            # The node lacks the endpoint.
-            return Release()
-        except ShardwireError as error:
-            return OTHER_PROTOCOL if is_version_mismatch(error) else None
-
     others = [m for m in context.membership.list_members() if m.node != context.config.node]
     if recorded in (None, OWN_RELEASE):
         others = random.sample(others, min(len(others), _SAMPLE_SIZE))
-    answers = await asyncio.gather(*map(fetch_release, others))
+    answers = await asyncio.gather(*(_fetch_release(context, member) for member in others))
     counts = Counter(filter(None, answers))
     if recorded is not None:
         pairs = zip(others, answers, strict=True)
         counts[recorded] += sum(member.is_alive and answer is None for member, answer in pairs)
-    counts[OWN_RELEASE] += 1
+    return _select_release(counts)
+
+
+def _select_release(other_votes: Counter[Release]) -> Release:
+    counts = other_votes + Counter([OWN_RELEASE])
     return max(counts, key=lambda release: (counts[release], release))
+
+
+async def list_silent_voters(context: ControlContext) -> list[int]:
+    """Return the silent nodes that keep this node out, or raise if the running ones do."""
+    if (refusal := context.server.refusal) is None:
+        return []
+    others = [m for m in context.membership.list_members() if m.node != context.config.node]
+    answers = await asyncio.gather(*(_fetch_release(context, member) for member in others))
+    if _select_release(Counter(filter(None, answers))) != OWN_RELEASE:
+        raise NodeUnreachableError(refusal)
+    pairs = zip(others, answers, strict=True)
+    return [member.node for member, answer in pairs if member.is_alive and answer is None]
+
+
+async def accept_release(context: ControlContext) -> None:
+    """Make the silent nodes count for this node's release."""
+    await context.catalog.transact({}, {_RELEASE_KEY: encode_record(OWN_RELEASE)})
 
 
 def is_version_mismatch(error: ShardwireError) -> bool:
@@ -73,7 +95,8 @@ async def check_release(context: ControlContext) -> bool:
     if release != OWN_RELEASE:
         refusal = (
             f"node {context.config.node} of cluster {context.config.cluster!r} runs {OWN_RELEASE}, "
-            f"but most nodes run {release}: install the same release on every node"
+            f"but most nodes run {release}: install the same release on every node. "
+            "If those nodes are lost, run `shardwire recover --force`"
         )
         if refusal != context.server.refusal:
             logger.error("%s", refusal)
@@ -81,7 +104,7 @@ async def check_release(context: ControlContext) -> bool:
     context.membership.set_admitted(refusal is None)
     if refusal is None and recorded != OWN_RELEASE and not context.catalog.is_disconnected:
         with suppress(CatalogUnavailableError, OutcomeUnknownError):
-            await context.catalog.transact({}, {_RELEASE_KEY: encode_record(OWN_RELEASE)})
+            await accept_release(context)
     return refusal is None
 
 

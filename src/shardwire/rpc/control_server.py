@@ -107,6 +107,8 @@ class ControlServer:
         self.routes: dict[str, HttpRoute] = {}
         # Why this node serves no users or other clusters, if it does not.
         self.refusal: str | None = None
+        # The names of the endpoints whose handlers check `refusal` themselves.
+        self.refusal_exemptions: set[str] = set()
         # Set while the other nodes report this one as failed. It then refuses most commands.
         self.isolation_message: str | None = None
         self._gates = CommandGates()
@@ -258,7 +260,8 @@ class ControlServer:
     ) -> tuple[HttpRoute, Caller]:
         caller = await self._authenticate(request, route is None or route.needs_catalog)
         self._table.assign_caller(stream, caller)
-        if self.refusal is not None and caller.kind is not Access.NODE:
+        is_exempt = route is not None and route.name in self.refusal_exemptions
+        if self.refusal is not None and caller.kind is not Access.NODE and not is_exempt:
             raise NodeUnreachableError(self.refusal)
         if caller.kind is not Access.NODE and self._is_isolated_for(route):
             raise NodeUnreachableError(self.isolation_message)
