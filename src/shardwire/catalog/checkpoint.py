@@ -1,6 +1,7 @@
 """Checkpoints: copies of the catalog in a node's state directory, beside its commit log."""
 
 import asyncio
+import logging
 from pathlib import Path
 
 from msgspec import Struct
@@ -9,7 +10,10 @@ from shardwire.catalog.backend import INTERNAL_PREFIX, Entry, KeyRange
 from shardwire.catalog.catalog import Catalog
 from shardwire.catalog.serialization import decode_record, encode_record
 from shardwire.catalog.state_files import save_state_file, try_load_state_file
+from shardwire.checksum import compute_checksum
 from shardwire.errors import CatalogUnavailableError
+
+logger = logging.getLogger(__name__)
 
 _PUBLICATION_KEY = INTERNAL_PREFIX + "checkpoint"
 
@@ -19,6 +23,11 @@ class CatalogCheckpoint(Struct, frozen=True):
 
     revision: int = 0
     entries: tuple[Entry, ...] = ()
+
+
+class _CheckpointFile(CatalogCheckpoint, frozen=True):
+    # Releases up to 0.4.0 wrote none.
+    checksums: tuple[int, ...] | None = None
 
 
 async def save_checkpoint(catalog: Catalog) -> int:
@@ -32,15 +41,33 @@ async def save_checkpoint(catalog: Catalog) -> int:
     if revision < catalog.identity.revision_offset:
         raise CatalogUnavailableError("the catalog was recovered during the checkpoint")
     checkpoint = CatalogCheckpoint(revision, tuple(entries))
-    await asyncio.to_thread(save_state_file, _get_checkpoint_path(catalog), checkpoint)
+    await asyncio.to_thread(_save_checkpoint_file, _get_checkpoint_path(catalog), checkpoint)
     return revision
 
 
 async def load_checkpoint(catalog: Catalog) -> CatalogCheckpoint:
-    path = _get_checkpoint_path(catalog)
-    return (
-        await asyncio.to_thread(try_load_state_file, path, CatalogCheckpoint) or CatalogCheckpoint()
-    )
+    return await asyncio.to_thread(_load_checkpoint_file, _get_checkpoint_path(catalog))
+
+
+def _compute_checksums(checkpoint: CatalogCheckpoint) -> tuple[int, ...]:
+    """Return the checksum of the revision, and then that of each entry."""
+    items = (checkpoint.revision, *checkpoint.entries)
+    return tuple(compute_checksum(encode_record(item)) for item in items)
+
+
+def _save_checkpoint_file(path: Path, checkpoint: CatalogCheckpoint) -> None:
+    checksums = _compute_checksums(checkpoint)
+    save_state_file(path, _CheckpointFile(checkpoint.revision, checkpoint.entries, checksums))
+
+
+def _load_checkpoint_file(path: Path) -> CatalogCheckpoint:
+    """A damaged checkpoint covers no revision, but keeps its intact entries for `force`."""
+    file = try_load_state_file(path, _CheckpointFile) or _CheckpointFile()
+    if file.checksums is None or (checksums := _compute_checksums(file)) == file.checksums:
+        return CatalogCheckpoint(file.revision, file.entries)
+    logger.warning("checkpoint %s is damaged", path)
+    expected, pairs = set(file.checksums), zip(file.entries, checksums[1:], strict=True)
+    return CatalogCheckpoint(0, tuple(entry for entry, checksum in pairs if checksum in expected))
 
 
 async def publish_checkpoint(catalog: Catalog, revision: int) -> None:
