@@ -45,6 +45,8 @@ _MAX_BACKLOG_BYTES = 64 << 20
 _GAP_MARKER = "commit-log-gap"
 # Records are waiting for the disk, and are lost if the process exits.
 _BACKLOG_MARKER = "commit-log-backlog"
+# A sparse file with the size that a segment must have. It needs no space in a full store.
+_SIZE_MARKER_SUFFIX = ".size"
 
 
 class Proposal(Struct, array_like=True, tag=0):
@@ -128,6 +130,7 @@ class CommitLog:
 
         def save_origin() -> None:
             if not self._has_gap and self._load_origin_revision() is None:
+                self._remove_size_markers(self._list_lost_segments())
                 origin = _Origin(self._boot_id, revision)
                 try_save_state_file(self._origin_path, origin, is_durable=False)
 
@@ -163,6 +166,9 @@ class CommitLog:
 
         def truncate_segments() -> None:
             self._segment = self._generate_segment_path()
+            if lost_segments := self._list_lost_segments():
+                self._record_gap()
+                self._remove_size_markers(lost_segments)
             covered_bounds = {}
             for path in self._list_segments():
                 if path not in self._segment_bounds:
@@ -181,6 +187,7 @@ class CommitLog:
                 is_saved = try_save_state_file(self._truncation_path, truncation)
                 if covered_bounds and not is_saved:
                     self._record_gap()
+            self._remove_size_markers(list(covered_bounds))
             for path in covered_bounds:
                 path.unlink()
             if self._has_gap and not self._has_recent_gap:
@@ -249,6 +256,22 @@ class CommitLog:
         # Unlike glob, iterdir reports an unreadable directory.
         return [path for path in self.directory.iterdir() if path.suffix == ".log"]
 
+    def _get_size_marker(self, segment_id: str) -> Path:
+        return self._marker_directory / f"{self.directory.name}.{segment_id}{_SIZE_MARKER_SUFFIX}"
+
+    def _remove_size_markers(self, segments: Sequence[Path]) -> None:
+        for path in segments:
+            self._set_marker(self._get_size_marker(path.stem).name, False)
+
+    def _list_lost_segments(self) -> list[Path]:
+        """Return the segments that another program has deleted or truncated."""
+        segments = []
+        for marker in self._marker_directory.glob(self._get_size_marker("*").name):
+            path = self.directory / f"{marker.stem.rpartition('.')[2]}.log"
+            if _get_file_size(path) < _get_file_size(marker):
+                segments.append(path)
+        return segments
+
     def _load_origin_revision(self) -> int | None:
         origin = try_load_state_file(self._origin_path, _Origin)
         return origin.revision if origin and origin.boot_id == self._boot_id else None
@@ -262,9 +285,14 @@ class CommitLog:
     def _append_record(self, record: Proposal | _Outcome) -> None:
         body = msgpack.encode(record)
         content = encode_record(_Frame(Raw(body), compute_checksum(body)))
+        marker = self._get_size_marker(self._segment.stem)
         try:
             with self._segment.open("ab") as file:
-                file.write(_LENGTH.pack(len(content)) + content)
+                if file.tell() < _get_file_size(marker):
+                    self._record_gap()
+                size = file.tell() + file.write(_LENGTH.pack(len(content)) + content)
+            marker.touch(mode=0o600)
+            os.truncate(marker, size)
         except OSError as error:
             logger.warning("cannot append to the commit log: %s", error)
             self._record_gap()
@@ -282,11 +310,18 @@ class CommitLog:
         truncation, revision = self._load_truncation(), self._load_origin_revision()
         return LogContents(
             None
-            if revision is None or self._has_gap or None in records
+            if revision is None or self._has_gap or None in records or self._list_lost_segments()
             else max(revision, truncation.revision),
             [proposal for proposal in proposals.values() if proposal.revision != REJECTED],
             truncation,
         )
+
+
+def _get_file_size(path: Path) -> int:
+    try:
+        return path.stat().st_size
+    except OSError:
+        return 0
 
 
 def _read_segment(path: Path) -> list[Proposal | _Outcome | None]:
