@@ -74,6 +74,7 @@ class _ConnectionThread:
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="catalog")
         self._path = path
         self._connection: sqlite3.Connection | None = None
+        self._inode: int | None = None
 
     async def run(self, operation: Callable[[sqlite3.Connection], Result]) -> Result:
         try:
@@ -85,28 +86,48 @@ class _ConnectionThread:
 
     async def close(self) -> None:
         if self._connection is not None:
-            await self.run(sqlite3.Connection.close)
+            await asyncio.wrap_future(self._executor.submit(self._close_connection))
         self._executor.shutdown(wait=False)
+
+    def _close_connection(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+            self._connection = None
 
     def _get_connection(self) -> sqlite3.Connection:
         """Opening needs disk space, so each call repeats it until it has succeeded."""
+        if _get_inode(self._path) != self._inode:
+            # SQLite would keep using the deleted file, which a restarted node cannot see.
+            self._close_connection()
         if self._connection is None:
-            self._connection = _open_connection(self._path)
+            self._connection, self._inode = _open_connection(self._path)
         return self._connection
 
 
-def _open_connection(path: Path) -> sqlite3.Connection:
+def _get_inode(path: Path) -> int | None:
+    try:
+        return path.stat().st_ino
+    except FileNotFoundError:
+        return None
+
+
+def _open_connection(path: Path) -> tuple[sqlite3.Connection, int | None]:
+    """Return a connection, and the inode of its file."""
     path.parent.mkdir(parents=True, exist_ok=True)
     # Concurrent switches to WAL mode fail without consulting the busy timeout.
     with open(f"{path}.lock", "w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if _get_inode(path) is None:
+            # Connections to a deleted database may still use these.
+            for suffix in ("-wal", "-shm"):
+                Path(f"{path}{suffix}").unlink(missing_ok=True)
         connection = sqlite3.connect(path, timeout=REQUEST_TIMEOUT_SECONDS, isolation_level=None)
         try:
             connection.executescript(_SCHEMA)
         except sqlite3.Error:
             connection.close()
             raise
-    return connection
+        return connection, _get_inode(path)
 
 
 def _read_snapshot(connection: sqlite3.Connection, ranges: Sequence[KeyRange]) -> ReadResult:
