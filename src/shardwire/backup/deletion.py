@@ -56,7 +56,7 @@ async def delete_backups(
         _require_own_version(context, inventory, request)
         deleted = [each for each in listed if each.backup.version == request.version]
     else:
-        deleted = _select_expired(listed, healths, request.keep)
+        deleted = _select_expired(listed, healths, request.keep, inventory.deleted_ids)
     kept = [each for group in groups if {*group}.isdisjoint(deleted) for each in group]
     kept_ids = {each.backup_id for each in kept}
     if not (removed_ids := frozenset(inventory.backup_ids - foreign_ids - kept_ids)):
@@ -67,6 +67,7 @@ async def delete_backups(
         caller.name, caller.user_id, [("admin", request.array)]
     )
     newest_id = await load_newest_id(context, request.array)
+    kept_ids -= inventory.deleted_ids
     # If the newest backup is lost, a restore must still not take an older one for it.
     if newest_id and request.keep != 0 and not newest_id.endswith(f"-{request.version}"):
         kept_ids.add(newest_id)
@@ -127,14 +128,15 @@ async def _check_version(
 
 
 def _select_expired(
-    locations: Sequence[BackupLocation], healths: _Healths, keep: int
+    locations: Sequence[BackupLocation], healths: _Healths, keep: int, deleted_ids: frozenset[str]
 ) -> list[BackupLocation]:
-    # A backup that cannot be restored does not count toward `keep`.
-    restorable = [i for i, each in enumerate(locations) if not healths[each].missing_file]
+    # A backup that was deleted before, or cannot be restored, does not count toward `keep`.
+    counted = [(i, each) for i, each in enumerate(locations) if each.backup_id not in deleted_ids]
+    restorable = [i for i, each in counted if not healths[each].missing_file]
     starts = [0, *restorable, len(locations)]
     expired = locations[: starts[max(0, len(starts) - 1 - keep)]]
     # Backups that lack copies do not replace the last one that has them all.
-    flawless = [each for each in locations if keep and not healths[each].problem]
+    flawless = [each for _, each in counted if keep and not healths[each].problem]
     return [each for each in expired if each not in flawless[-1:]]
 
 

@@ -50,6 +50,8 @@ class Inventory(NamedTuple):
     damaged_records: dict[str, str]
     # The members that are unreachable, or cannot use their directory.
     node_errors: dict[int, ShardwireError]
+    # If such a backup has returned, it is never the default and does not count toward `keep`.
+    deleted_ids: frozenset[str]
 
     @property
     def nodes(self) -> frozenset[int]:
@@ -148,6 +150,7 @@ async def collect_inventory(context: ControlContext, array: str | None) -> Inven
         {e.backup_id: e.owner for listing in listings.values() for e in listing if e.owner},
         {item.backup_id: item.backup.error for item in found if item.backup.error},
         errors,
+        frozenset(tombstones),
     )
 
 
@@ -193,7 +196,8 @@ async def find_backups(
     if newest_id or context.catalog.cluster_uuid in owners:
         foreign_ids = list_foreign_ids(context, inventory)
         locations = [each for each in locations if each.backup_id not in foreign_ids]
-    matches = group_by_version(locations)
+    deleted_ids = frozenset() if version else inventory.deleted_ids - {newest_id}
+    matches = group_by_version(each for each in locations if each.backup_id not in deleted_ids)
     if matches and version:
         return matches[-1]
     if matches and newest_id:
@@ -210,6 +214,11 @@ async def find_backups(
         raise DataUnavailableError(
             f"no node has the newest backup of array {array!r}, of version "
             f"{newest_id.partition('-')[2]}: pass the version of an older one"
+        )
+    if locations and not matches:
+        raise ArrayNotFoundError(
+            f"array {array!r} has only backups that were deleted and have returned: "
+            "pass a version that list_backups shows"
         )
     if not matches:
         raise build_not_found_error(array, version)

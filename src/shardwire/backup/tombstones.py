@@ -1,16 +1,15 @@
-"""Remembers deleted backups, because a removed node's disk still has them if it joins again."""
+"""Remembers deleted backups, because a removed or replaced host can return with its disk."""
 
 from collections.abc import Iterable
 
 from shardwire.catalog import Transaction, decode_record, encode_record
-from shardwire.catalog.identity import MEMBER_PREFIX
 from shardwire.context import ControlContext
 
 _PREFIX = "deleted-backups/"
 # For each array. The next retention removes an older backup that has returned.
 _MAX_TOMBSTONE_COUNT = 256
 
-# For each backup ID, the nodes that deleted it. Only an operator can put it back on those.
+# For each backup ID, the nodes that deleted it. On those, an operator may have put it back.
 Tombstones = dict[str, frozenset[int]]
 
 
@@ -25,9 +24,6 @@ async def load_tombstones(context: ControlContext, array: str | None) -> Tombsto
 async def build_add_tombstones(
     context: ControlContext, array: str, backup_ids: Iterable[str], nodes: frozenset[int]
 ) -> Transaction:
-    """Record nothing if `nodes` are all members that the cluster has ever had."""
-    if len(await context.catalog.list_prefix(MEMBER_PREFIX)) == len(nodes):
-        return Transaction()
     tombstones = await load_tombstones(context, array) | dict.fromkeys(backup_ids, nodes)
     newest = {key: tombstones[key] for key in sorted(tombstones)[-_MAX_TOMBSTONE_COUNT:]}
     return Transaction(puts={_PREFIX + array: encode_record(newest)})
