@@ -397,11 +397,6 @@ def test_small_commands_are_prompt_beside_queued_pulls(has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="JO22: Six pulls on 10 Mbit/s links: updates take 18 s",
-)
 @pytest.mark.idle_cores
 def test_small_commands_are_prompt_beside_pulls_on_slow_links(has_trigger):
     """P3.a, known items 22 and 49: the control has the same 10 Mbit/s links and no pull."""
