@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from shardwire.arrays.messages import MutationRequest, Receipt
 from shardwire.checksum import compute_checksum
 from shardwire.cluster.messages import PING
+from shardwire.cluster.release import OWN_RELEASE
 from shardwire.cluster.tasks import discard_task
 from shardwire.context import ControlContext
 from shardwire.errors import (
@@ -37,8 +38,10 @@ _MAX_FORWARD_COUNT = 2
 
 @lru_cache(maxsize=1024)
 def _rank_nodes(context: ControlContext, array: str, view_revision: int) -> list[NodeAddress]:
+    # A 0.3.0 node registers again and again, although the others report it as failed.
+    members = [m for m in context.membership.list_members() if m.release == OWN_RELEASE.shardwire]
     return sorted(
-        (member.address for member in context.membership.list_members() if member.is_alive),
+        (member.address for member in members if member.is_alive),
         key=lambda address: -compute_checksum(f"{array}/{address.node}".encode()),
     )
 

@@ -21,6 +21,8 @@ class Member(Struct, frozen=True, gc=False):
     is_removed: bool = False
     # The catalog revision of the record. It changes whenever the node restarts.
     revision: int = 0
+    # The Shardwire version that registered the node. Releases up to 0.4.0 wrote none.
+    release: str = ""
 
     @property
     def node(self) -> int:

@@ -17,6 +17,7 @@ from shardwire.catalog.state_files import StateFileWriter, try_load_state_file
 from shardwire.cluster.call_fence import fence_earlier_attempts
 from shardwire.cluster.directory import publish_admission, publish_view
 from shardwire.cluster.members import Member, MemberView, get_view_path
+from shardwire.cluster.release import OWN_RELEASE
 from shardwire.config import NodeConfig
 from shardwire.errors import (
     CatalogUnavailableError,
@@ -94,7 +95,13 @@ class Membership(MemberView):
             # A node without a record has made no commits. Any other may have lost its log.
             await self._catalog.commit_log.start(await self._catalog.get_revision() if entry else 0)
             is_draining = record is not None and record.is_draining
-            member = Member(self._config.address, self._config.failure_domain, True, is_draining)
+            member = Member(
+                self._config.address,
+                self._config.failure_domain,
+                True,
+                is_draining,
+                release=OWN_RELEASE.shardwire,
+            )
             if await self._catalog.commit(
                 _build_update(replace(member, revision=entry.revision if entry else ABSENT))
                 | Transaction(puts={f"{INCOMPLETE_PREFIX}{member.node}": b""})

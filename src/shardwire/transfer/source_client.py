@@ -84,7 +84,10 @@ class SourceClient:
         return await self._call_control(endpoint, request)
 
     async def _call_control(
-        self, endpoint: Endpoint[Request, Response], request: Request
+        self,
+        endpoint: Endpoint[Request, Response],
+        request: Request,
+        mismatched: tuple[NodeAddress, ...] = (),
     ) -> Response:
         # The peers can change while the node runs.
         seeds = self._context.config.get_peer_addresses(self._cluster)
@@ -96,6 +99,14 @@ class SourceClient:
             response, is_relayed = await call_source(
                 self._context, address, endpoint, request, timeout, may_relay
             )
+        except VersionMismatchError as error:
+            # One node may have missed an upgrade.
+            mismatched += (address,)
+            others = [seed for seed in seeds if seed not in mismatched]
+            if "protocol version" not in str(error) or not others:
+                raise
+            self._address = random.choice(others)
+            return await self._call_control(endpoint, request, mismatched)
         except _NODE_ERRORS:
             self._failure_count += 1
             failure_time = max(start_time, self._response_time)
