@@ -120,6 +120,8 @@ class _Scope:
         self._qualifier = select.args["from_"].this.alias_or_name
         # By folded alias, and then by exact alias.
         self._aliased_outputs: dict[str, dict[str, exp.Expr]] = {}
+        # The outputs without an alias, except those of a star.
+        self._listed_outputs: list[exp.Expr] = []
         self._quoted_aliases: set[str] = set()
         self._group_keys: list[exp.Expr] = []
         self._copied_node_count = self.copied_length = 0
@@ -177,6 +179,8 @@ class _Scope:
             self._aliased_outputs.setdefault(item.alias.casefold(), {})[item.alias] = output
             if item.args["alias"].args.get("quoted"):
                 self._quoted_aliases.add(item.alias)
+        else:
+            self._listed_outputs.append(output)
 
     def _resolve_column(
         self, column: exp.Column, prefers_alias: Callable[[exp.Expr], bool]
@@ -197,12 +201,14 @@ class _Scope:
         return resolved
 
     def _is_alias_shadowed(self, name: str) -> bool:
-        """An output column hides an alias in another letter case; a group key, a quoted one."""
+        """A listed column hides an alias in another case; a star or group key, a quoted one."""
         aliases, column = self._aliased_outputs[name.casefold()], _build_column(name)
-        return name not in aliases and (
-            ("", column) in zip(self.aliases, self.outputs, strict=True)
-            or (column in self._group_keys and self._quoted_aliases.issuperset(aliases))
-        )
+        if name in aliases:
+            return False
+        if not self._quoted_aliases.issuperset(aliases):
+            return column in self._listed_outputs
+        outputs = zip(self.aliases, self.outputs, strict=True)
+        return ("", column) in outputs or column in self._group_keys
 
     def _find_aliased_output(self, name: str) -> exp.Expr:
         """An exact alias takes precedence over an alias in another letter case."""
