@@ -124,7 +124,7 @@ def merge_categories(field: pa.Field, added: CategoryOrder) -> CategoryOrder:
     known, pairs = order.values, order.pairs | added.pairs
     ranks = {value: rank for rank, value in enumerate(known)}
     merged, new_values, start = list[bytes](), list[bytes](), 0
-    conflicts = []
+    conflicts = list[tuple[bytes, bytes]]()
     for value in added.values:
         if (rank := ranks.get(value)) is None:
             new_values.append(value)
@@ -134,6 +134,10 @@ def merge_categories(field: pa.Field, added: CategoryOrder) -> CategoryOrder:
             merged += [*known[start:rank], *new_values, value]
             new_values, start = [], rank + 1
     merged += known[start:] + new_values
+    # pandas sorts inferred categories, so overlapping sorted dictionaries suggest byte order.
+    has_overlap = any(value in ranks for pair in added.pairs - order.pairs for value in pair)
+    if has_overlap and all(lower < higher for lower, higher in pairs):
+        merged, conflicts = sorted(merged), []
     try:
         total = build_total_order(_sort_topologically(merged, pairs) if conflicts else merged)
     except CycleError:
