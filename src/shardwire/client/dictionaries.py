@@ -117,8 +117,15 @@ def _sort_unused_values(column: pa.Array, order: list[bytes]) -> list[bytes]:
 
 
 def hide_dictionaries(schema: pa.Schema) -> pa.Schema:
+    """Remove the recorded dictionaries, and widen each index type that its values exceed."""
     for index in list_dictionary_indices(schema):
-        schema = schema.set(index, remove_recorded_dictionary(schema[index]))
+        field = schema[index]
+        data_type, value_count = field.type, len(get_categories(field))
+        while value_count > _get_index_capacity(data_type.index_type):
+            prefix = "int" if pa.types.is_signed_integer(data_type.index_type) else "uint"
+            index_type = pa.type_for_alias(f"{prefix}{2 * data_type.index_type.bit_width}")
+            data_type = pa.dictionary(index_type, data_type.value_type, data_type.ordered)
+        schema = schema.set(index, remove_recorded_dictionary(field).with_type(data_type))
     return schema
 
 
@@ -142,21 +149,18 @@ class DictionaryRestorer:
         self._is_first_batch = True
 
     def list_empty_batches(self, schema: pa.Schema) -> list[pa.RecordBatch]:
-        """Return batches without rows that carry the recorded dictionaries, if there are any."""
-        batches: list[list[pa.Array]] = []
+        """Return a batch without rows that carries the recorded dictionaries, if there are any."""
+        if not self._dictionaries:
+            return []
+        columns = [pa.nulls(0, each) for each in schema.types]
         for index, recorded in self._dictionaries.items():
             data_type = schema[index].type
-            capacity = _get_index_capacity(data_type.index_type)
-            # Consecutive slices share one value, so that together they state the whole order.
-            for batch_index, start in enumerate(range(0, max(len(recorded) - 1, 1), capacity - 1)):
-                if batch_index == len(batches):
-                    batches.append([pa.nulls(0, each) for each in schema.types])
-                batches[batch_index][index] = pa.DictionaryArray.from_arrays(
-                    pa.array([], data_type.index_type),
-                    pa.concat_arrays([recorded.slice(start, capacity)]).cast(data_type.value_type),
-                    ordered=data_type.ordered,
-                )
-        return [pa.record_batch(columns, schema=schema) for columns in batches]
+            columns[index] = pa.DictionaryArray.from_arrays(
+                pa.array([], data_type.index_type),
+                recorded.cast(data_type.value_type),
+                ordered=data_type.ordered,
+            )
+        return [pa.record_batch(columns, schema=schema)]
 
     def restore_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
         """Recode to the recorded dictionaries, followed by any values that they lack."""
