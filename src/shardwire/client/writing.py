@@ -1,5 +1,6 @@
 """Atomic writes from one process: open an intent, stage the shards, commit."""
 
+from collections import deque
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Sized
 from contextlib import suppress
 from dataclasses import replace
@@ -193,7 +194,8 @@ def write_shards(
     plan = _check_write(session, name, mode, replicas)
     shard_count = len(shards) if isinstance(shards, Sized) else len(plan.members)
     _list_shard_owners(plan, shard_count)
-    if not isinstance(shards, list | tuple):
+    # Any other iterable, even one with a length, may generate its shards in one buffer.
+    if not isinstance(shards, list | tuple | deque | type({}.values())):
         shards = _collect_shards(_iterate_shards(shards, plan))
     # A DuckDB connection has one open result at a time.
     is_sequential = isinstance(shards, Iterator) or any(map(is_duckdb_result, shards))

@@ -1,0 +1,10 @@
+# FW3: `write_shards` blocked on streams of one producer
+
+- **Found by:** A model that tested the fixes FV1 to FV15.
+- **Symptom:** If one thread filled the bounded queues of all streams, only a list or tuple worked.
+- **Cause:** Since FV7, each stream of any other iterable is read to its end first.
+- **Fix:** A deque and a dict's values count as lists.
+- **Tests:** `test_generated_streams_of_one_producer_do_not_deadlock`.
+- **Cost:** None.
+- **Open:** An iterator of such streams still blocks (the test's `iterator` case). Advancing it
+  early would store wrong rows if it reuses a buffer (FV7). Pass `list(shards)`.
