@@ -50,6 +50,18 @@ def compile_query(sql: str, serialized_schema: bytes) -> "QueryPlan":
     return _GroupPlan(statement, schema, max_row_count)
 
 
+def _is_wide_integer(node: exp.Expr, data_type: pa.DataType, schema: pa.Schema) -> bool:
+    """Return whether `node` is integer arithmetic that uses decimals only for their range."""
+    if not pa.types.is_decimal(data_type) or data_type.scale:
+        return False
+    # A quotient is an integer whatever its operands are.
+    return bool(node.find(exp.Sum, exp.IntDiv)) and not any(
+        (isinstance(each, exp.DataType) and each.is_type("decimal"))
+        or (isinstance(each, exp.Column) and pa.types.is_decimal(schema.field(each.name).type))
+        for each in node.walk(prune=lambda child: isinstance(child, exp.IntDiv))
+    )
+
+
 class QueryPlan(ABC):
     """Immutable, so threads can share it. States can be merged in any order."""
 
@@ -80,7 +92,11 @@ class QueryPlan(ABC):
             if count > 1
         }
         self._expressions = {name: compiler.compile_node(node) for node, name in names.items()}
-        self._quotient_names = {names[node] for node in names if isinstance(node, exp.IntDiv)}
+        self._wide_integer_names = {
+            name
+            for node, name in names.items()
+            if _is_wide_integer(node, self._expressions[name].type, self.schema)
+        }
         for name in {names[node] for node in statement.outputs if not isinstance(node, exp.Column)}:
             expression = self._expressions[name]
             if pa.types.is_time(expression.type):
@@ -263,8 +279,7 @@ class _GroupPlan(QueryPlan):
             groups = groups.take_rows(find_true_rows(self._having.evaluate(groups)))
         columns = self._evaluate_expressions(groups)
         for name, expression in self._expressions.items():
-            is_wide_quotient = name in self._quotient_names and pa.types.is_decimal(expression.type)
-            if is_wide_quotient or self._aggregation.is_integer_sum(expression):
+            if name in self._wide_integer_names or self._aggregation.is_integer_sum(expression):
                 columns[name] = narrow_integer_sums(columns[name])
         if not self._statement.is_distinct or self._statement.group_keys is None:
             return self._select_outputs(pa.table(columns))
