@@ -29,6 +29,15 @@ def test_a_silent_source_costs_one_timeout():
     assert (len(failures), len(requests)) == (20, 1)
 
 
+def test_a_source_that_answers_no_call_costs_one_timeout():
+    context = Mock(config=Mock(core_count=2))
+    rpc = context.rpc
+    rpc.call.side_effect = rpc.open_call.side_effect = NodeUnreachableError("timed out")
+    copies = (Copy(str(index), 1000, (1,)) for index in range(20))
+    failures = Copier(context).fetch_objects(copies, "intent")
+    assert (len(failures), rpc.call.call_count + rpc.open_call.call_count) == (20, 1)
+
+
 def test_full_memory_ends_the_job():
     with pytest.raises(InsufficientMemoryError):
         fetch_objects(InsufficientMemoryError(), 20)

@@ -109,8 +109,7 @@ def test_command_cost(platform, array_name, run_command, max_calls, max_writes, 
     # The allowance is for expiry, compaction, checkpoints and hedges.
     allowance = 0.5 * COMMAND_COUNT
     # Recovery needs a change's one commit on two other nodes.
-    copy_count = counts.pop("call cluster.store_commit", 0)
-    assert copy_count <= 2 * bool(max_writes) * COMMAND_COUNT + allowance, counts
+    counts -= Counter({"call cluster.store_commit": 2 * bool(max_writes) * COMMAND_COUNT})
     assert sum_counts(counts, "call") <= max_calls * COMMAND_COUNT + allowance, counts
     assert sum_counts(counts, "write") <= max_writes * COMMAND_COUNT + allowance, counts
     assert counts["call query.derive_extent"] <= 1.1 * COMMAND_COUNT, counts
