@@ -1,0 +1,147 @@
+"""Regressions and gaps of the fixes FV1 to FV15. Each `control` passes."""
+# ruff: noqa: F811
+
+import queue
+import random
+import threading
+from collections import deque
+
+import duckdb
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+from shardwire.errors import InvalidRequestError
+from tests.defects.support import append_tables
+from tests.defects.test_connectors import (
+    client,  # noqa: F401
+    list_cases,
+    name,  # noqa: F401
+    platform,  # noqa: F401
+    read_column,
+    with_control,
+)
+
+
+def build_frame(values):
+    return pd.DataFrame({"k": pd.Categorical(list(values), ordered=True)})
+
+
+@list_cases("category_count", control=500, many_pairs=2000)
+def test_sorted_subsets_are_never_refused(client, name, category_count):
+    """FW1."""
+    generator, values = random.Random(0), [f"s{index:05}" for index in range(category_count)]
+    client.write(name, (build_frame(generator.sample(values, 300)) for _ in range(30)))
+    assert len(read_column(client, name, "k")) == 9000
+
+
+@with_control
+def test_copy_does_not_enforce_a_guessed_order(client, name, has_trigger):
+    """FW2."""
+    append_tables(client, name, map(build_frame, ["AC", "AB"]))
+    if has_trigger:
+        client.write(name, client.read(name).read_all(), mode="append")
+    client.write(name, build_frame("ABC"), mode="append")
+
+
+@list_cases("source_categories", control=["AB", "AC"], guessed=["AC", "AB"])
+def test_rows_of_sorted_subsets_append_to_a_sorted_array(client, name, source_categories):
+    """FW2."""
+    append_tables(client, f"{name}_source", map(build_frame, source_categories))
+    client.write(name, build_frame("ABC"))
+    client.write(name, client.read(f"{name}_source"), mode="append")
+
+
+@list_cases(
+    "collect",
+    control=list,
+    deque=deque,
+    dict_values=lambda items: dict(enumerate(items)).values(),
+    iterator=pytest.param(
+        iter, marks=pytest.mark.xfail(strict=True, raises=queue.Empty, reason="FW3")
+    ),
+)
+def test_generated_streams_of_one_producer_do_not_deadlock(client, name, collect):
+    """FW3: without the timeout of `get`, the write hangs."""
+    queues = [queue.Queue(100) for _ in range(3)]
+    table = pa.table({"x": np.zeros(125_000, np.int64)})
+
+    def produce_tables():
+        for item in [table] * 150 + [None]:
+            for each in queues:
+                each.put(item)
+
+    def iterate_tables(tables):
+        while (item := tables.get(timeout=8)) is not None:
+            yield item
+
+    threading.Thread(target=produce_tables, daemon=True).start()
+    client.write_shards(name, collect(map(iterate_tables, queues)))
+    client.drop(name)
+
+
+@list_cases("categories_per_append", control=40, beyond_int8=100)
+def test_few_rows_of_merged_categories_can_be_sorted(client, name, categories_per_append):
+    """FW4."""
+    values = np.array([f"v{index:03}" for index in range(3 * categories_per_append)])
+    append_tables(client, name, (build_frame(part).assign(x=1) for part in np.split(values, 3)))
+    assert client.read(name, limit=5).read_all().sort_by("x").num_rows == 5
+
+
+@list_cases("columns", control="g", star="*")
+def test_order_by_prefers_alias_to_a_column_of_a_star(client, name, columns):
+    """FW5."""
+    table = pa.table({"g": [1, 2], "delta": [-9, 1]})
+    client.write(name, table)
+    sql = f"SELECT {columns}, abs(delta) AS Delta FROM {name} ORDER BY delta DESC LIMIT 1"
+    expected = duckdb.connect().register(name, table).sql(sql).fetchall()[0][0]
+    assert client.query(sql)["g"].to_pylist() == [expected]
+
+
+@pytest.mark.parametrize("dtype", ["float32", "int64"])
+def test_float_list_that_the_vector_type_cannot_hold_is_refused(client, name, dtype):
+    """FW6."""
+    frame = pd.DataFrame({"v": [np.ones(2, dtype), [0.1, 0.2]]})
+    with pytest.raises(InvalidRequestError, match=f"column 'v'.*{dtype} arrays and a list"):
+        client.write(name, frame)
+    client.write(name, frame.assign(v=frame["v"].map(lambda row: np.asarray(row, np.float64))))
+    assert read_column(client, name, "v") == [[1, 1], [0.1, 0.2]]
+
+
+@list_cases("expression", control="sum(x) // 2", offset="sum(x) // 2 + 1", remainder="sum(x) % 2")
+def test_arithmetic_on_a_sum_is_not_decimal256(client, name, expression):
+    """FW7."""
+    client.write(name, {"x": [1, 2]})
+    assert not pa.types.is_decimal256(client.query(f"SELECT {expression} FROM {name}")[0].type)
+
+
+def test_only_integer_arithmetic_on_sums_is_narrowed(client, name):
+    client.write(name, {"x": [1, 2], "d": pa.array([1, 2], pa.decimal128(9))})
+    outputs = "-(sum(x) // 2), sum(x) * 2, sum(d) // 2 + 1, sum(d) + 1, sum(x::DECIMAL(9, 0))"
+    table = client.query(f"SELECT {outputs} FROM {name}")
+    assert [column[0].as_py() for column in table.columns] == [-1, 6, 2, 4, 3]
+    assert list(map(pa.types.is_int64, table.schema.types)) == [True] * 3 + [False] * 2
+
+
+def test_widened_categories_round_trip(client, name):
+    values = np.array([f"v{index:03}" for index in range(300)])
+    append_tables(client, name, map(build_frame, np.split(values, 3)))
+    table = client.read(name).read_all()
+    assert table.schema == client.describe(name).schema
+    client.write(name, table.combine_chunks(), mode="append")
+    assert read_column(client, name, "k") == 2 * list(values)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="FW1")
+def test_many_subsets_of_a_descending_order_are_accepted(client, name):
+    generator, values = random.Random(0), [f"s{index:05}" for index in range(2000)]
+    subsets = (sorted(generator.sample(values, 300), reverse=True) for _ in range(30))
+    client.write(name, (pd.DataFrame({"k": pd.Categorical(each, each, True)}) for each in subsets))
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="FW2")
+def test_copy_does_not_enforce_the_arrival_order_of_disjoint_categories(client, name):
+    append_tables(client, name, map(build_frame, ["CD", "AB"]))
+    client.write(name, client.read(name).read_all(), mode="append")
+    client.write(name, build_frame("ABCD"), mode="append")
