@@ -25,6 +25,7 @@ def register_control(context: ControlContext) -> None:
     server.register(messages.OPEN_WRITE, writes.open_write)
     server.register(messages.RENEW_INTENT, writes.renew_intent)
     server.register(messages.RENEW_LEASE, writes.renew_lease)
+    server.isolation_exemptions.add(messages.RENEW_LEASE.name)
     server.register(messages.ABORT_INTENT, writes.abort_intent)
     server.register(messages.SUMMARIZE_PINS, writes.summarize_pins)
     register_mutation(context, messages.COMMIT_WRITE, writes.commit_write)

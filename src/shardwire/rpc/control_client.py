@@ -62,6 +62,7 @@ class _Call:
     id: str = field(default_factory=generate_id)
     # It stays 0 until an attempt may have executed.
     attempt: int = 0
+    has_tried_all_nodes: bool = False
     catalog_failure_count: int = 0
     start_time: float = field(default_factory=time.monotonic)
     # Set if the process may give up this call.
@@ -224,6 +225,7 @@ class ControlClient:
                     # The refusing node may be the only one that this client knows.
                     self._discover_members()
                 failed.add(address)
+                call.has_tried_all_nodes |= failed.issuperset(self._addresses)
                 if failed.issuperset(self._addresses) or isinstance(error, OverloadedError):
                     failed = {address}
                     self._wait_for_retry(retry_delay, call.deadline)
@@ -303,6 +305,8 @@ class ControlClient:
         if call.is_mutation:
             call.attempt += call.may_have_executed
             headers[protocol.CALL_HEADER] = f"{call.id}/{call.attempt}"
+        if call.has_tried_all_nodes:
+            headers[protocol.NO_FAILOVER_HEADER] = "1"
         if call.catalog_failure_count:
             headers[protocol.CATALOG_FAILURE_HEADER] = "1"
         try:

@@ -111,6 +111,7 @@ class ControlServer:
         self.refusal_exemptions: set[str] = set()
         # Set while the other nodes report this one as failed. It then refuses most commands.
         self.isolation_message: str | None = None
+        self.isolation_exemptions = {protocol.LIST_ADDRESSES.name}
         self._gates = CommandGates()
         self._credentials = credentials
         self._authenticate_token = authenticate_token
@@ -263,7 +264,8 @@ class ControlServer:
         is_exempt = route is not None and route.name in self.refusal_exemptions
         if self.refusal is not None and caller.kind is not Access.NODE and not is_exempt:
             raise NodeUnreachableError(self.refusal)
-        if caller.kind is not Access.NODE and self._is_isolated_for(route):
+        can_fail_over = protocol.NO_FAILOVER_HEADER not in request.headers
+        if caller.kind is not Access.NODE and can_fail_over and self._is_isolated_for(route):
             raise NodeUnreachableError(self.isolation_message)
         if caller.kind is Access.USER:
             self._rate_limiter.admit_request(caller.name, time.monotonic())
@@ -283,12 +285,12 @@ class ControlServer:
         return route, caller
 
     def _is_isolated_for(self, route: HttpRoute | None) -> bool:
-        """An isolated node still serves discovery, metrics and recovery."""
+        """An isolated node still serves discovery, leases, metrics and recovery."""
         return (
             self.isolation_message is not None
             and route is not None
             and route.needs_catalog
-            and route.name != protocol.LIST_ADDRESSES.name
+            and route.name not in self.isolation_exemptions
         )
 
     async def _authenticate(self, request: web.BaseRequest, needs_catalog: bool) -> Caller:

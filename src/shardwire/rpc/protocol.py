@@ -43,6 +43,8 @@ AGE_HEADER = "Shardwire-Age"
 PROCESS_HEADER = "Shardwire-Process"
 # The ID of a change, a slash, and the number of this attempt. See cluster/call_fence.py.
 CALL_HEADER = "Shardwire-Call"
+# Every known node has failed this call, so a node that is cut from its peers should try it.
+NO_FAILOVER_HEADER = "Shardwire-No-Failover"
 # Asks the node to refuse the stale commands of that process that wait for admission.
 SHED_HEADER = "Shardwire-Shed"
 # Sent after another node has reported the catalog as unavailable. A node whose own catalog
