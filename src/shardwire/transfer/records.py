@@ -56,6 +56,8 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
     weighted_nodes: tuple[int, ...] = ()
     # For a refresh, hash_spec of the pulls whose results it may replace.
     base_hashes: tuple[int, ...] = ()
+    # The catalog's revision before the snapshot was pinned. It orders replacing pulls.
+    start_revision: int = 0
     # The pull calls that started the most recent attempts.
     call_ids: tuple[str, ...]
     # Unique to the attempt. It also becomes the ID of the published version.

@@ -241,6 +241,10 @@ class TransferService:
     ) -> TransferRecord:
         context, spec = self._context, request.spec
         record = self._build_record(request, caller, previous)
+        if previous is not None and previous.snapshot_id is not None:
+            record = replace(record, start_revision=previous.start_revision)
+        elif spec.replace:
+            record = replace(record, start_revision=await context.catalog.get_revision())
         intents = build_change_intents(previous, record)
         record = await save_record(context.catalog, record, Checkpoint(), conditions | intents)
         self._supervisor.start_coordinator(record, Checkpoint())
@@ -266,6 +270,7 @@ class TransferService:
         pin_key = f"{context.catalog.cluster_uuid}/{status.id}/{status.attempt}/{intent_id[:8]}"
         call_ids = previous.call_ids[1 - _MAX_CALL_ID_COUNT :] if previous else ()
         base_specs = (request.refreshed_spec, request.spec) if request.refreshed_spec else ()
+        earlier_hashes = previous.base_hashes if previous and base_specs else ()
         nodes = tuple(member.node for member in context.membership.list_members())
         return TransferRecord(
             status=status,
@@ -275,7 +280,7 @@ class TransferService:
             snapshot_id=previous.snapshot_id if previous else None,
             stall_timeout=request.stall_timeout,
             deadline=request.deadline,
-            base_hashes=(previous and previous.base_hashes) or tuple(map(hash_spec, base_specs)),
+            base_hashes=earlier_hashes or tuple(map(hash_spec, base_specs)),
             replicas=self._resolve_placement(request.spec),
             weighted_nodes=() if isinstance(request.spec.partition, str) else nodes,
             call_ids=(*call_ids, request.call_id),

@@ -20,6 +20,7 @@ class PullRecord(Struct, frozen=True, kw_only=True):
     source_row_counts: tuple[int, ...]
     # The version that the pull published.
     version_id: str
+    start_revision: int = 0
 
 
 class ProbeRequest(Struct, frozen=True):

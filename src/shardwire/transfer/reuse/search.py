@@ -50,6 +50,7 @@ def encode_pull(record: TransferRecord) -> bytes:
             source_layout=record.source_layout,
             source_row_counts=record.source_row_counts,
             version_id=record.intent_id,
+            start_revision=record.start_revision,
         )
     )
 
@@ -81,6 +82,11 @@ def check_refresh_base(record: TransferRecord, version: Version | None) -> None:
         raise InvalidRequestError(
             f"array {record.status.request.name!r} became another slice during its refresh"
         )
+    is_later = pull is not None and pull.start_revision > record.start_revision
+    if pull and is_later and pull.source_version != record.status.source_version:
+        raise InvalidRequestError(
+            f"a later pull has already replaced array {record.status.request.name!r}"
+        )
 
 
 def copy_pull(version: Version, copy_id: str) -> bytes:
@@ -88,7 +94,8 @@ def copy_pull(version: Version, copy_id: str) -> bytes:
     pull = decode_pull(version)
     if pull is None or pull.version_id != get_original_id(version.id):
         return version.pull
-    return encode_record(replace(pull, version_id=copy_id))
+    # A backup may come from another catalog.
+    return encode_record(replace(pull, version_id=copy_id, start_revision=0))
 
 
 def route_spans(
