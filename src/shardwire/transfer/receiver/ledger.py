@@ -3,6 +3,7 @@
 import threading
 from bisect import bisect_right
 from collections.abc import Collection, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 import msgspec
@@ -132,12 +133,12 @@ class Ledger:
             for start, stripe in added.items():
                 self._stripes[start] = _StripeRows(RangeSet([(start, stripe.stop)]))
             self._starts = sorted(self._stripes)
-            # Manifests, and the copies of reused extents, have no metadata.
-            entries = sorted(
-                msgspec.msgpack.decode(stored.metadata, type=LedgerEntry)
-                for stored in self._store.list_objects(self._intent_id)
-                if stored.metadata
-            )
+            entries = []
+            for stored in self._store.list_objects(self._intent_id):
+                # Manifests have no metadata, and reused extents have none or that of their link.
+                with suppress(msgspec.DecodeError):
+                    entries.append(msgspec.msgpack.decode(stored.metadata, type=LedgerEntry))
+            entries.sort()
             self._add_items(
                 self._build_item(e) for e in entries if self.find_stripe(e.start) in added
             )
