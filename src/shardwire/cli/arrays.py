@@ -125,6 +125,15 @@ def pin_version(arguments: argparse.Namespace) -> int:
             signal.pause()
 
 
+def _is_in_foreground() -> bool:
+    """Return whether this process is in the foreground group of a controlling terminal."""
+    try:
+        with open("/dev/tty", "rb", buffering=0) as terminal:
+            return os.tcgetpgrp(terminal.fileno()) == os.getpgrp()
+    except OSError:
+        return False
+
+
 def _run_child(command: list[str], environment: dict[str, str]) -> int:
     """Wait for `command` through signals, and return its exit code as a shell does."""
     process: subprocess.Popen[bytes] | None = None
@@ -134,7 +143,7 @@ def _run_child(command: list[str], environment: dict[str, str]) -> int:
         if process is None:
             early_signals.append(signal_number)
         # A terminal also sends these two to the child.
-        elif signal_number not in (signal.SIGINT, signal.SIGQUIT):
+        elif signal_number not in (signal.SIGINT, signal.SIGQUIT) or not _is_in_foreground():
             process.send_signal(signal_number)
 
     signal_numbers = signal.SIGINT, signal.SIGQUIT, signal.SIGTERM, signal.SIGHUP
