@@ -42,9 +42,9 @@ class AuditLog:
         line = msgspec.json.encode(event, enc_hook=str) + b"\n"
         try:
             # Opening the file for each event lets logrotate rename it without a signal.
-            with open(self._path, "a+b", opener=_open_private) as file:
+            with open(self._path, "ab", opener=_open_private) as file:
                 # A power loss or a full disk can leave a partial line.
-                if (size := file.tell()) and os.pread(file.fileno(), 1, size - 1) != b"\n":
+                if _has_partial_line(self._path):
                     file.write(b"\n")
                 file.write(line)
         except OSError as error:
@@ -62,6 +62,16 @@ class AuditLog:
                     if request.array in (None, event.array) and request.name in (None, event.name):
                         events.append(event)
         return list(events)
+
+
+def _has_partial_line(path: Path) -> bool:
+    # A pipe has no last byte. Seeking fails in an empty file, and logrotate may have renamed it.
+    with suppress(OSError):
+        if path.is_file():
+            with open(path, "rb", buffering=0) as file:
+                file.seek(-1, os.SEEK_END)
+                return file.read(1) != b"\n"
+    return False
 
 
 def _open_private(path: str, flags: int) -> int:
