@@ -5,6 +5,8 @@ from functools import lru_cache
 from pathlib import Path
 from typing import Any, Self
 
+from msgspec.structs import replace
+
 from shardwire.client.admin import AdminCommands
 from shardwire.client.arguments import Timeout, convert_argument, require_instance
 from shardwire.client.arrays import ArrayCommands
@@ -62,7 +64,8 @@ class Client(
     def __reduce__(self) -> tuple[Callable[..., "Client"], tuple[object, ...]]:
         return _unpickle_client, (
             type(self),
-            self.profile,
+            # _get_shared_session needs a hashable profile.
+            replace(self.profile, addresses=tuple(self.profile.addresses)),
             self._session.timeout,
             self._profile_path,
         )
