@@ -208,7 +208,7 @@ def limit_value_bytes(max_bytes: int) -> Iterator[None]:
 def check_value_bytes(byte_count: int) -> None:
     if (max_bytes := _max_value_bytes.get()) is not None and byte_count > max_bytes:
         raise InsufficientMemoryError(
-            f"the query's expressions take {byte_count:,} bytes on one batch of rows, "
+            f"the statement's expressions take {byte_count:,} bytes on one batch of rows, "
             f"above the memory limit of {max_bytes:,}"
         )
 

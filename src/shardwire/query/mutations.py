@@ -16,6 +16,7 @@ from shardwire.cluster.tasks import run_all
 from shardwire.context import WorkerContext
 from shardwire.encoding import NO_ROWS, Selections
 from shardwire.errors import DataUnavailableError
+from shardwire.expressions.expression import limit_value_bytes
 from shardwire.expressions.filters import list_selected_rows
 from shardwire.manifest.pruning import select_extents
 from shardwire.manifest.storage import load_manifest, save_manifest
@@ -23,6 +24,7 @@ from shardwire.manifest.table import Manifest
 from shardwire.query import messages
 from shardwire.query.messages import MutateExtentsRequest, MutateShardRequest, Rewrite
 from shardwire.query.replacement import ReplacementWriter
+from shardwire.query.results import QueryMemory
 from shardwire.query.rewrite import MutationPlan, compile_mutation
 from shardwire.query.scatter import Scatter
 from shardwire.rpc.data_server import DataCall
@@ -46,6 +48,7 @@ class MutationService:
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
         self._engine = get_engine(context)
+        self._max_value_bytes = QueryMemory(context.config.memory_bytes).query_limit
         # These threads wait for other holders. One batch takes at most an eighth of them.
         self._batch_thread_count = context.config.core_count // 2 + 1
         self._writers = create_bulk_pool(8 * self._batch_thread_count)
@@ -152,11 +155,12 @@ class MutationService:
             index = request.extent_indices[position]
             base = load_manifest(context, request.assignment.shard)[index]
             rows = list_selected_rows(*matches[base.id])
+            compute_blocks = limit_value_bytes(self._max_value_bytes)(plan.rewrite_extent)
             with ExitStack() as resources:
                 try:
                     stored = resources.enter_context(context.store.open(base.id))
                     blocks = scan.job.run_task(
-                        partial(plan.rewrite_extent, base, stored.get_block, rows)
+                        partial(compute_blocks, base, stored.get_block, rows)
                     )
                 except DataUnavailableError:
                     report.missing.append(position)

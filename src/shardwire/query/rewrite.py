@@ -25,7 +25,7 @@ from shardwire.errors import InvalidRequestError
 from shardwire.expressions import compile_filter, resolve_columns
 from shardwire.expressions.casts import build_assignment, convert_array
 from shardwire.expressions.compiler import Compiler
-from shardwire.expressions.expression import Expression, report_evaluation_errors
+from shardwire.expressions.expression import Expression, check_value_bytes, report_evaluation_errors
 from shardwire.expressions.parsing import parse_sql
 from shardwire.expressions.rows import BlockRows, GetBlock
 from shardwire.limits import MAX_QUERY_LENGTH, check_limit
@@ -96,7 +96,7 @@ class MutationPlan:
     ) -> dict[int, Block]:
         all_rows = BlockRows(self.schema, get_block, row_count)
         matching_rows = BlockRows(self.schema, get_block, row_count, indices)
-        replacements = {}
+        replacements, byte_count = {}, 0
         for index, expression in assignments.items():
             field = self.next_schema.field(index)
             with report_evaluation_errors(f"the assignment to column {field.name!r}"):
@@ -112,6 +112,8 @@ class MutationPlan:
                     # All forms of a string type have the same blocks.
                     values = values.cast(field.type)
                 replacements[index] = encode_column(values)
+            byte_count += len(replacements[index])
+            check_value_bytes(byte_count)
         return replacements
 
 
