@@ -3,6 +3,7 @@
 import os
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 import shardwire
@@ -30,3 +31,14 @@ def test_update_stays_within_node_memory(column_count, suffix_length):
         monitor.assert_node_memory()
         assert isinstance(error, shardwire.InsufficientMemoryError)
         assert client.update("events", assignments, where="x < 100 AND c0 = ''") == 100
+
+
+def test_schemas_of_filtered_pulls_do_not_exhaust_node_memory():
+    """L10, AC7: each of 64 versions has 15 MB of metadata, and is the source of one plan."""
+    with start_monitored_platform(1) as (platform, monitor):
+        client = platform.connect(CLUSTER)
+        for index in range(64):
+            metadata = {"text": str(index) + "x" * 15_000_000}
+            client.write("notes", pa.table({"x": [1]}, metadata=metadata), mode="replace")
+            client.plan_pull(CLUSTER, "notes", name="copy", where="x > 0")
+            monitor.assert_node_memory()

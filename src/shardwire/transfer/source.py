@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from functools import cache, lru_cache, partial
+from functools import cache, partial
 
 import pyarrow as pa
 from msgspec import to_builtins
@@ -43,7 +43,7 @@ from shardwire.model import Shard, Version
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.scan.messages import REVOKE_TICKET, RevokeRequest, ScanTicket, SignedShard
 from shardwire.scan.tickets import sign_shards
-from shardwire.schema import deserialize_schema, serialize_schema
+from shardwire.schema import cache_by_schema_size, deserialize_schema, serialize_schema
 from shardwire.transfer import messages
 from shardwire.transfer.admission import admit_pin, get_pin_prefix, load_queue_positions
 from shardwire.transfer.messages import DestinationLimits, PinRequest, Snapshot
@@ -57,7 +57,7 @@ _MAX_RATE_AGE_SECONDS = 10.0
 _MAX_INLINE_FILTER_LENGTH = 256
 
 
-@lru_cache(maxsize=64)
+@cache_by_schema_size(lambda schema, columns, where: schema, 64)
 def _resolve_slice(
     serialized_schema: bytes, columns: tuple[str, ...] | None, where: str | None
 ) -> tuple[tuple[int, ...], bytes, Filter | None]:
