@@ -6,10 +6,14 @@
 - **Cause:** Key column names had no limit. Pins and transfer records hold the filter, are rewritten
   at each step, and were read 120 at a time.
 - **Fix:** A pin's key column names are checked. Both records are compressed from 16 KiB, and
-  transfer records are read in pages of about 2 MiB. Still open: pins are listed without paging, and
-  a user's pins have no limit in bytes.
-- **Failed attempts:** None.
-- **Test:** `test_pins_of_a_reader_do_not_exhaust_the_catalog` and
+  transfer records are read in pages of about 2 MiB. A reader's pin omits its key column names,
+  because 2,000 pins with valid ones took etcd past 1 GB.
+- **Still open:** Compression does not help a random filter: 100 pulls with 250,000 random
+  characters took etcd to 2.0 GB. The pins of pulls hold their filters too, are listed without
+  paging, and have no limit in bytes. Storing a filter once, apart from the records, was not tried.
+  `test_pulls_with_incompressible_filters_do_not_exhaust_the_catalog` is expected to fail.
+- **Test:** `test_pins_of_a_reader_do_not_exhaust_the_catalog`,
+  `test_pins_with_the_longest_key_column_names_do_not_exhaust_the_catalog` and
   `test_finished_pulls_with_long_filters_do_not_exhaust_the_catalog`.
 - **Cost:** Earlier releases cannot read a compressed record, whose first byte is 0x81. Their
   records open unchanged.

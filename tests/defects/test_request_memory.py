@@ -1,6 +1,8 @@
 """Requests within the documented limits do not exhaust a node or the catalog."""
 
+import base64
 import os
+import uuid
 
 import numpy as np
 import pyarrow as pa
@@ -10,6 +12,8 @@ import shardwire
 from tests.defects.support import capture_error, requires_etcd
 from tests.defects.test_guards import (
     CLUSTER,
+    call_control_port,
+    create_user_client,
     start_monitored_platform,
 )
 
@@ -42,3 +46,37 @@ def test_schemas_of_filtered_pulls_do_not_exhaust_node_memory():
             client.write("notes", pa.table({"x": [1]}, metadata=metadata), mode="replace")
             client.plan_pull(CLUSTER, "notes", name="copy", where="x > 0")
             monitor.assert_node_memory()
+
+
+def test_pins_with_the_longest_key_column_names_do_not_exhaust_the_catalog():
+    """L1, AC2: each of 2,000 read pins names 64 key columns of 1,024 random characters."""
+    with start_monitored_platform(2) as (platform, monitor):
+        node = platform.get_node(CLUSTER, 1)
+        reader = create_user_client(platform, "reader", ("read", "small"))
+        columns = [base64.b64encode(os.urandom(768)).decode() for _ in range(64)]
+        pin = {
+            "array": "small",
+            "version_id": reader.describe("small").version,
+            "keys": {"digest": "0" * 64, "columns": columns},
+        }
+        for _ in range(2000):
+            body = pin | {"read_id": uuid.uuid4().hex}
+            assert call_control_port(node, reader, "/v2/arrays.pin_read", body)[0] == 200
+            assert monitor.peak_etcd_bytes < 10**9
+
+
+@pytest.mark.xfail(
+    raises=(AssertionError, OSError, shardwire.ShardwireError),
+    strict=False,
+    reason="AC2: each write of a pull's record or pin repeats its filter",
+)
+def test_pulls_with_incompressible_filters_do_not_exhaust_the_catalog():
+    """L1, AC2: 100 pulls have a filter with 250,000 random characters."""
+    with start_monitored_platform(2) as (platform, monitor):
+        client = platform.connect(CLUSTER)
+        where = f"CAST(x AS VARCHAR) = '{base64.b85encode(os.urandom(200_000)).decode()}'"
+        for index in range(100):
+            client.pull(CLUSTER, "small", name=f"slice{index}", where=where).wait(20)
+        for node in 5 * platform.list_nodes(CLUSTER):
+            assert call_control_port(node, client, "/overview.json")[0] == 200
+        assert monitor.peak_etcd_bytes < 10**9

@@ -225,7 +225,15 @@ def _build_write(pin: Pin, pin_revision: int, version_revision: int) -> Transact
         TOMBSTONE_PREFIX + pin.id: ABSENT,
         get_version_key(pin.array, pin.version_id): version_revision,
     }
-    return Transaction(expected, {PIN_PREFIX + pin.id: encode_compressed_record(pin)})
+    record = encode_compressed_record(replace(pin, subset=_get_stored_subset(pin)))
+    return Transaction(expected, {PIN_PREFIX + pin.id: record})
+
+
+def _get_stored_subset(pin: Pin) -> Subset:
+    """A reader's pin retains all columns, so it omits up to 64 KiB of key column names."""
+    if pin.transfer_id is not None or pin.columns is not None or pin.subset.keys is None:
+        return pin.subset
+    return replace(pin.subset, keys=KeySet(pin.subset.keys.digest, ("",)))
 
 
 def _build_released_error(pin: Pin) -> PinReleasedError:
@@ -238,7 +246,8 @@ def renew_record(stored: Pin, pin: Pin) -> Pin:
         raise ArrayNotFoundError(
             f"pin {pin.id!r} does not hold array={pin.array!r}, version_id={pin.version_id!r}"
         )
-    if (stored.columns, stored.where, stored.subset) != (pin.columns, pin.where, pin.subset):
+    has_same_subset = _get_stored_subset(stored) == _get_stored_subset(pin)
+    if not has_same_subset or (stored.columns, stored.where) != (pin.columns, pin.where):
         raise InvalidRequestError(f"pin {pin.id!r} was taken for a different slice")
     if stored.ttl is None or pin.sequence < stored.sequence:
         return stored

@@ -5,8 +5,9 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from shardwire.arrays.pins import PIN_PREFIX, Pin
-from shardwire.catalog import Catalog, decode_record, encode_record
+from shardwire.catalog import Catalog, decode_record
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
+from shardwire.catalog.serialization import encode_compressed_record
 from shardwire.errors import PinReleasedError
 
 # Each admission rewrites its destination's key, so two cannot take the same slot.
@@ -39,7 +40,7 @@ async def admit_pin(catalog: Catalog, pin: Pin, max_transfers: int | None) -> in
             return position
         revisions = {entry.key: entry.revision for entry in (*entries, *admissions)}
         expected = {name: revisions.get(name, ABSENT) for name in compared_keys}
-        puts = {key: encode_record(replace(pin, phase="sending")), admission_key: b""}
+        puts = {key: encode_compressed_record(replace(pin, phase="sending")), admission_key: b""}
         if await catalog.transact(expected, puts):
             return 0
 
