@@ -7,12 +7,25 @@ from shardwire.query.messages import UPDATE
 from shardwire.rpc.control_client import ControlClient
 
 
-@pytest.mark.xfail(
-    reason="TE1: the first attempt aborts the intent, so the retry reports only the abort",
-    raises=shardwire.DataUnavailableError,
-    strict=True,
+@pytest.fixture(scope="module")
+def client():
+    with shardwire.LocalPlatform({"lab": 2}) as platform:
+        client = platform.connect("lab")
+        client.write("events", {"x": [1]})
+        yield client
+
+
+@pytest.mark.parametrize(
+    ("array", "expression", "error_type", "message"),
+    [
+        ("missing", "1", shardwire.ArrayNotFoundError, "missing"),
+        ("events", "unknown_column", shardwire.InvalidRequestError, "unknown_column"),
+        ("events", "x + 9223372036854775807", shardwire.InvalidRequestError, "overflow"),
+    ],
 )
-def test_update_of_a_missing_array_keeps_its_error_after_a_lost_reply(monkeypatch):
+def test_failed_update_keeps_its_error_after_a_lost_reply(
+    monkeypatch, client, array, expression, error_type, message
+):
     exchange, lost_replies = ControlClient._exchange, []
 
     def lose_first_reply(client, address, call):
@@ -23,8 +36,7 @@ def test_update_of_a_missing_array_keeps_its_error_after_a_lost_reply(monkeypatc
             raise ConnectionResetError
         return reply
 
-    with shardwire.LocalPlatform({"lab": 2}) as platform:
-        monkeypatch.setattr(ControlClient, "_exchange", lose_first_reply)
-        with pytest.raises(shardwire.ArrayNotFoundError):
-            platform.connect("lab").update("missing", {"x": "1"})
+    monkeypatch.setattr(ControlClient, "_exchange", lose_first_reply)
+    with pytest.raises(error_type, match=message):
+        client.update(array, {"x": expression})
     assert lost_replies

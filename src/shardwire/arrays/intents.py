@@ -20,6 +20,9 @@ from shardwire.catalog.catalog import MAX_OPERATION_COUNT
 from shardwire.cluster.call_fence import RECEIPT_PREFIX
 from shardwire.errors import CatalogUnavailableError, DataUnavailableError, OutcomeUnknownError
 from shardwire.model import generate_id
+from shardwire.rpc.protocol import ErrorMessage
+
+_MAX_CAUSE_LENGTH = 1024
 
 
 @dataclass
@@ -37,6 +40,11 @@ class IntentStates:
 
 def _get_receipt_key(array: str, intent_id: str) -> str:
     return f"{RECEIPT_PREFIX}{array}/{intent_id}"
+
+
+def _get_cause_key(intent: MutationRequest) -> str:
+    """The key expires with the receipts."""
+    return f"{_get_receipt_key(intent.array, intent.intent_id)}/{intent.call_id}"
 
 
 async def create_intent(catalog: Catalog, array: str) -> MutationRequest:
@@ -71,15 +79,26 @@ def build_commit_intent(array: str, intent_id: str, revision: int, receipt: Rece
     return build_close_intent(intent_id, revision) | record
 
 
-async def abort_intent(catalog: Catalog, intent: MutationRequest) -> Receipt | None:
-    """Abort the intent if it is open. Return its receipt if it has committed."""
+async def abort_intent(
+    catalog: Catalog, intent: MutationRequest, cause: ErrorMessage | None = None
+) -> Receipt | None:
+    """Abort the intent and store `cause` if it is open. Return its receipt if it has committed."""
+    changes = ANNOUNCE_GARBAGE
+    if cause is not None:
+        record = encode_record(ErrorMessage(cause.error, cause.message[:_MAX_CAUSE_LENGTH]))
+        changes = changes | Transaction(puts={_get_cause_key(intent): record})
     while True:
         states = await load_intents(catalog, intent.array, [intent.intent_id])
         revision = states.open_revisions.get(intent.intent_id)
         if revision is None or await catalog.commit(
-            build_close_intent(intent.intent_id, revision) | ANNOUNCE_GARBAGE
+            build_close_intent(intent.intent_id, revision) | changes
         ):
             return states.receipts.get(intent.intent_id)
+
+
+async def load_abort_cause(catalog: Catalog, intent: MutationRequest) -> ErrorMessage | None:
+    entry = await catalog.get(_get_cause_key(intent))
+    return None if entry is None else decode_record(entry.value, ErrorMessage)
 
 
 def build_aborted_error(array: str) -> DataUnavailableError:

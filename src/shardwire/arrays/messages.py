@@ -51,6 +51,8 @@ class WriteStep(Struct, frozen=True, kw_only=True):
     """Carries the caller's suspects, so that a silent node costs a write only one timeout."""
 
     suspects: frozenset[tuple[str, int]] = frozenset()
+    # Equal in all attempts of one commit call, which get the error of the first that fails.
+    call_id: Identifier | None = None
 
 
 class MutationRequest(WriteStep, frozen=True):

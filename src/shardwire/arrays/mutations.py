@@ -20,11 +20,13 @@ from shardwire.errors import (
     CatalogUnavailableError,
     InsufficientMemoryError,
     OutcomeUnknownError,
+    ShardwireError,
 )
 from shardwire.limits import validate_name
 from shardwire.model import Version
 from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Access, Caller, Endpoint
+from shardwire.rpc.protocol import describe_error
 
 _MAX_LISTED_PIN_COUNT = 10
 _MIN_OUTCOME_POLL_SECONDS, _MAX_OUTCOME_POLL_SECONDS = 0.2, 5.0
@@ -129,10 +131,17 @@ async def _run_mutation(
     except RETRYABLE_ERRORS:
         # The client repeats the request, so its intent stays open.
         raise
-    except Exception:
+    except Exception as error:
+        cause = None
+        if request.call_id is not None and isinstance(error, ShardwireError):
+            cause = describe_error("mutation", error)
         # A duplicate of the request may still be running. The abort makes the failure final.
-        if receipt := await intents.abort_intent(context.catalog, request):
+        if receipt := await intents.abort_intent(context.catalog, request, cause):
             return receipt
+        # If the reply of an earlier attempt was lost, this one has failed only for its abort.
+        first_cause = cause and await intents.load_abort_cause(context.catalog, request)
+        if cause and first_cause and not cause.message.startswith(first_cause.message):
+            raise first_cause.to_exception() from error
         raise
 
 

@@ -12,7 +12,7 @@ from shardwire.arrays.messages import ArrayRequest, MutationRequest, Receipt
 from shardwire.client.lease import ClientLease
 from shardwire.errors import DataUnavailableError, OutcomeUnknownError, ShardwireError
 from shardwire.limits import validate_name
-from shardwire.model import NodeAddress
+from shardwire.model import NodeAddress, generate_id
 from shardwire.query.messages import QUERY
 from shardwire.rpc.control_client import ControlClient
 from shardwire.rpc.credentials import Credentials
@@ -95,7 +95,7 @@ class Session:
     ) -> Receipt:
         """Send a mutation. Any error but OutcomeUnknownError means that it never takes effect."""
         start_time = time.monotonic()
-        request = replace(request, suspects=self.data.suspects.list_keys())
+        request = replace(request, suspects=self.data.suspects.list_keys(), call_id=generate_id())
         stop_renewal = self.lease.hold_record(MutationRequest(request.array, request.intent_id))
         try:
             return self._resolve_mutation(endpoint, request, command_time)
