@@ -3,7 +3,10 @@
 - **Found by** a model that removed a retry loop from a test of `plan_pull`.
 - **Symptom.** Compaction grew 20 appends of integers from 1.0 MB to 3.7 MB. A pull then used 520 to
   623 kB a node, where the earlier plan required 284 to 305 kB.
-- **Cause.** Inferred: each append has a narrow range at its own offset, and a merged extent is encoded
-  with their common range. Compaction does not compare the sizes.
-- **Fix.** None was tried.
+- **Cause.** Each append has a narrow range at its own offset, and a merged extent is encoded
+  with their common range. Compaction does not compare the sizes. Five such blocks take 251 kB,
+  and 1,250 kB once merged.
+- **Fix.** None. Encoding the merged column again, as compaction does for strings and floats, also
+  gave 1,250 kB. Discarding a larger merge was not tried: the manifest would have to record the
+  decision, or each round would plan the same merge again.
 - **Test.** `test_plan_covers_a_pull_after_a_compaction_of_the_source`, expected to fail.
