@@ -2,7 +2,8 @@
 
 - **Found by:** A model that tested access control and limits.
 - **Symptom:** 60 replacements with 15 MB of schema metadata each took over 2 GB. With the other
-  caches bounded, filtered pulls of such versions still did, through the source's cache of slices.
+  caches bounded, filtered pulls of such versions still did, through the source's caches of slices
+  and of counts.
 - **Cause:** The caches of schemas, and of plans and filters that refer to them, counted entries.
 - **Fix:** Each is bounded by its schemas' uncompressed bytes too. The limits of a node still have
   no common bound (JO19).

@@ -38,10 +38,10 @@ def test_update_stays_within_node_memory(column_count, suffix_length):
 
 
 def test_schemas_of_filtered_pulls_do_not_exhaust_node_memory():
-    """L10, AC7: each of 64 versions has 15 MB of metadata, and is the source of one plan."""
+    """L10, AC7: each of 100 versions has 15 MB of metadata, and is the source of one plan."""
     with start_monitored_platform(1) as (platform, monitor):
         client = platform.connect(CLUSTER)
-        for index in range(64):
+        for index in range(100):
             metadata = {"text": str(index) + "x" * 15_000_000}
             client.write("notes", pa.table({"x": [1]}, metadata=metadata), mode="replace")
             client.plan_pull(CLUSTER, "notes", name="copy", where="x > 0")

@@ -60,6 +60,7 @@ class ShardCounter:
     def __init__(self, engine: ScanEngine, selection: Selection, signed: SignedShard) -> None:
         self._engine = engine
         self._selection = selection
+        self.serialized_schema = selection.ticket.schema
         self._shard = signed.shard
         self.first_row = get_first_row(signed)
         self._task: asyncio.Task[tuple[Size, ...]] | None = None

@@ -5,6 +5,7 @@ from collections.abc import Awaitable, MutableMapping
 
 from cachetools import LRUCache, TTLCache
 
+from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
 from shardwire.cluster.calls import PROBE_WORKER
 from shardwire.context import WorkerContext
 from shardwire.errors import InvalidRequestError, PermissionDeniedError
@@ -57,7 +58,7 @@ class ScanService:
         self._counters: MutableMapping[tuple[str, str | None], ShardCounter] = TTLCache(
             budget_bytes,
             ttl=60,
-            getsizeof=lambda counter: min(counter.byte_count, budget_bytes / 2),
+            getsizeof=lambda counter: _measure_counter(counter, budget_bytes),
         )
         self._revoked_tickets: MutableMapping[str, bool] = LRUCache(4096)
 
@@ -143,6 +144,13 @@ class ScanService:
             raise PermissionDeniedError("the source's operator cancelled this transfer")
         self._context.authorizer.recheck_read_grant(caller, selection.ticket.array)
         return selection
+
+
+def _measure_counter(counter: ShardCounter, budget_bytes: float) -> float:
+    # The counters of one ticket's shards share a schema, so each is charged a part of it.
+    capacity = int(budget_bytes) // MAX_SHARDS_PER_NODE
+    schema_weight = compute_cache_weight(counter.serialized_schema, capacity)
+    return min(counter.byte_count + schema_weight, budget_bytes / 2)
 
 
 def register_worker(context: WorkerContext) -> None:
