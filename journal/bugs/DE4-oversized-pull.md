@@ -10,4 +10,4 @@
 - **Test:** `test_accepted_pull_fits_in_commit_transaction`,
   `test_pull_ends_although_its_record_nears_transaction_limit`.
 - **Cost:** Requests from 512 KiB to about 0.65 MB, which could succeed with a small schema, are now
-  refused.
+  refused. FA4 raises the limit.

@@ -13,8 +13,10 @@ MAX_COLUMN_COUNT = 10_000
 MAX_VALUE_BYTES = 1 << 30
 MAX_FILTER_LENGTH = 256 << 10
 MAX_FILTER_DEPTH = 64
-# The commit's catalog transaction holds the request twice, beside the schema and the plan.
-MAX_PULL_REQUEST_BYTES = 512 << 10
+MAX_PULL_REQUEST_BYTES = 700_000
+# The commit's catalog transaction holds the request twice, once compressed, beside the schema and
+# the plan.
+MAX_PULL_COMMIT_BYTES = 1 << 20
 MAX_QUERY_LENGTH = 256 << 10
 MAX_KEY_COUNT = 10_000_000
 MAX_KEY_COLUMN_COUNT = 64

@@ -12,6 +12,7 @@ from shardwire.arrays.placement import resolve_replicas
 from shardwire.arrays.records import get_array_key
 from shardwire.catalog import Transaction, encode_record
 from shardwire.catalog.backend import ABSENT
+from shardwire.catalog.serialization import encode_compressed_record
 from shardwire.cluster.call_fence import fence_earlier_attempts
 from shardwire.cluster.membership import CHANGE_KEY
 from shardwire.cluster.periodic import run_periodically
@@ -24,6 +25,7 @@ from shardwire.errors import (
     TransferConflictError,
 )
 from shardwire.limits import (
+    MAX_PULL_COMMIT_BYTES,
     MAX_PULL_REQUEST_BYTES,
     check_limit,
     check_slice_limits,
@@ -209,10 +211,16 @@ class TransferService:
             await context.authorizer.require(caller, permission, array)
         context.config.get_peer_addresses(spec.source_cluster)
         check_slice_limits(spec.columns, spec.where)
+        request_bytes = len(encode_record(spec))
         check_limit(
             "byte count of a pull's columns, where and other arguments",
-            len(encode_record(spec)),
+            request_bytes,
             MAX_PULL_REQUEST_BYTES,
+        )
+        check_limit(
+            "uncompressed plus compressed byte count of a pull's arguments",
+            request_bytes + len(encode_compressed_record(spec)),
+            MAX_PULL_COMMIT_BYTES,
         )
 
     def _resolve_placement(self, spec: SliceSpec) -> int:
