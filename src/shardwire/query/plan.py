@@ -1,7 +1,6 @@
 """Query plans: each batch of extents yields state tables, and merged states yield the result."""
 
 from abc import ABC, abstractmethod
-from collections import Counter
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 
@@ -18,6 +17,7 @@ from shardwire.expressions import Filter
 from shardwire.expressions.caching import cache_compilation
 from shardwire.expressions.casts import build_assignment
 from shardwire.expressions.compiler import Compiler, check_comparable
+from shardwire.expressions.copies import count_column_copies
 from shardwire.expressions.data_types import UUID_TYPE, view_physical_values
 from shardwire.expressions.expression import check_value_bytes, report_evaluation_errors
 from shardwire.expressions.masks import find_true_rows, pack_mask
@@ -85,13 +85,8 @@ class QueryPlan(ABC):
             compiler.check_sortable(key.node)
         nodes = dict.fromkeys([*statement.outputs, *(key.node for key in statement.sort_keys)])
         names = {node: f"c{index}" for index, node in enumerate(nodes)}
-        counts = Counter(column.name for node in nodes for column in node.find_all(exp.Column))
-        self._copy_counts = {
-            self.schema.get_field_index(name): count - 1
-            for name, count in counts.items()
-            if count > 1
-        }
         self._expressions = {name: compiler.compile_node(node) for node, name in names.items()}
+        self._copy_counts = count_column_copies(nodes, self.schema)
         self._wide_integer_names = {
             name
             for node, name in names.items()
@@ -203,6 +198,7 @@ class _RowPlan(QueryPlan):
         self._bare_column_indices = [index for index in indices if index is not None]
 
     def _compute_states(self, batch: RowBatch, first_rows: Words) -> Iterator[pa.Table]:
+        row_count = 0
         for position, first_rank, rows in batch.iterate_rows():
             if (ranks := self._find_candidates(rows)) is None:
                 ranks = np.arange(rows.row_count, dtype=np.int32)
@@ -214,6 +210,9 @@ class _RowPlan(QueryPlan):
             yield self.merge_states(
                 pa.table({**self._evaluate_expressions(rows), _ROW_INDEX: row_indices})
             )
+            row_count += rows.row_count
+            if self.prefix_row_count is not None and row_count >= self.prefix_row_count:
+                return
 
     def merge_states(self, states: pa.Table) -> pa.Table:
         is_reducible = self._stop is not None and states.num_rows > self._stop
