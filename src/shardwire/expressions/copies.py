@@ -1,13 +1,18 @@
-"""Estimates the memory that expressions take, as a number of copies of each column."""
+"""Bounds the memory that expressions take, by counting their copies of each column."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Mapping
 
+import numpy as np
 import pyarrow as pa
 from sqlglot import exp
 
+from shardwire.encoding import Block, get_logical_bytes
 from shardwire.expressions.columns import ColumnResolver
 from shardwire.expressions.compiler import split_terms
+from shardwire.expressions.rows import BlockRows
+
+MAX_EVALUATION_BYTES = 64 << 20
 
 # The result is a boolean or a number, so the operands are freed as soon as it is computed.
 _REDUCING_OPERATORS = (
@@ -52,3 +57,26 @@ def _count_node_copies(
         node.iter_expressions(), resolver, are_disjoint=isinstance(node, exp.Case)
     )
     return Counter() if isinstance(node, _REDUCING_OPERATORS) else counts, peak_counts
+
+
+def count_fitting_rows(
+    blocks: Mapping[int, Block], row_count: int, copy_counts: Mapping[int, int]
+) -> int:
+    """Return how many rows can be evaluated together, if `blocks` have `row_count` rows."""
+    copied_bytes = sum(
+        count * get_logical_bytes(blocks[index])
+        for index, count in copy_counts.items()
+        if index in blocks
+    )
+    return MAX_EVALUATION_BYTES * row_count // max(copied_bytes, 1)
+
+
+def split_rows(rows: BlockRows, max_row_count: int) -> Iterator[tuple[int, BlockRows]]:
+    """Yield slices of at least one row, each with the rank of its first row."""
+    max_row_count = max(max_row_count, 1)
+    if rows.row_count <= max_row_count:
+        yield 0, rows
+        return
+    for start in range(0, rows.row_count, max_row_count):
+        stop = min(start + max_row_count, rows.row_count)
+        yield start, rows.select_ranks(np.arange(start, stop, dtype=np.int32))

@@ -28,6 +28,7 @@ from shardwire.encoding.jit import Words
 from shardwire.expressions.caching import cache_compilation
 from shardwire.expressions.compiler import Compiler, split_terms
 from shardwire.expressions.conditions import And, Condition, HasKey, InRows, InSample
+from shardwire.expressions.copies import count_column_copies, count_fitting_rows, split_rows
 from shardwire.expressions.expression import report_evaluation_errors
 from shardwire.expressions.lowering import lower_test
 from shardwire.expressions.masks import find_true_rows
@@ -46,14 +47,17 @@ class Filter:
 
     def __init__(self, condition: exp.Expr, schema: pa.Schema) -> None:
         compiler = Compiler(schema)
-        terms = [
-            compiler.compile_node(node, pa.bool_()) for node in split_terms(condition, exp.And)
-        ]
+        nodes = split_terms(condition, exp.And)
+        terms = [compiler.compile_node(node, pa.bool_()) for node in nodes]
         self.column_indices = sorted(compiler.column_indices)
         # If set, an extent's selection depends on its position in the version.
         self.uses_row_index = False
         self._schema = schema
         self._arrow_terms = [term for term in terms if not is_exact(term.condition)]
+        self._copy_counts = count_column_copies(
+            (node for node, term in zip(nodes, terms, strict=True) if not is_exact(term.condition)),
+            schema,
+        )
         self.uses_arrow = bool(self._arrow_terms)
         conjunction = And(tuple(term.condition for term in terms))
         self._assemble(Simplifier(schema).select_outcome(conjunction, True, is_superset=True))
@@ -112,11 +116,18 @@ class Filter:
         bitmaps, offsets, size = [np.empty(0, np.int64)], candidates.offsets.copy(), 0
         for extent in np.flatnonzero(counts).tolist():
             blocks = _copy_candidates(table, candidates, extent)
-            get_block = dict(zip(self.column_indices, blocks, strict=True)).__getitem__
+            blocks_by_index = dict(zip(self.column_indices, blocks, strict=True))
+            row_count = int(counts[extent])
+            max_row_count = count_fitting_rows(blocks_by_index, row_count, self._copy_counts)
             indices: Indices | None = None
             for term in self._arrow_terms:
-                rows = BlockRows(self._schema, get_block, int(counts[extent]), indices)
-                matches = find_true_rows(term.evaluate(rows))
+                rows = BlockRows(self._schema, blocks_by_index.__getitem__, row_count, indices)
+                matches = np.concatenate(
+                    [
+                        start + find_true_rows(term.evaluate(subset))
+                        for start, subset in split_rows(rows, max_row_count)
+                    ]
+                )
                 if len(matches) < rows.row_count:
                     indices = matches if indices is None else indices[matches]
                 if not len(matches):

@@ -11,13 +11,11 @@ from shardwire.encoding import (
     BlockTable,
     Selections,
     copy_verified_blocks,
-    get_logical_bytes,
     list_blocks,
 )
+from shardwire.expressions.copies import count_fitting_rows, split_rows
 from shardwire.expressions.filters import list_selected_rows
 from shardwire.expressions.rows import BlockRows
-
-MAX_EVALUATION_BYTES = 64 << 20
 
 
 @dataclass(frozen=True)
@@ -59,16 +57,6 @@ class RowBatch:
             blocks = dict(zip(self.column_indices, list_blocks(table, position), strict=True))
             indices = list_selected_rows(self.selections, position)
             rows = BlockRows(self.schema, blocks.__getitem__, row_count, indices)
-            copied_bytes = sum(
-                count * get_logical_bytes(blocks[index])
-                for index, count in self.copy_counts.items()
-                if index in blocks
-            )
-            fitting_count = MAX_EVALUATION_BYTES * row_count // max(copied_bytes, 1)
-            max_row_count = max(min(self.max_row_count, fitting_count), 1)
-            if rows.row_count <= max_row_count:
-                yield position, 0, rows
-                continue
-            for start in range(0, rows.row_count, max_row_count):
-                stop = min(start + max_row_count, rows.row_count)
-                yield position, start, rows.select_ranks(np.arange(start, stop, dtype=np.int32))
+            fitting_count = count_fitting_rows(blocks, row_count, self.copy_counts)
+            for start, subset in split_rows(rows, min(self.max_row_count, fitting_count)):
+                yield position, start, subset

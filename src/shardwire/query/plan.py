@@ -17,7 +17,7 @@ from shardwire.expressions import Filter
 from shardwire.expressions.caching import cache_compilation
 from shardwire.expressions.casts import build_assignment
 from shardwire.expressions.compiler import Compiler, check_comparable
-from shardwire.expressions.copies import count_column_copies
+from shardwire.expressions.copies import MAX_EVALUATION_BYTES, count_column_copies
 from shardwire.expressions.data_types import UUID_TYPE, view_physical_values
 from shardwire.expressions.expression import check_value_bytes, report_evaluation_errors
 from shardwire.expressions.masks import find_true_rows, pack_mask
@@ -29,7 +29,7 @@ from shardwire.query.aggregation import (
     narrow_integer_sums,
     normalize_key,
 )
-from shardwire.query.batches import MAX_EVALUATION_BYTES, RowBatch
+from shardwire.query.batches import RowBatch
 from shardwire.query.groups import Groups
 from shardwire.query.statement import Statement, parse_select, resolve_statement
 from shardwire.query.totals import Totals
@@ -86,7 +86,8 @@ class QueryPlan(ABC):
         nodes = dict.fromkeys([*statement.outputs, *(key.node for key in statement.sort_keys)])
         names = {node: f"c{index}" for index, node in enumerate(nodes)}
         self._expressions = {name: compiler.compile_node(node) for node, name in names.items()}
-        self._copy_counts = count_column_copies(nodes, self.schema)
+        evaluated_nodes = {*nodes, *(statement.group_keys or ()), statement.having}
+        self._copy_counts = count_column_copies(filter(None, evaluated_nodes), self.schema)
         self._wide_integer_names = {
             name
             for node, name in names.items()
