@@ -4,6 +4,7 @@ import pyarrow as pa
 import pytest
 
 import shardwire
+from shardwire.transfer.messages import GET_PULL, StoredPullRequest
 
 CHANGES = {
     "append": lambda lab, name: lab.write(name, {"x": [9]}, mode="append"),
@@ -77,3 +78,8 @@ def test_refresh_counts_again_after_a_change_of_tzdata(tmp_path, monkeypatch):
         (tmp_path / "upgraded").touch()
         node.start()
         assert lab.refresh("slice").wait().row_count == 2
+
+
+def test_refresh_request_of_an_earlier_client_is_refused(lab, name):
+    with pytest.raises(shardwire.VersionMismatchError, match="needs a client"):
+        lab._session.control.call(GET_PULL, StoredPullRequest(name, None))

@@ -155,7 +155,12 @@ class TransferCommands:
         refused, and a change during the refresh fails it.
         A `where` replaces the filter, also for later refreshes.
         """
-        query = build_message(messages.StoredPullRequest, name=name, transfer_id=transfer_id)
+        query = build_message(
+            messages.StoredPullRequest,
+            name=name,
+            transfer_id=transfer_id,
+            sends_refreshed_spec=True,
+        )
         where = convert_argument("where", where, str | None)
         base = self._session.control.call(messages.GET_PULL, query)
         where = base.where if where is None else where

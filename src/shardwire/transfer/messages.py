@@ -125,6 +125,8 @@ class StoredPullRequest(Struct, frozen=True):
 
     name: str
     transfer_id: str | None
+    # False from a 0.4.0 client, whose refresh would discard concurrent changes.
+    sends_refreshed_spec: bool = False
 
 
 class TransferReference(Struct, frozen=True):

@@ -23,6 +23,7 @@ from shardwire.errors import (
     PermissionDeniedError,
     StaleEpochError,
     TransferConflictError,
+    VersionMismatchError,
 )
 from shardwire.limits import (
     MAX_PULL_COMMIT_BYTES,
@@ -106,6 +107,8 @@ class TransferService:
     async def get_pull(self, request: messages.StoredPullRequest, caller: Caller) -> SliceSpec:
         context, name = self._context, request.name
         await authorize_array(context, caller, "write", name)
+        if not request.sends_refreshed_spec:
+            raise VersionMismatchError("refresh needs a client of release 0.5.0 or later")
         if request.transfer_id is not None:
             validate_name("transfer", request.transfer_id)
             if record := await load_record(context.catalog, request.transfer_id):
