@@ -48,13 +48,10 @@ def test_seed_has_no_violation(tmp_path):
     run_local_seed(1, tmp_path, replace(PROFILES["standard"], fault_count=16, workload=workload))
 
     history = load_history(tmp_path)
-    violations = list_violations(history)
-    assert [violation for violation in violations if violation.promise != "failover"] == []
+    assert list_violations(history) == []
     assert sum(fault.is_triggered for fault in history.faults) >= 16
     kinds = {operation.request.kind for operation in history.operations if operation.is_successful}
     assert kinds >= {"pull", "create", "read", "query", "drop"}
-    if violations:
-        pytest.xfail(f"TE1: a lost reply hides a mutation's error: {violations}")
 
 
 @pytest.mark.exclusive
