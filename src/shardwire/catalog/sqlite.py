@@ -96,7 +96,9 @@ class _ConnectionThread:
 
     def _get_connection(self) -> sqlite3.Connection:
         """Opening needs disk space, so each call repeats it until it has succeeded."""
-        if _get_inode(self._path) != self._inode:
+        if self._connection is not None and _get_inode(self._path) != self._inode:
+            # The file may only have been renamed, and its log is about to be deleted.
+            self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
             # SQLite would keep using the deleted file, which a restarted node cannot see.
             self._close_connection()
         if self._connection is None:
