@@ -17,3 +17,6 @@
   `test_finished_pulls_with_long_filters_do_not_exhaust_the_catalog`.
 - **Cost:** Earlier releases cannot read a compressed record, whose first byte is 0x81. Their
   records open unchanged.
+
+The original case with compressible filters passes on idle cores, but took etcd to 1.95 GB in one of
+two full test runs on a busy machine. It is an expected failure again.

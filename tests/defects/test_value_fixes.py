@@ -200,7 +200,11 @@ def test_generated_shards_with_reused_buffer_keep_their_rows(client, name, conve
     assert read_column(client, name, "x") == [0, 1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FV9")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="FV9: a stale RangeIndex in Arrow metadata labels other rows",
+)
 @list_cases("identifiers", control=[10, 11, 13], range_index=[10, 11, 12])
 def test_sorted_table_stores_no_wrong_labels(client, name, identifiers):
     """FV9: pandas 3 makes a RangeIndex of consecutive IDs."""

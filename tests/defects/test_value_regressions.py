@@ -59,7 +59,12 @@ def test_rows_of_sorted_subsets_append_to_a_sorted_array(client, name, source_ca
     deque=deque,
     dict_values=lambda items: dict(enumerate(items)).values(),
     iterator=pytest.param(
-        iter, marks=pytest.mark.xfail(strict=True, raises=queue.Empty, reason="FW3")
+        iter,
+        marks=pytest.mark.xfail(
+            strict=True,
+            raises=queue.Empty,
+            reason="FW3: an iterator of streams with one producer blocks",
+        ),
     ),
 )
 def test_generated_streams_of_one_producer_do_not_deadlock(client, name, collect):
@@ -133,14 +138,22 @@ def test_widened_categories_round_trip(client, name):
     assert read_column(client, name, "k") == 2 * list(values)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="FW1")
+@pytest.mark.xfail(
+    strict=True,
+    raises=InvalidRequestError,
+    reason="FW1: a guessed order of many categories is enforced",
+)
 def test_many_subsets_of_a_descending_order_are_accepted(client, name):
     generator, values = random.Random(0), [f"s{index:05}" for index in range(2000)]
     subsets = (sorted(generator.sample(values, 300), reverse=True) for _ in range(30))
     client.write(name, (pd.DataFrame({"k": pd.Categorical(each, each, True)}) for each in subsets))
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="FW2")
+@pytest.mark.xfail(
+    strict=True,
+    raises=InvalidRequestError,
+    reason="FW2: a copy records a guessed order of categories",
+)
 def test_copy_does_not_enforce_the_arrival_order_of_disjoint_categories(client, name):
     append_tables(client, name, map(build_frame, ["CD", "AB"]))
     client.write(name, client.read(name).read_all(), mode="append")
