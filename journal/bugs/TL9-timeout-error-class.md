@@ -9,3 +9,6 @@
   caller's, which a retry shortens.
 - **Test:** `test_query_that_exceeds_its_timeout_raises_a_timeout_error`.
 - **Cost:** None.
+
+The bug is still open. In one of two full test runs with this fix, 7 of 24 queries raised
+`NodeUnreachableError`, so the test is an expected failure again.
