@@ -6,13 +6,14 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import accumulate, pairwise
 
+from shardwire import limits
 from shardwire.model import Shard
 
 MAX_EXTENT_ROWS = 524_288
 MAX_EXTENT_BYTES = 48 << 20
 # A shard of 16 times this size has an extent for each node of its scatter set.
 MIN_EXTENT_BYTES = 1_900_000
-MAX_SHARDS_PER_NODE = 4
+MAX_SHARDS_PER_NODE = limits.MAX_SHARDS_PER_NODE
 
 # With the widest bounds and 1,000 holders each, this many shards take 60% of a transaction.
 _MAX_SHARD_COUNT = 1024

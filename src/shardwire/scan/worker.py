@@ -5,10 +5,10 @@ from collections.abc import Awaitable, MutableMapping
 
 from cachetools import LRUCache, TTLCache
 
-from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
 from shardwire.cluster.calls import PROBE_WORKER
 from shardwire.context import WorkerContext
 from shardwire.errors import InvalidRequestError, PermissionDeniedError
+from shardwire.limits import MAX_SHARDS_PER_NODE
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.scan import messages
