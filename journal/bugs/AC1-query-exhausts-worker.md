@@ -12,3 +12,7 @@
 - **Test:** `test_query_of_a_reader_stays_within_node_memory` and `test_update_stays_within_node_memory`.
 - **Cost:** Two new limits, in docs/sql.md. On a node with a budget under 4 GiB, an update's string
   expression may take less than the earlier 1 GiB an extent. Speed was not measured.
+
+Updates are still open: in a full test run on 32 cores, the case with 60 columns took 2.5 GB, so its
+test is an expected failure. In that run the aliases query exceeded its 20 s timeout, within the memory
+bound. That test now has five cores of its own.

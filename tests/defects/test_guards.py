@@ -168,6 +168,7 @@ def build_concatenation_query(alias_count):
         pytest.param("SELECT x, x FROM events", id="repeated_column_control"),
     ],
 )
+@pytest.mark.idle_cores
 def test_query_of_a_reader_stays_within_node_memory(sql):
     """L8, L10: the limit per query and node is 64 MiB here."""
     with start_monitored_platform(1) as (platform, monitor):
