@@ -44,6 +44,8 @@ class KeyRoute(Struct, frozen=True):
 
     ticket: bytes
     addresses: tuple[NodeAddress, ...]
+    # Each hop passes these on, so that a silent node costs an upload only one timeout.
+    suspects: frozenset[tuple[str, int]] = frozenset()
 
 
 class KeyTicket(Struct, frozen=True):
@@ -61,6 +63,7 @@ class PutKeysRequest(Struct, frozen=True):
     """The payload is the result of `encode_keys`, or empty for keys that the cluster retains."""
 
     ticket: bytes
+    suspects: frozenset[tuple[str, int]] = frozenset()
 
 
 _CLIENTS = Access.USER | Access.PEER

@@ -18,14 +18,21 @@ _FIRST_TIMEOUT_SECONDS = 0.6
 def send_keys(client: DataClient, route: KeyRoute, content: Bytes, node_count: int = 1) -> None:
     """Send `content` to the first `node_count` workers of the route that accept it."""
     failure: ShardwireError = DataUnavailableError("too few nodes can store the keys")
-    request = PutKeysRequest(route.ticket)
+    route_keys = {(address.host, address.control_port) for address in route.addresses}
+
+    def list_suspects() -> frozenset[tuple[str, int]]:
+        return (route.suspects | client.suspects.list_keys()) & route_keys
+
+    suspects = list_suspects()
+    addresses = sorted(route.addresses, key=lambda each: (each.host, each.control_port) in suspects)
     attempts = [
         (address, _FIRST_TIMEOUT_SECONDS if index < node_count else KEY_TIMEOUT_SECONDS)
-        for index, address in enumerate(route.addresses)
+        for index, address in enumerate(addresses)
     ]
     for address, timeout in attempts:
         if node_count == 0:
             return
+        request = PutKeysRequest(route.ticket, list_suspects())
         try:
             client.call(address, PUT_KEYS, request, payload=[content], timeout=timeout)
             node_count -= 1

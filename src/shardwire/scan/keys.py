@@ -192,7 +192,7 @@ def _put_keys(context: WorkerContext, request: PutKeysRequest, call: DataCall) -
     others = [member for member in members if member.node != context.config.node]
     others.sort(key=lambda m: (not m.is_alive, m.failure_domain == context.config.failure_domain))
     copy_ticket = context.signer.sign(replace(ticket, copy_count=1))
-    route = KeyRoute(copy_ticket, tuple(member.address for member in others))
+    route = KeyRoute(copy_ticket, tuple(member.address for member in others), request.suspects)
     _forward_keys(context, call, route, content, node_count=ticket.copy_count - 1)
     if ticket.array is None and ticket.copy_count > 1:
         holders = members[: get_metadata_copy_count(ticket.copy_count)]

@@ -35,6 +35,7 @@ class KeyStagingService:
         ticket = KeyTicket(caller.name, request.array, request.keys.digest)
         if source := await self._authorize_request(request, caller):
             route = await source.call_any_node(STAGE_KEYS, replace(request, source_cluster=None))
+            route = replace(route, suspects=source.suspects.list_keys())
             return self._build_route(replace(ticket, next_route=route))
         pin = Pin(
             _get_pin_id(request, caller),

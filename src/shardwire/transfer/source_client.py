@@ -16,6 +16,7 @@ from shardwire.errors import (
 )
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Empty, Endpoint, Request, Response
+from shardwire.rpc.suspects import Suspects
 from shardwire.transfer.messages import (
     LIST_QUEUE,
     PIN_SNAPSHOT,
@@ -47,6 +48,7 @@ class SourceClient:
         self._queue = SharedCall(
             lambda: self._call_control(LIST_QUEUE, Empty()), _MAX_QUEUE_PAUSE_SECONDS
         )
+        self.suspects = Suspects()
         # The position at which the latest new pull entered the source's queue.
         self.queue_length = 0
         # The duration of the fastest call, which is an upper bound on the round trip.
@@ -109,6 +111,7 @@ class SourceClient:
             return await self._call_control(endpoint, request, mismatched)
         except _NODE_ERRORS:
             self._failure_count += 1
+            self.suspects.add(address)
             failure_time = max(start_time, self._response_time)
             self._outage_start_time = min(self._outage_start_time, failure_time)
             failed = (address.host, address.control_port)
