@@ -26,6 +26,9 @@ def pytest_addoption(parser):
     parser.addoption(
         "--controls", action="store_true", help="also run the control cases of tests/defects"
     )
+    parser.addoption(
+        "--full-scale", action="store_true", help="also run the tests that start 88 nodes"
+    )
 
 
 def pytest_configure(config):
