@@ -37,6 +37,10 @@ class Subset(Struct, frozen=True, kw_only=True, omit_defaults=True):
         start, stop, step = self.rows or (0, MAX_ROW_INDEX, 1)
         return replace(self, rows=(start, min(stop, start + self.limit * step), step))
 
+    def omit_key_columns(self) -> "Subset":
+        """Return a subset without the names of the key columns, which take up to 64 KiB."""
+        return replace(self, keys=KeySet(self.keys.digest, ("",))) if self.keys else self
+
     def may_select(self, start: int, stop: int) -> bool:
         """Return False if no row with an index in [start, stop) is selected."""
         return self.rows is None or max(start, self.rows[0]) < min(stop, self.rows[1])

@@ -349,11 +349,6 @@ def test_pins_of_a_reader_do_not_exhaust_the_catalog(name_length):
 
 
 @pytest.mark.parametrize("value_count", [23_000, 10], ids=["253_kb", "control"])
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=False,
-    reason="AC2: on busy cores, long filters still exhaust etcd",
-)
 def test_finished_pulls_with_long_filters_do_not_exhaust_the_catalog(value_count):
     """L1, O14: 100 pulls have an IN list within the length limit. A guest then opens the page."""
     with start_monitored_platform(2) as (platform, monitor):

@@ -43,8 +43,8 @@ TOMBSTONE_TTL_SECONDS = 600.0
 _PART_SCAN_INTERVAL_SECONDS = 5.0
 _MAX_CLOCK_STEP_SECONDS = 1.0
 _PROBE_KEY = "expiry-probe"
-# Each deletion writes at most two keys of its own, and one that all share.
-_BATCH_SIZE = (MAX_OPERATION_COUNT - 1) // 2
+# Each deletion writes at most three keys of its own, and one that all share.
+_BATCH_SIZE = (MAX_OPERATION_COUNT - 1) // 3
 
 
 class RunningClock:

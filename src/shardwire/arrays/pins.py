@@ -5,6 +5,7 @@ create the pin again.
 """
 
 import asyncio
+import hashlib
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
@@ -21,7 +22,7 @@ from shardwire.arrays.records import (
     load_array,
 )
 from shardwire.arrays.version_records import decode_version
-from shardwire.catalog import Catalog, Transaction, decode_record
+from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT, KeyRange
 from shardwire.catalog.serialization import encode_compressed_record
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError, PinReleasedError
@@ -31,6 +32,10 @@ from shardwire.subset import KeySet, Subset
 
 PIN_PREFIX = "pins/"
 TOMBSTONE_PREFIX = "pin-tombstones/"
+# The PinSlice of a pin with a `slice_digest`. Only the collection of a retired version needs it.
+PIN_SLICE_PREFIX = "pin-slices/"
+# etcd keeps recent writes in memory, so records that are rewritten omit a longer slice.
+MAX_INLINE_SLICE_BYTES = 2048
 # key-sets/DIGEST/TRANSFER keeps a running transfer's keys in its destination.
 KEY_SET_PREFIX = "key-sets/"
 # DIGEST/ARRAY: keys that a client has uploaded for a pull which has no record yet. It expires.
@@ -64,6 +69,10 @@ class Pin(Struct, frozen=True):
     subset: Subset = Subset()
     # The Unix time at which the source received `bytes_per_second`. It serves only the status.
     report_time: float = 0.0
+    # Set if the stored pin omits `columns`, `where` and the key columns for their length.
+    slice_digest: bytes = b""
+    # Until its PinSlice is stored, such a pin retains its whole version.
+    has_slice_record: bool = False
 
     @property
     def retained_columns(self) -> tuple[str, ...] | None:
@@ -81,12 +90,22 @@ class Pin(Struct, frozen=True):
 
     def covers(self, other: "Pin") -> bool:
         """Return whether this pin retains every block that `other` reads."""
+        if self.slice_digest:
+            has_same_slice = self.slice_digest == _get_stored_pin(other).slice_digest
+            return self.version_id == other.version_id and has_same_slice
         columns, other_columns = self.retained_columns, other.retained_columns
         has_columns = columns is None or (
             other_columns is not None and set(other_columns) <= set(columns)
         )
         has_rows = self.where == other.where or (self.where is None and self.columns is None)
         return self.version_id == other.version_id and has_columns and has_rows
+
+
+class PinSlice(Struct, frozen=True):
+    digest: bytes
+    columns: tuple[str, ...] | None
+    where: str | None
+    keys: KeySet | None
 
 
 class SavedPin(NamedTuple):
@@ -173,7 +192,18 @@ async def _pin_version(catalog: Catalog, pin: Pin) -> SavedPin:
         if (version := await decode_version(catalog, version_entry)) is None:
             continue
         revision = existing.revision if existing else ABSENT
-        transaction = _build_write(record, revision, version_entry.revision)
+        transaction = Transaction()
+        if (
+            retirement
+            and not record.has_slice_record
+            and (digest := _get_stored_pin(pin).slice_digest)
+        ):
+            value = encode_compressed_record(
+                PinSlice(digest, pin.columns, pin.where, pin.subset.keys)
+            )
+            transaction = Transaction(puts={PIN_SLICE_PREFIX + pin.id: value})
+            record = replace(record, has_slice_record=True)
+        transaction |= _build_write(record, revision, version_entry.revision)
         if existing is None:
             transaction |= _build_deletion_fence(pin, is_retired=retirement is not None)
             if retirement is not None:
@@ -225,15 +255,26 @@ def _build_write(pin: Pin, pin_revision: int, version_revision: int) -> Transact
         TOMBSTONE_PREFIX + pin.id: ABSENT,
         get_version_key(pin.array, pin.version_id): version_revision,
     }
-    record = encode_compressed_record(replace(pin, subset=_get_stored_subset(pin)))
-    return Transaction(expected, {PIN_PREFIX + pin.id: record})
+    return Transaction(expected, {PIN_PREFIX + pin.id: encode_record(_get_stored_pin(pin))})
 
 
-def _get_stored_subset(pin: Pin) -> Subset:
-    """A reader's pin retains all columns, so it omits up to 64 KiB of key column names."""
-    if pin.transfer_id is not None or pin.columns is not None or pin.subset.keys is None:
-        return pin.subset
-    return replace(pin.subset, keys=KeySet(pin.subset.keys.digest, ("",)))
+def _get_stored_pin(pin: Pin) -> Pin:
+    if pin.slice_digest:
+        return pin
+    subset = pin.subset.omit_key_columns()
+    if pin.transfer_id is None and pin.columns is None:
+        # A reader's pin retains all columns.
+        pin = replace(pin, subset=subset)
+    encoded_slice = encode_record((pin.columns, pin.where, pin.subset.keys))
+    if len(encoded_slice) <= MAX_INLINE_SLICE_BYTES:
+        return pin
+    digest = hashlib.sha256(encoded_slice).digest()
+    return replace(pin, columns=None, where=None, subset=subset, slice_digest=digest)
+
+
+def _get_stored_slice(pin: Pin) -> object:
+    pin = _get_stored_pin(pin)
+    return pin.columns, pin.where, pin.subset, pin.slice_digest
 
 
 def _build_released_error(pin: Pin) -> PinReleasedError:
@@ -246,13 +287,18 @@ def renew_record(stored: Pin, pin: Pin) -> Pin:
         raise ArrayNotFoundError(
             f"pin {pin.id!r} does not hold array={pin.array!r}, version_id={pin.version_id!r}"
         )
-    has_same_subset = _get_stored_subset(stored) == _get_stored_subset(pin)
-    if not has_same_subset or (stored.columns, stored.where) != (pin.columns, pin.where):
+    if _get_stored_slice(stored) != _get_stored_slice(pin):
         raise InvalidRequestError(f"pin {pin.id!r} was taken for a different slice")
     if stored.ttl is None or pin.sequence < stored.sequence:
         return stored
     phase = stored.phase if "queued" in (stored.phase, pin.phase) else pin.phase
-    return replace(pin, holder=stored.holder, phase=phase, arrival_revision=stored.arrival_revision)
+    return replace(
+        pin,
+        holder=stored.holder,
+        phase=phase,
+        arrival_revision=stored.arrival_revision,
+        has_slice_record=stored.has_slice_record,
+    )
 
 
 def _build_deletion_fence(pin: Pin, is_retired: bool) -> Transaction:
@@ -267,7 +313,8 @@ def _build_deletion_fence(pin: Pin, is_retired: bool) -> Transaction:
 
 
 def build_release_pin(pin_id: str) -> Transaction:
-    return Transaction(puts={TOMBSTONE_PREFIX + pin_id: b""}, deletes=[PIN_PREFIX + pin_id])
+    deletes = [PIN_PREFIX + pin_id, PIN_SLICE_PREFIX + pin_id]
+    return Transaction(puts={TOMBSTONE_PREFIX + pin_id: b""}, deletes=deletes)
 
 
 async def release_pin(catalog: Catalog, pin_id: str) -> None:

@@ -18,6 +18,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from shardwire.catalog import Catalog, Entry, decode_record, encode_record
+from shardwire.catalog.serialization import encode_compressed_record
 from shardwire.errors import CorruptDataError
 from shardwire.model import Shard, Version
 
@@ -89,9 +90,10 @@ def encode_version(key: str, version: Version, existing: PartKeys | None) -> dic
     puts = {}
 
     def add_part(part: _Part) -> str:
-        value = encode_record(_StoredPart(part.schema, part.pull, _pack_shards(part.shards)))
+        encode_part = encode_compressed_record if part.pull else encode_record
+        value = encode_part(_StoredPart(part.schema, part.pull, _pack_shards(part.shards)))
         part_key = PART_PREFIX + hashlib.sha256(value).hexdigest()[:32]
-        _parts[part_key] = part, len(value) + _count_holders(part.shards)
+        _parts[part_key] = part, len(value) + len(part.pull) + _count_holders(part.shards)
         if part_key not in (existing or ()):
             puts[part_key] = value
         return part_key
@@ -202,5 +204,8 @@ async def _load_parts(catalog: Catalog, keys: PartKeys) -> Mapping[str, _Part]:
             stored = decode_record(entry.value, _StoredPart)
             part = _Part(stored.schema, stored.pull, tuple(_unpack_shards(stored.shards)))
             parts[entry.key] = part
-            _parts[entry.key] = part, len(entry.value) + _count_holders(part.shards)
+            _parts[entry.key] = (
+                part,
+                len(entry.value) + len(part.pull) + _count_holders(part.shards),
+            )
     return parts

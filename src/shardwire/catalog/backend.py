@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 # Leaves a node time to answer "unavailable" within 2 s.
 REQUEST_TIMEOUT_SECONDS = 1.7
@@ -13,6 +14,8 @@ REQUEST_TIMEOUT_SECONDS = 1.7
 INTERNAL_PREFIX = "."
 
 _PAGE_SIZE = 1000
+# etcd needs many times a response's size in memory.
+_PAGE_BYTES = 1 << 20
 ABSENT = 0
 _UNSATISFIABLE = -1
 
@@ -95,14 +98,22 @@ class Backend(Protocol):
     async def close(self) -> None: ...
 
 
-async def scan_entries(
+def scan_entries(
     read: Callable[[Sequence[KeyRange]], Awaitable[ReadResult]], prefix: str, keys_only: bool
 ) -> AsyncIterator[Entry]:
-    start, stop = prefix, get_prefix_stop(prefix)
+    return scan_range(read, KeyRange(prefix, get_prefix_stop(prefix), keys_only))
+
+
+async def scan_range(
+    read: Callable[[Sequence[KeyRange]], Awaitable[ReadResult]], keys: KeyRange
+) -> AsyncIterator[Entry]:
+    """`keys.limit` is the size of the first page. Later pages adapt to the sizes of the values."""
+    start, page_size = keys.start, keys.limit or _PAGE_SIZE
     while True:
-        (page,) = (await read([KeyRange(start, stop, keys_only, limit=_PAGE_SIZE + 1)])).ranges
-        for entry in page[:_PAGE_SIZE]:
+        (page,) = (await read([replace(keys, start=start, limit=page_size + 1)])).ranges
+        for entry in page[:page_size]:
             yield entry
-        if len(page) <= _PAGE_SIZE:
+        if len(page) <= page_size:
             return
-        start = page[-1].key
+        fitting_count = _PAGE_BYTES * len(page) // max(sum(len(entry.value) for entry in page), 1)
+        start, page_size = page[-1].key, max(1, min(fitting_count, 2 * page_size, _PAGE_SIZE))

@@ -2,11 +2,13 @@
 
 import asyncio
 import logging
+from collections.abc import Collection
+from itertools import pairwise
 from pathlib import Path
 
 from msgspec import Struct
 
-from shardwire.catalog.backend import INTERNAL_PREFIX, Entry, KeyRange
+from shardwire.catalog.backend import INTERNAL_PREFIX, Entry, KeyRange, get_prefix_stop, scan_range
 from shardwire.catalog.catalog import Catalog
 from shardwire.catalog.serialization import decode_record, encode_record
 from shardwire.catalog.state_files import save_state_file, try_load_state_file
@@ -16,6 +18,7 @@ from shardwire.errors import CatalogUnavailableError
 logger = logging.getLogger(__name__)
 
 _PUBLICATION_KEY = INTERNAL_PREFIX + "checkpoint"
+_LARGE_VALUE_PAGE_SIZE = 8
 
 
 class CatalogCheckpoint(Struct, frozen=True):
@@ -30,12 +33,22 @@ class _CheckpointFile(CatalogCheckpoint, frozen=True):
     checksums: tuple[int, ...] | None = None
 
 
-async def save_checkpoint(catalog: Catalog) -> int:
+async def save_checkpoint(catalog: Catalog, large_value_prefixes: Collection[str] = ()) -> int:
     """Copy the catalog to this node, and return the checkpoint's revision."""
+
+    async def list_entries(start: str, stop: str) -> list[Entry]:
+        limit = _LARGE_VALUE_PAGE_SIZE if start in large_value_prefixes else None
+        return [
+            entry async for entry in scan_range(catalog.read, KeyRange(start, stop, limit=limit))
+        ]
+
+    prefixes = ["", *large_value_prefixes]
+    bounds = sorted([*prefixes, *map(get_prefix_stop, prefixes)])
     revision = await catalog.get_revision()
     entries = [
         entry
-        async for entry in catalog.scan_prefix("")
+        for listed in await asyncio.gather(*(list_entries(*each) for each in pairwise(bounds)))
+        for entry in listed
         if not entry.key.startswith(INTERNAL_PREFIX)
     ]
     if revision < catalog.identity.revision_offset:

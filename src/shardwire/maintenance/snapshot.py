@@ -4,7 +4,16 @@ import asyncio
 from dataclasses import dataclass, field
 from functools import cache, cached_property
 
-from shardwire.arrays.pins import KEY_SET_PREFIX, KEY_UPLOAD_PREFIX, PIN_PREFIX, Pin
+from msgspec.structs import replace
+
+from shardwire.arrays.pins import (
+    KEY_SET_PREFIX,
+    KEY_UPLOAD_PREFIX,
+    PIN_PREFIX,
+    PIN_SLICE_PREFIX,
+    Pin,
+    PinSlice,
+)
 from shardwire.arrays.records import INTENT_PREFIX, RETIRED_PREFIX, VERSION_PREFIX, get_version_key
 from shardwire.arrays.version_records import decode_version
 from shardwire.catalog import Catalog, Entry, decode_record
@@ -74,6 +83,7 @@ class SnapshotReader:
     def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
         self._records: dict[str, VersionRecord] = {}
+        self._slices: dict[bytes, PinSlice] = {}
         self._lock = asyncio.Lock()
 
     async def read_snapshot(self) -> CatalogSnapshot:
@@ -95,8 +105,7 @@ class SnapshotReader:
                 VERSION_PREFIX + entry.key.removeprefix(RETIRED_PREFIX) for entry in retirements
             )
             pins: dict[str, list[Pin]] = {}
-            for entry in pin_entries:
-                pin = decode_record(entry.value, Pin)
+            for pin in await self._decode_pins(pin_entries):
                 pins.setdefault(get_version_key(pin.array, pin.version_id), []).append(pin)
             records = await self._load_records(
                 [entry for entry in versions if entry.key in pins or entry.key not in retired_keys]
@@ -107,6 +116,29 @@ class SnapshotReader:
                 return CatalogSnapshot(
                     listing.revision, intent_ids, digests, records, pins, retired_keys
                 )
+
+    async def _decode_pins(self, entries: list[Entry]) -> list[Pin]:
+        """Restore the slices that are stored apart. A pin without one selects everything."""
+        pins = [decode_record(entry.value, Pin) for entry in entries]
+        known_slices, slices = self._slices, {}
+        for index, pin in enumerate(pins):
+            if not pin.has_slice_record:
+                continue
+            if pin.slice_digest not in known_slices and (
+                entry := await self._catalog.get(PIN_SLICE_PREFIX + pin.id)
+            ):
+                loaded = decode_record(entry.value, PinSlice)
+                known_slices[loaded.digest] = loaded
+            if found := known_slices.get(pin.slice_digest):
+                slices[found.digest] = found
+                pins[index] = replace(
+                    pin,
+                    columns=found.columns,
+                    where=found.where,
+                    subset=replace(pin.subset, keys=found.keys),
+                )
+        self._slices = slices
+        return pins
 
     async def _load_records(self, listed: list[Entry]) -> dict[str, VersionRecord] | None:
         """Return each record at exactly its listed revision, or None if one has changed since.

@@ -5,6 +5,8 @@ import random
 from functools import partial
 
 from shardwire.arrays.expiry import EXPIRY_INTERVAL_SECONDS, RecordExpiry
+from shardwire.arrays.pins import PIN_SLICE_PREFIX
+from shardwire.arrays.version_records import PART_PREFIX
 from shardwire.backup import control as backup_control
 from shardwire.catalog.checkpoint import save_checkpoint
 from shardwire.catalog.etcd_space import RECLAMATION_INTERVAL_SECONDS
@@ -36,6 +38,7 @@ from shardwire.management.releases import OWN_RELEASE
 from shardwire.management.status import collect_status, refresh_node, report_usage
 from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.rpc.protocol import LIST_ADDRESSES, AddressList
+from shardwire.transfer.records import REQUEST_PREFIX
 
 _REFRESH_INTERVAL_SECONDS = 1.0
 _MAX_LISTED_ADDRESS_COUNT = 32
@@ -156,7 +159,8 @@ def _start_checkpoints(context: ControlContext) -> None:
             raise DataUnavailableError(f"the disk of node {context.config.node} does not respond")
         # A slow checkpoint must not replace a later one, nor a hanging disk take many threads.
         async with lock:
-            return messages.SavedCheckpoint(await save_checkpoint(context.catalog))
+            prefixes = PART_PREFIX, PIN_SLICE_PREFIX, REQUEST_PREFIX
+            return messages.SavedCheckpoint(await save_checkpoint(context.catalog, prefixes))
 
     lock = asyncio.Lock()
     scheduler = CheckpointScheduler(context)

@@ -365,6 +365,8 @@ def reconcile_arrays(
                 del values[key]
             if current_ids.get(name) != version_id:
                 values.update(records.build_mark_retired(name, version_id).puts)
+        elif key.startswith(transfer_records.RECORD_PREFIX):
+            _restore_request(value, values, replay)
     # Another version's record matters only together with a change of the array's pointer.
     current_keys = {records.get_version_key(*item) for item in current_ids.items()}
     suspects |= _list_array_names(
@@ -427,6 +429,13 @@ def _restore_parts(version_record: bytes, values: dict[str, bytes], replay: Repl
     """A part's key determines its value, so any transaction that wrote it can supply it."""
     with suppress(CorruptDataError):
         for key in get_part_keys(version_record) or ():
+            values.update((key, value) for value in _list_known_values(key, replay))
+
+
+def _restore_request(transfer_record: bytes, values: dict[str, bytes], replay: Replay) -> None:
+    """Like a part, a request has a key that determines its value."""
+    with suppress(CorruptDataError):
+        if key := decode_record(transfer_record, transfer_records.TransferRecord).request_key:
             values.update((key, value) for value in _list_known_values(key, replay))
 
 

@@ -21,7 +21,12 @@ from shardwire.transfer.messages import (
     StatusRequest,
     TransferStatus,
 )
-from shardwire.transfer.records import ACTIVE_PREFIX, list_transfer_ids, load_records
+from shardwire.transfer.records import (
+    ACTIVE_PREFIX,
+    list_transfer_ids,
+    load_records,
+    restore_request,
+)
 from shardwire.transfer.service import fetch_live_status, may_access_transfer
 from shardwire.transfer.source import describe_pin
 
@@ -93,10 +98,11 @@ class OverviewPage:
         transfer_ids = sorted({*active_ids, *newest_ids, *self._recently_active_ids})
         self._recently_active_ids.update(dict.fromkeys(active_ids))
         records = [
-            record
+            restored
             for record in await load_records(catalog, transfer_ids)
             if not _awaits_validation(record.status)
             and await may_access_transfer(context, record, caller)
+            and (restored := await restore_request(catalog, record))
         ]
         statuses = await asyncio.gather(
             *(fetch_live_status(context, r, StatusRequest(r.status.id)) for r in records)

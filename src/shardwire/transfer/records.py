@@ -3,14 +3,18 @@
 transfers/ID           the TransferRecord; commit, abort and takeover compete for its revision
 active-transfers/ID    an ActiveRecord, for as long as work or a release is owed
 transfer-log/TIME/ID   an index, newest first, for listing and expiry
+transfer-requests/ID/DIGEST   a long request, which is written once and deleted with the record
 """
 
+import hashlib
 import time
+from collections.abc import MutableMapping
 
+from cachetools import LRUCache
 from msgspec import Struct, field
 from msgspec.structs import asdict, replace
 
-from shardwire.arrays.pins import KEY_SET_PREFIX, KEY_UPLOAD_PREFIX
+from shardwire.arrays.pins import KEY_SET_PREFIX, KEY_UPLOAD_PREFIX, MAX_INLINE_SLICE_BYTES
 from shardwire.arrays.records import build_close_intent, build_open_intent
 from shardwire.catalog import Catalog, Entry, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
@@ -18,16 +22,25 @@ from shardwire.catalog.catalog import MAX_OPERATION_COUNT
 from shardwire.catalog.serialization import encode_compressed_record
 from shardwire.errors import StaleEpochError
 from shardwire.transfer.assignment import list_stripes
-from shardwire.transfer.messages import FINAL_STATES, TransferStatistics, TransferStatus
+from shardwire.transfer.messages import FINAL_STATES, SliceSpec, TransferStatistics, TransferStatus
 from shardwire.transfer.receiver.messages import Fence, Part, Stripe
 
 RECORD_PREFIX = "transfers/"
 ACTIVE_PREFIX = "active-transfers/"
 LOG_PREFIX = "transfer-log/"
+REQUEST_PREFIX = "transfer-requests/"
+# This is no valid filter, so a transfer whose request a forced recovery has lost can only fail.
+_OMITTED_FILTER = "<the filter and columns are not in the catalog record>"
+_MAX_CACHED_REQUEST_BYTES = 32 << 20
 _MAX_UNIX_SECONDS = 10**12 - 1
 # etcd needs many times a response's size in memory. This exceeds the largest record.
 _PAGE_BYTES = 2 << 20
 _FIRST_PAGE_SIZE = 16
+
+# By key, each request with its encoded size.
+_requests: MutableMapping[str, tuple[SliceSpec, int]] = LRUCache(
+    _MAX_CACHED_REQUEST_BYTES, lambda item: item[1]
+)
 
 
 class _LegacyPart(Struct, frozen=True, array_like=True):
@@ -81,6 +94,8 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
     legacy_copy_round: int = field(default=0, name="copy_round")
     # True while status.error describes a replication that the coordinator still retries.
     is_stalled: bool = False
+    # If set, that key has status.request, and the stored record has a summary of it.
+    request_key: str = ""
     # The catalog revision at which this was read. It is not stored.
     revision: int = ABSENT
 
@@ -201,12 +216,28 @@ def get_log_key(creation_time: int, transfer_id: str) -> str:
 
 
 def decode_entry(entry: Entry) -> TransferRecord:
+    """The request may lack its filter and column names until restore_request."""
     record = decode_record(entry.value, TransferRecord)
     parts = record.parts or tuple(part.convert() for part in record.legacy_parts)
     return replace(record, parts=parts, legacy_parts=(), revision=entry.revision)
 
 
+async def restore_request(catalog: Catalog, record: TransferRecord) -> TransferRecord | None:
+    """Return `record` with its whole request, or None if it was deleted since it was read."""
+    if not (key := record.request_key):
+        return record
+    if key in _requests:
+        return record.update_status(request=_requests[key][0])
+    entry, current = await catalog.get_many([key, RECORD_PREFIX + record.status.id])
+    if entry is None:
+        return record if current and decode_entry(current).request_key == key else None
+    request = decode_record(entry.value, SliceSpec)
+    _requests[key] = request, len(encode_record(request))
+    return record.update_status(request=request)
+
+
 async def load_records(catalog: Catalog, transfer_ids: list[str]) -> list[TransferRecord]:
+    """Return the results of decode_entry."""
     keys = [RECORD_PREFIX + transfer_id for transfer_id in transfer_ids]
     entries: list[Entry | None] = []
     page_size = _FIRST_PAGE_SIZE
@@ -218,7 +249,8 @@ async def load_records(catalog: Catalog, transfer_ids: list[str]) -> list[Transf
 
 
 async def load_record(catalog: Catalog, transfer_id: str) -> TransferRecord | None:
-    return next(iter(await load_records(catalog, [transfer_id])), None)
+    records = await load_records(catalog, [transfer_id])
+    return await restore_request(catalog, records[0]) if records else None
 
 
 async def load_active_records(catalog: Catalog) -> list[TransferRecord]:
@@ -260,8 +292,16 @@ async def save_record(
     extra: Transaction | None = None,
 ) -> TransferRecord:
     """Write `record` and `extra` atomically, or raise StaleEpochError if a comparison fails."""
-    transfer_id = record.status.id
-    puts = {RECORD_PREFIX + transfer_id: encode_compressed_record(replace(record, revision=ABSENT))}
+    transfer_id, request, puts = record.status.id, record.status.request, {}
+    if not record.request_key and len(encoded := encode_record(request)) > MAX_INLINE_SLICE_BYTES:
+        key = f"{REQUEST_PREFIX}{transfer_id}/{hashlib.sha256(encoded).hexdigest()[:32]}"
+        record, puts[key] = replace(record, request_key=key), encode_compressed_record(request)
+        _requests[key] = request, len(encoded)
+    if record.request_key:
+        subset = request.subset.omit_key_columns()
+        request = replace(request, columns=None, where=_OMITTED_FILTER, subset=subset)
+    stored = replace(record.update_status(request=request), revision=ABSENT)
+    puts[RECORD_PREFIX + transfer_id] = encode_compressed_record(stored)
     if record.revision == ABSENT:
         puts[get_log_key(record.creation_time, transfer_id)] = b""
     write = Transaction(puts=puts) | build_save_checkpoint(record, checkpoint)
@@ -278,7 +318,7 @@ async def commit_change(catalog: Catalog, record: TransferRecord, change: Transa
 def build_delete_record(record: TransferRecord) -> Transaction:
     transfer_id = record.status.id
     key = RECORD_PREFIX + transfer_id
-    return Transaction(
-        {key: record.revision},
-        deletes=[key, ACTIVE_PREFIX + transfer_id, get_log_key(record.creation_time, transfer_id)],
-    )
+    deletes = [key, ACTIVE_PREFIX + transfer_id, get_log_key(record.creation_time, transfer_id)]
+    if record.request_key:
+        deletes.append(record.request_key)
+    return Transaction({key: record.revision}, deletes=deletes)

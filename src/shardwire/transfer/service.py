@@ -51,6 +51,7 @@ from shardwire.transfer.records import (
     load_last_status,
     load_record,
     load_records,
+    restore_request,
     save_record,
 )
 from shardwire.transfer.relay import register_relay
@@ -91,7 +92,9 @@ class TransferService:
             (pointer, entry), _ = await asyncio.gather(
                 context.catalog.get_many(keys), context.membership.refresh()
             )
-            previous = None if entry is None else decode_entry(entry)
+            previous = (
+                await restore_request(context.catalog, decode_entry(entry)) if entry else None
+            )
             if previous is not None:
                 await self._require_owner(previous, caller)
                 _require_same_request(previous.status, spec)
@@ -164,9 +167,10 @@ class TransferService:
         catalog = self._context.catalog
         transfer_ids = await list_transfer_ids(catalog, _MAX_LISTED_COUNT)
         records = [
-            record
+            restored
             for record in await load_records(catalog, transfer_ids)
             if await may_access_transfer(self._context, record, caller)
+            and (restored := await restore_request(catalog, record))
         ]
         statuses = await asyncio.gather(
             *(
@@ -298,6 +302,7 @@ class TransferService:
             intent_id=intent_id,
             epoch=previous.epoch + 1 if previous else 1,
             pin_keys=(*(previous.pin_keys if previous else ()), pin_key),
+            request_key=previous.request_key if previous else "",
             revision=previous.revision if previous else 0,
         )
 

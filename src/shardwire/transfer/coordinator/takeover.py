@@ -169,7 +169,9 @@ class Supervisor:
         )
         if current != entry or stored is None:
             return
-        record = records.decode_entry(stored)
+        record = await records.restore_request(context.catalog, records.decode_entry(stored))
+        if record is None:
+            return
         active, now = decode_active_record(entry), time.monotonic()
         age = max(now - self._first_seen_times.get(entry, now), active.get_age(context.config.node))
         checkpoint = continue_checkpoint(active.checkpoint, age, record.stall_timeout)
