@@ -123,7 +123,7 @@ class KeyUpload:
         while True:
             route = self._session.control.call(endpoint, request, timeout=timeout)
             try:
-                return send_keys(self._session.data, route, self._content)
+                return send_keys(self._session.data, route, self._content, end_time=end_time)
             except DataUnavailableError:
                 if time.monotonic() > end_time:
                     raise

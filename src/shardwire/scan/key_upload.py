@@ -1,5 +1,8 @@
 """Sends a key set along a route, from a client or a worker."""
 
+import math
+import time
+
 from shardwire.encoding.jit import Bytes
 from shardwire.errors import (
     DataUnavailableError,
@@ -15,8 +18,17 @@ KEY_TIMEOUT_SECONDS = 3.0
 _FIRST_TIMEOUT_SECONDS = 0.6
 
 
-def send_keys(client: DataClient, route: KeyRoute, content: Bytes, node_count: int = 1) -> None:
-    """Send `content` to the first `node_count` workers of the route that accept it."""
+def send_keys(
+    client: DataClient,
+    route: KeyRoute,
+    content: Bytes,
+    node_count: int = 1,
+    end_time: float = math.inf,
+) -> None:
+    """Send `content` to the first `node_count` workers of the route that accept it.
+
+    A failure after the monotonic `end_time` is final.
+    """
     failure: ShardwireError = DataUnavailableError("too few nodes can store the keys")
     route_keys = {(address.host, address.control_port) for address in route.addresses}
 
@@ -37,6 +49,8 @@ def send_keys(client: DataClient, route: KeyRoute, content: Bytes, node_count: i
             client.call(address, PUT_KEYS, request, payload=[content], timeout=timeout)
             node_count -= 1
         except (DataUnavailableError, InsufficientMemoryError) as error:
+            if time.monotonic() > end_time:
+                raise
             failure = error
             if isinstance(error, NodeUnreachableError) and timeout < KEY_TIMEOUT_SECONDS:
                 attempts.append((address, KEY_TIMEOUT_SECONDS))

@@ -5,7 +5,10 @@ or a version names it. It is uploaded to a few nodes, and every node that scans 
 """
 
 import hashlib
+import math
+import random
 import threading
+import time
 from collections.abc import Set
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
@@ -152,10 +155,15 @@ def _get_keys(context: WorkerContext, request: GetKeysRequest, call: DataCall) -
 
 
 def _forward_keys(
-    context: WorkerContext, call: DataCall, route: KeyRoute, content: Bytes, node_count: int
+    context: WorkerContext,
+    call: DataCall,
+    route: KeyRoute,
+    content: Bytes,
+    node_count: int,
+    end_time: float = math.inf,
 ) -> None:
     with ThreadPoolExecutor(1) as executor:
-        future = executor.submit(send_keys, context.rpc, route, content, node_count)
+        future = executor.submit(send_keys, context.rpc, route, content, node_count, end_time)
         while not wait([future], HEARTBEAT_INTERVAL_SECONDS).done:
             call.send_heartbeat()
         future.result()
@@ -185,7 +193,10 @@ def _put_keys(context: WorkerContext, request: PutKeysRequest, call: DataCall) -
     if not len(content):
         content = _fetch_keys(context, ticket.digest)
     if ticket.next_route is not None:
-        _forward_keys(context, call, ticket.next_route, content, node_count=1)
+        # This node may be the one without a link, so the client must soon get to try another.
+        first, *rest = ticket.next_route.addresses
+        route = replace(ticket.next_route, addresses=(first, *random.sample(rest, len(rest))))
+        _forward_keys(context, call, route, content, 1, time.monotonic() + KEY_TIMEOUT_SECONDS)
         return Empty()
     _store_keys(context, ticket.digest, content)
     members = rank_key_holders(context.directory, ticket.digest)
