@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from shardwire.arrays.compatibility import check_schemas_match
-from shardwire.arrays.range_index import add_index_field, find_range_index
+from shardwire.arrays.range_index import add_index_field, find_range_index, remove_stale_range_index
 from shardwire.errors import InvalidRequestError
 from shardwire.files.arrow_reader import open_arrow
 from shardwire.files.formats import DELIMITERS, CsvOptions, FileFormat, InferenceError, infer_format
@@ -101,6 +101,9 @@ def open_files(
             # A table that was filtered outside pandas keeps the range of the original.
             if is_expected and len(values) == _count_rows(path, file_format):
                 schema, counters = add_index_field(schema, name), {name: iter(values)}
+        if len(paths) > 1:
+            # Each file of a partitioned frame has the whole range, in the frame's row order.
+            schema = remove_stale_range_index(schema)
         constants = {
             name: partitions[name][index] for name in partitions if name not in schema.names
         }
