@@ -1,7 +1,9 @@
 """Parses SQL text within limits on its length, depth and parsing work."""
 
+import re
 import sys
 from collections.abc import Callable
+from itertools import count
 
 from sqlglot import exp
 from sqlglot.dialects.duckdb import DuckDB
@@ -19,6 +21,7 @@ from shardwire.statement_time import split_time
 BOUND_TIME_KEY = "bound_time"
 _DIALECT = DuckDB()
 _MAX_EXCERPT_LENGTH = 80
+_EXPONENT_PATTERN = re.compile(r"[0-9.][eE][0-9_]++(?=[+-][0-9])")
 # The parser backtracks, which takes exponential time on some nested inputs.
 _MAX_BACKTRACKED_NODE_COUNT = 4096
 _PARSER_FRAMES_PER_LEVEL = 40
@@ -68,6 +71,7 @@ def parse_sql(
     text, bound_time = split_time(text)
     check_limit(f"{kind} length", len(text), max_length)
     try:
+        text = _separate_exponents(text)
         tokens = tokenize_sql(text, _DIALECT)
         _check_nesting(tokens, kind)
         parser = _Parser(dialect=_DIALECT, max_nodes=_MAX_BACKTRACKED_NODE_COUNT + 2 * len(tokens))
@@ -93,6 +97,19 @@ def parse_sql(
         for node in statements[0].find_all(exp.CurrentDate, exp.CurrentTimestamp):
             node.meta[BOUND_TIME_KEY] = bound_time
     return statements[0]
+
+
+def _separate_exponents(text: str) -> str:
+    """Put a space into `1e6-1`, which sqlglot reads as one number, but not into strings."""
+    spaced_text, match_count = _EXPONENT_PATTERN.subn(r"\g<0> ", text)
+    if not match_count:
+        return text
+    tokens = tokenize_sql(spaced_text, _DIALECT)
+    number_ends = {token.end + 1 for token in tokens if token.token_type is TokenType.NUMBER}
+    offsets = count()
+    return _EXPONENT_PATTERN.sub(
+        lambda match: match[0] + " " * (match.end() + next(offsets) in number_ends), text
+    )
 
 
 def format_sql(node: exp.Expr) -> str:
