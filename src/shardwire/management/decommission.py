@@ -1,20 +1,33 @@
 """Draining and removing nodes. Repair moves the data; this module marks nodes and reports."""
 
+from contextlib import suppress
 from functools import partial
 
 from shardwire.arrays.records import list_versions
 from shardwire.backup.draining import copy_backups
+from shardwire.backup.inventory import collect_inventory, list_newest_ids
 from shardwire.backup.operations import get_operations
+from shardwire.catalog import Transaction
 from shardwire.cluster.call_fence import fence_earlier_attempts
 from shardwire.cluster.messages import PING, DrainProgress, DrainRequest, NodeRequest
 from shardwire.context import ControlContext
-from shardwire.errors import ConflictError, InvalidRequestError, NodeUnreachableError
+from shardwire.errors import (
+    ConflictError,
+    InvalidRequestError,
+    NodeUnreachableError,
+    ShardwireError,
+)
 from shardwire.maintenance.key_copies import list_deficient_keys
 from shardwire.maintenance.snapshot import get_snapshot_reader
 from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.transfer.records import load_active_records
 
 _PING_TIMEOUT_SECONDS = 0.5
+
+
+def _get_pending_key(node: int) -> str:
+    """The key exists from the start of a drain until the node's backup files are copied."""
+    return f"pending-drains/{node}"
 
 
 async def drain_node(
@@ -27,6 +40,8 @@ async def drain_node(
     if member is None or member.is_draining != request.is_draining:
         if request.is_poll:
             raise InvalidRequestError(f"the drain of node {request.node} was cancelled")
+        # A cancellation writes it too, which invalidates a copy that ran meanwhile.
+        await context.catalog.commit(Transaction(puts={_get_pending_key(request.node): b""}))
         await context.membership.set_draining(request.node, request.is_draining)
         context.audit.record(
             caller, "drain_node", "*", target_node=request.node, is_draining=request.is_draining
@@ -44,9 +59,23 @@ async def drain_node(
     if await list_deficient_keys(context, snapshot, [request.node], dead_nodes):
         return DrainProgress(["(keys of pulls)"])
     # Until now, a new backup could have put files on the node.
-    copy = partial(copy_backups, context, request.node)
-    is_done = await get_operations(context).poll_job(DrainRequest(request.node), copy) is not None
-    return DrainProgress([] if is_done else ["(backups)"])
+    return DrainProgress([] if await _poll_backup_copy(context, request.node) else ["(backups)"])
+
+
+async def _poll_backup_copy(context: ControlContext, node: int) -> bool:
+    key = _get_pending_key(node)
+    revision = entry.revision if (entry := await context.catalog.get(key)) else 0
+    copy = partial(copy_backups, context, node)
+    if await get_operations(context).poll_job((key, revision), copy) is None:
+        return False
+    await context.membership.refresh()
+    if not _is_draining(context, node):
+        return False
+    return await context.catalog.commit(Transaction({key: revision}, deletes=[key])) is not None
+
+
+def _is_draining(context: ControlContext, node: int) -> bool:
+    return (member := context.membership.get_member(node)) is not None and member.is_draining
 
 
 async def remove_node(context: ControlContext, request: NodeRequest, caller: Caller) -> Empty:
@@ -68,8 +97,19 @@ async def remove_node(context: ControlContext, request: NodeRequest, caller: Cal
             f"node {request.node} still holds data of arrays {arrays}: wait for repair, "
             "or delete the rows whose only copy it held (delete-lost-rows --include-unavailable)"
         )
+    key = _get_pending_key(request.node)
+    is_pending = _is_draining(context, request.node) and await context.catalog.get(key)
+    if is_pending and (
+        await list_newest_ids(context) or (await collect_inventory(context, None)).locations
+    ):
+        raise InvalidRequestError(
+            f"the drain of node {request.node} has not copied its backup files: start the node and "
+            "repeat the drain. If its disk is lost, cancel the drain instead"
+        )
     await context.membership.remove_member(request.node)
     context.audit.record(caller, "remove_node", "*", target_node=request.node)
+    with suppress(ShardwireError):
+        await context.catalog.commit(Transaction(deletes=[key]))
     return Empty()
 
 
