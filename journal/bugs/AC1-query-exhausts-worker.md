@@ -1,18 +1,19 @@
 # AC1: One short query exhausts a worker's memory
 
 - **Found by:** A model that tested access control and limits.
-- **Symptom:** Twelve doubling aliases, or one column 320 times, took over 3 GB. So did an update
-  of 60 string columns.
+- **Symptom:** Twelve doubling aliases, or one column 320 times, took over 3 GB. With 32 threads, a
+  refused update of 60 string columns took 2.6 GB, and queries and updates of wide strings over
+  3.4 GB.
 - **Cause:** Batches were sized by the text before alias expansion, and a result was allocated
-  before it was charged.
-- **Fix:** Batches are sized by the expanded text and the bytes of repeated columns. Computed values
-  have a limit for each batch, and a result is charged first. An update has the same limit for each
-  extent, on each string that it computes and on its encoded columns together.
-- **Failed attempts:** None.
-- **Test:** `test_query_of_a_reader_stays_within_node_memory` and `test_update_stays_within_node_memory`.
-- **Cost:** Two new limits, in docs/sql.md. On a node with a budget under 4 GiB, an update's string
-  expression may take less than the earlier 1 GiB an extent. Speed was not measured.
-
-Updates are still open: in a full test run on 32 cores, the case with 60 columns took 2.5 GB, so its
-test is an expected failure. In that run the aliases query exceeded its 20 s timeout, within the memory
-bound. That test now has five cores of its own.
+  before it was charged. Limits applied to each thread. The allocators kept freed memory for each
+  thread, and a task's error kept its values.
+- **Fix:** Batches are sized by the expanded text, repeated columns and repeated constants. Computed
+  values have a limit for each batch, and a result is charged first. All tasks of a node reserve
+  their values from one budget, and so do the new blocks of all updates. A task that waits frees its
+  scheduler thread. Large tasks return their memory, and glibc has at most eight arenas.
+- **Failed attempts:** A limit for each extent alone. The shared budget without the allocator
+  changes: 16 concurrent updates still took 3.4 GB.
+- **Test:** `test_query_of_a_reader_stays_within_node_memory`, `test_update_stays_within_node_memory`,
+  `tests/defects/test_many_threads.py` and `tests/scan/test_working_memory.py`.
+- **Cost:** New limits, in docs/sql.md. With many cores and a small budget, fewer extents are
+  evaluated at once. Speed on many cores was not measured.

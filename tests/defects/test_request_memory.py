@@ -23,11 +23,6 @@ pytestmark = requires_etcd
 @pytest.mark.parametrize(
     ("column_count", "suffix_length"), [(1, 17_000), (60, 1000)], ids=["one_column", "60_columns"]
 )
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=False,
-    reason="AC1: a refused update can still take a node above its memory bound",
-)
 def test_update_stays_within_node_memory(column_count, suffix_length):
     """L10, AC1: the assigned values exceed the node's budget many times."""
     names = [f"c{index}" for index in range(column_count)]

@@ -11,6 +11,7 @@ from shardwire.encoding import Block, get_logical_bytes
 from shardwire.expressions.columns import ColumnResolver
 from shardwire.expressions.compiler import split_terms
 from shardwire.expressions.rows import BlockRows
+from shardwire.working_memory import reserve_working_memory
 
 MAX_EVALUATION_BYTES = 64 << 20
 
@@ -59,15 +60,32 @@ def _count_node_copies(
     return Counter() if isinstance(node, _REDUCING_OPERATORS) else counts, peak_counts
 
 
+def measure_repeated_literals(nodes: Iterable[exp.Expr]) -> int:
+    """Return the bytes of the string constants that the values of each row can contain."""
+    return sum(
+        len(literal.name.encode(errors="replace"))
+        for node in nodes
+        for literal in node.find_all(exp.Literal)
+        if literal.is_string and not isinstance(literal.parent, (*_REDUCING_OPERATORS, exp.Cast))
+    )
+
+
 def count_fitting_rows(
-    blocks: Mapping[int, Block], row_count: int, copy_counts: Mapping[int, int]
+    blocks: Mapping[int, Block],
+    row_count: int,
+    copy_counts: Mapping[int, int],
+    literal_bytes: int = 0,
 ) -> int:
-    """Return how many rows can be evaluated together, if `blocks` have `row_count` rows."""
-    copied_bytes = sum(
+    """Return how many rows can be evaluated together, if `blocks` have `row_count` rows.
+
+    This reserves the working memory for their copies.
+    """
+    copied_bytes = row_count * literal_bytes + sum(
         count * get_logical_bytes(blocks[index])
         for index, count in copy_counts.items()
         if index in blocks
     )
+    reserve_working_memory(min(copied_bytes, MAX_EVALUATION_BYTES))
     return MAX_EVALUATION_BYTES * row_count // max(copied_bytes, 1)
 
 

@@ -20,6 +20,7 @@ from shardwire.expressions.data_types import (
 from shardwire.expressions.masks import pack_mask
 from shardwire.expressions.rows import Rows
 from shardwire.limits import MAX_VALUE_BYTES, check_limit
+from shardwire.working_memory import reserve_working_memory
 
 Parameters = ParamSpec("Parameters")
 _defers_errors = ContextVar("defers_errors", default=False)
@@ -206,11 +207,13 @@ def limit_value_bytes(max_bytes: int) -> Iterator[None]:
 
 
 def check_value_bytes(byte_count: int) -> None:
+    """Refuse values above the statement's limit, and wait until the node has room for others."""
     if (max_bytes := _max_value_bytes.get()) is not None and byte_count > max_bytes:
         raise InsufficientMemoryError(
             f"the statement's expressions take {byte_count:,} bytes on one batch of rows, "
             f"above the memory limit of {max_bytes:,}"
         )
+    reserve_working_memory(byte_count)
 
 
 @contextmanager

@@ -10,6 +10,7 @@ from sqlglot import exp
 from shardwire.encoding import (
     ALL_ROWS,
     NO_ROWS,
+    SIZE,
     Block,
     BlockTable,
     CorruptBlockError,
@@ -28,7 +29,12 @@ from shardwire.encoding.jit import Words
 from shardwire.expressions.caching import cache_compilation
 from shardwire.expressions.compiler import Compiler, split_terms
 from shardwire.expressions.conditions import And, Condition, HasKey, InRows, InSample
-from shardwire.expressions.copies import count_column_copies, count_fitting_rows, split_rows
+from shardwire.expressions.copies import (
+    count_column_copies,
+    count_fitting_rows,
+    measure_repeated_literals,
+    split_rows,
+)
 from shardwire.expressions.expression import report_evaluation_errors
 from shardwire.expressions.lowering import lower_test
 from shardwire.expressions.masks import find_true_rows
@@ -40,6 +46,7 @@ from shardwire.expressions.simplification import (
     is_exact,
 )
 from shardwire.limits import MAX_FILTER_LENGTH
+from shardwire.working_memory import reserve_working_memory
 
 
 class Filter:
@@ -54,10 +61,11 @@ class Filter:
         self.uses_row_index = False
         self._schema = schema
         self._arrow_terms = [term for term in terms if not is_exact(term.condition)]
-        self._copy_counts = count_column_copies(
-            (node for node, term in zip(nodes, terms, strict=True) if not is_exact(term.condition)),
-            schema,
-        )
+        arrow_nodes = [
+            node for node, term in zip(nodes, terms, strict=True) if not is_exact(term.condition)
+        ]
+        self._copy_counts = count_column_copies(arrow_nodes, schema)
+        self._literal_bytes = measure_repeated_literals(arrow_nodes)
         self.uses_arrow = bool(self._arrow_terms)
         conjunction = And(tuple(term.condition for term in terms))
         self._assemble(Simplifier(schema).select_outcome(conjunction, True, is_superset=True))
@@ -118,7 +126,9 @@ class Filter:
             blocks = _copy_candidates(table, candidates, extent)
             blocks_by_index = dict(zip(self.column_indices, blocks, strict=True))
             row_count = int(counts[extent])
-            max_row_count = count_fitting_rows(blocks_by_index, row_count, self._copy_counts)
+            max_row_count = count_fitting_rows(
+                blocks_by_index, row_count, self._copy_counts, self._literal_bytes
+            )
             indices: Indices | None = None
             for term in self._arrow_terms:
                 rows = BlockRows(self._schema, blocks_by_index.__getitem__, row_count, indices)
@@ -147,6 +157,7 @@ def _copy_candidates(table: BlockTable, candidates: Selections, extent: int) -> 
     """Return a verified copy of the rows, which later corruption of the store cannot reach."""
     one = slice(extent, extent + 1)
     selections = Selections(candidates.words, candidates.offsets[one], candidates.row_counts[one])
+    reserve_working_memory(int(table.entries[extent, :, SIZE].sum()))
     try:
         rows = gather_extent(BlockTable(table.memory, table.entries[one]), selections)
     except CorruptBlockError as error:

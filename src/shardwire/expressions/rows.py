@@ -14,9 +14,12 @@ from shardwire.encoding import (
     decode_column,
     decode_dictionary,
     gather_blocks,
+    get_logical_bytes,
+    get_row_count,
 )
 from shardwire.expressions.data_types import get_compute_type
 from shardwire.schema import is_string_type
+from shardwire.working_memory import reserve_working_memory
 
 GetBlock = Callable[[int], Block]
 
@@ -69,10 +72,14 @@ class BlockRows(Rows):
     def __init__(
         self, schema: pa.Schema, get_block: GetBlock, row_count: int, indices: Indices | None = None
     ) -> None:
+        decoded_bytes = 0
+
         def load_column(index: int) -> pa.Array:
-            stored_type = schema.field(index).type
-            values = decode_column(get_block(index), _get_decoded_type(stored_type), indices)
-            return _widen_values(values)
+            nonlocal decoded_bytes
+            stored_type, block = schema.field(index).type, get_block(index)
+            decoded_bytes += _estimate_decoded_bytes(block, indices)
+            reserve_working_memory(decoded_bytes)
+            return _widen_values(decode_column(block, _get_decoded_type(stored_type), indices))
 
         super().__init__(row_count if indices is None else len(indices), load_column)
         self._schema = schema
@@ -90,7 +97,9 @@ class BlockRows(Rows):
             fields = [
                 ("", _get_decoded_type(self._schema.field(index).type)) for index in column_indices
             ]
-            batch = decode_batch(self.gather_columns(column_indices), pa.schema(fields))
+            blocks = self.gather_columns(column_indices)
+            reserve_working_memory(sum(map(get_logical_bytes, blocks)))
+            batch = decode_batch(blocks, pa.schema(fields))
             self._arrays.update(zip(column_indices, map(_widen_values, batch.columns), strict=True))
 
     def get_dictionary(self, index: int) -> pa.DictionaryArray | None:
@@ -104,6 +113,13 @@ class BlockRows(Rows):
     def gather_columns(self, column_indices: Sequence[int]) -> list[Block]:
         """Return blocks that hold only these rows."""
         return gather_blocks([(list(map(self._get_block, column_indices)), self._indices)])
+
+
+def _estimate_decoded_bytes(block: Block, indices: Indices | None) -> int:
+    byte_count = get_logical_bytes(block)
+    return (
+        byte_count if indices is None else byte_count * len(indices) // (get_row_count(block) or 1)
+    )
 
 
 def _needs_widening(stored_type: pa.DataType) -> bool:

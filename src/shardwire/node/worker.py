@@ -43,6 +43,7 @@ READY_LINE = b"ready\n"
 
 _PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_MAX_ARENA_COUNT = 8
 _TRIM_INTERVAL_SECONDS = 30
 _IDLE_CPU_SECONDS = 0.15
 _MIN_WORKING_BYTES = 512 << 20
@@ -92,7 +93,7 @@ def _configure_allocator(core_count: int) -> None:
     _libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
     _libc.mallopt(_M_TRIM_THRESHOLD, 64 << 20)
     # Threads that share an arena wait for its lock, and each arena keeps its own free memory.
-    _libc.mallopt(_M_ARENA_MAX, core_count)
+    _libc.mallopt(_M_ARENA_MAX, min(core_count, _MAX_ARENA_COUNT))
 
 
 def _follow_reloads(channel: socket.socket, credentials: NodeCredentials) -> None:
@@ -131,7 +132,11 @@ def _start_services(
         authorizer=authorizer,
         signer=load_signer(config.credentials.secret_file),
         server=DataServer(credentials, authorizer.authenticate_token, config.core_count),
-        scheduler=Scheduler(config.core_count, max(_MIN_WORKING_BYTES, config.memory_bytes // 32)),
+        scheduler=Scheduler(
+            config.core_count,
+            max(_MIN_WORKING_BYTES, config.memory_bytes // 32),
+            config.memory_bytes,
+        ),
     )
     # This passes through a connection thread and the event loop, so it detects a hang of either.
     context.server.register_async(PING_WORKER, lambda request, _: asyncio.sleep(0, request))

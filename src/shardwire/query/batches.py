@@ -8,6 +8,7 @@ import pyarrow as pa
 from numpy.typing import ArrayLike
 
 from shardwire.encoding import (
+    SIZE,
     BlockTable,
     Selections,
     copy_verified_blocks,
@@ -16,6 +17,7 @@ from shardwire.encoding import (
 from shardwire.expressions.copies import count_fitting_rows, split_rows
 from shardwire.expressions.filters import list_selected_rows
 from shardwire.expressions.rows import BlockRows
+from shardwire.working_memory import reserve_working_memory
 
 
 @dataclass(frozen=True)
@@ -52,6 +54,7 @@ class RowBatch:
 
     def iterate_rows(self) -> Iterator[tuple[int, int, BlockRows]]:
         """Verify all blocks. Then yield an extent's position, a rank in its selection and rows."""
+        reserve_working_memory(int(self.table.entries[..., SIZE].sum()))
         table = copy_verified_blocks(self.table)
         for position, row_count in enumerate(self.selections.row_counts.tolist()):
             blocks = dict(zip(self.column_indices, list_blocks(table, position), strict=True))

@@ -25,15 +25,16 @@ from shardwire.query import messages
 from shardwire.query.messages import MutateExtentsRequest, MutateShardRequest, Rewrite
 from shardwire.query.replacement import ReplacementWriter
 from shardwire.query.results import QueryMemory
-from shardwire.query.rewrite import MutationPlan, compile_mutation
+from shardwire.query.rewrite import MutationPlan, RewrittenBlocks, compile_mutation
 from shardwire.query.scatter import Scatter
 from shardwire.rpc.data_server import DataCall
 from shardwire.scan.dispatcher import BatchResult, Indices
 from shardwire.scan.engine import Scan, ShardScan, get_engine, uses_arrow
 from shardwire.scan.messages import ExtentBatch
-from shardwire.scan.scheduler import LOCAL_TENANT
+from shardwire.scan.scheduler import LOCAL_TENANT, Job
 from shardwire.scan.selection import select_rows
 from shardwire.threads import create_bulk_pool
+from shardwire.working_memory import Reservation, WorkingMemory
 
 Result = TypeVar("Result")
 # By extent ID: the rewrite and the time at which it started, or None if no row matches.
@@ -49,6 +50,8 @@ class MutationService:
         self._context = context
         self._engine = get_engine(context)
         self._max_value_bytes = QueryMemory(context.config.memory_bytes).query_limit
+        # For blocks that wait for other holders. No scheduler task waits for this memory.
+        self._output_memory = WorkingMemory(context.config.memory_bytes)
         # These threads wait for other holders. One batch takes at most an eighth of them.
         self._batch_thread_count = context.config.core_count // 2 + 1
         self._writers = create_bulk_pool(8 * self._batch_thread_count)
@@ -157,10 +160,11 @@ class MutationService:
             rows = list_selected_rows(*matches[base.id])
             compute_blocks = limit_value_bytes(self._max_value_bytes)(plan.rewrite_extent)
             with ExitStack() as resources:
+                output = resources.enter_context(Reservation(self._output_memory, scan.job))
                 try:
                     stored = resources.enter_context(context.store.open(base.id))
-                    blocks = scan.job.run_task(
-                        partial(compute_blocks, base, stored.get_block, rows)
+                    blocks = _compute_output(
+                        scan.job, output, partial(compute_blocks, base, stored.get_block, rows)
                     )
                 except DataUnavailableError:
                     report.missing.append(position)
@@ -194,6 +198,21 @@ class MutationService:
         incarnations = {pair for rewrite in rewrites.values() for pair in rewrite.incarnations}
         proof = ShardProof(ticket.intent_id, shard, sorted(incarnations))
         return StagedShard(owner, self._context.signer.sign(proof))
+
+
+def _compute_output(
+    job: Job, output: Reservation, compute_blocks: Callable[[], RewrittenBlocks]
+) -> RewrittenBlocks:
+    """Blocks for which `output` has no room are discarded, and computed again once it has."""
+
+    def compute_or_measure() -> RewrittenBlocks | int:
+        blocks = compute_blocks()
+        byte_count = sum(map(len, blocks.changed.values()))
+        return blocks if output.try_reserve_bytes(byte_count) else byte_count
+
+    while isinstance(result := job.run_task(compute_or_measure), int):
+        output.reserve_bytes(result)
+    return result
 
 
 def _measure_outcomes(outcomes: _Outcomes) -> int:

@@ -35,6 +35,7 @@ from shardwire.query.messages import (
 )
 from shardwire.query.rewrite import RewrittenBlocks
 from shardwire.rpc.data_server import DataCall
+from shardwire.working_memory import reserve_working_memory
 
 _DERIVE_TIMEOUT_SECONDS = 0.5
 _UPLOAD_TIMEOUT_SECONDS = 60.0
@@ -60,6 +61,7 @@ class ReplacementWriter:
         ):
             with suppress(DataUnavailableError):
                 return self._derive_on_holders(base, rewritten)
+        reserve_working_memory(2 * sum(map(len, blocks)))
         blocks = blocks if indices is None else gather_blocks([(blocks, indices)])
         return self._upload_pieces(_split_blocks(blocks), extent_index)
 

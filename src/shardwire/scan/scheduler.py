@@ -22,6 +22,7 @@ from cachetools import LRUCache
 from shardwire.errors import OverloadedError, ShardwireError
 from shardwire.locks import create_short_lock
 from shardwire.threads import lower_thread_priority
+from shardwire.working_memory import Reservation, WorkingMemory
 
 Result = TypeVar("Result")
 
@@ -78,8 +79,8 @@ class _Tenant:
 class Job:
     """One request's work on this node. Its tasks start in the order of their submission.
 
-    A task should take 1 to 20 ms of CPU time. It must not wait for the network, for memory or for
-    another task, because that could deadlock the pool.
+    A task should take 1 to 20 ms of CPU time. It must not wait for the network, a MemoryBudget or
+    another task, because that could deadlock the pool. It may call reserve_working_memory.
     """
 
     id: str
@@ -91,6 +92,8 @@ class Job:
     expected_task_seconds: float = _TASK_SECONDS
     tasks: deque[_QueuedTask] = field(default_factory=deque)
     running_count: int = 0
+    # The tasks that wait for working memory. No queued task starts meanwhile.
+    suspended_count: int = 0
 
     @property
     def is_busy(self) -> bool:
@@ -123,10 +126,15 @@ class Job:
             return self.submit_task(function, is_abandoned).result()
         start_time = time.thread_time()
         try:
-            return function()
+            with self.open_reservation():
+                return function()
         finally:
             inline_slots.release()
             self.scheduler._record_task(self, time.thread_time() - start_time, 0.0)
+
+    def open_reservation(self) -> Reservation:
+        scheduler = self.scheduler
+        return Reservation(scheduler._working_memory, self, lambda: scheduler._suspend_task(self))
 
     def require_active(self) -> None:
         if self.is_cancelled:
@@ -134,10 +142,11 @@ class Job:
 
 
 class Scheduler:
-    def __init__(self, thread_count: int, memory_bytes: int) -> None:
+    def __init__(self, thread_count: int, memory_bytes: int, store_budget_bytes: int = 0) -> None:
         """`memory_bytes` bounds the buffers that requests hold outside the block store."""
         self.thread_count = thread_count
         self.memory = MemoryBudget(memory_bytes)
+        self._working_memory = WorkingMemory(store_budget_bytes)
         lock = create_short_lock()
         self._lock, self._spare_wakeup = threading.Condition(lock), threading.Condition(lock)
         self._start_times: dict[_QueuedTask, float] = {}
@@ -197,16 +206,40 @@ class Scheduler:
         wait_for_job = self._wait_for_job if index < self.thread_count else self._wait_as_spare
         threading.Thread(None, self._run_tasks, "scheduler", [wait_for_job], daemon=True).start()
 
-    def _run_tasks(self, wait_for_job: Callable[[], Job]) -> None:
+    @contextmanager
+    def _suspend_task(self, job: Job) -> Iterator[None]:
+        """Run the tasks of other jobs on an additional thread, while the calling thread waits."""
+        has_resumed = threading.Event()
+
+        def run_other_tasks() -> None:
+            lower_thread_priority()
+            while not has_resumed.is_set():
+                self._run_next_task(lambda: self._wait_for_job(has_resumed))
+
+        with self._lock:
+            job.suspended_count += 1
+        try:
+            threading.Thread(None, run_other_tasks, "scheduler", daemon=True).start()
+            yield
+        finally:
+            with self._lock:
+                job.suspended_count -= 1
+                has_resumed.set()
+                self._lock.notify_all()
+
+    def _run_tasks(self, wait_for_job: Callable[[], Job | None]) -> None:
         if wait_for_job == self._wait_for_job:
             lower_thread_priority()
         while True:
             self._run_next_task(wait_for_job)
 
-    def _wait_for_job(self) -> Job:
-        self._lock.wait_for(lambda: self._waiting_tenants)
-        tenant = min(self._waiting_tenants, key=_get_virtual_time)
-        return min(tenant.waiting_jobs, key=_get_virtual_time)
+    def _wait_for_job(self, stop_event: threading.Event | None = None) -> Job | None:
+        while stop_event is None or not stop_event.is_set():
+            for tenant in sorted(self._waiting_tenants, key=_get_virtual_time):
+                if jobs := [job for job in tenant.waiting_jobs if not job.suspended_count]:
+                    return min(jobs, key=_get_virtual_time)
+            self._lock.wait()
+        return None
 
     def _wait_as_spare(self) -> Job:
         self._idle_spare_count += 1
@@ -242,9 +275,10 @@ class Scheduler:
         reserved_count = _RESERVED_SPARE_COUNT * (is_costly + is_bulk)
         return self._idle_spare_count + unstarted_count > reserved_count
 
-    def _run_next_task(self, wait_for_job: Callable[[], Job]) -> None:
+    def _run_next_task(self, wait_for_job: Callable[[], Job | None]) -> None:
         with self._lock:
-            job = wait_for_job()
+            if (job := wait_for_job()) is None:
+                return
             tenant = job.tenant
             task = job.tasks.popleft()
             job.running_count += 1
@@ -296,7 +330,8 @@ def _execute_task(job: Job, task: _QueuedTask) -> None:
         job.require_active()
         if task.is_abandoned is not None and task.is_abandoned():
             raise JobCancelledError(f"the caller of request {job.id} has disconnected")
-        result = task.function()
+        with job.open_reservation():
+            result = task.function()
     except Exception as error:
         task.future.set_exception(error)
     else:
