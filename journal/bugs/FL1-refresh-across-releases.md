@@ -1,10 +1,10 @@
-# FL1: Across releases, a refresh discards acknowledged appends
+# FL1: Across releases, a refresh discarded acknowledged appends
 
 - **Found by:** A model that tested mixed releases and slow links.
-- **Symptom:** A 0.4.0 client's refresh lost an append that was made meanwhile.
-- **Cause:** That client does not mark its pull as a refresh.
-- **Fix:** The cluster refuses its refresh with `VersionMismatchError`. A 0.4.0 cluster still
-  behaves as 0.4.0 documented, whatever the client.
+- **Symptom:** A refresh lost local appends if its client or its cluster ran 0.4.0.
+- **Cause:** That client does not mark its pull as a refresh, and that cluster ignores the mark.
+- **Fix:** Each side refuses the other's 0.4.0 form of `get_pull` with `VersionMismatchError`.
 - **Failed attempts:** None.
-- **Test:** `test_refresh_request_of_an_earlier_client_is_refused`.
-- **Cost:** Clients that refresh must be upgraded.
+- **Test:** `test_refresh_request_of_an_earlier_client_is_refused`,
+  `test_refresh_on_an_earlier_cluster_is_refused`.
+- **Cost:** A refresh needs both sides upgraded.

@@ -1,10 +1,9 @@
-# FL2: A 0.5.0 client cannot append a stream to a 0.4.0 cluster (open)
+# FL2: Appending a stream to a 0.4.0 cluster gave an unclear error
 
 - **Found by:** A model that tested mixed releases and slow links.
-- **Symptom:** `InvalidRequestError` about a malformed request, instead of `VersionMismatchError`.
-  Nothing is written.
-- **Cause:** The client omits the schema until it has read the stream.
-- **Fix:** None yet. The upgrade steps put clusters before clients.
+- **Symptom:** `InvalidRequestError` about a malformed request. Nothing was written.
+- **Cause:** The client omits the schema until it has read the stream, and 0.4.0 requires it.
+- **Fix:** The client raises `VersionMismatchError`.
 - **Failed attempts:** None.
-- **Test:** None in the repository, because it needs an installed 0.4.0.
-- **Cost:** None.
+- **Test:** `test_streamed_append_to_an_earlier_cluster_names_the_release`.
+- **Cost:** Such an append needs the cluster upgraded first.

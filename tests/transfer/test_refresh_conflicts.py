@@ -1,9 +1,13 @@
 """A refresh never discards an acknowledged change to its slice."""
 
+from unittest.mock import patch
+
+import msgspec
 import pyarrow as pa
 import pytest
 
 import shardwire
+from shardwire.rpc.protocol import decode_json, encode_json
 from shardwire.transfer.messages import GET_PULL, StoredPullRequest
 
 CHANGES = {
@@ -83,3 +87,27 @@ def test_refresh_counts_again_after_a_change_of_tzdata(tmp_path, monkeypatch):
 def test_refresh_request_of_an_earlier_client_is_refused(lab, name):
     with pytest.raises(shardwire.VersionMismatchError, match="needs a client"):
         lab._session.control.call(GET_PULL, StoredPullRequest(name, None))
+
+
+def test_refresh_on_an_earlier_cluster_is_refused(lab, name):
+    reply = b'{"source_cluster": "mother", "source_array": "events", "name": "events"}'
+
+    def call_old_cluster(endpoint, request):
+        return decode_json(reply, endpoint.response_type)
+
+    with (
+        patch.object(lab._session.control, "call", call_old_cluster),
+        pytest.raises(shardwire.VersionMismatchError, match="needs a cluster"),
+    ):
+        lab.refresh(name)
+
+
+def test_streamed_append_to_an_earlier_cluster_names_the_release(lab, name):
+    def call_old_cluster(endpoint, request):
+        decode_json(encode_json(request), msgspec.defstruct("Request", [("schema", bytes)]))
+
+    with (
+        patch.object(lab._session.control, "call", call_old_cluster),
+        pytest.raises(shardwire.VersionMismatchError, match="needs a cluster"),
+    ):
+        lab.write(name, iter([{"x": [1]}]), mode="append")

@@ -162,7 +162,9 @@ class TransferCommands:
             sends_refreshed_spec=True,
         )
         where = convert_argument("where", where, str | None)
-        base = self._session.control.call(messages.GET_PULL, query)
+        base = self._session.control.call(messages.GET_PULL, query).spec
+        if base is None:
+            raise errors.VersionMismatchError("refresh needs a cluster of release 0.5.0 or later")
         where = base.where if where is None else where
         spec = msgspec.structs.replace(base, name=query.name, where=where, replace=True)
         _, stage_keys = build_subset(self._session, None, spec.subset.keys, None, 0, None)

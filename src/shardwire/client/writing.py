@@ -27,7 +27,12 @@ from shardwire.client.splitting import measure_batches, split_batches
 from shardwire.client.staging import Stager
 from shardwire.client.streams import BatchCopier, consume_stream, forget_stream
 from shardwire.encoding import encode_batch, gather_blocks, get_logical_bytes
-from shardwire.errors import InsufficientMemoryError, InvalidRequestError, ShardwireError
+from shardwire.errors import (
+    InsufficientMemoryError,
+    InvalidRequestError,
+    ShardwireError,
+    VersionMismatchError,
+)
 from shardwire.limits import validate_name
 from shardwire.schema import deserialize_schema, serialize_schema
 
@@ -89,7 +94,14 @@ def _check_write(
 ) -> messages.WritePlan:
     """Raise the refusals that do not depend on the data, before a stream is read for its schema."""
     schema = None if mode == "append" else serialize_schema(pa.schema({"unknown": pa.null()}))
-    plan = _request_plan(session, name, schema, mode, replicas)
+    try:
+        plan = _request_plan(session, name, schema, mode, replicas)
+    except InvalidRequestError as error:
+        if not str(error).endswith("got `null` - at `$.schema`"):
+            raise
+        raise VersionMismatchError(
+            "appending a stream needs a cluster of release 0.5.0 or later"
+        ) from None
     with suppress(ShardwireError):
         session.abort_intent(plan.intent)
     return plan

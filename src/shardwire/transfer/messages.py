@@ -129,6 +129,11 @@ class StoredPullRequest(Struct, frozen=True):
     sends_refreshed_spec: bool = False
 
 
+class StoredPull(Struct, frozen=True):
+    # None from a 0.4.0 cluster, whose refresh would discard local changes.
+    spec: SliceSpec | None = None
+
+
 class TransferReference(Struct, frozen=True):
     transfer_id: str
 
@@ -176,7 +181,7 @@ class PullPlan(Struct, frozen=True, kw_only=True):
 
 
 PULL = Endpoint("pull", PullRequest, TransferStatus, Access.USER)
-GET_PULL = Endpoint("get_pull", StoredPullRequest, SliceSpec, Access.USER)
+GET_PULL = Endpoint("get_pull", StoredPullRequest, StoredPull, Access.USER)
 PLAN_PULL = Endpoint("plan_pull", SliceSpec, PullPlan, Access.USER)
 GET_TRANSFER = Endpoint("get_transfer", StatusRequest, TransferStatus, Access.USER | Access.NODE)
 LIST_TRANSFERS = Endpoint("list_transfers", Empty, TransferList, Access.USER)

@@ -107,7 +107,14 @@ class TransferService:
                 record = await self._start_attempt(request, caller, previous, fence)
                 return await self._wait_for_acceptance(record)
 
-    async def get_pull(self, request: messages.StoredPullRequest, caller: Caller) -> SliceSpec:
+    async def get_pull(
+        self, request: messages.StoredPullRequest, caller: Caller
+    ) -> messages.StoredPull:
+        return messages.StoredPull(await self._load_pull_spec(request, caller))
+
+    async def _load_pull_spec(
+        self, request: messages.StoredPullRequest, caller: Caller
+    ) -> SliceSpec:
         context, name = self._context, request.name
         await authorize_array(context, caller, "write", name)
         if not request.sends_refreshed_spec:
