@@ -1,6 +1,7 @@
 """Coordinates the deletion of backups."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -23,6 +24,7 @@ from shardwire.backup.inventory import (
 from shardwire.backup.messages import Backup, Check, RemoveRequest
 from shardwire.backup.operations import load_lock_fence
 from shardwire.backup.tombstones import build_add_tombstones
+from shardwire.catalog import Transaction
 from shardwire.cluster.tasks import map_concurrently, run_all
 from shardwire.context import ControlContext
 from shardwire.errors import ConflictError, InvalidRequestError, ShardwireError
@@ -71,13 +73,12 @@ async def delete_backups(
     # If the newest backup is lost, a restore must still not take an older one for it.
     if newest_id and request.keep != 0 and not newest_id.endswith(f"-{request.version}"):
         kept_ids.add(newest_id)
-    # Until this cluster creates a backup, the newest one may be that of its predecessor.
-    if newest_id or not foreign:
-        transaction |= build_set_newest_id(request.array, max(kept_ids, default=None))
     transaction |= await build_add_tombstones(context, request.array, removed_ids, inventory.nodes)
     if not await context.catalog.commit(transaction | await load_lock_fence()):
         raise ConflictError(f"the grants of user {caller.name!r} or the backups' lock changed")
-    await _remove_backups(context, inventory, removal)
+    # Until this cluster creates a backup, the newest one may be that of its predecessor.
+    update = build_set_newest_id(request.array, max(kept_ids, default=None))
+    await _remove_backups(context, inventory, removal, update if newest_id or not foreign else None)
     return [replace(each.backup, error=healths[each].missing_file) for each in deleted]
 
 
@@ -158,18 +159,25 @@ async def _build_removal(
 
 
 async def _remove_backups(
-    context: ControlContext, inventory: Inventory, removal: RemoveRequest
+    context: ControlContext,
+    inventory: Inventory,
+    removal: RemoveRequest,
+    newest_update: Transaction | None,
 ) -> None:
     requests = {
         node: replace(removal, lacks_backups=not removal.backup_ids <= backup_ids)
         for node, backup_ids in inventory.ids_by_node.items()
     }
     nodes = sorted(requests)
-    for endpoint, group in (
-        # All records go first, so that a crash leaves no record without its objects.
-        (messages.REMOVE_RECORDS, nodes),
-        # The first node does all the work in a shared directory, and the others then find none.
-        (messages.REMOVE_BACKUPS, nodes[:1]),
-        (messages.REMOVE_BACKUPS, nodes[1:]),
-    ):
+
+    async def call_nodes(endpoint: Any, group: list[int]) -> None:
         await run_all(run_on_nodes(context, endpoint, requests[node], [node]) for node in group)
+
+    # All records go first, so that a crash leaves no record without its objects.
+    await call_nodes(messages.REMOVE_RECORDS, nodes)
+    # While the newest backup may still be listed, a restore must not take an older one.
+    if newest_update and not await context.catalog.commit(newest_update | await load_lock_fence()):
+        raise ConflictError("the backups' lock changed")
+    # The first node does all the work in a shared directory, and the others then find none.
+    await call_nodes(messages.REMOVE_BACKUPS, nodes[:1])
+    await call_nodes(messages.REMOVE_BACKUPS, nodes[1:])
