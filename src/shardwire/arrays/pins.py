@@ -233,6 +233,12 @@ async def replace_pins(catalog: Catalog, pins: Sequence[Pin], released_ids: Sequ
             return
 
 
+async def check_retention(catalog: Catalog, pin: Pin) -> None:
+    """Raise ArrayNotFoundError if collection may have freed blocks that `pin` would retain."""
+    if await catalog.get(get_retired_key(pin.array, pin.version_id)):
+        await _load_pruning_fence(catalog, pin)
+
+
 async def _load_pruning_fence(catalog: Catalog, pin: Pin) -> Transaction:
     """A retired version keeps only its pins' blocks, so one of those pins must cover `pin`."""
     has_other_pins = False

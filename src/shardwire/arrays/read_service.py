@@ -8,7 +8,7 @@ from msgspec import msgpack
 from shardwire.arrays import messages, records
 from shardwire.arrays.access import authorize_array, list_readable_arrays, load_current_version
 from shardwire.arrays.messages import OpenReadRequest, ReadPinRequest
-from shardwire.arrays.pins import acquire_pin, list_pins, release_pin
+from shardwire.arrays.pins import Pin, acquire_pin, check_retention, list_pins, release_pin
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError
 from shardwire.expressions import compile_filter, resolve_columns
@@ -38,6 +38,18 @@ class ReadService:
         if request.where is not None:
             row_filter = await asyncio.to_thread(compile_filter, request.where, schema)
         subset = request.subset
+        if request.version_id is not None:
+            pin = Pin(
+                "",
+                version.array,
+                version.id,
+                None,
+                caller.name,
+                columns=None if request.columns is None else tuple(request.columns),
+                where=request.where,
+                subset=subset,
+            )
+            await check_retention(context.catalog, pin)
         if request.shard_index is None:
             subset = subset.fold_limit(request.where)
         # Equal reads get equal tickets, so they share the senders' cached selections.

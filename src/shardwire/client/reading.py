@@ -58,16 +58,18 @@ class _VersionLostError(DataUnavailableError):
 
 
 def open_reader(session: Session, request: OpenReadRequest) -> pa.RecordBatchReader:
-    deadline, is_retry = time.monotonic() + session.timeout, False
+    deadline, failed_id = time.monotonic() + session.timeout, None
     while True:
         plan = session.control.call(messages.OPEN_READ, request)
         try:
-            return _start_reader(session, request, plan, is_retry)
+            return _start_reader(session, request, plan, is_retry=failed_id is not None)
         except (ArrayNotFoundError, _VersionLostError) as error:
+            if request.version_id and plan.version_id == failed_id:
+                raise ArrayNotFoundError(str(error)) from error
             # The grace period ended before the pin was taken. No row was returned, so start again.
             if time.monotonic() >= deadline:
                 raise DataUnavailableError(f"cannot pin {request.array!r}: {error}") from error
-            is_retry = True
+            failed_id = plan.version_id
 
 
 def _start_reader(
