@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from itertools import chain
 from typing import Any
@@ -29,6 +30,29 @@ class Source:
     batches: list[pa.RecordBatch] | Iterator[pa.RecordBatch]
     # A low estimate of a stream's logical size. It allows larger, and so fewer, first extents.
     estimated_bytes: int = 0
+    # Whether null and decimal columns got their types from these rows' Python objects.
+    has_inferred_types: bool = False
+
+
+def align_types(source: Source, schema: pa.Schema | None) -> Source:
+    """Replace inferred types by those of `schema`, where that changes no value."""
+    if not source.has_inferred_types or schema is None:
+        return source
+    table = pa.Table.from_batches(source.batches, source.schema)
+    for index, (field, expected) in enumerate(zip(source.schema, schema, strict=False)):
+        is_decimal = pa.types.is_decimal(field.type) and pa.types.is_decimal(expected.type)
+        if field.name != expected.name or field.type == expected.type:
+            continue
+        if field.type == pa.null():
+            table = table.set_column(
+                index, expected.with_nullable(True), pa.nulls(len(table), expected.type)
+            )
+        elif is_decimal:
+            # Unlike a cast, this detects every overflow. The schema check then names the column.
+            with suppress(pa.ArrowInvalid):
+                column = pa.array(table[index].to_pylist(), expected.type)
+                table = table.set_column(index, field.with_type(expected.type), column)
+    return Source(table.schema, _list_batches(table))
 
 
 def open_source(data: Any) -> Source:
@@ -68,6 +92,7 @@ def copy_source(source: Source, copier: BatchCopier) -> Source:
 
 
 def convert_data(data: Any) -> Source:
+    has_objects = isinstance(data, Mapping) or _is_data_frame(data, "pandas")
     try:
         if isinstance(data, Mapping):
             data = pa.table({name: convert_column(name, data[name]) for name in data})
@@ -80,7 +105,9 @@ def convert_data(data: Any) -> Source:
         elif isinstance(data, pa.ChunkedArray) or has_base_class(data, "polars", "Series"):
             data = _flatten_struct_column(data)
         if isinstance(data, pa.Table):
-            return Source(data.schema, _list_batches(data))
+            types = data.schema.types if has_objects else []
+            is_inferred = pa.null() in types or any(map(pa.types.is_decimal, types))
+            return Source(data.schema, _list_batches(data), has_inferred_types=is_inferred)
         if hasattr(data, "__arrow_c_stream__"):
             return _convert_stream(data)
     except CONVERSION_ERRORS as error:
@@ -172,7 +199,8 @@ def _convert_iterable(data: Any) -> Source:
     schema = first.schema
 
     def iterate_later_batches() -> Iterator[pa.RecordBatch]:
-        for source in map(convert_part, parts):
+        for part in parts:
+            source = align_types(convert_part(part), schema)
             check_schemas_match(schema, source.schema, "the first batch")
             yield from source.batches
         # An exhausted iterator is refused as empty, unless it can restart.

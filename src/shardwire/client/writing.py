@@ -17,6 +17,7 @@ from shardwire.client.dictionaries import DictionaryRecorder
 from shardwire.client.session import Session
 from shardwire.client.sources import (
     Source,
+    align_types,
     convert_data,
     copy_source,
     is_duckdb_result,
@@ -100,7 +101,7 @@ def _check_write(
         if not str(error).endswith("got `null` - at `$.schema`"):
             raise
         raise VersionMismatchError(
-            "appending a stream needs a cluster of release 0.5.0 or later"
+            "this append needs a cluster of release 0.5.0 or later"
         ) from None
     with suppress(ShardwireError):
         session.abort_intent(plan.intent)
@@ -112,6 +113,9 @@ def write_array(
 ) -> None:
     plan = None if is_in_memory(data) else _check_write(session, name, mode, replicas)
     source = open_source(data)
+    if mode == "append" and source.has_inferred_types:
+        plan = plan or _check_write(session, name, mode, replicas)
+        source = align_types(source, _get_array_schema(plan))
     if find_range_index(source.schema):
         plan = plan or _check_write(session, name, mode, replicas)
         source = store_range_index(source, _get_array_schema(plan))
@@ -260,7 +264,7 @@ def _list_shard_owners(plan: messages.WritePlan, shard_count: int) -> list[int]:
 def _open_eagerly(
     shards: Sequence[Any], plan: messages.WritePlan
 ) -> tuple[pa.Schema, list[Iterable[pa.RecordBatch]]]:
-    sources = [open_source(shard) for shard in shards]
+    sources = [align_types(open_source(shard), _get_array_schema(plan)) for shard in shards]
     if plan.mode == "append" or all(isinstance(source.batches, list) for source in sources):
         labeled = [store_range_index(source, _get_array_schema(plan)) for source in sources]
         sources = labeled if len({len(source.schema) for source in labeled}) == 1 else sources
@@ -285,5 +289,6 @@ def _open_lazily(
 
 
 def _get_matching_batches(source: Source, schema: pa.Schema) -> Iterable[pa.RecordBatch]:
+    source = align_types(source, schema)
     check_schemas_match(schema, source.schema, "the first shard")
     return source.batches
