@@ -1,6 +1,7 @@
 """Converts what users pass to `write` into Arrow record batches."""
 
 import json
+import sys
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -140,10 +141,27 @@ def _convert_pandas_frame(frame: Any) -> pa.Table:
         # Without rows, Arrow could not infer the type of objects.
         if entry["pandas_type"] == "empty":
             entry["pandas_type"] = pa.pandas_compat.get_logical_type(column.type)
-    # Arrow restores the label False as True, and fails on categorical labels. They stay text.
-    if any(level["pandas_type"] in ("bool", "categorical") for level in metadata["column_indexes"]):
-        metadata["column_indexes"] = []
+        if entry["numpy_type"].endswith("[pyarrow]") and not _is_dtype_name(entry["numpy_type"]):
+            entry["numpy_type"] = "object"
+    metadata["column_indexes"] = _describe_labels(frame)
     return pa.table(columns, names=schema.names, metadata={"pandas": json.dumps(metadata)})
+
+
+def _is_dtype_name(name: str) -> bool:
+    try:
+        sys.modules["pandas"].api.types.pandas_dtype(name)
+    except (TypeError, NotImplementedError):
+        return False
+    return True
+
+
+def _describe_labels(frame: Any) -> list[Any]:
+    """Return the metadata that restores the column labels. Those that Arrow cannot stay text."""
+    with suppress(Exception):
+        table = pa.Table.from_pandas(type(frame)(columns=frame.columns, dtype="int8"))
+        if table.to_pandas().columns.equals(frame.columns):
+            return list(table.schema.pandas_metadata["column_indexes"])
+    return []
 
 
 def _convert_polars_frame(frame: Any) -> pa.Table:

@@ -1,9 +1,10 @@
 """Files as one Arrow stream, read in bounded memory."""
 
+import json
 import logging
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from itertools import islice
 from pathlib import Path
@@ -113,7 +114,7 @@ def open_files(
                     f"{path} has no directory {name}=VALUE, unlike other files: load it "
                     "separately, or pass --columns"
                 )
-            schema = schema.append(pa.field(name, value.type))
+            schema = _remove_pandas_type(schema, name).append(pa.field(name, value.type))
         expected = first_schema or array_schema
         keeps_row_numbers = expected is None or (
             UNNAMED_INDEX_COLUMN in expected.names and not is_keys_file
@@ -168,6 +169,17 @@ def open_files(
     # Decoding starts now, and so overlaps the caller's imports and connection set-up.
     window = deque(islice(unopened_parts, min(count_cores(), _MAX_OPEN_PART_COUNT)))
     return pa.RecordBatchReader.from_batches(schema, read_batches())
+
+
+def _remove_pandas_type(schema: pa.Schema, name: str) -> pa.Schema:
+    """A partition column gets its type from the directory names, not from the saved frame."""
+    with suppress(ValueError, LookupError, TypeError):
+        metadata = schema.pandas_metadata
+        for entry in metadata["columns"]:
+            if entry["name"] == name:
+                entry.update(pandas_type="object", numpy_type="object", metadata=None)
+        return schema.with_metadata(schema.metadata | {b"pandas": json.dumps(metadata)})
+    return schema
 
 
 def measure_files(paths: Sequence[Path], file_format: FileFormat | None) -> tuple[int | None, int]:
