@@ -31,6 +31,10 @@ def parse_type(text: str) -> pa.DataType:
     if match := re.fullmatch(r"decimal\((\d+), ?(\d+)\)", text):
         return pa.decimal128(int(match[1]), int(match[2]))
     if match := re.fullmatch(r"timestamp\[(\w+), ?tz=(.+)\]", text):
+        # Its package imports the SQL parser, which other loads do not need.
+        from shardwire.expressions.time_zones import load_zone
+
+        load_zone(match[2])
         return pa.timestamp(match[1], match[2])
     try:
         return pa.uuid() if text == "uuid" else pa.type_for_alias(text)

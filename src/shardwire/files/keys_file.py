@@ -11,6 +11,7 @@ from shardwire.files.formats import DELIMITERS, CsvOptions, infer_format
 from shardwire.files.reader import open_files
 from shardwire.files.text_values import is_numeric, parse_keys
 from shardwire.files.time_parser import is_timestamp_or_date
+from shardwire.schema import is_string_type
 
 
 def open_keys_file(path: Path, array_schema: pa.Schema) -> pa.RecordBatchReader:
@@ -24,6 +25,10 @@ def open_keys_file(path: Path, array_schema: pa.Schema) -> pa.RecordBatchReader:
         return reader
     resolver = ColumnResolver(array_schema)
     types = [array_schema.field(resolver.get_index(name)).type for name in reader.schema.names]
+    if len(types) == 1 and not is_string_type(types[0]):
+        # In a file with one column, pandas writes null as "".
+        options = CsvOptions(null_values=[""])
+        reader = open_files([path], None, options, array_schema=text_schema, is_keys_file=True)
     schema = pa.schema(
         field.with_type(data_type) if _has_limited_range(data_type) else field
         for field, data_type in zip(reader.schema, types, strict=True)
