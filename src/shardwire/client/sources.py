@@ -143,7 +143,8 @@ def _convert_pandas_frame(frame: Any) -> pa.Table:
             entry["pandas_type"] = pa.pandas_compat.get_logical_type(column.type)
         if entry["numpy_type"].endswith("[pyarrow]") and not _is_dtype_name(entry["numpy_type"]):
             entry["numpy_type"] = "object"
-    metadata["column_indexes"] = _describe_labels(frame)
+    if frame.columns.inferred_type != "string":
+        metadata["column_indexes"] = _describe_labels(frame)
     return pa.table(columns, names=schema.names, metadata={"pandas": json.dumps(metadata)})
 
 
