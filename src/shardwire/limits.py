@@ -29,6 +29,9 @@ MAX_USER_MESSAGE_BYTES = 16 << 20
 MAX_BUFFERED_MESSAGE_BYTES_PER_USER = 128 << 20
 MAX_PAYLOAD_BYTES = 2 << 30
 MAX_BUFFERED_PAYLOAD_BYTES = 4 << 30
+# Received payloads beyond the unused part of the store's budget.
+MAX_EXCESS_PAYLOAD_BYTES = 512 << 20
+MAX_EXCESS_PAYLOAD_BYTES_PER_USER = 256 << 20
 
 # Each connection limit applies to one port of one node.
 MAX_CONNECTIONS = 8192

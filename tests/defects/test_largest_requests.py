@@ -129,14 +129,17 @@ def test_largest_key_count():
         assert client.describe("copy").row_count == 15
 
 
-def test_unfinished_request_bodies_of_the_largest_size():
+@pytest.mark.parametrize("user_count", [1, 10])
+def test_unfinished_request_bodies_of_the_largest_size(user_count):
     with enforce_resource_limits() as (node, client), ExitStack() as streams:
-        request = (
-            "POST /v2/arrays.describe HTTP/1.1\r\nHost: node\r\n"
-            f"Authorization: Bearer {client.profile.credentials.token}\r\n"
-            f"Content-Length: {limits.MAX_REQUEST_BYTES}\r\n\r\n"
-        ).encode() + bytes(limits.MAX_REQUEST_BYTES - 1)
-        for _ in range(140):
+        tokens = [client.profile.credentials.token]
+        tokens += [client.create_user(f"user{index}") for index in range(1, user_count)]
+        for token in tokens * (140 // user_count):
+            request = (
+                "POST /v2/arrays.describe HTTP/1.1\r\nHost: node\r\n"
+                f"Authorization: Bearer {token}\r\n"
+                f"Content-Length: {limits.MAX_REQUEST_BYTES}\r\n\r\n"
+            ).encode() + bytes(limits.MAX_REQUEST_BYTES - 1)
             stream = open_tls_stream(client, node.config.host, node.config.control_port)
             with suppress(OSError):
                 streams.enter_context(stream).sendall(request)

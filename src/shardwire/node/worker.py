@@ -118,20 +118,26 @@ def _start_services(
     warm_up()
     rule_checks.append(lambda: check_admission(view_descriptor))
     gc.freeze()
+    store = BlockStore(
+        config.store_directory,
+        config.memory_bytes,
+        config.preallocate,
+        compute_headroom(config.memory_bytes),
+    )
     context = WorkerContext(
         config=config,
-        store=BlockStore(
-            config.store_directory,
-            config.memory_bytes,
-            config.preallocate,
-            compute_headroom(config.memory_bytes),
-        ),
+        store=store,
         directory=Directory(config, view_descriptor),
         credentials=credentials,
         rpc=DataClient(credentials),
         authorizer=authorizer,
         signer=load_signer(config.credentials.secret_file),
-        server=DataServer(credentials, authorizer.authenticate_token, config.core_count),
+        server=DataServer(
+            credentials,
+            authorizer.authenticate_token,
+            config.core_count,
+            lambda: max(0, config.memory_bytes - store.get_usage().used_bytes),
+        ),
         scheduler=Scheduler(
             config.core_count,
             max(_MIN_WORKING_BYTES, config.memory_bytes // 32),

@@ -3,17 +3,19 @@
 import socket
 import threading
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from shardwire import limits
-from shardwire.errors import OverloadedError
+from shardwire.errors import InsufficientMemoryError, OverloadedError
 from shardwire.rpc.endpoint import Access, Caller
 from shardwire.rpc.protocol import describe_caller
 from shardwire.rpc.sockets import abort_socket
 
 AUTHENTICATION_TIMEOUT_SECONDS = 15.0
 ACCEPT_RETRY_SECONDS = 0.05
+# Other callers never cause the refusal of such a request. The connection limit bounds their total.
+_MAX_EXEMPT_BYTES = 16 << 10
 
 
 class ConnectionTable:
@@ -83,11 +85,17 @@ class RateLimiter:
 
 
 class CallerBudget:
-    """Bounds the declared bytes of each caller's requests, so that it can exhaust only its own."""
+    """Bounds the declared bytes of each caller's requests, and of all callers' requests.
 
-    def __init__(self, quantity: str, max_bytes: int) -> None:
+    The total is `total_factor` times `max_bytes`. A caller gets no more than is free, so a few
+    callers cannot take it all.
+    """
+
+    def __init__(self, quantity: str, max_bytes: int, total_factor: float = 2) -> None:
         self._quantity = quantity
         self._max_bytes = max_bytes
+        self._max_total_bytes = total_factor * max_bytes
+        self._total_bytes = 0
         self._lock = threading.Lock()
         self._used_bytes = Counter[Caller]()
 
@@ -99,30 +107,68 @@ class CallerBudget:
                     f"cannot buffer a {self._quantity} of {byte_count:,} bytes: "
                     f"{describe_caller(caller)} has {used_bytes:,} of {self._max_bytes:,} in use"
                 )
+            free_bytes = self._max_total_bytes - self._total_bytes
+            if byte_count > _MAX_EXEMPT_BYTES and used_bytes + byte_count > free_bytes:
+                raise OverloadedError(
+                    f"cannot buffer a {self._quantity} of {byte_count:,} bytes: the node has "
+                    f"{self._total_bytes:,} of {self._max_total_bytes:,} in use"
+                )
             self._used_bytes[caller] += byte_count
+            self._total_bytes += byte_count
         try:
             yield
         finally:
             with self._lock:
                 self._used_bytes[caller] -= byte_count
+                self._total_bytes -= byte_count
 
 
 class PayloadBudget:
-    """Bounds the request payload bytes that a worker holds outside its block store."""
+    """Bounds the request payload bytes that a worker holds outside its block store.
 
-    def __init__(self) -> None:
+    Payloads go to the store, so they can use the unused part of its budget, and a fixed excess.
+    """
+
+    def __init__(self, get_unused_store_bytes: Callable[[], int]) -> None:
+        self._get_unused_store_bytes = get_unused_store_bytes
         self._lock = threading.Lock()
         self._used_bytes = 0
+        self._caller_bytes = Counter[Caller]()
 
-    def acquire(self, byte_count: int) -> None:
+    def check_size(self, byte_count: int) -> None:
+        """Refuse a payload that would not fit even alone."""
+        if byte_count <= limits.MAX_EXCESS_PAYLOAD_BYTES_PER_USER:
+            return
+        unused_bytes = self._get_unused_store_bytes()
+        if byte_count > unused_bytes + limits.MAX_EXCESS_PAYLOAD_BYTES_PER_USER:
+            raise InsufficientMemoryError(
+                f"cannot store a payload of {byte_count:,} bytes: only {unused_bytes:,} bytes of "
+                "the node's memory budget are unused"
+            )
+
+    def acquire(self, caller: Caller, byte_count: int) -> None:
         with self._lock:
-            if self._used_bytes + byte_count > limits.MAX_BUFFERED_PAYLOAD_BYTES:
-                raise OverloadedError(
-                    f"cannot buffer a payload of {byte_count:,} bytes: {self._used_bytes:,} of "
-                    f"{limits.MAX_BUFFERED_PAYLOAD_BYTES:,} are in use"
-                )
+            is_large = self._used_bytes + byte_count > limits.MAX_EXCESS_PAYLOAD_BYTES_PER_USER
+            # Users must not be able to stop the cluster's own copies.
+            if is_large and caller.kind is not Access.NODE:
+                unused_bytes = self._get_unused_store_bytes()
+                max_bytes = unused_bytes + limits.MAX_EXCESS_PAYLOAD_BYTES
+                _check_payload_bytes(byte_count, self._used_bytes, max_bytes)
+                max_bytes = unused_bytes + limits.MAX_EXCESS_PAYLOAD_BYTES_PER_USER
+                _check_payload_bytes(byte_count, self._caller_bytes[caller], max_bytes)
+            _check_payload_bytes(byte_count, self._used_bytes, limits.MAX_BUFFERED_PAYLOAD_BYTES)
             self._used_bytes += byte_count
+            self._caller_bytes[caller] += byte_count
 
-    def release(self, byte_count: int) -> None:
+    def release(self, caller: Caller, byte_count: int) -> None:
         with self._lock:
             self._used_bytes -= byte_count
+            self._caller_bytes[caller] -= byte_count
+
+
+def _check_payload_bytes(byte_count: int, used_bytes: int, max_bytes: int) -> None:
+    if used_bytes + byte_count > max_bytes:
+        raise OverloadedError(
+            f"cannot buffer a payload of {byte_count:,} bytes: {used_bytes:,} of {max_bytes:,} "
+            "are in use"
+        )

@@ -1,8 +1,10 @@
 """Authenticates data-port requests and dispatches them to handlers."""
 
 import asyncio
+import math
 import socket
 import threading
+import traceback
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -62,6 +64,7 @@ class DataServer:
         credentials: NodeCredentials,
         authenticate_token: Callable[[str], Caller],
         core_count: int = 1,
+        get_unused_store_bytes: Callable[[], int] = lambda: limits.MAX_BUFFERED_PAYLOAD_BYTES,
     ) -> None:
         self.endpoints: dict[str, Endpoint[Any, Any]] = {}
         self._handlers: dict[str, Callable[[Any, DataCall], Any]] = {}
@@ -73,8 +76,8 @@ class DataServer:
         self._credentials = credentials
         self._authenticate_token = authenticate_token
         self._table = ConnectionTable()
-        self._payload_budget = PayloadBudget()
-        self._caller_payloads = CallerBudget("payload", limits.MAX_PAYLOAD_BYTES)
+        self._payload_budget = PayloadBudget(get_unused_store_bytes)
+        self._caller_payloads = CallerBudget("payload", limits.MAX_PAYLOAD_BYTES, math.inf)
         self._user_messages = CallerBudget("message", limits.MAX_BUFFERED_MESSAGE_BYTES_PER_USER)
         self._payload_authorizers: dict[str, Callable[[Any, Caller], object]] = {}
         self.register(AUTHENTICATE, lambda request, call: Empty())
@@ -143,11 +146,13 @@ class DataServer:
                 request = self._decode_request(frame, caller)
                 if frame.payload_size and caller.kind is not Access.NODE:
                     self._admit_payload(frame, request, caller, resources)
-                payload = self._receive_payload(reader, resources)
+                payload = self._receive_payload(reader, caller, resources)
                 call = DataCall(
                     caller, payload, resources, connection.stream, connection.send_heartbeat
                 )
             except ShardwireError as error:
+                # The frames hold the part of the payload that has arrived.
+                traceback.clear_frames(error.__traceback__)
                 # The caller reads the error only after it has sent its whole payload.
                 reader.discard()
                 connection.send_frame(FAILURE, describe_error(frame.name, error))
@@ -212,17 +217,20 @@ class DataServer:
         authorize_payload(request, caller)
         resources.enter_context(self._caller_payloads.reserve_bytes(caller, frame.payload_size))
 
-    def _receive_payload(self, reader: PayloadReader, resources: ExitStack) -> memoryview:
+    def _receive_payload(
+        self, reader: PayloadReader, caller: Caller, resources: ExitStack
+    ) -> memoryview:
         size = reader.remaining_bytes
         if not size:
             return memoryview(b"")
+        self._payload_budget.check_size(size)
         payload = allocate_view(size)
         with ExitStack() as charges:
             # Only bytes that have arrived take memory, so only they count against other callers.
             for offset in range(0, size, LARGE_SEGMENT_BYTES):
                 reader.read_into(segment := payload[offset : offset + LARGE_SEGMENT_BYTES])
-                self._payload_budget.acquire(len(segment))
-                charges.callback(self._payload_budget.release, len(segment))
+                self._payload_budget.acquire(caller, len(segment))
+                charges.callback(self._payload_budget.release, caller, len(segment))
             resources.push(charges.pop_all())
         return payload
 
