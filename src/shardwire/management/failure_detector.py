@@ -55,9 +55,20 @@ def select_successors(members: Sequence[Member], node: int, count: int) -> list[
     return (after + before)[:count]
 
 
+def may_be_isolated(
+    own_domain: str, target: Member, peers: Sequence[Member], responders: Sequence[Member]
+) -> bool:
+    """Return whether no answer shows that this node and its failure domain reach the others."""
+    if any(peer.failure_domain not in (own_domain, target.failure_domain) for peer in peers):
+        return all(member.failure_domain == own_domain for member in responders)
+    # Without a third domain, a partition looks like the loss of the target's domain.
+    return bool(peers) and not responders
+
+
 class FailureDetector:
     def __init__(self, context: ControlContext) -> None:
         self._address = context.config.address
+        self._domain = context.config.failure_domain
         self._membership = context.membership
         self._context = context
         self._timeout = AdaptiveTimeout(_MIN_TIMEOUT_SECONDS, _MAX_TIMEOUT_SECONDS)
@@ -144,7 +155,10 @@ class FailureDetector:
         witnesses = [member for member in self._membership.list_members() if member.is_alive]
         if not witnesses:
             return True
-        if await self._run_probe(self._address, random.choice(witnesses)) is _ProbeResult.ALIVE:
+        # A witness in this node's failure domain may be cut off together with it.
+        remote_witnesses = [member for member in witnesses if member.failure_domain != self._domain]
+        witness = random.choice(remote_witnesses or witnesses)
+        if await self._run_probe(self._address, witness) is _ProbeResult.ALIVE:
             return True
         # The witnesses may all have failed too, with no live node left to report them. Then nobody
         # deletes this node's request.
@@ -162,7 +176,11 @@ class FailureDetector:
         if await self._run_probe(member.address) is _ProbeResult.ALIVE:
             self._silent_probe_count = 0
             return False
-        candidates = [other for other in self._successors if other.node != member.node]
+        candidates = [
+            other
+            for other in self._membership.list_members()
+            if other.is_alive and other.node not in (member.node, self._address.node)
+        ]
         peers = sample_members(candidates, _SAMPLED_PEER_COUNT)
         start_time, timeout = time.monotonic(), self._timeout.seconds
         results, peer_results = await asyncio.gather(
@@ -175,11 +193,17 @@ class FailureDetector:
             or max(time.monotonic() - start_time, self._timeout.seconds) > 1.2 * timeout
         ):
             return False
-        if peers and {*results, *peer_results} == {_ProbeResult.SILENT}:
+        probes = zip([member, *peers, *peers], [*results, *peer_results], strict=True)
+        responders = [other for other, result in probes if result is not _ProbeResult.SILENT]
+        if may_be_isolated(self._domain, member, peers, responders):
             # This node may be the one that is cut off. If so, the others report it first, which
-            # fences its own reports.
+            # fences its own reports. Each round reports twice as many nodes of its domain.
             self._silent_probe_count += 1
-            if self._silent_probe_count <= _MAX_SILENT_PROBE_COUNT:
+            domain_size = 1 + sum(other.failure_domain == self._domain for other in candidates)
+            extra_round_count = (
+                domain_size.bit_length() - 1 if domain_size <= len(candidates) else 0
+            )
+            if self._silent_probe_count <= _MAX_SILENT_PROBE_COUNT + extra_round_count:
                 return False
         await self._membership.report_failure(member)
         logger.warning("node %d does not answer heartbeats", member.node)
