@@ -526,11 +526,6 @@ def test_query_that_exceeds_its_timeout_raises_a_timeout_error(has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="JO17: A starved worker: updates take 4.5 s, in some runs",
-)
 @pytest.mark.idle_cores
 def test_small_updates_are_prompt_beside_a_starved_worker(has_trigger):
     """P3.a, known items 17 and 18: one worker is starved of CPU time. Fails intermittently."""

@@ -6,8 +6,8 @@ import os
 import signal
 import socket
 import sys
+import time
 from contextlib import suppress
-from pathlib import Path
 
 import msgspec
 
@@ -17,6 +17,7 @@ from shardwire.cluster.worker_health import WorkerHealth
 from shardwire.config import NodeConfig
 from shardwire.errors import ShardwireError
 from shardwire.node import worker
+from shardwire.node.starvation import StarvationDetector, list_thread_states, read_cpu_sample
 from shardwire.rpc.async_client import AsyncClient
 from shardwire.rpc.endpoint import Empty
 from shardwire.rpc.protocol import ErrorMessage, decode_json
@@ -94,14 +95,18 @@ class WorkerSupervisor:
     async def _kill_hung_worker(self, rpc: AsyncClient) -> None:
         assert self._pid is not None
         interval = 2 * _SAMPLE_SECONDS * self._config.poll_interval_scale
-        while await self._wait_for_answer(rpc, self._pid):
-            self.health.is_alive = True
+        detector = StarvationDetector()
+        while await self._wait_for_answer(rpc, self._pid, detector):
+            if not detector.is_starved(time.monotonic()):
+                self.health.is_alive = True
             await asyncio.sleep(interval)
         logger.error("killing the worker, which is hung")
         self.health.report_failure()
         os.kill(self._pid, signal.SIGKILL)
 
-    async def _wait_for_answer(self, rpc: AsyncClient, pid: int) -> bool:
+    async def _wait_for_answer(
+        self, rpc: AsyncClient, pid: int, detector: StarvationDetector
+    ) -> bool:
         """Return False if the worker is hung."""
         timeout = _MAX_BUSY_SAMPLE_COUNT * _SAMPLE_SECONDS
 
@@ -113,10 +118,16 @@ class WorkerSupervisor:
                 await asyncio.sleep(_SAMPLE_SECONDS)
 
         ping, blocked_count = asyncio.create_task(ping_worker()), 0
+        sample = read_cpu_sample(pid, reads_threads=False)
         try:
             for _ in range(_MAX_BUSY_SAMPLE_COUNT):
                 if (await asyncio.wait([ping], timeout=_SAMPLE_SECONDS))[0]:
                     return True
+                previous_sample, sample = sample, read_cpu_sample(pid, reads_threads=True)
+                detector.record_silence(previous_sample, sample)
+                if detector.is_starved(sample.time) and self.health.is_alive:
+                    logger.warning("the worker is starved of CPU time, and counts as failed")
+                    self.health.report_failure()
                 blocked_count = 0 if _is_runnable(pid) else blocked_count + 1
                 if blocked_count == _FAILURE_SAMPLE_COUNT:
                     self.health.report_failure()
@@ -169,8 +180,4 @@ class WorkerSupervisor:
 
 def _is_runnable(pid: int) -> bool:
     """Return whether a thread of the process runs, or waits for a core or for the kernel."""
-    for path in Path(f"/proc/{pid}/task").glob("*/stat"):
-        with suppress(OSError):
-            if path.read_bytes().rpartition(b") ")[2][:1] in (b"R", b"D"):
-                return True
-    return False
+    return any(state in (b"R", b"D") for state, _ in list_thread_states(pid))
