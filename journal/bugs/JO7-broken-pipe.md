@@ -2,8 +2,10 @@
 
 - **Found by:** A model that read the journal and the documents.
 - **Symptom:** One read failed after 20 s, without a fault.
-- **Cause:** Unknown. One suspected cause needs OpenSSL 3.4.
+- **Cause:** Unknown. Every socket error of a read already goes to the next holder or node.
 - **Fix:** None yet.
-- **Failed attempts:** Not reproduced with OpenSSL 3.0.19.
+- **Failed attempts:** A stale entry in OpenSSL's error queue could fail a thread's healthy
+  connections. That was not reproduced with OpenSSL 3.0.19, nor on bare sockets with OpenSSL 3.6.5
+  under Python 3.14.0 and 3.14.7.
 - **Test:** None.
 - **Cost:** None.

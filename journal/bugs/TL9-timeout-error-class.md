@@ -1,14 +1,13 @@
-# TL9: A query that times out raises `NodeUnreachableError`
+# TL9: A query that timed out raised `NodeUnreachableError`
 
 - **Found by:** A model that tested time limits.
 - **Symptom:** 19 of 24 long queries did so on saturated cores.
-- **Cause:** The control process's call timed out before the worker's timer, which starts after
-  compilation.
-- **Fix:** A call that fails after the statement's deadline raises `StatementTimeoutError`.
-- **Failed attempts:** That alone failed the test. The scan's deadline must also precede the
-  caller's, which a retry shortens.
-- **Test:** `test_query_that_exceeds_its_timeout_raises_a_timeout_error`.
-- **Cost:** None.
-
-The bug is still open. In one of two full test runs with this fix, 7 of 24 queries raised
-`NodeUnreachableError`, so the test is an expected failure again.
+- **Cause:** The error's type depended on which timer fired first: the worker's, the control
+  process's or the client's. On saturated cores, the later ones won.
+- **Fix:** No timer reports an unreachable node while the cluster answers. The control process raises
+  `StatementTimeoutError` or `OverloadedError`. The client raises `OverloadedError` if any of its
+  calls got a heartbeat or a response in the command's last 3 s.
+- **Failed attempts:** Margins between the timers left 7 of 24 wrong errors in one of two runs.
+- **Test:** `test_query_that_exceeds_its_timeout_raises_a_timeout_error`, and
+  `test_command_that_times_out_on_a_responsive_node_reports_overload`.
+- **Cost:** A cluster that falls silent within 3 s of a command's deadline is reported as overloaded.

@@ -503,11 +503,6 @@ def test_small_commands_are_prompt_10_seconds_after_an_overload(has_trigger):
 
 @with_control
 @pytest.mark.idle_cores
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=False,
-    reason="TL9: on saturated cores, a timeout can still raise NodeUnreachableError",
-)
 def test_query_that_exceeds_its_timeout_raises_a_timeout_error(has_trigger):
     """L7, C3: 24 long queries of different classes run at once, and in the control one."""
     query_count = 24 if has_trigger else 1

@@ -165,6 +165,19 @@ def test_refusal_is_reported_if_the_last_attempt_times_out(servers, client):
         client.call(endpoint, Text(), timeout=1)
 
 
+@pytest.mark.parametrize("may_speculate", [False, True])
+def test_command_that_times_out_on_a_responsive_node_reports_overload(servers, may_speculate):
+    endpoint = declare_endpoint("unfinished")
+    servers.control.register(
+        endpoint, lambda request, _: asyncio.sleep(TIMEOUT, request), may_speculate=may_speculate
+    )
+    arguments = [servers.address], servers.user_credentials, TIMEOUT
+    with closing(ControlClient(*arguments, sheddable_names=[endpoint.name])) as client:
+        client.call(ECHO, Text())
+        with pytest.raises(OverloadedError, match="timed out"):
+            client.call(endpoint, Text(), timeout=2.5)
+
+
 def test_command_stops_when_its_caller_disconnects_or_times_out(servers):
     connection = ControlConnection(servers.address, servers.user_credentials, TIMEOUT)
     headers = {"Authorization": f"Bearer {servers.user_credentials.token}"}
@@ -184,7 +197,9 @@ def test_calls_that_time_out_on_a_stalled_node_share_one_handshake(servers, clie
 
     class CountedConnection(ControlConnection):
         def __init__(self, *arguments):
-            connections.append(self)
+            # Clients of earlier tests may still renew their leases.
+            if arguments[0] == servers.address:
+                connections.append(self)
             super().__init__(*arguments)
 
     monkeypatch.setattr(control_pool, "ControlConnection", CountedConnection)

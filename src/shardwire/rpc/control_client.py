@@ -37,6 +37,8 @@ from shardwire.rpc.suspects import Suspects
 # Four heartbeat intervals. It grows after each timeout, so an overloaded cluster still answers.
 _INITIAL_INACTIVITY_TIMEOUT_SECONDS = 1.0
 _INACTIVITY_TIMEOUT_FACTOR = 1.5
+# A node on saturated cores can delay its heartbeats by this long.
+_MAX_BUSY_SILENCE_SECONDS = 3.0
 _INITIAL_RETRY_DELAY_SECONDS = 0.01
 _MAX_RETRY_DELAY_SECONDS = 0.5
 # The retry budget: all threads of a client share one delayed retry in each such interval.
@@ -117,6 +119,8 @@ class ControlClient:
         self._credentials = credentials
         self._timeout = timeout
         self._next_retry_time = 0.0
+        # Of the latest heartbeat or response, in any call.
+        self._answer_time = -math.inf
         self._idle = ConnectionPool[ControlConnection](ControlConnection.close)
         self._pools: dict[tuple[NodeAddress, int], ControlPool] = {}
         self._headers = {"Content-Type": "application/json", protocol.HEARTBEAT_HEADER: "1"}
@@ -218,6 +222,7 @@ class ControlClient:
                 if refusal is not None and time.monotonic() >= call.deadline:
                     # The refused attempts used up the time that this one lacked.
                     raise refusal from error
+                self._check_overload(call, error)
                 is_refusal = isinstance(error, OverloadedError | NodeUnreachableError)
                 refusal = error if is_refusal and error.__cause__ is None else None
                 is_discovery_due = time.monotonic() >= self._discovery_time
@@ -237,6 +242,24 @@ class ControlClient:
                 is_final = has_no_quorum and not (call.is_mutation and call.may_have_executed)
                 if is_final or time.monotonic() >= call.deadline:
                     raise
+
+    def _record_answer(self) -> None:
+        self._answer_time = time.monotonic()
+
+    def _check_overload(self, call: _Call, error: ShardwireError) -> None:
+        """A cluster that answers while a command times out is overloaded, not unreachable."""
+        min_answer_time = max(call.start_time, call.deadline - _MAX_BUSY_SILENCE_SECONDS)
+        if (
+            call.endpoint_name in self._sheddable_names
+            and call.get_shedder() is not None
+            and isinstance(error.__cause__, TimeoutError)
+            and time.monotonic() >= call.deadline
+            and self._answer_time > min_answer_time
+            and not call.catalog_failure_count
+        ):
+            raise OverloadedError(
+                f"{call.endpoint_name} exceeded its timeout, although the cluster answers: {error}"
+            ) from error
 
     def _wait_for_retry(self, delay: float, deadline: float) -> None:
         now = time.monotonic()
@@ -315,6 +338,7 @@ class ControlClient:
                 call.body,
                 headers,
                 call.get_timeout,
+                self._record_answer,
             )
         except BaseException:
             call.may_have_executed = True

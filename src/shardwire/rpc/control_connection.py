@@ -81,6 +81,7 @@ class ControlConnection:
         body: bytes,
         headers: Mapping[str, str],
         get_timeout: Callable[[bool], float],
+        report_answer: Callable[[], None] = lambda: None,
     ) -> tuple[int, bytes]:
         """Return the status and body. Each heartbeat calls get_timeout(is_queued) again."""
         self._set_timeout(get_timeout(False))
@@ -93,6 +94,7 @@ class ControlConnection:
                 received += self._receive_record()
             head, _, received = received.partition(HEAD_END)
             status, length = parse_head(head + HEAD_END)
+            report_answer()
         if length is None:
             raise ConnectionError("the HTTP response has no Content-Length")
         while len(received) < length:

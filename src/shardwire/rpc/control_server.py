@@ -209,10 +209,9 @@ class ControlServer:
             current_call.set(call)
             with _send_heartbeats(request, call):
                 routing = self._route_request(request, connection.stream, route)
-                is_cancellable = route is not None and route.is_cancellable
-                response = await (
-                    _cancel_if_abandoned(routing, call) if is_cancellable else routing
-                )
+                if route is not None and route.is_cancellable:
+                    routing = _cancel_if_abandoned(routing, call, not route.may_speculate)
+                response = await routing
         except Exception as error:
             if type(error) is errors.DataUnavailableError and self._is_isolated_for(route):
                 # The command began before the report. This class makes the client fail over.
@@ -307,7 +306,9 @@ class ControlServer:
         raise PermissionDeniedError("the request has neither a token nor a node certificate")
 
 
-async def _cancel_if_abandoned(routing: Awaitable[web.Response], call: ControlCall) -> web.Response:
+async def _cancel_if_abandoned(
+    routing: Awaitable[web.Response], call: ControlCall, may_commit: bool
+) -> web.Response:
     connection = call.connection
     timeout = asyncio.timeout(call.get_remaining_seconds() if connection.is_open else 0)
     try:
@@ -317,7 +318,8 @@ async def _cancel_if_abandoned(routing: Awaitable[web.Response], call: ControlCa
         if not timeout.expired():
             raise
         # A commit that has begun continues, so this error must not promise that nothing happened.
-        raise NodeUnreachableError("the request timed out, or its caller disconnected") from None
+        error_type = NodeUnreachableError if may_commit else OverloadedError
+        raise error_type("the request timed out, or its caller disconnected") from None
     finally:
         connection.timeout = None
 
