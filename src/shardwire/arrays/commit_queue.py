@@ -88,6 +88,7 @@ class CommitQueue:
         request: Mutation,
         build_change: BuildChange[Mutation],
         prepare_change: Callable[[Version], Awaitable[bool]] | None = None,
+        get_batch_builder: Callable[[], BuildChange[Mutation] | None] = lambda: None,
     ) -> Receipt:
         """Commit a change that shares blocks with the current version, exactly once.
 
@@ -96,6 +97,7 @@ class CommitQueue:
                 uncommitted changes of the group, and all requests queued with an equal function.
             prepare_change: Runs before each attempt, concurrently with other changes. If it
                 returns False, it is called again with the latest version.
+            get_batch_builder: Returns a function that replaces `build_change` in this attempt.
         """
         array, intent_id = request.array, request.intent_id
         transfer_deadline = time.monotonic() + _TRANSFER_WAIT_SECONDS
@@ -113,7 +115,8 @@ class CommitQueue:
                 self._queues[array] = {}
                 self._context.start_task(self._drain_queue(array))
             revision = states.open_revisions[intent_id]
-            entry = _Entry(request, build_change, state, revision, asyncio.Future())
+            builder = get_batch_builder() or build_change
+            entry = _Entry(request, builder, state, revision, asyncio.Future())
             entry = self._queues[array].setdefault(intent_id, entry)
             entry.caller_count += 1
             try:

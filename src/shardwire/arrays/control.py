@@ -10,7 +10,7 @@ from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
 
 
-def _classify_append(request: messages.AppendRowsRequest) -> Admission:
+async def _classify_append(request: messages.AppendRowsRequest, is_concurrent: bool) -> Admission:
     # A lower limit would shrink the commit groups, and so lower the throughput.
     return Admission("", MAX_GROUP_SIZE)
 

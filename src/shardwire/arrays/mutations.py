@@ -1,6 +1,7 @@
 """Authorizes, admits and audits mutations, and runs them on their array's commit node."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -84,9 +85,13 @@ def register_mutation(
     context: ControlContext,
     endpoint: Endpoint[Mutation, Receipt],
     handler: Callable[[Mutation], Awaitable[Receipt]],
-    classify_request: Callable[[Mutation], Admission] | None = None,
+    classify_request: Callable[[Mutation, bool], Awaitable[Admission]] | None = None,
 ) -> None:
-    """With `classify_request`, requests wait for admission, and `handler` can be cancelled."""
+    """With `classify_request`, requests wait for admission, and `handler` can be cancelled.
+
+    Its second argument tells whether the array has other requests to `endpoint` on this node.
+    """
+    request_counts = Counter[str]()
     run_locally = partial(_run_mutation, context, handler)
     auditor = _CommitAuditor(context, endpoint.name.rpartition(".")[2])
 
@@ -96,10 +101,16 @@ def register_mutation(
         route = partial(auditor.audit_commit, commit, request, caller)
         if classify_request is None:
             return await route()
-        shape, min_limit = classify_request(request)
-        command_class = endpoint.name, request.array, shape
-        async with context.server.admit_command(caller, command_class, min_limit):
-            return await route()
+        request_counts[request.array] += 1
+        try:
+            shape, min_limit = await classify_request(request, request_counts[request.array] > 1)
+            command_class = endpoint.name, request.array, shape, min_limit
+            async with context.server.admit_command(caller, command_class, min_limit):
+                return await route()
+        finally:
+            request_counts[request.array] -= 1
+            if not request_counts[request.array]:
+                del request_counts[request.array]
 
     async def handle_mutation(request: Mutation, caller: Caller) -> Receipt:
         validate_name("array", request.array)

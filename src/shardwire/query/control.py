@@ -7,7 +7,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from shardwire.arrays.access import load_current_version
-from shardwire.arrays.commit_queue import get_commit_queue
+from shardwire.arrays.commit_queue import MAX_GROUP_SIZE, get_commit_queue
 from shardwire.arrays.messages import Receipt
 from shardwire.arrays.mutations import Admission, register_mutation
 from shardwire.context import ControlContext
@@ -20,6 +20,7 @@ from shardwire.limits import MAX_COLUMN_COUNT, MAX_FILTER_LENGTH, MAX_QUERY_LENG
 from shardwire.query import messages
 from shardwire.query.authorization import authorize_query
 from shardwire.query.dispatch import scan_version
+from shardwire.query.mutation_batch import predict_batching
 from shardwire.query.mutation_change import MutationChange
 from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Caller
@@ -77,12 +78,16 @@ async def _run_mutation(
     request = replace(request, mutation=_bind_mutation(request.mutation, time.time()))
     with closing(MutationChange(context, request)) as change:
         return await get_commit_queue(context).commit_change(
-            request, change.build_change, change.prepare_change
+            request, change.build_change, change.prepare_change, change.get_batch_builder
         )
 
 
-def _classify_mutation(request: messages.MutateRequest) -> Admission:
-    return Admission(get_statement_shape(request.mutation.where or ""), _MIN_MUTATION_LIMIT)
+async def _classify_mutation(
+    context: ControlContext, request: messages.MutateRequest, is_concurrent: bool
+) -> Admission:
+    is_batched = is_concurrent and await predict_batching(context, request)
+    min_limit = MAX_GROUP_SIZE if is_batched else _MIN_MUTATION_LIMIT
+    return Admission(get_statement_shape(request.mutation.where or ""), min_limit)
 
 
 def _bind_mutation(mutation: messages.Mutation, unix_seconds: float) -> messages.Mutation:
@@ -98,9 +103,6 @@ def _bind_mutation(mutation: messages.Mutation, unix_seconds: float) -> messages
 
 def register_control(context: ControlContext) -> None:
     context.server.register(messages.QUERY, partial(_admit_query, context), may_speculate=True)
-    register_mutation(
-        context, messages.UPDATE, partial(_run_mutation, context, False), _classify_mutation
-    )
-    register_mutation(
-        context, messages.DELETE, partial(_run_mutation, context, True), _classify_mutation
-    )
+    classify = partial(_classify_mutation, context)
+    register_mutation(context, messages.UPDATE, partial(_run_mutation, context, False), classify)
+    register_mutation(context, messages.DELETE, partial(_run_mutation, context, True), classify)

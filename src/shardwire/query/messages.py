@@ -40,6 +40,10 @@ class Mutation(Struct, frozen=True):
     # Pairs of column name and SQL expression. None deletes the matching rows.
     assignments: tuple[tuple[str, str], ...] | None
 
+    @property
+    def text_length(self) -> int:
+        return len(self.where or "") + sum(len(text) for _, text in self.assignments or ())
+
 
 class MutateRequest(MutationRequest, frozen=True):
     mutation: Mutation
@@ -56,6 +60,9 @@ class RunQueryRequest(Struct, frozen=True):
 class MutationJob(Struct, frozen=True):
     ticket: WriteTicket
     mutation: Mutation
+    # If set, these apply in order. They assign the columns of `mutation`, which has the union of
+    # their filters, and no filter reads those columns.
+    steps: tuple[Mutation, ...] = ()
 
 
 class RunMutationRequest(Struct, frozen=True):
@@ -69,6 +76,8 @@ class RunMutationResponse(Struct, frozen=True):
     changed_shards: dict[int, StagedShard]
     row_count: int
     reused_age_seconds: float
+    # For each of MutationJob.steps.
+    step_row_counts: tuple[int, ...] = ()
 
 
 class ShardAssignment(Struct, frozen=True):
@@ -144,6 +153,8 @@ class MutateShardResponse(Struct, frozen=True):
     row_count: int
     # The age at the call's start of the oldest new extent that an earlier attempt had sealed.
     reused_age_seconds: float
+    # For each of MutationJob.steps.
+    step_row_counts: tuple[int, ...] = ()
 
 
 class MutateExtentsRequest(MutateShardRequest, frozen=True):
@@ -159,6 +170,8 @@ class Rewrite(Struct, frozen=True):
     extents: list[Extent]
     # The (node, store incarnation) pairs in which the new extents were sealed.
     incarnations: set[tuple[int, str]]
+    # For each of MutationJob.steps.
+    step_row_counts: tuple[int, ...] = ()
 
 
 class MutateExtentsResponse(Struct, frozen=True):

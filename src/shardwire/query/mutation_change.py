@@ -1,13 +1,9 @@
 """Builds the change of an update or a delete for the commit queue."""
 
 import asyncio
-import time
 from collections.abc import Sequence
-from functools import partial
 
-from shardwire.arrays.assembly import verify_staged_shards
 from shardwire.arrays.commit_queue import Change, CommitConflictError
-from shardwire.arrays.mutations import build_node_ticket
 from shardwire.cluster.tasks import discard_task
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
@@ -15,19 +11,21 @@ from shardwire.expressions import Filter
 from shardwire.manifest.pruning import list_excluded_shards
 from shardwire.model import Version
 from shardwire.query import messages
-from shardwire.query.dispatch import run_parser, scan_version
+from shardwire.query.mutation_batch import (
+    BatchBuilder,
+    BatchMember,
+    can_batch_mutation,
+    get_batch_members,
+)
 from shardwire.query.mutation_queue import QueuedMutation, get_mutation_queue
+from shardwire.query.mutation_scan import compile_plan, scan_for_change
 from shardwire.query.rebase import rebase_shards
-from shardwire.query.rewrite import MutationPlan, compile_mutation
 from shardwire.rpc.gates import get_statement_shape
-from shardwire.schema import serialize_schema
 
 # How long the array's other writers wait for the scan of the extents that they have changed. The
 # limit doubles after each failure, so that a loaded cluster does not starve the mutation.
 _FIRST_QUEUE_SECONDS = 0.125
 _MAX_QUEUE_SECONDS = 1.0
-# Copies that were sealed this recently need no check: a commit itself can take as long.
-_MAX_UNCHECKED_AGE_SECONDS = 1.0
 
 
 class MutationChange:
@@ -40,8 +38,14 @@ class MutationChange:
         self._rescan: asyncio.Task[Change] | None = None
         self._queue_seconds = _FIRST_QUEUE_SECONDS
         self._queued: QueuedMutation | None = None
+        self._batch_builder: BatchBuilder | None = None
+        self._batch_member = BatchMember(request.intent_id)
+
+    def get_batch_builder(self) -> BatchBuilder | None:
+        return self._batch_builder
 
     def close(self) -> None:
+        get_batch_members(self._context).discard(self._batch_member)
         if self._queued is not None:
             get_mutation_queue(self._context).leave(self._queued)
         if self._rescan is not None:
@@ -49,15 +53,32 @@ class MutationChange:
 
     async def prepare_change(self, version: Version) -> bool:
         """Return False after waiting for other mutations, which have made `version` stale."""
+        queue, mutation = get_mutation_queue(self._context), self._request.mutation
+        if self._queued and self._queued.is_batched and self._batch_member.has_failed:
+            queue.leave(self._queued)
+            self._queued = self._batch_builder = None
         if self._queued is None:
-            excluded = list_excluded_shards(version.shards, await self._compile_filter(version))
+            plan = await compile_plan(mutation, version)
+            excluded = list_excluded_shards(version.shards, plan.filter)
             self._queued = QueuedMutation(
                 version.array,
                 get_statement_shape(self._request.mutation.where or ""),
                 frozenset(range(len(version.shards))) - excluded,
             )
-            if await get_mutation_queue(self._context).enter(self._queued):
+            if (
+                queue.list_conflicts(self._queued)
+                and not self._batch_member.has_failed
+                and can_batch_mutation(mutation, plan, version)
+            ):
+                self._queued.is_batched = True
+                self._batch_builder = BatchBuilder(
+                    self._context, version.schema, plan.assigned_indices
+                )
+                get_batch_members(self._context).add(self._batch_member)
+            if await queue.enter(self._queued):
                 return False
+        if self._queued.is_batched:
+            return True
         if rescan := self._rescan:
             self._rescan = None
             try:
@@ -96,43 +117,8 @@ class MutationChange:
         return None if shards is None else change._replace(shards=shards)
 
     async def _compile_filter(self, version: Version) -> Filter | None:
-        return (await self._compile_plan(version)).filter
-
-    async def _compile_plan(self, version: Version) -> MutationPlan:
-        mutation = self._request.mutation
-        text_length = len(mutation.where or "") + sum(
-            len(text) for _, text in mutation.assignments or ()
-        )
-        return await run_parser(partial(compile_mutation, mutation, version.schema), text_length)
+        return (await compile_plan(self._request.mutation, version)).filter
 
     async def _scan_for_change(self, version: Version) -> Change:
-        plan = await self._compile_plan(version)
-        context, request, start_time = self._context, self._request, time.monotonic()
-        scan_revision = context.membership.revision
-        ticket = build_node_ticket(context, version, request.intent_id)
-        job = messages.MutationJob(ticket, request.mutation)
-        message = messages.RunMutationRequest(job, request.timeout, version)
-        response = await scan_version(
-            context, version, messages.RUN_MUTATION, message, request.timeout, ticket.holder
-        )
-        seconds = time.monotonic() - start_time
-        staged = response.changed_shards
-        member_revision = context.membership.revision
-        is_recent = (
-            seconds < _MAX_UNCHECKED_AGE_SECONDS
-            and not response.reused_age_seconds
-            and member_revision == scan_revision
-        )
-        verified = await verify_staged_shards(
-            context,
-            ticket,
-            list(staged.values()),
-            checks_holders=not is_recent,
-            base=version.shards,
-        )
-        changed = dict(zip(staged, verified, strict=True))
-        shards = tuple(changed.get(index, shard) for index, shard in enumerate(version.shards))
-        has_new_schema = response.row_count and plan.next_schema is not plan.schema
-        schema = serialize_schema(plan.next_schema) if has_new_schema else None
-        self._latest_scan = version, Change(shards, [response.row_count], member_revision, schema)
+        self._latest_scan = version, await scan_for_change(self._context, version, [self._request])
         return self._latest_scan[1]

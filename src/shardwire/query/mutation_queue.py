@@ -20,6 +20,8 @@ class QueuedMutation:
     array: str
     filter_shape: str
     shard_indices: frozenset[int]
+    # Set if it is scanned inside the commit queue, where it conflicts with no other such mutation.
+    is_batched: bool = False
     start_time: float | None = None
     ended: asyncio.Future[None] = field(default_factory=asyncio.Future)
 
@@ -28,13 +30,18 @@ class MutationQueue:
     def __init__(self) -> None:
         self._mutations: dict[QueuedMutation, None] = {}
 
-    async def enter(self, mutation: QueuedMutation) -> bool:
-        """Return whether the mutation waited. Call `leave` also after a cancellation."""
-        earlier = [
+    def list_conflicts(self, mutation: QueuedMutation) -> list[QueuedMutation]:
+        return [
             other
             for other in self._mutations
-            if other.array == mutation.array and other.shard_indices & mutation.shard_indices
+            if other.array == mutation.array
+            and other.shard_indices & mutation.shard_indices
+            and not (other.is_batched and mutation.is_batched)
         ]
+
+    async def enter(self, mutation: QueuedMutation) -> bool:
+        """Return whether the mutation waited. Call `leave` also after a cancellation."""
+        earlier = self.list_conflicts(mutation)
         self._mutations[mutation] = None
         has_waited = False
         for other in reversed(earlier):

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Mapping, MutableMapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping, MutableMapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
@@ -15,6 +15,7 @@ from shardwire.arrays.messages import ShardProof, StagedShard
 from shardwire.cluster.tasks import run_all
 from shardwire.context import WorkerContext
 from shardwire.encoding import NO_ROWS, Selections
+from shardwire.encoding import Indices as RowIndices
 from shardwire.errors import DataUnavailableError
 from shardwire.expressions.expression import limit_value_bytes
 from shardwire.expressions.filters import list_selected_rows
@@ -25,7 +26,7 @@ from shardwire.query import messages
 from shardwire.query.messages import MutateExtentsRequest, MutateShardRequest, Rewrite
 from shardwire.query.replacement import ReplacementWriter
 from shardwire.query.results import QueryMemory
-from shardwire.query.rewrite import MutationPlan, RewrittenBlocks, compile_mutation
+from shardwire.query.rewrite import MutationPlan, RewrittenBlocks, compile_mutation, count_step_rows
 from shardwire.query.scatter import Scatter
 from shardwire.rpc.data_server import DataCall
 from shardwire.scan.dispatcher import BatchResult, Indices
@@ -82,6 +83,7 @@ class MutationService:
                 {index: shard for index, shard in shards if shard is not None},
                 sum(response.row_count for response in responses),
                 max((response.reused_age_seconds for response in responses), default=0.0),
+                _sum_step_counts(response.step_row_counts for response in responses),
             )
 
         return mutate_shards()
@@ -138,6 +140,7 @@ class MutationService:
             await self._run_writer(scan, partial(self._stage_shard, request, manifest, rewrites)),
             sum(rewrite.row_count for rewrite in rewrites.values()),
             max(start_time - rewrite_time for _, rewrite_time in changes.values()),
+            _sum_step_counts(rewrite.step_row_counts for rewrite in rewrites.values()),
         )
 
     async def _rewrite_batch(
@@ -154,23 +157,43 @@ class MutationService:
             for position in np.flatnonzero(selections.offsets != NO_ROWS).tolist():
                 matches[extents.ids[position]] = selections, position
 
+        def select_step_rows(position: int) -> list[tuple[MutationPlan, RowIndices | None]]:
+            extent, steps = request.batch.take_extents([position]), []
+            for mutation in request.job.steps:
+                step = compile_mutation(mutation, request.job.ticket.schema)
+                selections = select_rows(context.store, extent, len(plan.schema), step.filter)
+                steps.append((step, list_selected_rows(selections, 0)))
+            return steps
+
         def rewrite_extent(position: int) -> None:
             index = request.extent_indices[position]
             base = load_manifest(context, request.assignment.shard)[index]
             rows = list_selected_rows(*matches[base.id])
             compute_blocks = limit_value_bytes(self._max_value_bytes)(plan.rewrite_extent)
+            try:
+                select_steps = partial(select_step_rows, position)
+                steps = scan.job.run_task(select_steps) if request.job.steps else []
+            except DataUnavailableError:
+                report.missing.append(position)
+                return
             with ExitStack() as resources:
                 output = resources.enter_context(Reservation(self._output_memory, scan.job))
                 try:
                     stored = resources.enter_context(context.store.open(base.id))
                     blocks = _compute_output(
-                        scan.job, output, partial(compute_blocks, base, stored.get_block, rows)
+                        scan.job,
+                        output,
+                        partial(compute_blocks, base, stored.get_block, rows, steps),
                     )
                 except DataUnavailableError:
                     report.missing.append(position)
                     return
                 row_count = base.row_count if rows is None else len(rows)
-                rewrites[position] = Rewrite(row_count, *writer.write_extents(base, index, blocks))
+                rewrites[position] = Rewrite(
+                    row_count,
+                    *writer.write_extents(base, index, blocks),
+                    count_step_rows(base, steps),
+                )
 
         async def run_rewrite(position: int) -> None:
             async with writer_slots:
@@ -213,6 +236,11 @@ def _compute_output(
     while isinstance(result := job.run_task(compute_or_measure), int):
         output.reserve_bytes(result)
     return result
+
+
+def _sum_step_counts(counts: Iterable[tuple[int, ...]]) -> tuple[int, ...]:
+    """A shard without matching rows has no counts."""
+    return tuple(map(sum, zip(*filter(None, counts), strict=True)))
 
 
 def _measure_outcomes(outcomes: _Outcomes) -> int:

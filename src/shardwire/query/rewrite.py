@@ -62,12 +62,20 @@ class MutationPlan:
         self._assignments = None
         if mutation.assignments is not None:
             self._assignments = _compile_assignments(mutation.assignments, schema)
+        self.assigned_indices = frozenset(self._assignments or ())
         self.next_schema = _add_enum_constants(schema, self._assignments or {})
 
     def rewrite_extent(
-        self, base: Extent, get_block: GetBlock, indices: Indices | None
+        self,
+        base: Extent,
+        get_block: GetBlock,
+        indices: Indices | None,
+        steps: Sequence[tuple["MutationPlan", Indices | None]] = (),
     ) -> RewrittenBlocks:
-        """`get_block` verifies a block of `base`, and `indices` are the matching stored rows."""
+        """`get_block` verifies a block of `base`, and `indices` are the matching stored rows.
+
+        `steps` has the plan and the matching rows for each of MutationJob.steps.
+        """
         if self._assignments is None and (indices is None or len(indices) == base.row_count):
             return RewrittenBlocks({}, [])
         get_block, column_count = cache(get_block), len(self.schema)
@@ -76,14 +84,26 @@ class MutationPlan:
             is_deleted = decode_deletion_vector(get_block(column_count), len(is_deleted))
         is_match, was_live = np.zeros_like(is_deleted), ~is_deleted
         is_match[slice(None) if indices is None else indices] = True
+        changed: dict[int, Block] = {}
+
+        def get_latest_block(index: int) -> Block:
+            return changed[index] if index in changed else get_block(index)
+
         if self._assignments is None:
             is_deleted |= is_match
-            changed = {column_count: encode_deletion_vector(is_deleted)}
+            changed[column_count] = encode_deletion_vector(is_deleted)
             lineage = select_lineage(base, list_live_rows(is_deleted[was_live]))
         else:
-            changed = self._assign_columns(self._assignments, get_block, len(is_deleted), indices)
+            for plan, rows in steps or [(self, indices)]:
+                if rows is None or len(rows) or not steps:
+                    changed |= plan._assign_columns(
+                        plan._assignments or {},
+                        get_latest_block,
+                        len(is_deleted),
+                        rows,
+                    )
             lineage = mark_changed_rows(base, is_match[was_live])
-        blocks = [changed[i] if i in changed else get_block(i) for i in range(column_count)]
+        blocks = list(map(get_latest_block, range(column_count)))
         live_indices = list_live_rows(is_deleted) if is_deleted.any() else None
         return RewrittenBlocks(changed, blocks, live_indices, lineage)
 
@@ -123,6 +143,20 @@ class MutationPlan:
 )
 def compile_mutation(mutation: Mutation, serialized_schema: bytes) -> MutationPlan:
     return MutationPlan(mutation, deserialize_schema(serialized_schema))
+
+
+def count_step_rows(
+    base: Extent, steps: Sequence[tuple[MutationPlan, Indices | None]]
+) -> tuple[int, ...]:
+    """Return the row count of each step. A row that several delete counts for the first."""
+    counts, live_count = [], base.row_count
+    is_deleted = np.zeros(base.row_count + base.deleted_count if steps else 0, np.bool_)
+    for plan, rows in steps:
+        counts.append(live_count if rows is None else int(np.count_nonzero(~is_deleted[rows])))
+        if not plan.assigned_indices:
+            is_deleted[slice(None) if rows is None else rows] = True
+            live_count -= counts[-1]
+    return tuple(counts)
 
 
 def _compile_assignments(
