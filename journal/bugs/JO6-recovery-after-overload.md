@@ -1,12 +1,15 @@
-# JO6: commands stay late after an overload (open)
+# JO6: Commands stayed late after an overload
 
 - **Found by:** The chaos checker, and a model that tested time limits.
-- **Symptom:** 10 to 20 s after a burst of 1,440 threads, unrelated updates take 29 s and queries
+- **Symptom:** 10 to 20 s after a burst of 1,440 threads, unrelated updates took 29 s and queries
   8.8 s.
-- **Cause:** No process reaches the shedding limit, and each class keeps its minimum concurrency
-  while the backlog drains.
-- **Attempts:** On a starved host, a user's backlogged classes shared slots. With two slots, updates
-  took 13 s. With one, the case passed in its only run, at 1.9 s. That was not kept, because one
-  long query would then block all the user's backlogged classes. Bounding the time for which a
-  command holds the slot is untried.
-- **Test:** `test_small_commands_are_prompt_10_seconds_after_an_overload`, expected to fail.
+- **Cause:** No process reached the shedding limit, and each class kept its minimum concurrency
+  while the backlog drained. The unrelated updates then queued behind each other (GL1).
+- **Fix:** On a host without a free core, a user's commands older than 2 s share one gate, and each
+  holds its slot for at most 1 s.
+- **Failed attempts:** One such gate for each endpoint, without the fix of GL1, left updates at 8 and
+  11 s.
+- **Test:** `test_small_commands_are_prompt_10_seconds_after_an_overload`, and
+  `tests/overload/test_overdue_commands.py`.
+- **Cost:** In one run each, the burst's last command ended 42 to 48 s after its start, against 36 to
+  42 s before.

@@ -10,7 +10,7 @@ import re
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Hashable
-from contextlib import asynccontextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager, suppress
 
 from shardwire import limits
 from shardwire.errors import OverloadedError
@@ -26,6 +26,12 @@ _SLOW_SECONDS = 1.0
 _RESERVED_TIMEOUT_FRACTION = 0.1
 # The classes of a user beyond this count share one gate for each endpoint.
 _MAX_CLASS_COUNT = 32
+# A backlog in many classes would take all cores from new commands. So on a host without a free
+# core, a user's commands of this age also pass one gate that all classes share.
+_OVERDUE_SECONDS = 2.0
+_OVERDUE_CLASS = object()
+_MIN_OVERDUE_LIMIT = 4
+_MIN_BACKLOGGED_CLASS_COUNT = 3
 _LITERALS = re.compile(r"(?:'[^']*'|\b\d[\d.]*|[\s,-])+")
 _MAX_SHAPE_LENGTH = 2000
 
@@ -65,16 +71,14 @@ class _Gate:
         self.running_count = 0
         self.waiters = Backlog[_Waiter]()
 
-    async def enter(self, start_time: float, timeout: float, process_id: str | None) -> float:
-        """Return the seconds in the queue."""
+    async def enter(self, start_time: float, timeout: float, process_id: str | None) -> None:
         if self.running_count < int(self._limit):
             self.running_count += 1
-            return 0.0
+            return
         if len(self.waiters) >= limits.MAX_QUEUED_COMMANDS:
             self.waiters.pop_oldest().set_exception(self._build_error("before its queue was full"))
         now, waiter = time.monotonic(), _Waiter()
         waiter.process_id = process_id
-        timeout *= 1 - _RESERVED_TIMEOUT_FRACTION
         self.waiters.add(waiter, start_time, now + timeout)
         try:
             await asyncio.wait([waiter], timeout=timeout)
@@ -82,13 +86,12 @@ class _Gate:
             if not waiter.done():
                 self.waiters.remove(waiter)
             elif waiter.exception() is None:
-                self._release_slot()
+                self.release_slot()
             raise
         if not waiter.done():
             self.waiters.remove(waiter)
             raise self._build_error(f"within {timeout:.3g} s")
         waiter.result()
-        return time.monotonic() - now
 
     def shed_stale_commands(self, process_id: str) -> None:
         for waiter in self.waiters.list_stale(time.monotonic()):
@@ -102,9 +105,9 @@ class _Gate:
             self._limit = max(self._limit - 1, self._min_limit / divisor, 1)
         elif self.waiters:
             self._limit = min(self._limit + 0.5, _MAX_LIMIT)
-        self._release_slot()
+        self.release_slot()
 
-    def _release_slot(self) -> None:
+    def release_slot(self) -> None:
         self.running_count -= 1
         while self.waiters and self.running_count < int(self._limit):
             self.running_count += 1
@@ -131,6 +134,12 @@ class CommandGates:
         for gate in self._gates.get(user, {}).values():
             gate.shed_stale_commands(process_id)
 
+    def _limits_overdue_commands(self, gates: dict[Hashable, _Gate]) -> bool:
+        if (overdue_gate := gates.get(_OVERDUE_CLASS)) and overdue_gate.waiters:
+            return True
+        backlog_count = sum(bool(gate.waiters) for gate in gates.values())
+        return backlog_count >= _MIN_BACKLOGGED_CLASS_COUNT and self._cpu.is_starved()
+
     @asynccontextmanager
     async def admit_command(
         self,
@@ -142,19 +151,40 @@ class CommandGates:
         process_id: str | None,
     ) -> AsyncIterator[float]:
         """Yield the seconds that the command waited, or raise OverloadedError within `timeout`."""
+        arrival_time = time.monotonic()
+        deadline = arrival_time + timeout * (1 - _RESERVED_TIMEOUT_FRACTION)
         gates = self._gates[user]
-        if command_class not in gates and len(gates) >= _MAX_CLASS_COUNT:
-            # The classes of an endpoint that has several are tuples, which start with its name.
-            command_class = command_class[:1] if isinstance(command_class, tuple) else None
-        if (gate := gates.get(command_class)) is None:
-            gate = gates[command_class] = _Gate(min_limit, self._cpu)
-        try:
-            wait_seconds = await gate.enter(start_time, timeout, process_id)
+
+        async def enter_gate(key: Hashable, slot: ExitStack) -> _Gate:
+            limit = _MIN_OVERDUE_LIMIT if key is _OVERDUE_CLASS else min_limit
+            if key is not _OVERDUE_CLASS and key not in gates and len(gates) >= _MAX_CLASS_COUNT:
+                # The classes of an endpoint that has several are tuples, which start with its name.
+                key = key[:1] if isinstance(key, tuple) else None
+            gate = gates.get(key) or gates.setdefault(key, _Gate(limit, self._cpu))
+
+            def remove_idle_gate() -> None:
+                if not gate.running_count and gates.get(key) is gate:
+                    del gates[key]
+
+            slot.callback(remove_idle_gate)
+            await gate.enter(start_time, max(deadline - time.monotonic(), 0), process_id)
+            return gate
+
+        def hold_slot(gate: _Gate, slot: ExitStack) -> None:
             admission_time = time.monotonic()
-            try:
-                yield wait_seconds
-            finally:
-                gate.leave(time.monotonic() - admission_time)
-        finally:
-            if not gate.running_count and gates.get(command_class) is gate:
-                del gates[command_class]
+            slot.callback(lambda: gate.leave(time.monotonic() - admission_time))
+
+        with ExitStack() as overdue_slot, ExitStack() as class_slot:
+            gate = await enter_gate(command_class, class_slot)
+            is_overdue = time.monotonic() - start_time >= _OVERDUE_SECONDS
+            if is_overdue and self._limits_overdue_commands(gates):
+                # New commands of the class must not wait behind the other classes' backlog.
+                gate.release_slot()
+                class_slot.close()
+                hold_slot(await enter_gate(_OVERDUE_CLASS, overdue_slot), overdue_slot)
+                # A long command must not block the other classes.
+                timer = asyncio.get_running_loop().call_later(_SLOW_SECONDS, overdue_slot.close)
+                overdue_slot.callback(timer.cancel)
+                gate = await enter_gate(command_class, class_slot)
+            hold_slot(gate, class_slot)
+            yield time.monotonic() - arrival_time

@@ -1,0 +1,54 @@
+"""On a host without a free core, the overdue commands of all classes share one gate."""
+
+import asyncio
+import time
+
+import pytest
+
+from shardwire.rpc import gates
+
+CLASS_COUNT = 10
+
+
+@pytest.mark.parametrize(("is_starved", "expected_count"), [(True, 4), (False, CLASS_COUNT)])
+def test_backlog_of_many_classes_leaves_room_for_new_commands(
+    monkeypatch, is_starved, expected_count
+):
+    monkeypatch.setattr(gates._CpuMonitor, "is_starved", lambda self: is_starved)
+    asyncio.run(check_backlog(is_starved, expected_count))
+
+
+async def check_backlog(is_starved, expected_count):
+    command_gates, started = gates.CommandGates(), []
+    first_ends, backlog_ends = asyncio.Event(), asyncio.Event()
+
+    async def run_command(index, age, end):
+        start_time = time.monotonic() - age
+        async with command_gates.admit_command("ann", ("query", index), 1, start_time, 60, None):
+            started.append(age)
+            await end.wait()
+
+    async def run_ready_tasks():
+        for _ in range(20):
+            await asyncio.sleep(0)
+
+    def start_commands(age, end):
+        return [asyncio.create_task(run_command(i, age, end)) for i in range(CLASS_COUNT)]
+
+    tasks = start_commands(0, first_ends) + start_commands(5, backlog_ends)
+    tasks += start_commands(5, backlog_ends)
+    await run_ready_tasks()
+    first_ends.set()
+    await run_ready_tasks()
+    assert started.count(5) == expected_count
+
+    if is_starved:
+        await asyncio.wait_for(asyncio.gather(*start_commands(0, first_ends)[4:]), 30)
+    # Long commands give up their shared slots.
+    async with asyncio.timeout(30):
+        while started.count(5) <= 4:
+            await asyncio.sleep(0.05)
+    backlog_ends.set()
+    await asyncio.gather(*tasks)
+    await run_ready_tasks()
+    assert not command_gates._gates["ann"]
