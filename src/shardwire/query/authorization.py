@@ -8,6 +8,7 @@ from weakref import WeakValueDictionary
 
 from shardwire.arrays.access import authorize_array
 from shardwire.context import ControlContext
+from shardwire.expressions.caching import cache_compilation
 from shardwire.query.dispatch import run_parser
 from shardwire.query.statement import get_array_name, parse_select
 from shardwire.rpc.endpoint import Caller
@@ -19,8 +20,10 @@ _FROM_PATTERN = re.compile(
     r'(?i)from\b(?:\s+([a-z_]\w*(?:\.\w+)*|"[\w.:@+=-]+")(?=\s*(?:;|\Z)|\s+(?:\w|--)))?'
 )
 
-# By user. A thread exists while that user has a long query to parse.
-_executors = WeakValueDictionary[str, ThreadPoolExecutor]()
+# Each parser thread competes with the event loop for the GIL, and holds a large syntax tree.
+_executor = ThreadPoolExecutor(1, "parser")
+# A user has one query in the executor's queue, so users take turns.
+_user_locks = WeakValueDictionary[str, asyncio.Lock]()
 
 
 async def authorize_query(context: ControlContext, caller: Caller, sql: str) -> str:
@@ -30,8 +33,8 @@ async def authorize_query(context: ControlContext, caller: Caller, sql: str) -> 
     else:
         await _authorize_candidates(context, caller, sql)
         # The parser holds the GIL for seconds and cannot be cancelled, unlike a queued call.
-        executor = _executors.setdefault(caller.name, ThreadPoolExecutor(1, "parser"))
-        array = await asyncio.get_running_loop().run_in_executor(executor, _parse_array_name, sql)
+        async with _user_locks.setdefault(caller.name, asyncio.Lock()):
+            array = await asyncio.wrap_future(_executor.submit(_parse_long_query, sql, b""))
     await authorize_array(context, caller, "read", array)
     return array
 
@@ -44,6 +47,11 @@ async def _authorize_candidates(context: ControlContext, caller: Caller, sql: st
             if await context.authorizer.is_allowed(caller, "read", name):
                 return
         await authorize_array(context, caller, "read", names[-1])
+
+
+@cache_compilation(get_schema_key=bytes)
+def _parse_long_query(sql: str, schema: bytes) -> str:
+    return _parse_array_name(sql)
 
 
 def _parse_array_name(sql: str) -> str:
