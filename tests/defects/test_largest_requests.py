@@ -1,5 +1,6 @@
 """L10, L6: no request within the limits exhausts a node, or delays another user by 2 s."""
 
+import os
 import time
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
@@ -9,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from shardwire import limits
+from shardwire import InsufficientMemoryError, limits
 from shardwire.rpc.control_client import ControlClient
 from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.endpoint import Access
@@ -53,11 +54,15 @@ class CompleteRequestGenerator(RequestGenerator):
 
 
 def iterate_enlarged_values(value):
-    """Yield copies of value in which one string or list fills the request."""
+    """Yield copies of value in which one number is huge, or one sequence fills the request."""
     if isinstance(value, str):
         yield "a" * MAX_FIELD_BYTES
     elif isinstance(value, bytes):
         yield bytes(MAX_FIELD_BYTES * 3 // 4)
+    elif isinstance(value, float):
+        yield 1e300
+    elif type(value) is int:
+        yield from (2**31 - 1, 2**63 - 1)
     elif isinstance(value, dict):
         for key, item in value.items():
             yield from (value | {key: each} for each in iterate_enlarged_values(item))
@@ -119,6 +124,42 @@ def test_longest_filter_in_each_statement():
         assert client.update("target", {"y": "1"}, where=where) == 1
         client.refresh("copy").wait(MAX_REQUEST_SECONDS)
         assert client.delete("target", where=where) == 1
+
+
+def test_longest_assignments():
+    branches = " ".join(f"WHEN x={index} THEN 1" for index in range(limits.MAX_QUERY_LENGTH // 21))
+    expression = f"CASE {branches} END".ljust(limits.MAX_QUERY_LENGTH)
+    with enforce_resource_limits() as (_, client):
+        client.write("target", {"x": [1, 2], "y": [0, 0]})
+        assert client.update("target", {"y": expression}, where="x = 1") == 1
+
+
+def test_widest_select_list_and_deepest_expression():
+    outputs = ", ".join(f"x + {index} AS c{index}" for index in range(limits.MAX_COLUMN_COUNT))
+    depth = limits.MAX_FILTER_DEPTH - 1
+    where = "coalesce(" * depth + "x" + ", 0)" * depth + " = 1"
+    with enforce_resource_limits() as (_, client):
+        assert client.query(f"SELECT {outputs} FROM small").shape == (100, limits.MAX_COLUMN_COUNT)
+        assert client.read("small", where=where).read_all().num_rows == 1
+
+
+def test_largest_pull_request_with_a_large_schema():
+    name_length = limits.MAX_PULL_REQUEST_BYTES // limits.MAX_COLUMN_COUNT - 3
+    names = [f"c{index}".ljust(name_length, "x") for index in range(limits.MAX_COLUMN_COUNT)]
+    table = pa.table({name: [1] for name in names}, metadata={"text": os.urandom(130_000)})
+    with enforce_resource_limits() as (_, client):
+        client.write("target", table)
+        client.pull(CLUSTER, "target", name="copy", columns=names).wait(MAX_REQUEST_SECONDS)
+        status = client.refresh("copy").wait(MAX_REQUEST_SECONDS)
+        assert status.request.columns == tuple(names)
+        assert len(client.list_transfers()) == 2
+
+
+def test_largest_value_on_a_smaller_node():
+    value = os.urandom(1 << 20) * (limits.MAX_VALUE_BYTES >> 20)
+    table = pa.table({"x": pa.array([value], pa.large_binary())})
+    with enforce_resource_limits() as (_, client), pytest.raises(InsufficientMemoryError):
+        client.write("target", table)
 
 
 def test_largest_key_count():
