@@ -5,8 +5,14 @@ import threading
 import time
 from unittest.mock import AsyncMock
 
+import pyarrow as pa
+
+from shardwire.limits import MAX_QUERY_LENGTH
 from shardwire.query import authorization
+from shardwire.query.messages import Mutation
+from shardwire.query.rewrite import compile_mutation
 from shardwire.rpc.endpoint import Access, Caller
+from shardwire.schema import serialize_schema
 
 
 def test_long_queries_of_all_users_take_turns_on_one_thread(monkeypatch):
@@ -33,3 +39,12 @@ def test_long_queries_of_all_users_take_turns_on_one_thread(monkeypatch):
     monkeypatch.setattr(authorization, "authorize_array", AsyncMock())
     assert asyncio.run(authorize_queries("aaabc")) == list("aaabc")
     assert (len(threads), names) == (1, list("abcaa"))
+
+
+def test_cache_of_updates_is_bounded_by_text_length():
+    """GM2"""
+    schema = serialize_schema(pa.schema({"x": pa.int64()}))
+    mutations = [Mutation(None, (("x", str(i).ljust(MAX_QUERY_LENGTH)),)) for i in range(9)]
+    plans = [compile_mutation(mutation, schema) for mutation in mutations]
+    assert compile_mutation(mutations[-1], schema) is plans[-1]
+    assert compile_mutation(mutations[0], schema) is not plans[0]

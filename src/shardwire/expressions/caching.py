@@ -12,6 +12,7 @@ from cachetools import LRUCache, cached
 from shardwire.limits import MAX_FILTER_LENGTH
 from shardwire.schema import compute_cache_weight
 
+Text = TypeVar("Text")
 Schema = TypeVar("Schema")
 Result = TypeVar("Result")
 
@@ -24,25 +25,28 @@ _long_text_lock = threading.RLock()
 
 def cache_compilation(
     get_schema_key: Callable[[Any], Hashable],
-) -> Callable[[Callable[[str, Schema], Result]], Callable[[str, Schema], Result]]:
+    get_length: Callable[[Any], int] = len,
+) -> Callable[[Callable[[Text, Schema], Result]], Callable[[Text, Schema], Result]]:
     """Decorate a function of a text and a schema. Equal concurrent calls wait for the first."""
 
-    def decorate(compile_text: Callable[[str, Schema], Result]) -> Callable[[str, Schema], Result]:
+    def decorate(
+        compile_text: Callable[[Text, Schema], Result],
+    ) -> Callable[[Text, Schema], Result]:
         @cached(
             LRUCache(_CACHED_TEXT_LENGTH, itemgetter(1)),
             key=lambda text, schema: (text, get_schema_key(schema)),
             condition=threading.Condition(),
         )
-        def compile_entry(text: str, schema: Schema) -> tuple[Result, int]:
+        def compile_entry(text: Text, schema: Schema) -> tuple[Result, int]:
             weight = compute_cache_weight(schema, _CACHED_TEXT_LENGTH)
-            if len(text) <= _SHORT_TEXT_LENGTH:
+            if get_length(text) <= _SHORT_TEXT_LENGTH:
                 return compile_text(text, schema), max(weight, _SHORT_TEXT_LENGTH)
             with _long_text_lock:
                 # Collections of the growing syntax tree would take over half of the time.
                 was_enabled = gc.isenabled()
                 gc.disable()
                 try:
-                    return compile_text(text, schema), max(weight, len(text))
+                    return compile_text(text, schema), max(weight, get_length(text))
                 finally:
                     if was_enabled:
                         gc.enable()

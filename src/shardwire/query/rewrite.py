@@ -1,6 +1,5 @@
 """Computes the blocks that an update or a delete makes of one extent."""
 
-import threading
 from collections.abc import Mapping, Sequence
 from functools import cache
 from typing import NamedTuple
@@ -10,7 +9,6 @@ import numpy as np
 # pyarrow imports it on first use, which would add 65 ms to each worker's first update.
 import numpy.ma
 import pyarrow as pa
-from cachetools import LRUCache, cached
 
 from shardwire.arrays.categories import (
     CategoryOrder,
@@ -22,13 +20,14 @@ from shardwire.arrays.categories import (
 )
 from shardwire.encoding import Block, Indices, encode_column
 from shardwire.errors import InvalidRequestError
-from shardwire.expressions import compile_filter, resolve_columns
+from shardwire.expressions import Filter, resolve_columns
+from shardwire.expressions.caching import cache_compilation
 from shardwire.expressions.casts import build_assignment, convert_array
 from shardwire.expressions.compiler import Compiler
 from shardwire.expressions.expression import Expression, check_value_bytes, report_evaluation_errors
 from shardwire.expressions.parsing import parse_sql
 from shardwire.expressions.rows import BlockRows, GetBlock
-from shardwire.limits import MAX_QUERY_LENGTH, check_limit
+from shardwire.limits import MAX_FILTER_LENGTH, MAX_QUERY_LENGTH, check_limit
 from shardwire.manifest.deletions import (
     decode_deletion_vector,
     encode_deletion_vector,
@@ -37,7 +36,7 @@ from shardwire.manifest.deletions import (
 from shardwire.manifest.lineage import mark_changed_rows, select_lineage
 from shardwire.model import Extent, Lineage
 from shardwire.query.messages import Mutation
-from shardwire.schema import compute_cache_weight, deserialize_schema, is_string_type
+from shardwire.schema import deserialize_schema, is_string_type
 
 
 class RewrittenBlocks(NamedTuple):
@@ -57,7 +56,10 @@ class MutationPlan:
     """Immutable, so threads can share it."""
 
     def __init__(self, mutation: Mutation, schema: pa.Schema) -> None:
-        self.filter = None if mutation.where is None else compile_filter(mutation.where, schema)
+        self.filter: Filter | None = None
+        if mutation.where is not None:
+            # compile_filter could wait for a thread that waits for this thread's compilation lock.
+            self.filter = Filter(parse_sql(mutation.where, "filter", MAX_FILTER_LENGTH), schema)
         self.schema = schema
         self._assignments = None
         if mutation.assignments is not None:
@@ -137,10 +139,11 @@ class MutationPlan:
         return replacements
 
 
-@cached(
-    LRUCache(64, lambda plan: compute_cache_weight(plan.next_schema, 64)),
-    condition=threading.Condition(),
-)
+def _get_text_length(mutation: Mutation) -> int:
+    return len(mutation.where or "") + sum(len(text) for _, text in mutation.assignments or ())
+
+
+@cache_compilation(get_schema_key=bytes, get_length=_get_text_length)
 def compile_mutation(mutation: Mutation, serialized_schema: bytes) -> MutationPlan:
     return MutationPlan(mutation, deserialize_schema(serialized_schema))
 
