@@ -15,3 +15,7 @@
 - **Cost:** Two new kinds of catalog record, and compressed records (first byte 0x81), which earlier
   releases cannot read. Their records open unchanged. If a forced recovery loses a request but not
   its transfer's record, that transfer can neither continue nor be retried.
+
+In eight runs each, the three members peaked at 0.23 to 0.29 GB in the original case, and at 0.64 to
+0.85 GB with random filters, which the request and the pulled array each store once. That is close to
+the test's 1 GB, so the second case keeps a non-strict expected-failure mark.
