@@ -79,5 +79,5 @@ class WorkerContext:
     traffic: TrafficCounter = field(default_factory=TrafficCounter)
     # The size of the copies that the store has lost, or None while that is unknown.
     missing_bytes: int | None = None
-    # The number of corrupt objects for which `missing_bytes` accounts.
-    corrupt_count: int = 0
+    # The corrupt objects for which `missing_bytes` accounts.
+    corrupt_copies: set[tuple[str, int]] = field(default_factory=set)

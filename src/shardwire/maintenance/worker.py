@@ -53,15 +53,15 @@ def register_worker(context: WorkerContext) -> None:
         # Read first, so that the result includes everything that a finished scrub has found.
         is_unverified = scrubber.suspects_corruption or not request.has_registered
         result = collector.collect_garbage(request)
-        corrupt_count = collector.get_state().corrupt_count
-        if corrupt_count and not context.corrupt_count:
+        corrupt_copies = context.store.list_corrupt_copies()
+        if corrupt_copies - context.corrupt_copies:
             scrubber.report_corruption()
             is_unverified = True
         retain_key_filters(request.pinned_key_digests)
         has_keys = key_restorer.restore_key_sets(request.held_key_digests)
         restorer.set_missing_copies(result.missing_copies, result.retired_ids)
         context.missing_bytes = None if is_unverified else result.missing_bytes
-        context.corrupt_count = corrupt_count
+        context.corrupt_copies = corrupt_copies
         is_complete = result.is_complete and has_keys and not is_unverified
         return messages.CollectResponse(is_complete, context.missing_bytes)
 

@@ -10,7 +10,7 @@ from shardwire.rpc.endpoint import Empty
 def register_worker(context: WorkerContext) -> None:
     def get_usage(request: Empty, call: DataCall) -> WorkerReport:
         usage = context.store.get_usage()
-        is_stale = len(context.store.list_corrupt_ids()) > context.corrupt_count
+        is_stale = not context.store.list_corrupt_copies() <= context.corrupt_copies
         missing_bytes = None if is_stale else context.missing_bytes
         return WorkerReport(
             NodeUsage(usage.used_bytes, usage.reserved_bytes, usage.budget_bytes, missing_bytes),

@@ -422,6 +422,11 @@ class BlockStore:
     def list_corrupt_ids(self) -> set[str]:
         return self._list_current_ids(self._corrupt)
 
+    def list_corrupt_copies(self) -> set[tuple[str, int]]:
+        """Add each object's creation sequence, which tells it from its replacement."""
+        states = [s for s in list(self._corrupt) if self._objects.get(s.record.id) is s]
+        return {(state.record.id, state.created_sequence) for state in states}
+
     def list_partial_ids(self) -> set[str]:
         """Return the objects that have discarded blocks."""
         return self._list_current_ids(self._partial)
