@@ -13,6 +13,7 @@ import pytest
 
 import shardwire
 from shardwire.catalog import decode_record, encode_record
+from shardwire.catalog.state_files import load_state_file
 from shardwire.cluster.members import get_view_path
 from shardwire.cluster.membership import MEMBER_PREFIX
 from tests.compatibility.generate_fixture import (
@@ -73,7 +74,7 @@ def replace_member_addresses(configs):
             catalog.execute("UPDATE entries SET value = ? WHERE key = ?", [value, key])
     for config in configs:
         path = get_view_path(config.state_directory)
-        members = decode_record(path.read_bytes(), dict[int, dict])
+        members = load_state_file(path, dict[int, dict])
         for node, member in members.items():
             member["address"] = configs[node].address
         path.write_bytes(encode_record(members))

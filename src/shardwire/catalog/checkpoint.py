@@ -70,7 +70,9 @@ def _compute_checksums(checkpoint: CatalogCheckpoint) -> tuple[int, ...]:
 
 def _save_checkpoint_file(path: Path, checkpoint: CatalogCheckpoint) -> None:
     checksums = _compute_checksums(checkpoint)
-    save_state_file(path, _CheckpointFile(checkpoint.revision, checkpoint.entries, checksums))
+    file = _CheckpointFile(checkpoint.revision, checkpoint.entries, checksums)
+    # A checksum of the whole file would also reject its intact entries.
+    save_state_file(path, file, has_checksum=False)
 
 
 def _load_checkpoint_file(path: Path) -> CatalogCheckpoint:

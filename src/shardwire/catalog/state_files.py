@@ -7,36 +7,55 @@ import tempfile
 from pathlib import Path
 
 from shardwire.catalog.serialization import Record, decode_record, encode_record
+from shardwire.checksum import compute_checksum
 from shardwire.errors import CorruptDataError, VersionMismatchError
 
 logger = logging.getLogger(__name__)
 
 _SAVE_TIMEOUT_SECONDS = 0.5
+# Precedes a checksum and the record. Releases up to 0.4.0 wrote only the record.
+_MAGIC = b"SWSF"
+_CHECKSUM_BYTES = 8
+
+
+def _build_header(content: bytes) -> bytes:
+    return _MAGIC + compute_checksum(content).to_bytes(_CHECKSUM_BYTES, "little")
 
 
 def load_state_file(path: Path, record_type: type[Record]) -> Record | None:
     try:
-        return decode_record(path.read_bytes(), record_type)
+        content = path.read_bytes()
+        if content.startswith(_MAGIC):
+            offset = len(_MAGIC) + _CHECKSUM_BYTES
+            header, content = content[:offset], content[offset:]
+            if header != _build_header(content):
+                raise CorruptDataError("its checksum does not match")
+        return decode_record(content, record_type)
     except FileNotFoundError:
         return None
+    except (CorruptDataError, VersionMismatchError) as error:
+        raise CorruptDataError(f"state file {path} is damaged: {error}") from None
 
 
 def try_load_state_file(path: Path, record_type: type[Record]) -> Record | None:
     """For a record whose absence is safe: an unreadable or damaged file counts as absent."""
     try:
         return load_state_file(path, record_type)
-    except (OSError, UnicodeDecodeError, CorruptDataError, VersionMismatchError) as error:
+    except (OSError, CorruptDataError) as error:
         logger.warning("cannot load %s: %s", path, error)
         return None
 
 
-def save_state_file(path: Path, record: object, *, is_durable: bool = True) -> None:
+def save_state_file(
+    path: Path, record: object, *, is_durable: bool = True, has_checksum: bool = True
+) -> None:
     """Replace `path` atomically. With `is_durable`, power loss cannot leave it truncated."""
     path.parent.mkdir(parents=True, exist_ok=True)
     file = tempfile.NamedTemporaryFile(dir=path.parent, prefix=path.name, delete=False)  # noqa: SIM115
     try:
         with file:
-            file.write(encode_record(record))
+            content = encode_record(record)
+            file.write(_build_header(content) + content if has_checksum else content)
             file.flush()
             if is_durable:
                 os.fsync(file.fileno())

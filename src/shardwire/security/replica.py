@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from pathlib import Path
 
-from shardwire.catalog.state_files import StateFileWriter, load_state_file
+from shardwire.catalog.state_files import StateFileWriter, try_load_state_file
 from shardwire.security.messages import PrincipalRecord
 from shardwire.security.principals import Principal, PrincipalKind
 
@@ -15,7 +15,7 @@ class PrincipalReplica:
         self._path = Path(state_directory, "principals")
         self._records: dict[tuple[PrincipalKind, str], PrincipalRecord] = {}
         self._writer = StateFileWriter(self._path)
-        self.merge_records(load_state_file(self._path, list[PrincipalRecord]) or [])
+        self.merge_records(try_load_state_file(self._path, list[PrincipalRecord]) or [])
 
     def get_principal(self, kind: PrincipalKind, name: str) -> Principal | None:
         record = self._records.get((kind, name))
