@@ -1,4 +1,4 @@
-# JO6: Commands stayed late after an overload
+# JO6: Commands can stay late after an overload (open)
 
 - **Found by:** The chaos checker, and a model that tested time limits.
 - **Symptom:** 10 to 20 s after a burst of 1,440 threads, unrelated updates took 29 s and queries
@@ -13,3 +13,6 @@
   `tests/overload/test_overdue_commands.py`.
 - **Cost:** In one run each, the burst's last command ended 42 to 48 s after its start, against 36 to
   42 s before.
+
+The case now passes in 7 of 8 runs, with a worst latency of 1.6 s. In the eighth, 12 of 100 commands
+were late and updates took 5.5 s, for an unknown cause. It therefore stays an expected failure.

@@ -475,7 +475,7 @@ def run_mixed_load(client, thread_count, end_time):
 @pytest.mark.xfail(
     raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
     strict=False,
-    reason="JO6: 10 to 20 s after an overload, updates take 31 s",
+    reason="JO6: in some runs, updates take 5.5 s from 10 to 20 s after an overload",
 )
 @pytest.mark.idle_cores
 def test_small_commands_are_prompt_10_seconds_after_an_overload(has_trigger):

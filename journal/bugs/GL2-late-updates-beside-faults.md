@@ -1,0 +1,12 @@
+# GL2: Updates exceed 2 s beside faults on saturated cores (open)
+
+- **Found by:** The chaos checker.
+- **Symptom:** On five cores, `python -m chaos local --fault-count 45 --seeds 1` reports a p99 of 3.4 s
+  for updates (10 of 185 late) and 3.2 s for deletes.
+- **Cause:** In a traced run before the fix of GL1, the cores were saturated, and one scan took 1 to 2 s
+  while a node restarted. An update scans again after a change of the members, or when a writer with
+  another filter overtakes it. It also replaces the copies of a holder that failed meanwhile.
+- **Fix:** None yet.
+- **Failed attempts:** The fix of GL1 is not enough. The traced run before it had a p99 of 7.9 s.
+- **Test:** None in the suite. The command above shows it.
+- **Cost:** None.
