@@ -163,13 +163,16 @@ class ObjectFiles:
     def _load_remote_file(
         self, request: LoadObjectsRequest, object_id: str, nodes: Sequence[int]
     ) -> bool:
-        """Derive the object from its base and the file of one of `nodes`. Return the success."""
+        """Load the object from the file of one of `nodes`. Return the success."""
         new_id = derive_object_id(object_id, request.target.id_salt)
         with suppress(DataUnavailableError):
             blocks = fetch_first_copy(self._context, nodes, request.array, object_id)
             if (base_id := self._bases.find_base(_compute_checksums(blocks))) is not None:
-                self._bases.derive_object(request.target.intent_id, new_id, base_id, blocks)
-                return True
+                with suppress(DataUnavailableError):
+                    self._bases.derive_object(request.target.intent_id, new_id, base_id, blocks)
+                    return True
+            self._context.store.put(request.target.intent_id, new_id, blocks)
+            return True
         return False
 
     def _load_object(self, request: LoadObjectsRequest, path: Path, object_id: str) -> None:

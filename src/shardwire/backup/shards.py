@@ -61,7 +61,7 @@ def load_saved_holders(
 
 
 def load_shard(context: WorkerContext, request: LoadShardRequest, lease: Lease) -> StagedShard:
-    """Store at least one copy of each extent. Repair adds the copies that have no file."""
+    """Store at least one copy of each extent. Repair adds the copies that failed."""
     intent_id, id_salt = request.target.intent_id, request.target.id_salt
     extents = [
         extent
@@ -83,11 +83,8 @@ def load_shard(context: WorkerContext, request: LoadShardRequest, lease: Lease) 
 
     file_nodes, base_nodes = _find_bases(context, request, extents, members, lease)
 
-    def needs_source(extent_id: str) -> bool:
-        return not set(base_nodes[extent_id]).issubset(file_nodes[extent_id])
-
     def build_request(object_ids: tuple[str, ...]) -> messages.LoadObjectsRequest:
-        sources = tuple(tuple(file_nodes[key]) if needs_source(key) else () for key in object_ids)
+        sources = tuple(tuple(file_nodes[key]) for key in object_ids)
         return messages.LoadObjectsRequest(request.array, request.target, object_ids, sources)
 
     jobs = ObjectJobs(context, messages.LOAD_OBJECTS, build_request, lease)
@@ -111,7 +108,9 @@ def load_shard(context: WorkerContext, request: LoadShardRequest, lease: Lease) 
     loaded, subject = [], f"cannot restore array {request.array!r}"
     for extent in extents:
         order = [*candidates[extent.id], *domains]
-        jobs.require_confirmation(extent.id, [*extent.holders, *order], CorruptDataError, subject)
+        jobs.require_confirmation(
+            extent.id, [*extent.holders, *order, *jobs.node_errors], CorruptDataError, subject
+        )
         holders = sorted(jobs.confirmed_nodes[extent.id], key=order.index)
         loaded.append(_rename_extent(replace(extent, holders=tuple(holders)), id_salt))
     shard = save_manifest(context, intent_id, request.owner, loaded, request.replicas)
@@ -174,6 +173,6 @@ def _fetch_saved_manifest(context: WorkerContext, array: str, shard: Shard) -> M
         context.directory.list_members(),
         key=lambda member: (not member.is_alive, member.node not in shard.manifest_holders),
     )
-    nodes = [m.node for m in members if m.is_alive or m.node in shard.manifest_holders]
-    blocks = fetch_first_copy(context, nodes, array, manifest_id)
+    # A drain may have moved the file to any node.
+    blocks = fetch_first_copy(context, [member.node for member in members], array, manifest_id)
     return decode_manifest(manifest_id, lambda _: dict(enumerate(blocks)))
