@@ -117,6 +117,8 @@ class Timers(Struct, kw_only=True):
     phase_seconds: Mapping[str, float]
     checkpoint_time: float
     has_stalled_checkpoint: bool = True
+    # See LoadChanged.
+    poll_pause_seconds: float = 0.0
     # Delivery.receivers at the latest checkpoints, oldest first.
     rate_samples: tuple[Mapping[int, Receiver], ...] = ()
 
@@ -284,6 +286,9 @@ class Attempt(Struct, kw_only=True):
     def get_poll_seconds(self) -> float:
         seconds = (self.now - self.timers.start_time) * INTERVAL_FRACTION
         return min(max(seconds, MIN_POLL_SECONDS), MAX_POLL_SECONDS)
+
+    def get_stall_time(self) -> float:
+        return self.timers.progress_time + self.record.stall_timeout
 
     def get_status(self, node: int) -> ReceiverStatus:
         return self.delivery.receivers.get(node, _NEW_RECEIVER).status

@@ -36,6 +36,8 @@ _SENDER_BOUND_SHARE = 0.7
 # They can help only if it also sends this multiple of the mean over all source nodes.
 _UNEVEN_SHARE_FACTOR = 1.15
 _RATE_DECAY_SECONDS = 5.0
+# Far below the gap between polls after which a receiver stops its jobs.
+_MAX_POLL_PAUSE_SECONDS = 4.0
 
 
 def dispatch_stripes(attempt: Attempt, holdings: Holdings) -> None:
@@ -193,12 +195,15 @@ def record_report(
         status.stripes.get(start, StripeStatus()).row_count < each.row_count
         for start, each in previous.status.stripes.items()
     )
+    next_poll_time = command.reply_time
+    if status.wire_bytes == previous.status.wire_bytes:
+        next_poll_time += _get_poll_pause_seconds(attempt)
     receiver = replace(
         previous,
         status=status,
         digests=digests,
         report_time=min(attempt.now, command.reply_time),
-        next_poll_time=command.reply_time if digests == previous.digests else -math.inf,
+        next_poll_time=next_poll_time if digests == previous.digests else -math.inf,
         assignment=request if isinstance(request, Assignment) else previous.assignment,
         discard_count=previous.discard_count + has_discarded,
     )
@@ -211,6 +216,16 @@ def record_report(
         times = dict.fromkeys(status.serving_nodes, receiver.report_time)
         attempt.nodes.serving_times = {**attempt.nodes.serving_times, **times}
     _record_progress(attempt, node, previous, receiver)
+
+
+def _get_poll_pause_seconds(attempt: Attempt) -> float:
+    """A pause adds little to a short pull, and ends before the stall timer needs a report."""
+    return min(
+        attempt.timers.poll_pause_seconds,
+        _MAX_POLL_PAUSE_SECONDS,
+        (attempt.now - attempt.timers.start_time) / 4,
+        max(0.0, attempt.get_stall_time() - attempt.now) / 2,
+    )
 
 
 def _add_rate_sample(previous: Receiver, receiver: Receiver, seconds: float) -> Receiver:

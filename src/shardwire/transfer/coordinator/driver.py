@@ -13,6 +13,7 @@ from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
 from shardwire.transfer.coordinator import events, pinning, reporting
 from shardwire.transfer.coordinator.attempt import get_queued_write_seconds
+from shardwire.transfer.coordinator.call_budget import get_call_budget
 from shardwire.transfer.coordinator.executor import Executor
 from shardwire.transfer.coordinator.pacing import StartPacer
 from shardwire.transfer.coordinator.state import apply_events, create_state
@@ -28,6 +29,7 @@ _MAX_UNBATCHED_SECONDS = 0.01
 # logarithm of the queue's length.
 _PIN_SECONDS_PER_POSITION = 0.05
 _BITS_PER_SIZE_CLASS = 4
+_SOURCE_COMMANDS = (events.PinSnapshot, events.ReleasePin, events.CountSlice, events.SizeStripes)
 
 
 class Coordinator:
@@ -53,6 +55,7 @@ class Coordinator:
         self._has_ended = False
         self._source = source
         self._pacer = pacer
+        self._budget = get_call_budget(source)
         self._slot: asyncio.Future[None] | None = None
         # What the latest renewal added to the pin's time to live, if the source confirmed it.
         self._pin_extension_seconds = 0.0
@@ -94,6 +97,9 @@ class Coordinator:
                     batch.insert(0, events.Scanned(self._source.get_outage_seconds()))
                 if (revision := self._membership.revision) != self._state.members_revision:
                     batch.insert(0, events.MembersChanged(self._get_members(), revision))
+                pause_seconds = self._budget.get_poll_pause_seconds()
+                if pause_seconds != self._state.timers.poll_pause_seconds:
+                    batch.insert(0, events.LoadChanged(pause_seconds))
                 start_seconds = time.thread_time()
                 self._apply_events(batch)
                 if (seconds := time.thread_time() - start_seconds) > _MAX_UNBATCHED_SECONDS:
@@ -101,6 +107,7 @@ class Coordinator:
                     await asyncio.sleep(seconds)
         finally:
             self._has_ended = True
+            self._budget.streaming_pulls.discard(self)
             self._notify_waiters()
             self._set_timer(math.inf)
             for task in self._tasks:
@@ -112,6 +119,10 @@ class Coordinator:
         previous = self._state
         self._state, commands = apply_events(previous, batch, time.monotonic())
         self._update_slot()
+        if self.record.status.state == "streaming":
+            self._budget.streaming_pulls.add(self)
+        else:
+            self._budget.streaming_pulls.discard(self)
         for command in commands:
             task = asyncio.create_task(self._execute_command(command))
             self._tasks.add(task)
@@ -176,6 +187,11 @@ class Coordinator:
 
     async def _execute_command(self, command: events.Command) -> None:
         try:
+            if isinstance(command, _SOURCE_COMMANDS) and command.key in self._state.backoffs:
+                await self._budget.wait_for_retry()
+                if not (self.record.is_running or isinstance(command, events.ReleasePin)):
+                    # The pull ended during the wait, and must not take its pin again.
+                    return
             result = await self._execute_in_slot(command)
         except Exception as error:
             if not isinstance(error, ShardwireError):

@@ -156,6 +156,12 @@ class Scanned(Struct, frozen=True):
     age_seconds: float
 
 
+class LoadChanged(Struct, frozen=True):
+    """The number of the node's streaming pulls calls for another pause between idle polls."""
+
+    poll_pause_seconds: float
+
+
 class MembersChanged(Struct, frozen=True):
     members: Mapping[int, Member]
     revision: int
@@ -165,4 +171,4 @@ class TimerExpired(Struct, frozen=True):
     """The state's wake_time has come."""
 
 
-Event = Succeeded | Failed | Scanned | MembersChanged | TimerExpired
+Event = Succeeded | Failed | Scanned | LoadChanged | MembersChanged | TimerExpired

@@ -23,6 +23,7 @@ from shardwire.rpc.endpoint import Endpoint, Request, Response
 from shardwire.security.principals import Permission
 from shardwire.transfer import records
 from shardwire.transfer.coordinator import events
+from shardwire.transfer.coordinator.checkpoint_writer import get_checkpoint_writer
 from shardwire.transfer.messages import SliceSpec
 from shardwire.transfer.receiver import messages
 from shardwire.transfer.records import TransferRecord
@@ -99,8 +100,8 @@ class Executor:
                 owner, grants = self._record.status.owner, list_required_grants(context, spec)
                 return await context.authorizer.fence_grants(owner, self._record.owner_id, grants)
             case events.SaveCheckpoint(_, record, checkpoint):
-                transaction = records.build_save_checkpoint(record, checkpoint)
-                return await context.catalog.commit(transaction) is not None
+                writer = get_checkpoint_writer(context.catalog)
+                return await writer.save_checkpoint(record, checkpoint)
             case events.SaveRecord():
                 return await self._save_record(command)
             case events.LoadRecord():

@@ -131,6 +131,8 @@ def _record_event(attempt: Attempt, event: Event) -> None:
             _record_failure(attempt, command, error)
         case events.Scanned(age_seconds):
             attempt.record_activity(age_seconds)
+        case events.LoadChanged(poll_pause_seconds):
+            attempt.timers.poll_pause_seconds = poll_pause_seconds
         case events.MembersChanged(members, revision):
             attempt.members, attempt.members_revision = members, revision
             attempt.publication.ready_time = None
