@@ -1,9 +1,13 @@
-# JO23: Pulls with a short `stall_timeout` fail without an outage (open)
+# JO23: Pulls with a short `stall_timeout` fail without an outage (open on saturated cores)
 
 - **Found by:** A model that read the journal and the documents.
 - **Symptom:** On 10 Mbit/s links, some pulls with `stall_timeout=0.5` fail.
-- **Cause:** Queueing delay counts as silence.
-- **Fix:** None yet.
-- **Failed attempts:** None.
-- **Test:** `test_pulls_with_short_stall_timeout_complete_without_an_outage`.
-- **Cost:** None.
+- **Cause:** Queueing delay counts as silence. The coordinator waited a fixed 0.3 s for reports, and
+  then judged from reports that predated the timeout.
+- **Fix:** It waits up to 1 s, unless it knows a fault and every receiver has reported since the
+  timeout.
+- **Test:** `test_stall_without_a_known_fault_waits_for_delayed_replies`, and
+  `test_pulls_with_short_stall_timeout_complete_without_an_outage`, which may still fail.
+- **Cost:** A stall without a known fault is reported up to 0.7 s later.
+- **Still open:** With four or five platforms on five cores, the second test failed in 2 of 8 runs.
+  Senders were then silent for longer than the timeout, which a receiver cannot tell from an outage.

@@ -120,6 +120,16 @@ def test_progress_that_is_reported_after_the_stall_timeout_counts():
     assert "stall_timeout=600.0 s while accepting" in abort.record.status.error
 
 
+def test_stall_without_a_known_fault_waits_for_delayed_replies():
+    state = create_state(RECORD, Checkpoint(), {}, 0, 0)
+    state, commands = apply_event(state, events.TimerExpired(), 599)
+    assert apply_event(state, events.TimerExpired(), 600.9)[0].failure is None
+    assert apply_event(state, events.TimerExpired(), 601)[0].failure is not None
+    (pin,) = select_commands(commands, events.PinSnapshot)
+    state, _ = apply_event(state, events.Failed(pin, CatalogUnavailableError("no quorum")), 600.7)
+    assert "no quorum" in str(state.failure)
+
+
 def test_abort_is_repeated_after_a_failed_write():
     state, commands = apply_event(
         create_state(RECORD, Checkpoint(), {}, 0, 0), events.TimerExpired(), 601

@@ -55,6 +55,8 @@ _REJECTIONS = (
     errors.VersionMismatchError,
 )
 _MAX_RETRY_SECONDS = 1.0
+# Half of the time within which clients must see that stall_timeout has passed.
+_MAX_REPLY_DELAY_SECONDS = 1.0
 # A successor has this long to learn whether a stall ended while there was no coordinator.
 _TAKEOVER_GRACE_SECONDS = 1.5
 
@@ -265,12 +267,26 @@ def _check_timeouts(attempt: Attempt) -> Exception | None:
         attempt.timers.start_time + record.deadline
     ):
         return errors.TransferFailedError(f"deadline={record.deadline} s passed while {state}")
-    # Progress that occurred in time is reported only when the open polls return.
-    poll_seconds = attempt.get_poll_seconds() if state == "streaming" else MAX_POLL_SECONDS
-    stall_time = attempt.timers.progress_time + record.stall_timeout
-    if not attempt.has_passed(stall_time + round(poll_seconds, 1) + RETRY_SECONDS):
+    if not _is_stall_confirmed(attempt):
         return None
     return errors.TransferFailedError(reporting.describe_stall(attempt, state))
+
+
+def _is_stall_confirmed(attempt: Attempt) -> bool:
+    """Progress that occurred in time is reported only when the open calls return."""
+    is_streaming, stall_time = attempt.record.status.state == "streaming", attempt.get_stall_time()
+    poll_seconds = attempt.get_poll_seconds() if is_streaming else MAX_POLL_SECONDS
+    if not attempt.has_passed(stall_time + round(poll_seconds, 1) + RETRY_SECONDS):
+        return False
+    # A busy link or node delays replies. Only current reports and a known fault rule that out.
+    receivers = attempt.delivery.receivers
+    has_current_reports = all(
+        node in receivers and receivers[node].report_time >= stall_time
+        for node in attempt.delivery.pullers.values()
+    )
+    if has_current_reports and reporting.get_stall_cause(attempt):
+        return True
+    return attempt.has_passed(stall_time + _MAX_REPLY_DELAY_SECONDS)
 
 
 def _is_rejection(attempt: Attempt) -> bool:
