@@ -1,6 +1,6 @@
 """The source's queue of the pulls that a destination has beyond its max_transfers."""
 
-from collections.abc import Collection
+from collections.abc import Awaitable, Callable, Collection
 
 from msgspec.structs import replace
 
@@ -46,13 +46,22 @@ async def admit_pin(catalog: Catalog, pin: Pin, max_transfers: int | None) -> in
 
 
 async def load_queue_positions(
-    catalog: Catalog, cluster: str, max_transfers: int | None
+    catalog: Catalog,
+    cluster: str,
+    max_transfers: int | None,
+    may_read: Callable[[str], Awaitable[bool]],
 ) -> dict[str, int]:
-    """Return, by pin ID, the positions of the pins of `cluster` whose turn has not come."""
+    """Return, by pin ID, the positions of the pins of `cluster` whose turn has not come.
+
+    A pin whose array fails `may_read` is omitted, so that its pull renews it and gets the denial.
+    """
     if max_transfers is None:
         return {}
     entries = await catalog.list_prefix(PIN_PREFIX + get_pin_prefix(cluster))
-    return _compute_positions([decode_record(entry.value, Pin) for entry in entries], max_transfers)
+    pins = [decode_record(entry.value, Pin) for entry in entries]
+    positions = _compute_positions(pins, max_transfers)
+    readable = {array for array in {pin.array for pin in pins} if await may_read(array)}
+    return {p.id: positions[p.id] for p in pins if p.id in positions and p.array in readable}
 
 
 def _compute_positions(pins: Collection[Pin], max_transfers: int | None) -> dict[str, int]:

@@ -325,8 +325,10 @@ class SourceService:
         return position or await admit_pin(self._context.catalog, pin, limits.max_transfers)
 
     async def _load_queue(self, cluster: str) -> dict[str, int]:
-        limits = await self._load_limits(cluster)
-        return await load_queue_positions(self._context.catalog, cluster, limits.max_transfers)
+        context, limits = self._context, await self._load_limits(cluster)
+        caller = Caller(Access.NODE if cluster == context.config.cluster else Access.PEER, cluster)
+        may_read = partial(context.authorizer.is_allowed, caller, "read")
+        return await load_queue_positions(context.catalog, cluster, limits.max_transfers, may_read)
 
     async def _load_limits(self, cluster: str) -> DestinationLimits:
         entry = await self._context.catalog.get(_LIMITS_PREFIX + cluster)
