@@ -1,8 +1,11 @@
 """A pull far back in the source's queue rarely writes the catalog, but keeps its time limits."""
 
+import time
+
 import pytest
 
 import shardwire
+from tests.polling import wait_until
 
 QUEUE_LENGTH = 40
 
@@ -27,3 +30,23 @@ def test_queued_pull_fails_once_its_grant_is_revoked():
             transfer.wait(30)
         assert transfer.get_status().error_type == "PermissionDeniedError"
         assert {other.get_status().state for other in others} == {"queued"}
+
+
+def test_restarted_node_takes_over_a_queued_pull_with_its_age():
+    with shardwire.LocalPlatform({"mother": 1, "lab": 2}, node_memory_bytes=64 << 20) as platform:
+        first, second = (
+            platform.connect("lab", addresses=[address])
+            for address in platform.get_addresses("lab")
+        )
+        fill_queue(platform.connect("mother"), first)
+        transfer = first.pull("mother", "events", deadline=600)
+        time.sleep(15)
+        coordinator = transfer.get_status().coordinator
+        successor = platform.get_node("lab", 1 - coordinator)
+        successor.kill()
+        successor.start()
+        platform.get_node("lab", coordinator).kill()
+
+        handle = second.get_transfer(transfer.id)
+        wait_until(lambda: handle.get_status().coordinator != coordinator)
+        assert handle.get_status().elapsed_seconds > 10

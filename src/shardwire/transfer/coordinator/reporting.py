@@ -176,8 +176,9 @@ def save_checkpoint(attempt: Attempt) -> None:
     )
     is_stalled = attempt.now - attempt.timers.progress_time >= MIN_STALL_SECONDS
     is_current = is_stalled == attempt.timers.has_stalled_checkpoint
+    # Only the age changes in a queue. A deadline needs it, and a new watcher cannot infer it.
+    is_current &= attempt.record.deadline is None
     if attempt.pin.queue_position and is_current and CHECKPOINT_KEY not in attempt.backoffs:
-        # A successor adds the checkpoint's age to the timers, and nothing else changes in a queue.
         seconds = get_queued_write_seconds(attempt.pin.queue_position)
         due_time = attempt.timers.checkpoint_time + seconds
     if attempt.can_issue(CHECKPOINT_KEY) and attempt.has_passed(due_time):
