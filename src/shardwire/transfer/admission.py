@@ -12,6 +12,8 @@ from shardwire.errors import PinReleasedError
 
 # Each admission rewrites its destination's key, so two cannot take the same slot.
 _ADMISSION_PREFIX = "destination-admissions/"
+# The text of the OverloadedError with which a working source asks for another PinRequest.
+COMPILING_FILTER = "the source is still compiling the filter"
 
 
 def get_pin_prefix(cluster: str) -> str:

@@ -29,10 +29,12 @@ from shardwire.context import ControlContext
 from shardwire.errors import (
     ArrayNotFoundError,
     InvalidRequestError,
+    OverloadedError,
     PermissionDeniedError,
     PinReleasedError,
 )
 from shardwire.expressions import Filter, compile_filter, resolve_columns
+from shardwire.futures import ignore_exception
 from shardwire.limits import (
     check_limit,
     check_slice_limits,
@@ -45,7 +47,12 @@ from shardwire.scan.messages import REVOKE_TICKET, RevokeRequest, ScanTicket, Si
 from shardwire.scan.tickets import sign_shards
 from shardwire.schema import cache_by_schema_size, deserialize_schema, serialize_schema
 from shardwire.transfer import messages
-from shardwire.transfer.admission import admit_pin, get_pin_prefix, load_queue_positions
+from shardwire.transfer.admission import (
+    COMPILING_FILTER,
+    admit_pin,
+    get_pin_prefix,
+    load_queue_positions,
+)
 from shardwire.transfer.messages import DestinationLimits, PinRequest, Snapshot
 from shardwire.transfer.shared_call import SharedCall
 
@@ -55,6 +62,9 @@ _MAX_PIN_KEY_LENGTH = 512
 _MAX_RATE_AGE_SECONDS = 10.0
 # Compiling a longer filter would block the event loop for more than a few milliseconds.
 _MAX_INLINE_FILTER_LENGTH = 256
+# Below the shortest timeout of a destination's call.
+_MAX_COMPILATION_WAIT_SECONDS = 0.4
+_COMPILATION_TTL_SECONDS = 5.0
 
 
 @cache_by_schema_size(lambda schema, columns, where: schema, 64)
@@ -122,6 +132,8 @@ class SourceService:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
         self._get_queue = cache(lambda cluster: SharedCall(partial(self._load_queue, cluster), 0.0))
+        # By the arguments of _resolve_slice.
+        self._compilations: dict[object, asyncio.Task[object]] = {}
 
     async def list_queue(self, request: Empty, caller: Caller) -> messages.QueuePositions:
         positions = await self._get_queue(caller.name).fetch_result()
@@ -270,10 +282,34 @@ class SourceService:
         _, limits, state = await asyncio.gather(
             require_grant(), self._load_limits(pin.holder), load_state()
         )
+        if pin.phase == "queued" and state is not None and state.version is not None:
+            await self._compile_long_filter(pin, state.version)
         if pin.phase == "queued" and limits.max_transfers is None:
             pin = replace(pin, phase="sending")
         pin = replace(pin, arrival_revision=await catalog.get_revision(max_age=math.inf))
         return await save_pin(catalog, pin, state), limits
+
+    async def _compile_long_filter(self, pin: Pin, version: Version) -> None:
+        """Cache the filter, or raise OverloadedError while its compilation continues."""
+        if len(pin.where or "") <= _MAX_INLINE_FILTER_LENGTH:
+            return
+        arguments = (version.schema, pin.columns, pin.where)
+        if (task := self._compilations.get(arguments)) is None:
+            task = asyncio.create_task(asyncio.to_thread(_resolve_slice, *arguments))
+            self._compilations[arguments] = task
+            task.add_done_callback(partial(self._expire_compilation, arguments))
+            ignore_exception(task)
+        await asyncio.wait([task], timeout=_MAX_COMPILATION_WAIT_SECONDS)
+        if not task.done():
+            raise OverloadedError(COMPILING_FILTER)
+        self._compilations.pop(arguments, None)
+        task.result()
+
+    def _expire_compilation(self, arguments: object, task: asyncio.Task[object]) -> None:
+        """Keep the result for the destination's next call, because no cache holds an error."""
+        task.get_loop().call_later(
+            _COMPILATION_TTL_SECONDS, self._compilations.pop, arguments, None
+        )
 
     async def _build_snapshot(
         self, pin: Pin, version: Version, limits: DestinationLimits, checksum: int
