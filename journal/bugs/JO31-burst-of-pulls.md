@@ -2,8 +2,9 @@
 
 - **Found by:** A model that read the journal and the documents.
 - **Symptom:** Acceptance took up to 4.8 s.
-- **Cause:** Each pull makes three catalog writes.
-- **Fix:** None yet.
-- **Failed attempts:** None.
-- **Test:** `test_burst_of_pulls_is_accepted_promptly`.
-- **Cost:** None.
+- **Cause:** One control process accepts all of a client's pulls. On a busy machine each cost it
+  5.5 ms of CPU time, and 11 ms while the accepted ones ran.
+- **Fix:** None yet. Acceptances would have to share transactions, or be spread over the nodes.
+- **Failed attempts:** Starting no queued pull for up to 3 s during a burst gave 4.2 and 4.5 s.
+  Starting none at all gave 2.9 s, and 3.6 s if the client also opened connections without pauses.
+- **Test:** `test_burst_of_pulls_is_accepted_promptly`, expected to fail.

@@ -7,6 +7,7 @@
   with their common range. Compaction does not compare the sizes. Five such blocks take 251 kB,
   and 1,250 kB once merged.
 - **Fix.** None. Encoding the merged column again, as compaction does for strings and floats, also
-  gave 1,250 kB. Discarding a larger merge was not tried: the manifest would have to record the
-  decision, or each round would plan the same merge again.
+  gave 1,250 kB. Discarding larger merges would end the compaction of ordinary time series: 25
+  blocks of 10,000 ascending times grow from 489 to 563 kB. A block would need an offset for each
+  run of rows, which changes its format.
 - **Test.** `test_plan_covers_a_pull_after_a_compaction_of_the_source`, expected to fail.
