@@ -71,10 +71,11 @@ class _Gate:
         self.running_count = 0
         self.waiters = Backlog[_Waiter]()
 
-    async def enter(self, start_time: float, timeout: float, process_id: str | None) -> None:
+    async def enter(self, start_time: float, timeout: float, process_id: str | None) -> float:
+        """Return the seconds spent in the queue."""
         if self.running_count < int(self._limit):
             self.running_count += 1
-            return
+            return 0.0
         if len(self.waiters) >= limits.MAX_QUEUED_COMMANDS:
             self.waiters.pop_oldest().set_exception(self._build_error("before its queue was full"))
         now, waiter = time.monotonic(), _Waiter()
@@ -92,6 +93,7 @@ class _Gate:
             self.waiters.remove(waiter)
             raise self._build_error(f"within {timeout:.3g} s")
         waiter.result()
+        return time.monotonic() - now
 
     def shed_stale_commands(self, process_id: str) -> None:
         for waiter in self.waiters.list_stale(time.monotonic()):
@@ -153,9 +155,10 @@ class CommandGates:
         """Yield the seconds that the command waited, or raise OverloadedError within `timeout`."""
         arrival_time = time.monotonic()
         deadline = arrival_time + timeout * (1 - _RESERVED_TIMEOUT_FRACTION)
-        gates = self._gates[user]
+        gates, wait_seconds = self._gates[user], 0.0
 
         async def enter_gate(key: Hashable, slot: ExitStack) -> _Gate:
+            nonlocal wait_seconds
             limit = _MIN_OVERDUE_LIMIT if key is _OVERDUE_CLASS else min_limit
             if key is not _OVERDUE_CLASS and key not in gates and len(gates) >= _MAX_CLASS_COUNT:
                 # The classes of an endpoint that has several are tuples, which start with its name.
@@ -167,7 +170,9 @@ class CommandGates:
                     del gates[key]
 
             slot.callback(remove_idle_gate)
-            await gate.enter(start_time, max(deadline - time.monotonic(), 0), process_id)
+            wait_seconds += await gate.enter(
+                start_time, max(deadline - time.monotonic(), 0), process_id
+            )
             return gate
 
         def hold_slot(gate: _Gate, slot: ExitStack) -> None:
@@ -187,4 +192,4 @@ class CommandGates:
                 overdue_slot.callback(timer.cancel)
                 gate = await enter_gate(command_class, class_slot)
             hold_slot(gate, class_slot)
-            yield time.monotonic() - arrival_time
+            yield wait_seconds
