@@ -67,6 +67,7 @@ NODE_ONLY = [
     "keys.get",
     "list_coordinated",
     "losses.check_shard",
+    "losses.copy_staged",
     "losses.list_absent",
     "losses.remove_ranges",
     "maintenance.collect",

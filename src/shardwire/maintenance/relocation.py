@@ -103,7 +103,8 @@ class _Relocation:
         self._context = context
         self._request = request
         self._lease = lease
-        self._manifest = load_manifest(context, request.shard)
+        sources = self._list_sources(request.shard.manifest_holders)
+        self._manifest = load_manifest(context, replace(request.shard, manifest_holders=sources))
         self._domains = map_domains(context.directory.list_members())
         extents, targets = list(self._manifest), dict(request.targets)
         moves = assign_moves(extents, request.moves)
@@ -122,6 +123,15 @@ class _Relocation:
                 self._planned_targets[index] = planned or ()
         self._target_errors: dict[int, Exception] = {}
         self._source_errors: dict[str, str] = {}
+
+    def _list_sources(self, holders: tuple[int, ...], target: int | None = None) -> tuple[int, ...]:
+        """A drain copies the objects of an open write to a node that no manifest lists."""
+        directory = self._context.directory
+        members = filter(None, map(directory.get_member, holders))
+        if self._request.is_background or not all(member.is_draining for member in members):
+            return holders
+        live_nodes = (member.node for member in directory.list_members() if member.is_alive)
+        return (*holders, *(node for node in live_nodes if node not in (*holders, target)))
 
     def run(self) -> Shard:
         request, shard = self._request, self._request.shard
@@ -186,7 +196,10 @@ class _Relocation:
     def _copy_to_target(self, target: int, indices: list[int]) -> None:
         for start in range(0, len(indices), OBJECTS_PER_JOB):
             batch = {i: self._extents[i] for i in indices[start : start + OBJECTS_PER_JOB]}
-            copies = tuple(Copy(e.id, e.stored_bytes, e.holders) for e in batch.values())
+            copies = tuple(
+                Copy(e.id, e.stored_bytes, self._list_sources(e.holders, target))
+                for e in batch.values()
+            )
             request = CopyRequest(self._request.intent_id, copies, self._request.is_background)
             try:
                 failures = run_nested_job(self._context, target, COPY_OBJECTS, request, self._lease)

@@ -1,14 +1,16 @@
 """Draining and removing nodes. Repair moves the data; this module marks nodes and reports."""
 
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 
+from shardwire.arrays.messages import LEASE_TTL_SECONDS
 from shardwire.arrays.records import list_versions
 from shardwire.backup.draining import copy_backups
 from shardwire.backup.inventory import collect_inventory, list_newest_ids
 from shardwire.backup.operations import get_operations
 from shardwire.catalog import Transaction
 from shardwire.cluster.call_fence import fence_earlier_attempts
+from shardwire.cluster.jobs import JobTable
 from shardwire.cluster.messages import PING, DrainProgress, DrainRequest, NodeRequest
 from shardwire.context import ControlContext
 from shardwire.errors import (
@@ -18,7 +20,9 @@ from shardwire.errors import (
     ShardwireError,
 )
 from shardwire.maintenance.key_copies import list_deficient_keys
+from shardwire.maintenance.messages import JOB_POLL_SECONDS
 from shardwire.maintenance.snapshot import get_snapshot_reader
+from shardwire.maintenance.staged_copies import copy_open_writes
 from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.transfer.records import load_active_records
 
@@ -58,8 +62,20 @@ async def drain_node(
     ]
     if await list_deficient_keys(context, snapshot, [request.node], dead_nodes):
         return DrainProgress(["(keys of pulls)"])
+    if not await _poll_staged_copy(context, request.node):
+        return DrainProgress(["(open writes)"])
     # Until now, a new backup could have put files on the node.
     return DrainProgress([] if await _poll_backup_copy(context, request.node) else ["(backups)"])
+
+
+@cache
+def _get_staged_copy_jobs(context: ControlContext) -> JobTable[bool]:
+    return JobTable(JOB_POLL_SECONDS, LEASE_TTL_SECONDS)
+
+
+async def _poll_staged_copy(context: ControlContext, node: int) -> bool:
+    key, copy = (node, context.membership.revision), partial(copy_open_writes, context, node)
+    return bool(await _get_staged_copy_jobs(context).poll_job(key, copy))
 
 
 async def _poll_backup_copy(context: ControlContext, node: int) -> bool:

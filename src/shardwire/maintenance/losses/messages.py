@@ -7,7 +7,7 @@ from msgspec import Struct
 from shardwire.arrays.messages import MUTATION_ACCESS, MutationRequest, Receipt, RowRange
 from shardwire.maintenance.messages import JobResponse, ObjectIds
 from shardwire.model import Shard
-from shardwire.rpc.endpoint import Access, Endpoint
+from shardwire.rpc.endpoint import Access, Empty, Endpoint
 
 
 class Losses(Struct, frozen=True):
@@ -43,6 +43,14 @@ class RemoveRangesRequest(Struct, frozen=True):
     ranges: tuple[RowRange, ...]
 
 
+class CopyStagedRequest(Struct, frozen=True):
+    """Each of the callee's objects with one of these intents must have a copy on `nodes`."""
+
+    intent_ids: tuple[str, ...]
+    nodes: tuple[int, ...]
+    nonce: str
+
+
 class DeleteLostRequest(MutationRequest, frozen=True):
     include_unavailable: bool
 
@@ -52,4 +60,5 @@ CHECK_SHARD = Endpoint("losses.check_shard", CheckShardRequest, JobResponse[Loss
 REMOVE_RANGES = Endpoint(
     "losses.remove_ranges", RemoveRangesRequest, JobResponse[Shard], Access.NODE
 )
+COPY_STAGED = Endpoint("losses.copy_staged", CopyStagedRequest, JobResponse[Empty], Access.NODE)
 DELETE_LOST_ROWS = Endpoint("losses.delete_lost_rows", DeleteLostRequest, Receipt, MUTATION_ACCESS)

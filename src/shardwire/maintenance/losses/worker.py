@@ -14,6 +14,7 @@ from shardwire.maintenance.jobs import Lease, register_job
 from shardwire.maintenance.losses import messages
 from shardwire.maintenance.losses.messages import CheckShardRequest, Losses
 from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS, ObjectIds
+from shardwire.maintenance.staged_copies import copy_staged_objects
 from shardwire.manifest.pages import NO_HOLDER
 from shardwire.manifest.storage import load_manifest, save_manifest
 from shardwire.manifest.table import Manifest
@@ -29,6 +30,7 @@ def register_worker(context: WorkerContext) -> None:
     context.server.register(messages.LIST_ABSENT, list_absent)
     register_job(context, messages.CHECK_SHARD, partial(_check_shard, context))
     register_job(context, messages.REMOVE_RANGES, partial(_remove_ranges, context))
+    register_job(context, messages.COPY_STAGED, partial(copy_staged_objects, context))
 
 
 def _check_shard(context: WorkerContext, request: CheckShardRequest, lease: Lease) -> Losses:
