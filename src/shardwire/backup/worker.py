@@ -11,6 +11,7 @@ from shardwire.backup.directory import (
     list_array_directories,
     require_ownership,
 )
+from shardwire.backup.directory_probe import DirectoryProbe
 from shardwire.backup.file_format import convert_os_errors
 from shardwire.backup.messages import BackupRequest, DirectoryEntry
 from shardwire.backup.objects import ObjectFiles, read_object
@@ -26,16 +27,20 @@ from shardwire.rpc.endpoint import Empty, Endpoint
 
 def register_worker(context: WorkerContext) -> None:
     get_directory = partial(get_array_directory, context.config)
+    probe = DirectoryProbe(context.config)
 
     def register(
         endpoint: Endpoint[Request, JobResponse[Result]],
         run_job: Callable[[Request, Lease], Result],
+        *,
+        uses_directory: bool = True,
     ) -> None:
         def run_file_job(request: Request, lease: Lease) -> Result:
             with convert_os_errors(get_backup_root(context.config)):
                 return run_job(request, lease)
 
-        register_job(context, endpoint, run_file_job)
+        check = probe.check_responsive if uses_directory else lambda: None
+        register_job(context, endpoint, run_file_job, check_available=check)
 
     def list_directory(request: messages.DirectoryRequest, _: Lease) -> list[DirectoryEntry]:
         # Every operation starts with this call.
@@ -76,6 +81,7 @@ def register_worker(context: WorkerContext) -> None:
         return Empty()
 
     def send_object(request: messages.ObjectRequest, call: DataCall) -> messages.BlockSizes:
+        probe.check_responsive()
         path = get_directory(request.array).get_object_path(request.object_id)
         blocks = list_blocks(read_object(path, request.object_id), 0)
         call.reply_payload = list(blocks)
@@ -84,14 +90,14 @@ def register_worker(context: WorkerContext) -> None:
     files = ObjectFiles(context)
     register(messages.LIST_DIRECTORY, list_directory)
     register(messages.BEGIN_BACKUP, begin_backup)
-    register(messages.SAVE_SHARD, partial(save_shard, context))
+    register(messages.SAVE_SHARD, partial(save_shard, context), uses_directory=False)
     register(messages.SAVE_OBJECTS, files.save_objects)
     register(messages.WRITE_RECORD, write_record)
     register(messages.READ_RECORD, read_record)
-    register(messages.CHECK_GROUP, partial(check_group, context))
+    register(messages.CHECK_GROUP, partial(check_group, context), uses_directory=False)
     register(messages.CHECK_OBJECTS, files.check_objects)
-    register(messages.LOAD_SHARD, partial(load_shard, context))
-    register(messages.FIND_BASES, files.find_bases)
+    register(messages.LOAD_SHARD, partial(load_shard, context), uses_directory=False)
+    register(messages.FIND_BASES, files.find_bases, uses_directory=False)
     register(messages.LOAD_OBJECTS, files.load_objects)
     register(messages.REMOVE_RECORDS, remove_records)
     register(messages.REMOVE_BACKUPS, remove_backups)

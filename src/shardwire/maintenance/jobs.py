@@ -38,8 +38,12 @@ def register_job(
     endpoint: Endpoint[Request, JobResponse[Result]],
     run_job: Callable[[Request, Lease], Result],
     get_queue: Callable[[Request], Hashable] = type,
+    check_available: Callable[[], None] = lambda: None,
 ) -> None:
-    """Jobs must be idempotent. One waits for a thread only behind those with its `get_queue`."""
+    """Jobs must be idempotent. One waits for a thread only behind those with its `get_queue`.
+
+    An error of `check_available` fails the poll, also that of a job whose thread is blocked.
+    """
     table = JobTable[Result](JOB_POLL_SECONDS, LEASE_SECONDS)
     get_pool = cache(lambda queue: create_bulk_pool(_MAX_RUNNING_JOB_COUNT))
 
@@ -51,6 +55,7 @@ def register_job(
             lease.expire()
 
     async def poll_job(request: Request) -> JobResponse[Result]:
+        check_available()
         return JobResponse(await table.poll_job(request, partial(run_on_thread, request)))
 
     context.server.register_async(endpoint, lambda request, _: poll_job(request))
