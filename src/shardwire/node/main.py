@@ -33,7 +33,7 @@ from shardwire.security.audit import AuditLog
 from shardwire.security.authorizer import Authorizer
 from shardwire.security.registry import PrincipalRegistry
 from shardwire.security.replication import PrincipalReplicator
-from shardwire.security.signer import load_signer
+from shardwire.security.signer import Signer
 
 logger = logging.getLogger(__name__)
 
@@ -76,7 +76,7 @@ async def _serve(
         asyncio.get_running_loop().add_signal_handler(signal_number, main_task.cancel)
 
     async with AsyncExitStack() as resources:
-        credentials = NodeCredentials(config)
+        credentials = NodeCredentials(config, supervisor.settings.certificates)
         context = await _create_context(config, credentials, supervisor, resources)
         context.catalog.continuity_check = get_continuity_check(context)
         # A node must start without a catalog, so that an operator can recover the catalog from it.
@@ -111,7 +111,7 @@ async def _create_context(
     supervisor: WorkerSupervisor,
     resources: AsyncExitStack,
 ) -> ControlContext:
-    signer = load_signer(config.credentials.secret_file)
+    signer = Signer(supervisor.settings.secret)
     catalog = await open_catalog(config)
     resources.push_async_callback(catalog.close)
     audit = AuditLog(config.state_directory, config.node)

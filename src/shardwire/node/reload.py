@@ -10,6 +10,7 @@ from shardwire.config import load_config
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
 from shardwire.node.supervisor import WorkerSupervisor
+from shardwire.rpc.credential_files import read_certificate_files
 from shardwire.rpc.node_credentials import NodeCredentials
 
 logger = logging.getLogger(__name__)
@@ -22,13 +23,14 @@ async def reload_config(
     try:
         loaded = load_config(path)
         config = replace(context.config, peers=loaded.peers, credentials=loaded.credentials)
-        credentials.load_files(config)
+        certificates = read_certificate_files(config)
+        credentials.load_files(config, certificates)
     except ShardwireError as error:
         logger.error("the configuration was not reloaded: %s", error)
         return
     context.config = config
     context.authorizer.registry.set_initial_principals(config)
-    await supervisor.update_config(config)
+    await supervisor.update_config(config, certificates)
     try:
         reload_backend_credentials(context.catalog.backend, config.catalog)
     except ShardwireError as error:

@@ -19,8 +19,10 @@ from shardwire.errors import ShardwireError
 from shardwire.node import worker
 from shardwire.node.starvation import StarvationDetector, list_thread_states, read_cpu_sample
 from shardwire.rpc.async_client import AsyncClient
+from shardwire.rpc.credential_files import CertificateFiles, read_certificate_files
 from shardwire.rpc.endpoint import Empty
 from shardwire.rpc.protocol import ErrorMessage, decode_json
+from shardwire.security.signer import load_signer
 
 logger = logging.getLogger(__name__)
 
@@ -44,6 +46,12 @@ class WorkerSupervisor:
 
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
+        self.settings = worker.WorkerSettings(
+            config,
+            read_certificate_files(config),
+            load_signer(config.credentials.secret_file).secret,
+        )
+        self._send_lock = asyncio.Lock()
         self.health = WorkerHealth(config.node)
         self.view_descriptor = create_view_file()
         self._channel, worker_channel = socket.socketpair()
@@ -51,7 +59,7 @@ class WorkerSupervisor:
         self._pid: int | None = os.fork()
         if self._pid == 0:
             self._channel.close()
-            worker.run_worker(config, worker_channel, self.view_descriptor, control_pid)
+            worker.run_worker(self.settings, worker_channel, self.view_descriptor, control_pid)
         worker_channel.close()
         self._channel.setblocking(False)
 
@@ -137,8 +145,9 @@ class WorkerSupervisor:
         finally:
             ping.cancel()
 
-    async def update_config(self, config: NodeConfig) -> None:
-        """Make the worker, and any replacement, load the credentials that `config` names."""
+    async def update_config(self, config: NodeConfig, certificates: CertificateFiles) -> None:
+        """Make the worker, and any replacement, use `config` and `certificates`."""
+        self.settings = worker.WorkerSettings(config, certificates, self.settings.secret)
         self._config = config
         with suppress(OSError):
             await self._send_config()
@@ -174,8 +183,10 @@ class WorkerSupervisor:
         await self._send_config()
 
     async def _send_config(self) -> None:
-        line = msgspec.json.encode(self._config) + b"\n"
-        await asyncio.get_running_loop().sock_sendall(self._channel, line)
+        # A long line takes several writes.
+        async with self._send_lock:
+            line = msgspec.json.encode(self.settings) + b"\n"
+            await asyncio.get_running_loop().sock_sendall(self._channel, line)
 
 
 def _is_runnable(pid: int) -> bool:

@@ -27,13 +27,14 @@ from shardwire.expressions.time_zones import rule_checks
 from shardwire.node.logs import configure_logging
 from shardwire.node.services import WORKER_SERVICES
 from shardwire.private_files import ensure_private_directory
+from shardwire.rpc.credential_files import CertificateFiles
 from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.data_listener import DataListener
 from shardwire.rpc.data_server import DataServer
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.rpc.protocol import describe_error
 from shardwire.scan.scheduler import Scheduler
-from shardwire.security.signer import load_signer
+from shardwire.security.signer import Signer
 from shardwire.security.worker_authorizer import WorkerAuthorizer
 from shardwire.store import BlockStore
 from shardwire.store.budget import compute_headroom
@@ -51,10 +52,19 @@ _MIN_WORKING_BYTES = 512 << 20
 _libc = ctypes.CDLL(None)
 
 
+class WorkerSettings(msgspec.Struct, frozen=True):
+    """What the node last accepted. The files may since have changed, or become invalid."""
+
+    config: NodeConfig
+    certificates: CertificateFiles
+    secret: bytes
+
+
 def run_worker(
-    config: NodeConfig, channel: socket.socket, view_descriptor: int, control_pid: int
+    settings: WorkerSettings, channel: socket.socket, view_descriptor: int, control_pid: int
 ) -> NoReturn:
     """Serve until killed. The store needs no shutdown, so SIGKILL is the only way to stop."""
+    config = settings.config
     try:
         _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
         # A terminal sends these signals to both processes.
@@ -64,8 +74,10 @@ def run_worker(
         # The control process may have exited before the prctl call.
         if os.getppid() == control_pid:
             ensure_private_directory(Path(config.store_directory))
-            credentials = NodeCredentials(config)
-            listener = _start_services(config, credentials, view_descriptor)
+            credentials = NodeCredentials(config, settings.certificates)
+            listener = _start_services(
+                config, credentials, Signer(settings.secret), view_descriptor
+            )
             threading.Thread(
                 target=_follow_reloads, args=(channel, credentials), name="reload", daemon=True
             ).start()
@@ -97,21 +109,21 @@ def _configure_allocator(core_count: int) -> None:
 
 
 def _follow_reloads(channel: socket.socket, credentials: NodeCredentials) -> None:
-    for config in _receive_configs(channel):
+    for settings in _receive_configs(channel):
         try:
-            credentials.load_files(config)
+            credentials.load_files(settings.config, settings.certificates)
         except ShardwireError as error:
             logging.getLogger(__name__).error("the certificates were not reloaded: %s", error)
 
 
-def _receive_configs(channel: socket.socket) -> Iterator[NodeConfig]:
+def _receive_configs(channel: socket.socket) -> Iterator[WorkerSettings]:
     # Without a buffer, a later call receives every line that this one did not yield.
     with channel.makefile("rb", buffering=0) as lines:
-        yield from (msgspec.json.decode(line, type=NodeConfig) for line in lines)
+        yield from (msgspec.json.decode(line, type=WorkerSettings) for line in lines)
 
 
 def _start_services(
-    config: NodeConfig, credentials: NodeCredentials, view_descriptor: int
+    config: NodeConfig, credentials: NodeCredentials, signer: Signer, view_descriptor: int
 ) -> DataListener:
     authorizer = WorkerAuthorizer(config, credentials)
     _configure_allocator(config.core_count)
@@ -131,7 +143,7 @@ def _start_services(
         credentials=credentials,
         rpc=DataClient(credentials),
         authorizer=authorizer,
-        signer=load_signer(config.credentials.secret_file),
+        signer=signer,
         server=DataServer(
             credentials,
             authorizer.authenticate_token,

@@ -11,11 +11,10 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from shardwire.config import ANY_NODE, NodeConfig
 from shardwire.errors import InvalidRequestError, PermissionDeniedError
+from shardwire.rpc.credential_files import CertificateFiles, read_certificate_files
 from shardwire.rpc.credentials import (
     create_tls_context,
     get_server_name,
-    load_key_pair,
-    read_credential,
 )
 from shardwire.rpc.endpoint import Access, Caller
 
@@ -25,14 +24,14 @@ class NodeCredentials:
 
     token = None
 
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(self, config: NodeConfig, files: CertificateFiles | None = None) -> None:
         self.tls = config.tls
         self.cluster = config.cluster
-        self._certificates = _Certificates(config)
+        self._certificates = _Certificates(config, files or read_certificate_files(config))
 
-    def load_files(self, config: NodeConfig) -> None:
+    def load_files(self, config: NodeConfig, files: CertificateFiles | None = None) -> None:
         """Switch to the certificates that `config` names, unless one of them is invalid."""
-        certificates = _Certificates(config)
+        certificates = _Certificates(config, files or read_certificate_files(config))
         certificates.check_own_certificate(config.node)
         self._certificates = certificates
 
@@ -66,17 +65,13 @@ class NodeCredentials:
 class _Certificates:
     """The contents of a node's credential files at one time."""
 
-    def __init__(self, config: NodeConfig) -> None:
-        files = config.credentials
-
+    def __init__(self, config: NodeConfig, files: CertificateFiles) -> None:
         def create_context(protocol: int, ca_certificates: str) -> ssl.SSLContext:
             context = create_tls_context(protocol, ca_certificates)
-            load_key_pair(context, files.certificate_file, files.key_file)
+            files.load_key_pair(context, config)
             return context
 
-        # A file has two CA certificates while its cluster rotates them.
-        bundles = {config.cluster: read_credential(files.ca_file)}
-        bundles |= {peer.cluster: read_credential(peer.ca_file) for peer in config.peers}
+        bundles = files.bundles
         self.client_contexts = {
             cluster: create_context(ssl.PROTOCOL_TLS_CLIENT, bundle)
             for cluster, bundle in bundles.items()
@@ -91,8 +86,7 @@ class _Certificates:
             for cluster, bundle in bundles.items()
             for authority in x509.load_pem_x509_certificates(bundle.encode())
         ]
-        pem = read_credential(files.certificate_file).encode()
-        self._certificate = x509.load_pem_x509_certificate(pem)
+        self._certificate = x509.load_pem_x509_certificate(files.certificate.encode())
         self.issuer = self._certificate.issuer.rfc4514_string()
         self._cluster = config.cluster
         self.identify_node = lru_cache(maxsize=4096)(self._identify_node)

@@ -16,6 +16,7 @@ _MIN_SECRET_LENGTH = 32
 
 class Signer:
     def __init__(self, secret: bytes) -> None:
+        self.secret = secret
         # Separate keys keep a tag over caller-chosen bytes from being a valid signature.
         self._tag_key = hmac.digest(secret, b"tag", "sha256")
         self._signature_key = hmac.digest(secret, b"signature", "sha256")
