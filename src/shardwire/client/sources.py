@@ -19,7 +19,13 @@ from shardwire.client.columns import (
     has_base_class,
 )
 from shardwire.client.duckdb_checks import check_duckdb_batches
-from shardwire.client.streams import BatchCopier, consume_stream, forget_stream
+from shardwire.client.streams import (
+    BatchCopier,
+    consume_stream,
+    forget_stream,
+    is_exhausted,
+    mark_exhausted,
+)
 from shardwire.errors import InvalidRequestError
 from shardwire.schema import validate_schema
 
@@ -35,10 +41,16 @@ class Source:
     has_inferred_types: bool = False
 
 
+# An iterable without items. `align_types` gives it any schema.
+EMPTY_SOURCE = Source(pa.schema([]), [], has_inferred_types=True)
+
+
 def align_types(source: Source, schema: pa.Schema | None) -> Source:
     """Replace inferred types by those of `schema`, where that changes no value."""
     if not source.has_inferred_types or schema is None:
         return source
+    if source is EMPTY_SOURCE:
+        return Source(schema, [])
     table = pa.Table.from_batches(source.batches, source.schema)
     for index, (field, expected) in enumerate(zip(source.schema, schema, strict=False)):
         is_decimal = pa.types.is_decimal(field.type) and pa.types.is_decimal(expected.type)
@@ -57,9 +69,23 @@ def align_types(source: Source, schema: pa.Schema | None) -> Source:
 
 
 def open_source(data: Any) -> Source:
-    source = data if isinstance(data, Source) else convert_data(data)
-    validate_schema(source.schema)
+    source = data if isinstance(data, Source) else convert_data(data, may_be_empty=True)
+    if source is not EMPTY_SOURCE:
+        validate_schema(source.schema)
     return source
+
+
+def require_schema(source: Source) -> pa.Schema:
+    if source is EMPTY_SOURCE:
+        raise _build_type_error("an iterable without items, and so without a schema")
+    return source.schema
+
+
+def _build_type_error(actual: str) -> InvalidRequestError:
+    return InvalidRequestError(
+        "data must be an Arrow table or stream, a dict of arrays, or a non-empty iterable of "
+        f"those; got {actual}"
+    )
 
 
 def _list_batches(table: pa.Table) -> list[pa.RecordBatch]:
@@ -92,7 +118,7 @@ def copy_source(source: Source, copier: BatchCopier) -> Source:
     return replace(source, batches=list(map(copier.copy_batch, source.batches)))
 
 
-def convert_data(data: Any) -> Source:
+def convert_data(data: Any, *, may_be_empty: bool = False) -> Source:
     has_objects = isinstance(data, Mapping) or _is_data_frame(data, "pandas")
     try:
         if isinstance(data, Mapping):
@@ -117,7 +143,7 @@ def convert_data(data: Any) -> Source:
                 f"data is a single column ({type(data).__name__}): pass {{'column_name': data}}"
             ) from error
         raise InvalidRequestError(f"data cannot be converted to an Arrow table: {error}") from error
-    return _convert_iterable(data)
+    return _convert_iterable(data, may_be_empty)
 
 
 def _flatten_struct_column(data: Any) -> Any:
@@ -199,14 +225,19 @@ def _convert_stream(data: Any) -> Source:
     )
 
 
-def _convert_iterable(data: Any) -> Source:
+def _convert_iterable(data: Any, may_be_empty: bool) -> Source:
     parts = consume_stream(data if isinstance(data, Iterable) else ())
-    first_part = next(parts, None)
+    try:
+        first_part = next(parts, EMPTY_SOURCE)
+    except BaseException:
+        # A generator that has raised yields nothing in a retry.
+        mark_exhausted(data)
+        raise
+    is_stream = isinstance(data, Iterator | list | tuple)
+    if first_part is EMPTY_SOURCE and may_be_empty and is_stream and not is_exhausted(data):
+        return EMPTY_SOURCE
     if not isinstance(first_part, Mapping) and not hasattr(first_part, "__arrow_c_stream__"):
-        raise InvalidRequestError(
-            "data must be an Arrow table or stream, a dict of arrays, or a non-empty iterable of "
-            f"those; got {type(data).__name__}"
-        )
+        raise _build_type_error(type(data).__name__)
     copier = BatchCopier()
 
     def convert_part(part: Any) -> Source:

@@ -16,6 +16,7 @@ from shardwire.arrays.range_index import add_index_column, add_index_field, find
 from shardwire.client.dictionaries import DictionaryRecorder
 from shardwire.client.session import Session
 from shardwire.client.sources import (
+    EMPTY_SOURCE,
     Source,
     align_types,
     convert_data,
@@ -23,6 +24,7 @@ from shardwire.client.sources import (
     is_duckdb_result,
     is_in_memory,
     open_source,
+    require_schema,
 )
 from shardwire.client.splitting import measure_batches, split_batches
 from shardwire.client.staging import Stager
@@ -116,7 +118,7 @@ def write_array(
     if mode == "append" and source.has_inferred_types:
         plan = plan or _check_write(session, name, mode, replicas)
         source = align_types(source, _get_array_schema(plan))
-    if find_range_index(source.schema):
+    if find_range_index(require_schema(source)):
         plan = plan or _check_write(session, name, mode, replicas)
         source = store_range_index(source, _get_array_schema(plan))
     if mode == "append" and (rows := _encode_inline_rows(source.batches)):
@@ -216,7 +218,7 @@ def write_shards(
     # A DuckDB connection has one open result at a time.
     is_sequential = isinstance(shards, Iterator) or any(map(is_duckdb_result, shards))
     schema, streams = (
-        _open_lazily(iter(shards), shard_count)
+        _open_lazily(iter(shards), shard_count, _get_array_schema(plan))
         if is_sequential
         else _open_eagerly(list(shards), plan)
     )
@@ -247,8 +249,10 @@ def _collect_shards(shards: Iterator[Any]) -> list[Any] | Iterator[Any]:
         parts = shard if isinstance(shard, list | tuple) else [shard]
         if not all(isinstance(part, Mapping) or is_in_memory(part) for part in parts):
             return chain(collected, [shard], shards)
-        source = convert_data(shard)
-        collected.append(copy_source(replace(source, batches=list(source.batches)), copier))
+        source = convert_data(shard, may_be_empty=True)
+        if source is not EMPTY_SOURCE:
+            source = copy_source(replace(source, batches=list(source.batches)), copier)
+        collected.append(source)
     return collected
 
 
@@ -267,19 +271,28 @@ def _open_eagerly(
     sources = [align_types(open_source(shard), _get_array_schema(plan)) for shard in shards]
     if plan.mode == "append" or all(isinstance(source.batches, list) for source in sources):
         labeled = [store_range_index(source, _get_array_schema(plan)) for source in sources]
-        sources = labeled if len({len(source.schema) for source in labeled}) == 1 else sources
-    schema = sources[0].schema
+        column_counts = {len(source.schema) for source in labeled if source is not EMPTY_SOURCE}
+        sources = labeled if len(column_counts) == 1 else sources
+    schema = require_schema(
+        next((each for each in sources if each is not EMPTY_SOURCE), sources[0])
+    )
     return schema, [_get_matching_batches(source, schema) for source in sources]
 
 
 def _open_lazily(
-    shards: Iterator[Any], shard_count: int
+    shards: Iterator[Any], shard_count: int, array_schema: pa.Schema | None
 ) -> tuple[pa.Schema, list[Iterable[pa.RecordBatch]]]:
     """The returned streams must be read in order, each to its end."""
-    first = open_source(next(shards))
+    first_index, first = 0, open_source(next(shards))
+    while first is EMPTY_SOURCE and first_index < shard_count - 1:
+        first_index, first = first_index + 1, open_source(next(shards))
+    if first is EMPTY_SOURCE:
+        require_schema(first := align_types(first, array_schema))
 
     def iterate_batches(index: int) -> Iterator[pa.RecordBatch]:
-        source = open_source(next(shards)) if index else first
+        if index < first_index:
+            return
+        source = open_source(next(shards)) if index > first_index else first
         yield from _get_matching_batches(source, first.schema)
         if index == shard_count - 1:
             # A surplus shard or an error of the producer must fail the write before its commit.
