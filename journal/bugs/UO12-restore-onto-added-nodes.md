@@ -6,5 +6,6 @@
 - **Cause:** A node read another node's file only if it had a base for it in memory.
 - **Fix:** Any chosen holder reads the file from a node that has it.
 - **Failed attempts:** None.
-- **Test:** `test_restore_uses_memory_of_added_nodes`.
+- **Test:** `test_restore_uses_memory_of_added_nodes`. It failed in 1 of 5 runs without the fix, and
+  in none of 7 with it.
 - **Cost:** Those copies cross the network during the restore instead of the repair after it.

@@ -147,7 +147,8 @@ async def save_pin(catalog: Catalog, pin: Pin, state: ArrayState | None) -> Save
     while state is not None:
         if (version := state.version) is not None:
             # This fails on a retired version, which collection may have pruned for other pins.
-            new_pin = replace(pin, version_id=version.id)
+            revision = max(pin.arrival_revision, state.version_revision)
+            new_pin = replace(pin, version_id=version.id, arrival_revision=revision)
             fence = _build_deletion_fence(new_pin, is_retired=False)
             if await catalog.commit(_build_write(new_pin, ABSENT, state.version_revision) | fence):
                 return SavedPin(new_pin, version, True)

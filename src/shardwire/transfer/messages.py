@@ -235,8 +235,10 @@ class Snapshot(Struct, frozen=True, kw_only=True):
     suspects: tuple[int, ...] = ()
     # Changes with the version's holders, the source's members and the destination's limits.
     checksum: int | None = None
-    # If this is positive, the pin waits for admission and only version_id is set.
+    # If this is positive, the pin waits for admission and the fields of the slice are unset.
     queue_position: int = 0
+    # For a pin of the then current version, a catalog epoch and revision at which it was current.
+    revision: tuple[str, int] | None = None
 
 
 class QueuePositions(Struct, frozen=True):

@@ -71,6 +71,8 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
     base_hashes: tuple[int, ...] = ()
     # The catalog's revision before the snapshot was pinned. It orders replacing pulls.
     start_revision: int = 0
+    # Snapshot.revision at acceptance. It orders the pulls from one epoch of a source exactly.
+    source_revision: tuple[str, int] | None = None
     # The pull calls that started the most recent attempts.
     call_ids: tuple[str, ...]
     # Unique to the attempt. It also becomes the ID of the published version.

@@ -264,7 +264,11 @@ class TransferService:
         context, spec = self._context, request.spec
         record = self._build_record(request, caller, previous)
         if previous is not None and previous.snapshot_id is not None:
-            record = replace(record, start_revision=previous.start_revision)
+            record = replace(
+                record,
+                start_revision=previous.start_revision,
+                source_revision=previous.source_revision,
+            )
         elif spec.replace:
             record = replace(record, start_revision=await context.catalog.get_revision())
         intents = build_change_intents(previous, record)

@@ -158,8 +158,10 @@ class SourceService:
         is_new = is_new or not pin.version_id
         checksum = compute_checksum(encode_record((version, context.membership.revision, limits)))
         queue_position = await self._admit_pin(stored, limits)
+        revision = context.catalog.identity.epoch, stored.arrival_revision
+        summary = Snapshot(version_id=version.id, queue_position=queue_position, revision=revision)
         if queue_position and not is_new:
-            return Snapshot(version_id=version.id, queue_position=queue_position)
+            return summary
         if checksum == request.known_checksum and not is_new:
             return Snapshot(version_id=version.id, checksum=checksum)
         try:
@@ -181,8 +183,8 @@ class SourceService:
                 node_mbit=limits.node_mbit,
             )
         if queue_position:
-            return Snapshot(version_id=version.id, queue_position=queue_position)
-        return snapshot
+            return summary
+        return replace(snapshot, revision=revision)
 
     async def unpin_snapshot(self, request: messages.UnpinRequest, caller: Caller) -> Empty:
         context, pin_id = self._context, _get_pin_id(caller, request.pin_key)

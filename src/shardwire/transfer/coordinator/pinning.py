@@ -39,6 +39,8 @@ def accept_transfer(attempt: Attempt) -> None:
         accepted = record.update_status(
             state=state, source_version=get_original_id(snapshot.version_id)
         )
+        if record.status.source_version is None:
+            accepted = replace(accepted, source_revision=snapshot.revision)
         reporting.save_record(attempt, replace(accepted, snapshot_id=snapshot.version_id))
 
 

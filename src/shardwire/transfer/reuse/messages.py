@@ -21,6 +21,7 @@ class PullRecord(Struct, frozen=True, kw_only=True):
     # The version that the pull published.
     version_id: str
     start_revision: int = 0
+    source_revision: tuple[str, int] | None = None
 
 
 class ProbeRequest(Struct, frozen=True):

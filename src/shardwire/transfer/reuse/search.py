@@ -51,6 +51,7 @@ def encode_pull(record: TransferRecord) -> bytes:
             source_row_counts=record.source_row_counts,
             version_id=record.intent_id,
             start_revision=record.start_revision,
+            source_revision=record.source_revision,
         )
     )
 
@@ -82,11 +83,21 @@ def check_refresh_base(record: TransferRecord, version: Version | None) -> None:
         raise InvalidRequestError(
             f"array {record.status.request.name!r} became another slice during its refresh"
         )
-    is_later = pull is not None and pull.start_revision > record.start_revision
-    if pull and is_later and pull.source_version != record.status.source_version:
+    if (
+        pull
+        and _is_later_pull(pull, record)
+        and pull.source_version != record.status.source_version
+    ):
         raise InvalidRequestError(
             f"a later pull has already replaced array {record.status.request.name!r}"
         )
+
+
+def _is_later_pull(pull: PullRecord, record: TransferRecord) -> bool:
+    other, own = pull.source_revision, record.source_revision
+    if other and own and other[0] == own[0]:
+        return other[1] > own[1]
+    return pull.start_revision > record.start_revision
 
 
 def copy_pull(version: Version, copy_id: str) -> bytes:
