@@ -36,15 +36,18 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     unavailable_row_count: int = 0
 
 
-class Release(Struct, frozen=True, order=True):
+class Release(Struct, frozen=True, order=True, omit_defaults=True):
     """Nodes that differ in these could give different answers."""
 
     # The defaults describe a node whose heartbeat has no release.
     shardwire: str = "(0.3.0 or earlier)"
     tzdata: str = "(unknown)"
+    # Nodes with different cluster secrets refuse each other's tickets.
+    secret_id: str = ""
 
     def __str__(self) -> str:
-        return f"Shardwire {self.shardwire} with tzdata {self.tzdata}"
+        suffix = f" and the cluster secret with ID {self.secret_id}" if self.secret_id else ""
+        return f"Shardwire {self.shardwire} with tzdata {self.tzdata}{suffix}"
 
 
 class NodeProbeRequest(Struct, frozen=True):

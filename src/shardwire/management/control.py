@@ -34,7 +34,7 @@ from shardwire.management.failure_detector import PROBE_INTERVAL_SECONDS, Failur
 from shardwire.management.leadership import check_leader
 from shardwire.management.rebalancing import Rebalancer
 from shardwire.management.recovery import GET_BACKUP, RESTORE_CATALOG, CatalogRecovery
-from shardwire.management.releases import OWN_RELEASE
+from shardwire.management.releases import get_own_release
 from shardwire.management.status import collect_status, refresh_node, report_usage
 from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.rpc.protocol import LIST_ADDRESSES, AddressList
@@ -93,7 +93,7 @@ async def _list_addresses(context: ControlContext) -> AddressList:
 def _start_failure_detection(context: ControlContext) -> None:
     async def answer_ping(request: Empty, caller: Caller) -> messages.Release:
         context.worker.check_alive()
-        return OWN_RELEASE
+        return get_own_release(context)
 
     async def poll_catalog() -> None:
         # Concurrent reads share one request.
@@ -105,7 +105,9 @@ def _start_failure_detection(context: ControlContext) -> None:
 
     detector = FailureDetector(context)
     context.server.register(messages.PING, answer_ping)
-    context.server.register(messages.GET_RELEASE, lambda *_: asyncio.sleep(0, OWN_RELEASE))
+    context.server.register(
+        messages.GET_RELEASE, lambda *_: asyncio.sleep(0, get_own_release(context))
+    )
     context.server.register(
         messages.PROBE_NODE, lambda request, _: detector.ping_node(request.address)
     )

@@ -20,9 +20,9 @@ from shardwire.context import ControlContext
 from shardwire.errors import NodeUnreachableError, OverloadedError, ShardwireError
 from shardwire.management.releases import (
     OTHER_PROTOCOL,
-    OWN_RELEASE,
     check_release,
     elect_release,
+    get_own_release,
     is_version_mismatch,
 )
 from shardwire.model import NodeAddress
@@ -89,8 +89,9 @@ class FailureDetector:
                 raise
             release = OTHER_PROTOCOL
         self._timeout.record_latency(time.monotonic() - start_time)
-        if release != OWN_RELEASE and await elect_release(self._context) == OWN_RELEASE:
-            message = f"node {address.node} runs {release}, but most nodes run {OWN_RELEASE}"
+        own_release = get_own_release(self._context)
+        if release != own_release and await elect_release(self._context) == own_release:
+            message = f"node {address.node} runs {release}, but most nodes run {own_release}"
             logger.error("%s", message)
             raise NodeUnreachableError(message)
         return Empty()

@@ -10,6 +10,8 @@ import random
 from collections import Counter
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from shardwire.catalog import decode_record, encode_record
 from shardwire.catalog.backend import KeyRange
 from shardwire.cluster.members import Member
@@ -34,6 +36,10 @@ _SAMPLE_SIZE = 6
 _TIMEOUT_SECONDS = 0.5
 
 
+def get_own_release(context: ControlContext) -> Release:
+    return replace(OWN_RELEASE, secret_id=context.signer.secret_id)
+
+
 async def _fetch_release(context: ControlContext, member: Member) -> Release | None:
     try:
         return await context.rpc.call_control(
@@ -52,18 +58,18 @@ async def elect_release(context: ControlContext, recorded: Release | None = None
     Replacing the `recorded` release takes a vote of all nodes.
     """
     others = [m for m in context.membership.list_members() if m.node != context.config.node]
-    if recorded in (None, OWN_RELEASE):
+    if recorded in (None, get_own_release(context)):
         others = random.sample(others, min(len(others), _SAMPLE_SIZE))
     answers = await asyncio.gather(*(_fetch_release(context, member) for member in others))
     counts = Counter(filter(None, answers))
     if recorded is not None:
         pairs = zip(others, answers, strict=True)
         counts[recorded] += sum(member.is_alive and answer is None for member, answer in pairs)
-    return _select_release(counts)
+    return _select_release(context, counts)
 
 
-def _select_release(other_votes: Counter[Release]) -> Release:
-    counts = other_votes + Counter([OWN_RELEASE])
+def _select_release(context: ControlContext, other_votes: Counter[Release]) -> Release:
+    counts = other_votes + Counter([get_own_release(context)])
     return max(counts, key=lambda release: (counts[release], release))
 
 
@@ -73,7 +79,7 @@ async def list_silent_voters(context: ControlContext) -> list[int]:
         return []
     others = [m for m in context.membership.list_members() if m.node != context.config.node]
     answers = await asyncio.gather(*(_fetch_release(context, member) for member in others))
-    if _select_release(Counter(filter(None, answers))) != OWN_RELEASE:
+    if _select_release(context, Counter(filter(None, answers))) != get_own_release(context):
         raise NodeUnreachableError(refusal)
     pairs = zip(others, answers, strict=True)
     return [member.node for member, answer in pairs if member.is_alive and answer is None]
@@ -81,7 +87,7 @@ async def list_silent_voters(context: ControlContext) -> list[int]:
 
 async def accept_release(context: ControlContext) -> None:
     """Make the silent nodes count for this node's release."""
-    await context.catalog.transact({}, {_RELEASE_KEY: encode_record(OWN_RELEASE)})
+    await context.catalog.transact({}, {_RELEASE_KEY: encode_record(get_own_release(context))})
 
 
 def is_version_mismatch(error: ShardwireError) -> bool:
@@ -92,17 +98,22 @@ async def check_release(context: ControlContext) -> bool:
     """Return whether this node may join. Otherwise it refuses users, who then try another node."""
     recorded = await _load_recorded_release(context)
     release, refusal = await elect_release(context, recorded), None
-    if release != OWN_RELEASE:
+    if release != get_own_release(context):
         refusal = (
-            f"node {context.config.node} of cluster {context.config.cluster!r} runs {OWN_RELEASE}, "
-            f"but most nodes run {release}: install the same release on every node. "
+            f"node {context.config.node} of cluster {context.config.cluster!r} runs "
+            f"{get_own_release(context)}, but most nodes run {release}: "
+            "install the same release and secret_file on every node. "
             "If those nodes are lost, run `shardwire recover --force`"
         )
         if refusal != context.server.refusal:
             logger.error("%s", refusal)
     context.server.refusal = refusal
     context.membership.set_admitted(refusal is None)
-    if refusal is None and recorded != OWN_RELEASE and not context.catalog.is_disconnected:
+    if (
+        refusal is None
+        and recorded != get_own_release(context)
+        and not context.catalog.is_disconnected
+    ):
         with suppress(CatalogUnavailableError, OutcomeUnknownError):
             await accept_release(context)
     return refusal is None

@@ -17,6 +17,7 @@ _MIN_SECRET_LENGTH = 32
 class Signer:
     def __init__(self, secret: bytes) -> None:
         self.secret = secret
+        self.secret_id = hmac.digest(secret, b"id", "sha256")[:8].hex()
         # Separate keys keep a tag over caller-chosen bytes from being a valid signature.
         self._tag_key = hmac.digest(secret, b"tag", "sha256")
         self._signature_key = hmac.digest(secret, b"signature", "sha256")

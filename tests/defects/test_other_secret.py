@@ -1,0 +1,29 @@
+"""A node that missed a change of the cluster secret."""
+
+import time
+
+from tests.defects import test_operator_procedures
+from tests.defects.support import generate_random_table, requires_etcd
+from tests.defects.test_operator_procedures import assert_rows_equal, with_control
+
+pytestmark = requires_etcd
+create_cluster = test_operator_procedures.create_cluster
+
+
+@with_control
+def test_node_with_other_secret_does_not_disable_cluster(create_cluster, has_trigger):
+    """UO6 (O2, O11, A9): the status is healthy, but reads and writes fail through every node."""
+    cluster, expected = create_cluster(3), generate_random_table(12)
+    with cluster.connect_to_node(0, timeout=20) as client:
+        client.write("events", expected)
+        for node in range(3):
+            cluster.stop_node(node)
+        for node in range(2 if has_trigger else 3):
+            (cluster.get_node_directory(node) / "cluster.secret").write_text("ab" * 32)
+        cluster.start_nodes(0, 1)
+        command = [cluster.executable, "node", "node.toml"]
+        cluster.start_process(2, command, cluster.get_node_directory(2))
+        time.sleep(10)
+
+        assert_rows_equal(client, "events", expected)
+        client.write("copy", expected)
