@@ -70,3 +70,16 @@ def test_node_starts_with_empty_principals_file(create_cluster, has_trigger):
     cluster.start_process(1, command, cluster.get_node_directory(1))
 
     assert not wait_until(lambda: cluster.processes[1].poll() is not None, 12)
+
+
+def test_store_replaces_empty_catalog_state(create_cluster):
+    cluster, expected = create_cluster(2), pa.table({"x": [1]})
+    with cluster.connect_to_node(1) as client:
+        client.write("events", expected)
+        cluster.stop_node(1)
+        (cluster.get_node_directory(1) / "state" / "catalog-state").write_bytes(b"")
+
+        cluster.start_nodes(1)
+
+        cluster.wait_until_healthy()
+        assert_rows_equal(client, "events", expected)

@@ -45,7 +45,7 @@ from shardwire.catalog.state_files import (
     save_state_file,
     try_load_state_file,
 )
-from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
+from shardwire.errors import CatalogUnavailableError, CorruptDataError, OutcomeUnknownError
 from shardwire.limits import check_limit
 
 # etcd's default limits (128 operations, 1.5 MiB), less room for the epoch and the writer slot.
@@ -128,11 +128,16 @@ class Catalog:
         `store_directory` has a copy of the state, which ties its blocks to their catalog.
         """
         path = state_directory / _STATE_FILE
-        state = load_state_file(path, _RememberedState)
+        copy = None
+        if store_directory:
+            copy = try_load_state_file(store_directory / _STATE_FILE, _RememberedState)
+        try:
+            state = load_state_file(path, _RememberedState)
+        except CorruptDataError as error:
+            if (state := copy) is None:
+                raise CorruptDataError(f"{error}. Delete it while the catalog is intact") from None
         is_first_start, is_provisional = state is None, False
-        if store_directory and (
-            copy := try_load_state_file(store_directory / _STATE_FILE, _RememberedState)
-        ):
+        if copy:
             if state and state.identity.cluster_uuid == copy.identity.cluster_uuid:
                 state = max(copy, state, key=lambda item: item.latest_revision)
             elif has_blocks:
