@@ -39,16 +39,10 @@ def register_control(context: ControlContext) -> None:
             backups = await run_exclusively(
                 context, request.array, request.operation_id, work, request.timeout_seconds
             )
-            versions = [backup.version for backup in backups]
-            context.audit.record(caller, operate.__name__, request.array, versions=versions)
-            if isinstance(request, RestoreRequest) and request.new_name != request.array:
-                context.audit.record(
-                    caller,
-                    operate.__name__,
-                    request.new_name,
-                    versions=versions,
-                    source=request.array,
-                )
+            # The commit of a change records its event.
+            if operate is verify_backup or not backups:
+                versions = [backup.version for backup in backups]
+                context.audit.record(caller, operate.__name__, request.array, versions=versions)
             return backups
 
         async def poll_operation(request: Operation, caller: Caller) -> _Response:

@@ -39,11 +39,12 @@ from shardwire.scan.keys import get_key_object_id
 async def create_backup(
     context: ControlContext, request: CreateRequest, caller: Caller
 ) -> list[Backup]:
-    return [await _Creation(context, request).run()]
+    return [await _Creation(context, request, caller).run()]
 
 
 class _Creation:
-    def __init__(self, context: ControlContext, request: CreateRequest) -> None:
+    def __init__(self, context: ControlContext, request: CreateRequest, caller: Caller) -> None:
+        self._caller = caller
         self._context = context
         self._request = request
         self._pin_id = f"backup:{generate_id()}"
@@ -117,7 +118,9 @@ class _Creation:
         confirmed = await run_on_nodes(context, messages.WRITE_RECORD, commit, nodes)
         if silent_nodes := sorted(nodes - confirmed.keys()):
             raise ConflictError(f"nodes {silent_nodes} did not store the backup's record")
-        await commit_with_lock(context, build_set_newest_id(array, backup_id))
+        versions = [get_original_id(version.id)]
+        event = context.audit.build_event(self._caller, "create_backup", array, versions=versions)
+        await commit_with_lock(context, event | build_set_newest_id(array, backup_id))
         return describe_backup(array, backup_id, record)
 
     async def _add_copies(

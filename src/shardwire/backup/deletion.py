@@ -74,6 +74,10 @@ async def delete_backups(
     if newest_id and request.keep != 0 and not newest_id.endswith(f"-{request.version}"):
         kept_ids.add(newest_id)
     transaction |= await build_add_tombstones(context, request.array, removed_ids, inventory.nodes)
+    versions = [each.backup.version for each in deleted]
+    transaction |= context.audit.build_event(
+        caller, "delete_backups", request.array, versions=versions
+    )
     if not await context.catalog.commit(transaction | await load_lock_fence()):
         raise ConflictError(f"the grants of user {caller.name!r} or the backups' lock changed")
     # Until this cluster creates a backup, the newest one may be that of its predecessor.

@@ -5,6 +5,7 @@ nor stored twice, and the next backup is incremental.
 """
 
 from collections.abc import Sequence
+from functools import partial
 from itertools import accumulate
 
 from msgspec.structs import replace
@@ -73,6 +74,11 @@ async def _restore_record(
     array, catalog = request.new_name, context.catalog
     grants: list[tuple[Permission, str]] = [("admin", request.array), ("admin", array)]
     intent = ExclusiveIntent(catalog, get_copy_intent_id(array), array, Priority.OPERATOR)
+    versions = [backup_id.partition("-")[2]]
+    build_event = partial(context.audit.build_event, caller, "restore_backup", versions=versions)
+    events = build_event(request.array)
+    if array != request.array:
+        events |= build_event(array, source=request.array)
 
     async def load_and_publish() -> None:
         if await _load_commit_base(context, request) is None:
@@ -89,6 +95,7 @@ async def _restore_record(
                 | await intent.load_copy_fence(member_revision)
                 | await load_holder_fence(context.membership, version, (), member_revision)
                 | await context.authorizer.fence_grants(caller.name, caller.user_id, grants)
+                | events
             )
 
     await intent.open()

@@ -36,6 +36,12 @@ class Transaction:
     deletes: Collection[str] = ()
     # If a commit ends without the outcome, the backend calls this with the result once it is known.
     report_late_outcome: Callable[[int | None], None] | None = field(default=None, compare=False)
+    # The catalog calls these once it knows of the commit, even if that is after its caller's end.
+    commit_callbacks: tuple[Callable[[], None], ...] = field(default=(), compare=False)
+
+    def report_commit(self) -> None:
+        for callback in self.commit_callbacks:
+            callback()
 
     def __or__(self, other: "Transaction") -> "Transaction":
         """Require the comparisons of both. Where both write a key, `other` wins."""
@@ -45,7 +51,12 @@ class Transaction:
                 expected[key] = _UNSATISFIABLE
         puts = {key: value for key, value in self.puts.items() if key not in other.deletes}
         deletes = {key for key in self.deletes if key not in other.puts}
-        return Transaction(expected, {**puts, **other.puts}, sorted({*deletes, *other.deletes}))
+        return Transaction(
+            expected,
+            {**puts, **other.puts},
+            sorted({*deletes, *other.deletes}),
+            commit_callbacks=self.commit_callbacks + other.commit_callbacks,
+        )
 
 
 class KeyRange(Struct, frozen=True):

@@ -305,7 +305,7 @@ class Catalog:
         expected[self.identity.epoch_key] = self._epoch_revision
         identity = self.identity
         proposal = await log.append_proposal(transaction, self._latest_revision)
-        report_outcome = partial(self._record_late_outcome, proposal, offset)
+        report_outcome = partial(self._record_late_outcome, transaction, proposal, offset)
         try:
             revision = await self.backend.commit(
                 Transaction(expected, transaction.puts, transaction.deletes, report_outcome)
@@ -328,6 +328,7 @@ class Catalog:
             )
         log.append_outcome(proposal.id, revision + offset)
         self._latest_revision = max(self._latest_revision, revision + offset)
+        transaction.report_commit()
         if self.copy_commit is not None:
             await self.copy_commit(replace(proposal, revision=revision + offset))
         return revision + offset
@@ -336,10 +337,13 @@ class Catalog:
         self._latest_revision = max(self._latest_revision, commit.revision or 0)
         await self.commit_log.append_copy(commit)
 
-    def _record_late_outcome(self, proposal: Proposal, offset: int, revision: int | None) -> None:
+    def _record_late_outcome(
+        self, transaction: Transaction, proposal: Proposal, offset: int, revision: int | None
+    ) -> None:
         outcome = REJECTED if revision is None else revision + offset
         if outcome != REJECTED:
             self.commit_log.append_outcome(proposal.id, outcome)
+            transaction.report_commit()
         self._late_outcomes.append(replace(proposal, revision=outcome))
 
     async def settle_commits(self) -> None:

@@ -175,14 +175,14 @@ class Membership(MemberView):
         await self._catalog.commit(change | Transaction(puts={CHANGE_KEY: b""}))
         await self.refresh()
 
-    async def set_draining(self, node: int, is_draining: bool) -> None:
-        await self._update_member(node, is_draining=is_draining)
+    async def set_draining(self, node: int, is_draining: bool, event: Transaction) -> None:
+        await self._update_member(node, event, is_draining=is_draining)
 
-    async def remove_member(self, node: int) -> None:
-        await self._update_member(node, is_removed=True, is_alive=False, is_draining=False)
+    async def remove_member(self, node: int, event: Transaction) -> None:
+        await self._update_member(node, event, is_removed=True, is_alive=False, is_draining=False)
         await self._catalog.commit(Transaction(deletes=[f"{INCOMPLETE_PREFIX}{node}"]))
 
-    async def _update_member(self, node: int, **changes: bool) -> None:
+    async def _update_member(self, node: int, event: Transaction, **changes: bool) -> None:
         revision = None
         await self.refresh()
         while revision is None:
@@ -192,7 +192,7 @@ class Membership(MemberView):
                 )
             member = replace(self._members[node], **changes)
             fence = await fence_earlier_attempts(self._catalog)
-            revision = await self._catalog.commit(_build_update(member) | fence)
+            revision = await self._catalog.commit(_build_update(member) | fence | event)
             try:
                 await self.refresh()
             except CatalogUnavailableError:

@@ -46,10 +46,10 @@ async def drain_node(
             raise InvalidRequestError(f"the drain of node {request.node} was cancelled")
         # A cancellation writes it too, which invalidates a copy that ran meanwhile.
         await context.catalog.commit(Transaction(puts={_get_pending_key(request.node): b""}))
-        await context.membership.set_draining(request.node, request.is_draining)
-        context.audit.record(
+        event = context.audit.build_event(
             caller, "drain_node", "*", target_node=request.node, is_draining=request.is_draining
         )
+        await context.membership.set_draining(request.node, request.is_draining, event)
     # A transfer records its rows in a version before it ends, so the versions are read last.
     transfers = await load_active_records(context.catalog)
     arrays = {record.status.request.name for record in transfers if record.writes_to(request.node)}
@@ -122,8 +122,8 @@ async def remove_node(context: ControlContext, request: NodeRequest, caller: Cal
             f"the drain of node {request.node} has not copied its backup files: start the node and "
             "repeat the drain. If its disk is lost, cancel the drain instead"
         )
-    await context.membership.remove_member(request.node)
-    context.audit.record(caller, "remove_node", "*", target_node=request.node)
+    event = context.audit.build_event(caller, "remove_node", "*", target_node=request.node)
+    await context.membership.remove_member(request.node, event)
     with suppress(ShardwireError):
         await context.catalog.commit(Transaction(deletes=[key]))
     return Empty()

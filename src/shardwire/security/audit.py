@@ -5,10 +5,12 @@ import os
 from collections import deque
 from contextlib import suppress
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
+from shardwire.catalog import Transaction
 from shardwire.limits import MAX_NAME_LENGTH
 from shardwire.rpc.endpoint import Access, Caller
 from shardwire.security.messages import AuditEvent, AuditRequest
@@ -27,6 +29,14 @@ class AuditLog:
     def __init__(self, state_directory: str | Path, node: int) -> None:
         self._path = Path(state_directory) / "audit.jsonl"
         self._node = node
+
+    def build_event(
+        self, caller: Caller, action: str, array: str | None, /, **details: object
+    ) -> Transaction:
+        """A transaction that includes the result records the event whenever it commits."""
+        return Transaction(
+            commit_callbacks=(partial(self.record, caller, action, array, **details),)
+        )
 
     def record(self, caller: Caller, action: str, array: str | None, /, **details: object) -> None:
         event = AuditEvent(

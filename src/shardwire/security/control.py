@@ -36,31 +36,41 @@ class PrincipalService:
         config = self._context.config
         if request.user in (config.cluster, *(peer.cluster for peer in config.peers)):
             raise InvalidRequestError(f"user name {request.user!r} is the name of a cluster")
+        token_id = get_token_id(request.token_hash)
         await self._registry.update_principal(
             "user",
             request.user,
             request.request_id,
             lambda user: user.create(generate_id(), request.token_hash),
+            self._audit.build_event(
+                caller, "create_user", None, user=request.user, token_id=token_id
+            ),
         )
-        token_id = get_token_id(request.token_hash)
-        self._audit.record(caller, "create_user", None, user=request.user, token_id=token_id)
         return Empty()
 
     async def drop_user(self, request: messages.DropUserRequest, caller: Caller) -> Empty:
-        await self._update_user(request, caller, Principal.drop)
-        self._audit.record(caller, "drop_user", None, user=request.user)
+        await self._update_user(request, caller, Principal.drop, "drop_user")
         return Empty()
 
     async def create_token(self, request: messages.TokenRequest, caller: Caller) -> Empty:
-        await self._update_user(request, caller, lambda user: user.add_token(request.token_hash))
-        token_id = get_token_id(request.token_hash)
-        self._audit.record(caller, "create_token", None, user=request.user, token_id=token_id)
+        await self._update_user(
+            request,
+            caller,
+            lambda user: user.add_token(request.token_hash),
+            "create_token",
+            token_id=get_token_id(request.token_hash),
+        )
         return Empty()
 
     async def revoke_token(self, request: messages.RevokeTokenRequest, caller: Caller) -> Empty:
         token_id = request.token_id
-        await self._update_user(request, caller, lambda user: user.remove_token(token_id))
-        self._audit.record(caller, "revoke_token", None, user=request.user, token_id=token_id)
+        await self._update_user(
+            request,
+            caller,
+            lambda user: user.remove_token(token_id),
+            "revoke_token",
+            token_id=token_id,
+        )
         return Empty()
 
     async def change_grants(
@@ -73,11 +83,11 @@ class PrincipalService:
         kind, name, grant = request.kind, request.name, request.grant
         await self._authorizer.require(caller, "admin", grant.pattern)
         await self._registry.check_exists(kind, name, request.request_id)
-        await self._registry.update_principal(
-            kind, name, request.request_id, lambda principal: change(principal, grant)
-        )
-        self._audit.record(
+        event = self._audit.build_event(
             caller, action, grant.pattern, permission=grant.permission, grantee=f"{kind} {name}"
+        )
+        await self._registry.update_principal(
+            kind, name, request.request_id, lambda principal: change(principal, grant), event
         )
         return Empty()
 
@@ -120,11 +130,19 @@ class PrincipalService:
             await self._registry.load_principal("cluster", cluster)
 
     async def _update_user(
-        self, request: _UserRequest, caller: Caller, change: Callable[[Principal], Principal]
+        self,
+        request: _UserRequest,
+        caller: Caller,
+        change: Callable[[Principal], Principal],
+        action: str,
+        **details: object,
     ) -> None:
         await self._authorizer.require(caller, "admin", ALL_ARRAYS)
         await self._registry.check_exists("user", request.user, request.request_id)
-        await self._registry.update_principal("user", request.user, request.request_id, change)
+        event = self._audit.build_event(caller, action, None, user=request.user, **details)
+        await self._registry.update_principal(
+            "user", request.user, request.request_id, change, event
+        )
 
 
 async def read_node_audit_log(

@@ -74,6 +74,7 @@ class PrincipalRegistry:
         name: str,
         request_id: str,
         change: Callable[[Principal], Principal],
+        event: Transaction,
     ) -> None:
         """Apply `change` once for `request_id`, and wait until no node caches the old record."""
         key = _get_key(kind, name)
@@ -83,12 +84,14 @@ class PrincipalRegistry:
             principal = self._decode_entry(kind, name, entry)
             revision = entry.revision if entry else ABSENT
             if request_id in principal.request_ids:
+                # The node that committed it may have crashed before it recorded the event.
+                event.report_commit()
                 break
             request_ids = (*principal.request_ids, request_id)[-_REMEMBERED_REQUEST_COUNT:]
             principal = replace(change(principal), request_ids=request_ids)
             puts = {key: encode_record(principal)}
             if new_revision := await self._catalog.commit(
-                Transaction({key: revision}, puts) | fence
+                Transaction({key: revision}, puts) | fence | event
             ):
                 revision = new_revision
                 break

@@ -189,9 +189,9 @@ class SourceService:
     async def unpin_snapshot(self, request: messages.UnpinRequest, caller: Caller) -> Empty:
         context, pin_id = self._context, _get_pin_id(caller, request.pin_key)
         pin = await load_pin(context.catalog, pin_id)
-        await release_pin(context.catalog, pin_id)
+        release = build_release_pin(pin_id)
         if pin is not None and pin.phase != "planning":
-            context.audit.record(
+            release |= context.audit.build_event(
                 caller,
                 "finish_send",
                 pin.array,
@@ -200,6 +200,7 @@ class SourceService:
                 wire_bytes=request.wire_bytes,
                 bytes_per_second=request.bytes_per_second,
             )
+        await context.catalog.commit(release)
         return Empty()
 
     async def list_outbound(self, request: Empty, caller: Caller) -> messages.OutboundList:
@@ -210,12 +211,9 @@ class SourceService:
     async def cancel_outbound(self, request: messages.PinReference, caller: Caller) -> Empty:
         context = self._context
         await context.authorizer.require(caller, "admin", "*")
-        pin = await self._cancel_pin(request)
+        pin = await self._cancel_pin(request, caller)
         if pin is None:
             return Empty()
-        context.audit.record(
-            caller, "cancel_outbound", pin.array, pin_id=pin.id, force=request.force
-        )
         # A node that misses this stops sending when the destination fails to renew the pin.
         await asyncio.gather(
             *(
@@ -235,14 +233,14 @@ class SourceService:
         if limits.max_transfers is not None and limits.max_transfers < 0:
             raise InvalidRequestError(f"max_transfers={limits.max_transfers} must not be negative")
         change = Transaction(puts={_LIMITS_PREFIX + limits.cluster: encode_record(limits)})
+        change |= context.audit.build_event(caller, "limit_destination", "*", limits=repr(limits))
         while not await context.catalog.commit(
             change | await fence_earlier_attempts(context.catalog)
         ):
             pass
-        context.audit.record(caller, "limit_destination", "*", limits=repr(limits))
         return Empty()
 
-    async def _cancel_pin(self, request: messages.PinReference) -> Pin | None:
+    async def _cancel_pin(self, request: messages.PinReference, caller: Caller) -> Pin | None:
         catalog = self._context.catalog
         while True:
             fence = await fence_earlier_attempts(catalog)
@@ -256,7 +254,10 @@ class SourceService:
                     "release it, at the risk of losing rows there"
                 )
             unchanged = Transaction({entry.key: entry.revision})
-            if await catalog.commit(unchanged | fence | build_release_pin(pin.id)):
+            event = self._context.audit.build_event(
+                caller, "cancel_outbound", pin.array, pin_id=pin.id, force=request.force
+            )
+            if await catalog.commit(unchanged | fence | build_release_pin(pin.id) | event):
                 return pin
 
     async def _save_pin(self, pin: Pin, caller: Caller) -> tuple[SavedPin, DestinationLimits]:

@@ -1,0 +1,13 @@
+# UL11: Administrative changes that committed late were never audited
+
+- **Found by:** A model that tested the clients and connectors.
+- **Symptom:** etcd lost its quorum for 12 s during `create_user`. 10 of 1,199 users existed without
+  an event.
+- **Cause:** Handlers recorded the event after their commit had returned, but a commit can raise and
+  still apply.
+- **Fix:** The event is part of the transaction, and the catalog records it whenever it learns of
+  the commit.
+- **Failed attempts:** None.
+- **Test:** `tests/defects/test_late_audit.py`.
+- **Cost:** A deletion of backups is recorded when it begins, also if it then fails.
+- **Open:** `pull` and `cancel` are still recorded only after their commit returns.
