@@ -11,7 +11,12 @@ from itertools import accumulate, pairwise
 
 from shardwire.encoding.jit import Words2D
 from shardwire.encoding.tables import BlockTable
-from shardwire.errors import CorruptDataError, DataUnavailableError, ShardwireError
+from shardwire.errors import (
+    CorruptDataError,
+    DataUnavailableError,
+    NodeUnreachableError,
+    ShardwireError,
+)
 from shardwire.manifest.provenance import Span
 from shardwire.rpc.data_client import CallHandle
 from shardwire.scan.admission import SenderBusyError
@@ -308,7 +313,7 @@ class PullJob(FetchJob):
                     reception.fault = reception.fault or f"{_describe_fetch(fetch)}: {error}"
                 else:
                     scheduler.fail_fetch(fetch, time.monotonic())
-                    self._record_failed_fetch(fetch, stream, error)
+                    self._record_failed_fetch(scheduler, fetch, stream, error)
         with self._pool.lock:
             self._release_stream(self._streams.pop(fetch))
             byte_count, start_time = stream.handle.received_bytes, stream.activity.start_time
@@ -419,7 +424,7 @@ class PullJob(FetchJob):
             if header.retry_seconds is not None:
                 seconds = now - stream.activity.start_time + header.retry_seconds
                 limit_seconds["cap" if header.is_throttled else "queue"] += seconds
-                self._reception.record_wait(now)
+                self._reception.record_deferral(now)
 
     def _release_stream(self, stream: _Stream) -> None:
         self.stream_count -= stream.is_counted
@@ -441,9 +446,15 @@ class PullJob(FetchJob):
         for duplicate in {other for task in fetch.tasks for other in task.fetches}:
             self._streams[duplicate].handle.abort()
 
-    def _record_failed_fetch(self, fetch: Fetch, stream: _Stream, error: Exception) -> None:
-        reception = self._reception
-        reception.record_fault(error, f"{_describe_fetch(fetch)}: ")
+    def _record_failed_fetch(
+        self, scheduler: ChunkScheduler, fetch: Fetch, stream: _Stream, error: Exception
+    ) -> None:
+        reception, prefix, now = self._reception, f"{_describe_fetch(fetch)}: ", time.monotonic()
+        if isinstance(error, NodeUnreachableError) and scheduler.has_responsive_holders(fetch, now):
+            # The rows wait for another holder, so this failure is no outage.
+            reception.fault = f"{prefix}{error}"
+        else:
+            reception.record_fault(error, prefix)
         if isinstance(error, CorruptDataError):
             extra = {"transfer_id": reception.assignment.transfer_id}
             logger.warning("a chunk failed verification: %s", reception.fault, extra=extra)

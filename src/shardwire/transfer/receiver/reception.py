@@ -7,7 +7,12 @@ from collections import Counter
 from collections.abc import Callable
 
 from shardwire.context import WorkerContext
-from shardwire.errors import InsufficientMemoryError, ShardwireError
+from shardwire.errors import (
+    CorruptDataError,
+    DataUnavailableError,
+    InsufficientMemoryError,
+    ShardwireError,
+)
 from shardwire.scan.fetch_pool import FetchPool
 from shardwire.scan.receiving import FETCH_TIMEOUT_SECONDS
 from shardwire.transfer.receiver.ledger import Ledger
@@ -42,12 +47,15 @@ class Reception:
         self.is_full = False
         # Until this time, a wait only pauses the stall timer.
         self._degraded_time = -math.inf
+        # The latest outage since a sender last answered. While it is set, waits do not count.
+        self._outage_time: float | None = None
         # The latest wait, unless a request has gone unanswered since.
         self._wait_time: float | None = None
         self._peak_unsealed_bytes: Counter[object] = Counter()
 
     def record_seal(self) -> None:
         self.progress_time, self._degraded_time, self.is_full = time.monotonic(), -math.inf, False
+        self._outage_time = None
         self._peak_unsealed_bytes.clear()
 
     def record_unsealed_bytes(self, job_key: object, byte_count: int) -> None:
@@ -57,11 +65,21 @@ class Reception:
 
     def record_wait(self, now: float) -> None:
         """A wait for a thread, a healthy sender or the operator's cap is no stall."""
+        if self._outage_time is not None:
+            return
         if now > self._degraded_time:
             self.progress_time = now
         elif self._wait_time and self.progress_time and self._degraded_time < math.inf:
             self.progress_time = min(now, self.progress_time + now - self._wait_time)
         self._wait_time = now
+
+    def record_deferral(self, now: float) -> None:
+        """A sender that defers a request is reachable, which ends an outage."""
+        if self._outage_time is not None:
+            end_time = self._outage_time + FETCH_TIMEOUT_SECONDS
+            self._degraded_time = max(self._degraded_time, end_time)
+            self._outage_time = self._wait_time = None
+        self.record_wait(now)
 
     def record_silence(self, fault: str, now: float) -> None:
         """On a flapping link no request may fail, but its outages add up to a stall."""
@@ -69,7 +87,11 @@ class Reception:
         self._degraded_time = max(self._degraded_time, now + FETCH_TIMEOUT_SECONDS)
 
     def record_fault(self, error: Exception, prefix: str = "") -> None:
-        self.fault, self._degraded_time = f"{prefix}{error}", math.inf
+        self.fault = f"{prefix}{error}"
+        if isinstance(error, DataUnavailableError) and not isinstance(error, CorruptDataError):
+            self._outage_time = time.monotonic()
+        else:
+            self._degraded_time = math.inf
         self.is_full |= isinstance(error, InsufficientMemoryError)
         if not isinstance(error, ShardwireError):
             extra = {"transfer_id": self.assignment.transfer_id}

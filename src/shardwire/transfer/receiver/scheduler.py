@@ -18,6 +18,8 @@ from shardwire.scan.tuning import COALESCED_BYTES, compute_coalesced_bytes
 
 RETRY_SECONDS = 0.2
 _SUSPICION_SECONDS = 10.0
+# A holder counts as responsive for this long after a reply, unless a request to it fails.
+_RESPONSIVE_SECONDS = 4.0
 # Loads are numbers of requests.
 _LOAD_HALF_LIFE_SECONDS = 0.5
 _SLOW_HOLDER_LOAD = 32
@@ -221,6 +223,15 @@ class ChunkScheduler:
         if fetch.holder != fetch.tasks[0].piece.holders[0]:
             self._typical_load = (self._typical_load + holder.reported_load) / 2
             self._typical_load_time = now
+
+    def has_responsive_holders(self, fetch: Fetch, now: float) -> bool:
+        """Return whether each task of `fetch` has a holder whose latest request got a reply."""
+        nodes = {
+            node
+            for node, holder in self._holders.items()
+            if holder.suspect_until <= now < holder.report_time + _RESPONSIVE_SECONDS
+        }
+        return all(nodes.intersection(task.piece.holders) for task in fetch.tasks)
 
     def penalize_holder(self, node: int, now: float) -> None:
         """Treat a slow holder as a heavily loaded one."""
