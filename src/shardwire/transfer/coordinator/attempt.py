@@ -260,8 +260,12 @@ class Attempt(Struct, kw_only=True):
 
     def record_activity(self, age_seconds: float) -> None:
         """Record work that a restart repeats, such as a scan or the first bytes of a chunk."""
+        if self.timers.interruption_count < MAX_REPEAT_COUNT:
+            self.reset_stall_timer(age_seconds)
+
+    def reset_stall_timer(self, age_seconds: float) -> None:
         timers, time = self.timers, self.now - age_seconds
-        if timers.interruption_count < MAX_REPEAT_COUNT and time > timers.progress_time:
+        if time > timers.progress_time:
             timers.progress_time, timers.has_progressed = time, True
 
     def record_step(self, step: object) -> None:
