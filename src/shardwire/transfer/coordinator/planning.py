@@ -22,7 +22,13 @@ from shardwire.transfer.assignment import (
     map_stripes,
 )
 from shardwire.transfer.coordinator import events, reporting, reservations
-from shardwire.transfer.coordinator.attempt import RENEWAL_SECONDS, RETRY_SECONDS, Attempt, Holdings
+from shardwire.transfer.coordinator.attempt import (
+    MAX_REPEAT_COUNT,
+    RENEWAL_SECONDS,
+    RETRY_SECONDS,
+    Attempt,
+    Holdings,
+)
 from shardwire.transfer.coordinator.events import COUNT_KEY, RECORD_KEY, SliceCount
 from shardwire.transfer.coordinator.holdings import list_usable_holders
 from shardwire.transfer.holders import Parts, add_holders, compute_free_bytes, fit_holders
@@ -169,12 +175,40 @@ def _save_plan(attempt: Attempt, record: TransferRecord) -> None:
     reporting.save_record(attempt, record, Transaction({CHANGE_KEY: attempt.members_revision}))
 
 
+def _list_disconnected_nodes(attempt: Attempt) -> frozenset[int]:
+    """Return the receivers whose requests keep failing although the source is healthy."""
+    snapshot, min_seconds = attempt.pin.snapshot, reservations.get_restart_wait_seconds(attempt)
+    if snapshot is None or snapshot.suspects:
+        return frozenset()
+    return frozenset(
+        node
+        for node, receiver in attempt.delivery.receivers.items()
+        if receiver.status.fault
+        and receiver.stalled_seconds >= max(min_seconds, 2 * (attempt.now - attempt.pin.time))
+    )
+
+
+def _list_blocked_starts(attempt: Attempt, holdings: Holdings, nodes: frozenset[int]) -> set[int]:
+    """Return the starts of the missing stripes whose usable holders are all among `nodes`."""
+    max_holder_count = MAX_REPEAT_COUNT * attempt.record.replicas
+    return {
+        stripe.start
+        for stripe in (holdings.missing if nodes else ())
+        if nodes.issuperset(holders := list_usable_holders(attempt, holdings, stripe))
+        # Rows that no node can get must not reserve memory on every node.
+        and len(holders) < max_holder_count
+    }
+
+
 def revise_plan(attempt: Attempt, holdings: Holdings) -> None:
     """Give further holders to the stripes that lack usable ones. All other copies stay."""
     record, plan, members = attempt.record, attempt.plan, attempt.members
+    disconnected_nodes = _list_disconnected_nodes(attempt)
+    blocked_starts = _list_blocked_starts(attempt, holdings, disconnected_nodes)
     if not holdings.unplaced_starts:
         plan.fault = None
-        return
+        if not blocked_starts:
+            return
     if not plan.asks_all_nodes:
         plan.asks_all_nodes, plan.next_time = True, attempt.now + RETRY_SECONDS
         reservations.apply_plan(attempt)
@@ -204,8 +238,20 @@ def revise_plan(attempt: Attempt, holdings: Holdings) -> None:
         # A node that has often restarted empty is better than none.
         unreliable_nodes = set(filter(attempt.is_unreliable, reachable_nodes))
         revised = add_holders_except(holdings.unusable_nodes - unreliable_nodes)
+    if revised == parts and blocked_starts:
+        nodes = sorted({*reachable_nodes} - holdings.unusable_nodes - disconnected_nodes)
+        revised = add_holders(
+            parts,
+            compute_free_bytes(parts, reservations.get_capacities(attempt, nodes)),
+            members,
+            record.replicas,
+            math.inf,
+            lambda stripe: [] if stripe.start in blocked_starts else list(stripe.holders),
+        )
     if revised != parts:
         _save_plan(attempt, replace(record, parts=revised))
+    elif not holdings.unplaced_starts:
+        return
     elif len({members[node].failure_domain for node in reachable_nodes}) < record.replicas:
         message = f"replicas={record.replicas} needs more reachable failure domains"
         plan.fault = DataUnavailableError(message)

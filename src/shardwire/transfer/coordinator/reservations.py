@@ -81,6 +81,11 @@ def is_alive(attempt: Attempt, node: int) -> bool:
     return node in attempt.members and attempt.members[node].is_alive
 
 
+def get_restart_wait_seconds(attempt: Attempt) -> float:
+    """Return for how long a node may fail before other nodes replace it."""
+    return min(RESTART_WAIT_SECONDS, attempt.record.stall_timeout / 3)
+
+
 def list_silent_nodes(attempt: Attempt) -> tuple[frozenset[int], frozenset[int]]:
     """Return the nodes that neither answer nor serve copies, and those of them that are lost."""
     due_times, poll_seconds = dict(attempt.nodes.unreachable_times), attempt.get_poll_seconds()
@@ -89,7 +94,7 @@ def list_silent_nodes(attempt: Attempt) -> tuple[frozenset[int], frozenset[int]]
             due_time = start_time + (poll_seconds if kind == "poll" else 0.0)
             due_times[node] = min(due_time, due_times.get(node, due_time))
     silent_nodes, lost_nodes = set(), set()
-    wait_seconds = min(RESTART_WAIT_SECONDS, attempt.record.stall_timeout / 3)
+    wait_seconds = get_restart_wait_seconds(attempt)
     for node, due_time in due_times.items():
         time = max(due_time, attempt.nodes.serving_times.get(node, due_time))
         if attempt.has_passed(time + _SILENCE_SECONDS):

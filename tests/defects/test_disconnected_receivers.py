@@ -1,0 +1,42 @@
+"""Other nodes take the stripes whose holders cannot reach the source."""
+
+import pytest
+
+from tests.defects.pull_scenarios import connect_to_node, cut_from_source, write_ids
+from tests.defects.support import (
+    requires_etcd,
+    requires_root,
+    start_shaped_platform,
+    wait_for_outcome,
+)
+
+pytestmark = [
+    requires_etcd,
+    pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"]),
+]
+
+
+@requires_root
+def test_single_replica_pull_commits_if_one_receiver_lacks_source(has_trigger):
+    """P4.b, T3: other nodes take the rows, as they do if the receiver is dead (the control)."""
+    with start_shaped_platform({"mother": 2, "lab": 3}) as platform:
+        write_ids(platform)
+        cut_from_source(platform, 1) if has_trigger else platform.get_node("lab", 1).isolate()
+
+        transfer = connect_to_node(platform, 0).pull(
+            "mother", "events", replicas=1, stall_timeout=15
+        )
+        assert wait_for_outcome(transfer, 60) == "succeeded"
+
+
+@requires_root
+def test_pull_is_replicated_if_two_receivers_lack_source(has_trigger):
+    """P4.b, T3: a stripe gets further holders if both of its holders are cut from the source."""
+    with start_shaped_platform({"mother": 2, "lab": 4}) as platform:
+        write_ids(platform)
+        cut_from_source(platform, *((1, 2) if has_trigger else (1,)))
+
+        lab = connect_to_node(platform, 0)
+        transfer = lab.pull("mother", "events", stall_timeout=15)
+        assert wait_for_outcome(transfer, 60, replicated=True) == "succeeded"
+        assert lab.read("events").read_all()["id"].to_pylist() == list(range(100_000))
