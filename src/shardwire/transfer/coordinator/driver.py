@@ -71,7 +71,11 @@ class Coordinator:
         return self._state.failure if self._state.is_rejected else None
 
     def get_status(self) -> TransferStatus:
-        return reporting.get_status(self._state.start_transition(time.monotonic()))
+        status = reporting.get_status(self._state.start_transition(time.monotonic()))
+        if status.stall_cause == reporting.PENDING_COUNT and self._slot and not self._slot.done():
+            # The count waits for its slot, and has sent no request.
+            return replace(status, stall_cause=None)
+        return status
 
     async def wait_for_milestone(self, milestone: Milestone, timeout: float) -> None:
         with suppress(TimeoutError):

@@ -29,6 +29,7 @@ from shardwire.transfer.records import Checkpoint, TransferRecord
 
 _RATE_SAMPLE_COUNT = 6
 _MAX_CAUSE_COUNT = 3
+PENDING_COUNT = "requests to count the slice's rows on the source are unanswered"
 
 
 def get_status(attempt: Attempt) -> TransferStatus:
@@ -65,7 +66,7 @@ def get_statistics(attempt: Attempt) -> TransferStatistics:
         bytes_per_second=_compute_rate(attempt, wire_bytes),
         elapsed_seconds=attempt.now - attempt.timers.start_time,
         idle_seconds=idle_seconds,
-        stall_cause=get_stall_cause(attempt) if idle_seconds >= MIN_STALL_SECONDS else None,
+        stall_cause=_explain_stall(attempt) if idle_seconds >= MIN_STALL_SECONDS else None,
         bottleneck=find_bottleneck(attempt) if idle_seconds < MIN_STALL_SECONDS else None,
         queue_position=attempt.pin.queue_position,
     )
@@ -120,6 +121,11 @@ def get_stall_cause(attempt: Attempt) -> str | None:
     return cause or (inherited.stall_cause if inherited else None)
 
 
+def _explain_stall(attempt: Attempt) -> str | None:
+    """A count fails only after all holders have timed out, so until then it has no known fault."""
+    return get_stall_cause(attempt) or (PENDING_COUNT if COUNT_KEY in attempt.pending else None)
+
+
 def _list_faults(attempt: Attempt) -> Iterator[str]:
     if attempt.plan.fault:
         yield str(attempt.plan.fault)
@@ -146,7 +152,7 @@ def _list_faults(attempt: Attempt) -> Iterator[str]:
 
 def describe_stall(attempt: Attempt, activity: str) -> str:
     summary = f"no progress for stall_timeout={attempt.record.stall_timeout} s while {activity}"
-    cause = get_stall_cause(attempt)
+    cause = _explain_stall(attempt)
     return f"{summary}: {cause}" if cause else summary
 
 
