@@ -1,6 +1,8 @@
 """The source's queue of the pulls that a destination has beyond its max_transfers."""
 
 from collections.abc import Awaitable, Callable, Collection
+from functools import lru_cache, partial
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -9,9 +11,12 @@ from shardwire.catalog import Catalog, decode_record
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
 from shardwire.catalog.serialization import encode_compressed_record
 from shardwire.errors import PinReleasedError
+from shardwire.transfer.shared_call import SharedCall
 
 # Each admission rewrites its destination's key, so two cannot take the same slot.
 _ADMISSION_PREFIX = "destination-admissions/"
+# The pins of one transaction, within the catalog's limit on operations.
+_MAX_BATCH_SIZE = 50
 # The text of the OverloadedError with which a working source asks for another PinRequest.
 COMPILING_FILTER = "the source is still compiling the filter"
 
@@ -24,27 +29,60 @@ async def admit_pin(catalog: Catalog, pin: Pin, max_transfers: int | None) -> in
     """Admit `pin` if it is queued and its turn has come. Return its position in the queue, or 0."""
     if pin.phase != "queued":
         return 0
-    prefix, admission_key = PIN_PREFIX + get_pin_prefix(pin.holder), _ADMISSION_PREFIX + pin.holder
-    ranges = [KeyRange(prefix, get_prefix_stop(prefix)), KeyRange(admission_key)]
-    key = PIN_PREFIX + pin.id
-    compared_keys = [key, admission_key]
     if max_transfers is None:
-        # A lifted limit admits the whole queue at once, and those admissions must not conflict.
-        ranges[0], compared_keys = KeyRange(key), [key]
+        positions = await _admit_pins(catalog, pin.holder, None, {pin.id})
+    else:
+        positions = await _get_batcher(catalog, pin.holder, max_transfers).request_admission(pin.id)
+    if pin.id not in positions:
+        raise PinReleasedError(f"pin {pin.id!r} was released while it was queued")
+    return positions[pin.id]
+
+
+class _AdmissionBatcher:
+    """Combines a node's concurrent admissions, which would all conflict on the admission key."""
+
+    def __init__(self, catalog: Catalog, cluster: str, max_transfers: int) -> None:
+        self._admit_pins = partial(_admit_pins, catalog, cluster, max_transfers)
+        self._pin_ids: list[str] = []
+        self._call = SharedCall(lambda: self._admit_pins(set(self._pin_ids)), 0.0)
+
+    async def request_admission(self, pin_id: str) -> dict[str, int]:
+        self._pin_ids.append(pin_id)
+        try:
+            return await self._call.fetch_result()
+        finally:
+            self._pin_ids.remove(pin_id)
+
+
+_get_batcher = lru_cache(maxsize=1024)(_AdmissionBatcher)
+
+
+async def _admit_pins(
+    catalog: Catalog, cluster: str, max_transfers: int | None, pin_ids: set[str]
+) -> dict[str, int]:
+    """Admit those of `pin_ids` whose turn has come. Return the positions of those that exist."""
+    prefix, admission_key = PIN_PREFIX + get_pin_prefix(cluster), _ADMISSION_PREFIX + cluster
+    ranges = [KeyRange(prefix, get_prefix_stop(prefix))]
+    if max_transfers is None:
+        ranges = [KeyRange(PIN_PREFIX + pin_id) for pin_id in pin_ids]
     while True:
-        entries, admissions = (await catalog.read(ranges)).ranges
-        pins = {entry.key: decode_record(entry.value, Pin) for entry in entries}
-        if key not in pins:
-            raise PinReleasedError(f"pin {pin.id!r} was released while it was queued")
-        if (pin := pins[key]).phase != "queued":
-            return 0
-        if position := _compute_positions(pins.values(), max_transfers).get(pin.id):
-            return position
-        revisions = {entry.key: entry.revision for entry in (*entries, *admissions)}
-        expected = {name: revisions.get(name, ABSENT) for name in compared_keys}
-        puts = {key: encode_compressed_record(replace(pin, phase="sending")), admission_key: b""}
-        if await catalog.transact(expected, puts):
-            return 0
+        admissions, *listings = (await catalog.read([KeyRange(admission_key), *ranges])).ranges
+        entries = list(chain.from_iterable(listings))
+        pins = [decode_record(entry.value, Pin) for entry in entries]
+        positions = _compute_positions(pins, max_transfers)
+        requested = [pin for pin in pins if pin.id in pin_ids]
+        due = [pin for pin in requested if pin.phase == "queued" and pin.id not in positions]
+        puts = {
+            PIN_PREFIX + pin.id: encode_compressed_record(replace(pin, phase="sending"))
+            for pin in due[:_MAX_BATCH_SIZE]
+        }
+        expected = {entry.key: entry.revision for entry in entries if entry.key in puts}
+        # A lifted limit admits the whole queue at once, and those admissions must not conflict.
+        if max_transfers is not None:
+            expected[admission_key] = admissions[0].revision if admissions else ABSENT
+        is_saved = not due or await catalog.transact(expected, puts | {admission_key: b""})
+        if is_saved and len(due) <= _MAX_BATCH_SIZE:
+            return {pin.id: positions.get(pin.id, 0) for pin in requested}
 
 
 async def load_queue_positions(

@@ -1,0 +1,11 @@
+# UC9: Raising max_transfers failed most queued pulls and froze the source
+
+- **Found by:** a model that tested transfers.
+- **Symptom:** After `max_transfers` rose from 0 to 300, 237 of 300 queued pulls failed, and a small
+  update on the source took 25.5 s.
+- **Cause:** All admissions compared one key, and each loser decoded all of the destination's pins
+  again on the event loop.
+- **Fix:** A node combines its concurrent admissions for a destination: one read and one transaction
+  serve up to 50 pins.
+- **Test:** `tests/defects/test_queue_admission.py`.
+- **Cost:** None.
