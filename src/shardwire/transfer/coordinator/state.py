@@ -79,6 +79,10 @@ def continue_checkpoint(checkpoint: Checkpoint, age: float, stall_timeout: float
     )
 
 
+def get_queue_position(checkpoint: Checkpoint) -> int:
+    return checkpoint.statistics.queue_position if checkpoint.statistics else 0
+
+
 def create_state(
     record: TransferRecord,
     checkpoint: Checkpoint,
@@ -105,6 +109,8 @@ def create_state(
         ),
         nodes=Nodes(incarnations=checkpoint.incarnations, loss_counts=checkpoint.loss_counts),
     )
+    if record.status.state == "queued":
+        attempt.pin.queue_position = get_queue_position(checkpoint)
     reservations.apply_plan(attempt)
     return attempt
 

@@ -3,19 +3,24 @@
 import asyncio
 import logging
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import cache, partial
 from itertools import compress, islice
 
 from shardwire.catalog import Entry
-from shardwire.cluster.tasks import run_all, run_until_first
+from shardwire.cluster.tasks import map_concurrently, run_all, run_until_first
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, StaleEpochError
 from shardwire.rpc.endpoint import Empty
 from shardwire.transfer import records
 from shardwire.transfer.coordinator.driver import Coordinator
 from shardwire.transfer.coordinator.pacing import StartPacer
-from shardwire.transfer.coordinator.state import TRANSIENT_ERRORS, continue_checkpoint
+from shardwire.transfer.coordinator.state import (
+    TRANSIENT_ERRORS,
+    continue_checkpoint,
+    get_queue_position,
+)
 from shardwire.transfer.messages import LIST_COORDINATED
 from shardwire.transfer.receiver.messages import Fence
 from shardwire.transfer.records import Checkpoint, TransferRecord, decode_active_record
@@ -36,6 +41,8 @@ _EXPIRY_BATCH_SIZE = 5000
 _PROBE_TIMEOUT_SECONDS = 3.0
 # A new watcher does not know the age of the records, so it lets the older watchers act first.
 _NEW_WATCHER_ROUND_COUNT = 4
+# Each takeover writes both clusters' catalogs, where other commands would wait behind a long queue.
+_MAX_QUEUED_TAKEOVER_COUNT = 4
 
 
 class Supervisor:
@@ -99,8 +106,8 @@ class Supervisor:
     async def resume_own_transfers(self) -> None:
         """Take back the transfers of this node's previous process, without waiting for watchers."""
         with suppress(*TRANSIENT_ERRORS):
-            await run_all(
-                self._take_over(entry)
+            await self._take_over_all(
+                entry
                 for entry in await self._context.catalog.list_prefix(records.ACTIVE_PREFIX)
                 if decode_active_record(entry).coordinator == self._context.config.node
                 if _get_transfer_id(entry) not in self.coordinators
@@ -137,7 +144,7 @@ class Supervisor:
             unclaimed | (set(entries) - nodes.keys()),
         )
         if self._round_count > _NEW_WATCHER_ROUND_COUNT:
-            await run_all(map(self._take_over, confirmed))
+            await self._take_over_all(confirmed)
 
     async def _list_coordinated(self, node: int) -> set[str]:
         context, transfer_ids = self._context, set[str]()
@@ -161,6 +168,13 @@ class Supervisor:
             with suppress(DataUnavailableError):
                 await run_until_first(probe_node(), wait_for_failure_report())
         return transfer_ids
+
+    async def _take_over_all(self, entries: Iterable[Entry]) -> None:
+        """Running pulls go first. Queued ones follow in order, a few at a time."""
+        positions = {e: get_queue_position(decode_active_record(e).checkpoint) for e in entries}
+        await run_all(self._take_over(entry) for entry in positions if not positions[entry])
+        queued = sorted(filter(positions.__getitem__, positions), key=positions.__getitem__)
+        await map_concurrently(self._take_over, queued, _MAX_QUEUED_TAKEOVER_COUNT)
 
     async def _take_over(self, entry: Entry) -> None:
         context, transfer_id = self._context, _get_transfer_id(entry)
