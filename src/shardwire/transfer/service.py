@@ -197,7 +197,12 @@ class TransferService:
             previous = await self._require_record(request.transfer_id, caller)
             if previous.status.state in FINAL_STATES:
                 return previous.status
-            last = await load_last_status(context.catalog, previous)
+            if previous.status.state == "queued":
+                # The checkpoint of a queued pull can be minutes old.
+                status_request = messages.StatusRequest(request.transfer_id)
+                last = await fetch_live_status(context, previous, status_request)
+            else:
+                last = await load_last_status(context.catalog, previous)
             record = previous.assign_coordinator(context.config.node).update_status(
                 state="cancelled",
                 error=f"cancelled by user {caller.name!r}",
