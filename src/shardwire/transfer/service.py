@@ -242,10 +242,10 @@ class TransferService:
             MAX_PULL_COMMIT_BYTES,
         )
 
-    def _resolve_placement(self, spec: SliceSpec) -> int:
+    def _resolve_placement(self, spec: SliceSpec, weighted_nodes: tuple[int, ...] = ()) -> int:
         """Validate the partition, and return the number of copies."""
         members = self._context.membership.list_members()
-        validate_partition(spec.partition, len(members))
+        validate_partition(spec.partition, len(weighted_nodes or members))
         return resolve_replicas(members, spec.replicas)
 
     async def _start_if_new(self, request: PullRequest, caller: Caller) -> TransferRecord | None:
@@ -303,6 +303,8 @@ class TransferService:
         base_specs = (request.refreshed_spec, request.spec) if request.refreshed_spec else ()
         earlier_hashes = previous.base_hashes if previous and base_specs else ()
         nodes = tuple(member.node for member in context.membership.list_members())
+        if previous is not None and previous.weighted_nodes:
+            nodes = previous.weighted_nodes
         return TransferRecord(
             status=status,
             owner_id=previous.owner_id if previous else caller.user_id,
@@ -312,7 +314,7 @@ class TransferService:
             stall_timeout=request.stall_timeout,
             deadline=request.deadline,
             base_hashes=earlier_hashes or tuple(map(hash_spec, base_specs)),
-            replicas=self._resolve_placement(request.spec),
+            replicas=self._resolve_placement(request.spec, nodes),
             weighted_nodes=() if isinstance(request.spec.partition, str) else nodes,
             call_ids=(*call_ids, request.call_id),
             intent_id=intent_id,

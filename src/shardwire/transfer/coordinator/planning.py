@@ -93,7 +93,15 @@ def _resolve_weights(attempt: Attempt) -> SliceSpec:
         return replace(spec, partition=adapt_partition(spec.partition, len(attempt.members)))
     node_weights = dict(zip(nodes, spec.partition, strict=True))
     weights = tuple(node_weights.get(node, 0.0) for node in attempt.members)
-    return replace(spec, partition=weights if any(weights) else "bytes")
+    candidates = {
+        n for n, m in attempt.members.items() if node_weights.get(n) and not m.is_draining
+    }
+    fallback_time = attempt.timers.progress_time + reservations.get_restart_wait_seconds(attempt)
+    if not candidates or (
+        candidates.isdisjoint(_list_usable_nodes(attempt)) and attempt.has_passed(fallback_time)
+    ):
+        return replace(spec, partition="bytes")
+    return replace(spec, partition=weights)
 
 
 def _propose_plan(attempt: Attempt, snapshot: Snapshot, count: SliceCount) -> None:
