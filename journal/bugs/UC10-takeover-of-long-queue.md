@@ -7,5 +7,6 @@
   if its pull were first in the queue.
 - **Fix:** A node takes over the running pulls first, and then the queued ones in order, four at a
   time. A successor inherits its position.
-- **Test:** `tests/defects/test_queue_takeover.py`.
+- **Test:** `tests/transfer/test_queue_bursts.py`. `tests/defects/test_queue_takeover.py`
+  has a non-strict xfail mark, because its margin was not measured on idle cores.
 - **Cost:** The end of a long queue is without a coordinator for longer.

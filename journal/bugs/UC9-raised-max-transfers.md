@@ -7,5 +7,6 @@
   again on the event loop.
 - **Fix:** A node combines its concurrent admissions for a destination: one read and one transaction
   serve up to 50 pins.
-- **Test:** `tests/defects/test_queue_admission.py`.
+- **Test:** `tests/transfer/test_queue_bursts.py`. `tests/defects/test_queue_admission.py`
+  has a non-strict xfail mark, because its margin was not measured on idle cores.
 - **Cost:** None.
