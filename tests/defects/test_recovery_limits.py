@@ -38,11 +38,6 @@ def list_arrays_after_recovery(cluster, node):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, shardwire.ShardwireError),
-    strict=False,
-    reason="FS3: Two nodes accept an older copy of etcd, and lose later arrays",
-)
 def test_two_nodes_refuse_older_etcd_copy(create_cluster, has_trigger):
     """O16 (JO4): the stale node accepts the copy, and its writes hide the rollback."""
     cluster = create_cluster(2)
@@ -63,6 +58,37 @@ def test_two_nodes_refuse_older_etcd_copy(create_cluster, has_trigger):
     cluster.start_nodes(0)
 
     assert list_arrays_after_recovery(cluster, 0) == ["events"]
+
+
+def test_forced_recovery_merges_checkpoints_of_both_histories(create_cluster):
+    """FS3: each history has an array and a checkpoint, and the first has no log any more."""
+    cluster = create_cluster(2)
+    cluster.stop_node(1)
+    copy_etcd_data(cluster)
+    with cluster.connect() as client:
+        client.write("first", {"id": [1]}, replicas=1)
+    cluster.wait_for_checkpoint()
+    time.sleep(2)  # The node saves its state every second.
+    cluster.stop_node(0)
+    cluster.kill_process("etcd")
+    restore_etcd_data(cluster)
+    cluster.start_etcd()
+    cluster.start_nodes(1)
+    with cluster.connect() as client:
+        for index in range(20):
+            client.create_user(f"user_{index}")
+        client.write("second", {"id": [2]}, replicas=1)
+    cluster.wait_for_checkpoint()
+    for path in cluster.get_node_directory(0).glob("state/catalog-*/*.log"):
+        path.unlink()
+    cluster.start_nodes(0)
+
+    with cluster.connect_to_node(0) as client:
+        with pytest.raises(shardwire.DataUnavailableError, match="could be stale"):
+            client.recover_catalog()
+        assert client.recover_catalog(force=True).unverified_arrays == ["first", "second"]
+        assert client.read("first").read_all().to_pydict() == {"id": [1]}
+        assert client.read("second").read_all().to_pydict() == {"id": [2]}
 
 
 @with_control

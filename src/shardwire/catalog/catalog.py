@@ -38,7 +38,7 @@ from shardwire.catalog.identity import (
     load_or_create_identity,
 )
 from shardwire.catalog.read_batching import ReadBatcher
-from shardwire.catalog.serialization import decode_record
+from shardwire.catalog.serialization import decode_record, encode_record
 from shardwire.catalog.state_files import (
     StateFileWriter,
     load_state_file,
@@ -59,6 +59,9 @@ _STATE_FILE = "catalog-state"
 class _RememberedState(Struct, frozen=True):
     identity: Identity
     latest_revision: int
+    # Releases up to 0.4.0 wrote neither.
+    logged_revision: int | None = None
+    own_commit_revision: int = 0
 
 
 class ContinuityCheck(Protocol):
@@ -69,6 +72,9 @@ class ContinuityCheck(Protocol):
 
     def is_required(self) -> bool:
         """Return whether the backend may have been replaced since the last read."""
+
+    async def find_fork_revision(self) -> int | None:
+        """If the backend lacks commits of this node, return the revision of its last one there."""
 
     async def fetch_latest_revision(self) -> int:
         """Return the latest revision that other nodes know, or raise CatalogUnavailableError."""
@@ -88,6 +94,11 @@ class Catalog:
         self._reader = ReadBatcher(backend)
         self.identity = state.identity
         self._latest_revision = state.latest_revision
+        # The latest commit that this node made or has a copy of, and the latest that it made.
+        self.logged_revision = (
+            state.latest_revision if state.logged_revision is None else state.logged_revision
+        )
+        self.own_commit_revision = state.own_commit_revision
         self._read_time = -math.inf
         # Whether the latest read failed, or none was made yet.
         self.is_disconnected = True
@@ -111,6 +122,7 @@ class Catalog:
         # Whether only the store names the identity, and so it may be that of a deleted cluster.
         self.is_identity_provisional = False
         self._rolled_back_identity: Identity | None = None
+        self._fork_revision = -1
         self.commit_log = self._open_commit_log()
 
     @classmethod
@@ -154,8 +166,10 @@ class Catalog:
         catalog = cls(backend, state, state_directory, store_directory)
         catalog.is_first_start = is_first_start
         catalog.is_identity_provisional = is_provisional
-        for proposal in (await catalog.commit_log.load_contents()).proposals:
-            catalog._latest_revision = max(catalog._latest_revision, proposal.revision or 0)
+        log = await catalog.commit_log.load_contents()
+        for proposal in log.proposals:
+            catalog._record_commit(proposal.revision or 0, is_own=False)
+        catalog._record_commit(log.own_commit_revision, is_own=True)
         await catalog.save_store_state()
         return catalog
 
@@ -239,6 +253,9 @@ class Catalog:
                 await self._fence_epoch(identity, entries[0].revision - identity.revision_offset)
             elif found == identity:
                 if check is not None and check.is_required():
+                    if (fork_revision := await check.find_fork_revision()) is not None:
+                        self._rolled_back_identity, self._fork_revision = identity, fork_revision
+                        continue
                     known_revision, check = await check.fetch_latest_revision(), None
                     self._latest_revision = max(self._latest_revision, known_revision)
                     continue
@@ -279,6 +296,9 @@ class Catalog:
     async def _fence_epoch(self, identity: Identity, identity_revision: int) -> None:
         """Make every node refuse a restored backup, also those that saw no later revision."""
         fence = build_install_identity(replace(identity, is_restoring=True), identity_revision)
+        if self._fork_revision >= identity.revision_offset:
+            # This write overwrites the evidence, which recovery needs also after a restart.
+            fence |= Transaction(puts={get_fork_key(identity): encode_record(self._fork_revision)})
         with suppress(CatalogUnavailableError, OutcomeUnknownError):
             await self.backend.commit(fence)
 
@@ -327,15 +347,21 @@ class Catalog:
                 "run `shardwire recover`"
             )
         log.append_outcome(proposal.id, revision + offset)
-        self._latest_revision = max(self._latest_revision, revision + offset)
+        self._record_commit(revision + offset, is_own=True)
         transaction.report_commit()
         if self.copy_commit is not None:
             await self.copy_commit(replace(proposal, revision=revision + offset))
         return revision + offset
 
     async def store_copy(self, commit: Proposal) -> None:
-        self._latest_revision = max(self._latest_revision, commit.revision or 0)
+        self._record_commit(commit.revision or 0, is_own=False)
         await self.commit_log.append_copy(commit)
+
+    def _record_commit(self, revision: int, *, is_own: bool) -> None:
+        self._latest_revision = max(self._latest_revision, revision)
+        self.logged_revision = max(self.logged_revision, revision)
+        if is_own:
+            self.own_commit_revision = max(self.own_commit_revision, revision)
 
     def _record_late_outcome(
         self, transaction: Transaction, proposal: Proposal, offset: int, revision: int | None
@@ -366,14 +392,17 @@ class Catalog:
         """Remember the epoch and revision, to detect a lost catalog after a restart too."""
         await self.save_store_state()
         if not self.is_identity_provisional:
-            state = _RememberedState(self.identity, self._latest_revision)
-            await self._state_writer.save_record(state)
+            await self._state_writer.save_record(self._build_state())
 
     async def save_store_state(self) -> None:
         """Like save_state, but without access to a disk, and only until the next reboot."""
         if self._store_state_writer:
-            state = _RememberedState(self.identity, self._latest_revision)
-            await self._store_state_writer.save_record(state)
+            await self._store_state_writer.save_record(self._build_state())
+
+    def _build_state(self) -> _RememberedState:
+        return _RememberedState(
+            self.identity, self._latest_revision, self.logged_revision, self.own_commit_revision
+        )
 
     async def close(self) -> None:
         await self.backend.close()
@@ -383,6 +412,11 @@ class Catalog:
         return CommitLog(
             self._state_directory / f"catalog-{self.cluster_uuid}", self._store_directory
         )
+
+
+def get_fork_key(identity: Identity) -> str:
+    """Return the key of the revision after which the epoch has two histories, if it has."""
+    return f"{identity.epoch_key}/fork"
 
 
 async def _read_with_offset(

@@ -90,6 +90,8 @@ class LogContents(Struct, frozen=True):
     start_revision: int | None
     proposals: list[Proposal]
     truncation: Truncation = Truncation()
+    # The revision of the latest commit that is not a copy of another node's.
+    own_commit_revision: int = 0
 
 
 _record_decoder = msgpack.Decoder(Proposal | _Outcome)
@@ -314,6 +316,7 @@ class CommitLog:
             else max(revision, truncation.revision),
             [proposal for proposal in proposals.values() if proposal.revision != REJECTED],
             truncation,
+            max((record.revision for record in records if isinstance(record, _Outcome)), default=0),
         )
 
 

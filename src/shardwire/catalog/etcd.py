@@ -58,9 +58,7 @@ class EtcdBackend:
         self._client = EtcdClient(self._endpoints, self._gateway)
         self._idle_slots = asyncio.LifoQueue[_WriterSlot]()
         for index in reversed(range(_MAX_CONCURRENT_WRITE_COUNT)):
-            self._idle_slots.put_nowait(
-                _WriterSlot(f"{INTERNAL_PREFIX}writers/{writer_name}/{index}")
-            )
+            self._idle_slots.put_nowait(_WriterSlot(f"{get_slot_prefix(writer_name)}{index}"))
         self._reclamation: asyncio.Task[None] | None = None
         # When a write last failed although space had just been reclaimed.
         self._full_time = -math.inf
@@ -190,6 +188,10 @@ class EtcdBackend:
         if self._reclamation is not None:
             self._reclamation.cancel()
         await self._client.close()
+
+
+def get_slot_prefix(writer_name: str) -> str:
+    return f"{INTERNAL_PREFIX}writers/{writer_name}/"
 
 
 def _defer_outcome(slot: _WriterSlot, token: bytes, transaction: Transaction) -> None:

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from shardwire.arrays.records import ARRAY_PREFIX
 from shardwire.catalog import Catalog, Transaction, decode_record
 from shardwire.catalog.backend import INTERNAL_PREFIX, KeyRange, get_prefix_stop, scan_entries
+from shardwire.catalog.etcd import get_slot_prefix
 from shardwire.catalog.identity import IDENTITY_KEY, MEMBER_PREFIX, Identity
 from shardwire.catalog.serialization import encode_record
 from shardwire.cluster.members import Member
@@ -66,6 +67,23 @@ class PeerContinuityCheck:
         catalog = self._context.catalog
         max_age = _MAX_READ_AGE_SECONDS * self._context.config.poll_interval_scale
         return catalog.is_disconnected or (not self._is_local and catalog.get_read_age() > max_age)
+
+    async def find_fork_revision(self) -> int | None:
+        """Other nodes' writes advance an old copy's revision, but not this node's writer slots."""
+        catalog = self._context.catalog
+        identity, offset = catalog.identity, catalog.identity.revision_offset
+        commit_revision = catalog.own_commit_revision - offset
+        if self._is_local or commit_revision <= 0:
+            return None
+        prefix = get_slot_prefix(str(self._context.config.node))
+        snapshot = await catalog.backend.read(
+            [KeyRange(prefix, get_prefix_stop(prefix)), KeyRange(identity.epoch_key)]
+        )
+        slots, epochs = snapshot.ranges
+        slot_revision = max((slot.revision for slot in slots), default=0)
+        # A snapshot from before the commit may be a stale read.
+        has_forked = epochs and slot_revision < commit_revision <= snapshot.revision
+        return slot_revision + offset if has_forked else None
 
     async def fetch_latest_revision(self) -> int:
         if self._survey is None or self._survey.done():

@@ -17,7 +17,8 @@ from shardwire.arrays import records
 from shardwire.arrays.pins import PIN_PREFIX, Pin
 from shardwire.arrays.version_records import get_part_keys
 from shardwire.catalog import Catalog, decode_record, encode_record
-from shardwire.catalog.backend import scan_entries
+from shardwire.catalog.backend import KeyRange, scan_entries
+from shardwire.catalog.catalog import get_fork_key
 from shardwire.catalog.checkpoint import CatalogCheckpoint, load_checkpoint
 from shardwire.catalog.commit_log import LogContents, Proposal
 from shardwire.catalog.identity import MEMBER_PREFIX, Identity
@@ -58,6 +59,15 @@ class NodeBackup(Struct, frozen=True):
     observed_revision: int | None
 
 
+class ChangesRequest(Struct, frozen=True):
+    fork_revision: int
+
+
+class CheckpointChanges(Struct, frozen=True):
+    commits: list[Proposal]
+
+
+LIST_CHANGES = Endpoint("cluster.list_changes", ChangesRequest, CheckpointChanges, Access.NODE)
 GET_BACKUP = Endpoint("cluster.get_backup", Empty, NodeBackup, Access.NODE)
 RESTORE_CATALOG = Endpoint("cluster.restore_catalog", RecoveryRequest, RecoveryReport, Access.NODE)
 
@@ -115,6 +125,37 @@ class CatalogRecovery:
             bool(view or checkpoint.revision),
             catalog.latest_revision if math.isfinite(catalog.get_read_age()) else None,
         )
+
+    async def list_changes(self, request: ChangesRequest, caller: Caller) -> CheckpointChanges:
+        checkpoint = await load_checkpoint(self._context.catalog)
+        return CheckpointChanges(
+            [
+                Proposal(generate_id(), 0, {entry.key: entry.value}, [], entry.revision)
+                for entry in checkpoint.entries
+                if entry.revision > request.fork_revision
+            ]
+        )
+
+    async def _merge_histories(
+        self, checkpoint: CatalogCheckpoint, evidence: _Evidence, lost_identity: Identity
+    ) -> CatalogCheckpoint:
+        """If nodes wrote to an old copy of the catalog, add both histories to `evidence`.
+
+        A checkpoint has only one of them, so it covers no revision after the fork.
+        """
+        snapshot = await self._context.catalog.backend.read([KeyRange(get_fork_key(lost_identity))])
+        if not snapshot.ranges[0]:
+            return checkpoint
+        request = ChangesRequest(decode_record(snapshot.ranges[0][0].value, int))
+        for node, backup in evidence.backups.items():
+            changes = await self._context.rpc.call_control(
+                evidence.addresses[node], LIST_CHANGES, request, timeout=_BACKUP_TIMEOUT_SECONDS
+            )
+            proposals = [*backup.log.proposals, *changes.commits]
+            # The histories can conflict, so no log proves that the result is current.
+            log = replace(backup.log, start_revision=None, proposals=proposals)
+            evidence.backups[node] = replace(backup, log=log)
+        return replace(checkpoint, revision=min(checkpoint.revision, request.fork_revision))
 
     def _list_principal_commits(self) -> list[Proposal]:
         """A change to a principal reaches the live nodes before it is acknowledged."""
@@ -179,9 +220,8 @@ class CatalogRecovery:
                 # The client repeats its request, which then goes to that node.
                 raise ConflictError(f"node {holder} answered late, and has a newer checkpoint")
             lost_identity = evidence.find_lost_identity(catalog.identity)
-            values, report = await asyncio.to_thread(
-                _plan_recovery, checkpoint, evidence, lost_identity
-            )
+            base = await self._merge_histories(checkpoint, evidence, lost_identity)
+            values, report = await asyncio.to_thread(_plan_recovery, base, evidence, lost_identity)
             if request.dry_run:
                 return report
             _check_checkpoint(checkpoint, evidence)
