@@ -8,5 +8,4 @@
   the others' checks use. Such a write also advances an old copy of the catalog, so its revision
   never counts as proof that the catalog is current.
 - **Test:** `tests/defects/test_changed_addresses.py`.
-- **Cost:** A new internal catalog key, `.addresses/NODE`. By reading: if a node reads that
-  revision, and must confirm the catalog again before any other write, the cluster needs `recover`.
+- **Cost:** A new internal catalog key, `.addresses/NODE`. The fix caused FS1.

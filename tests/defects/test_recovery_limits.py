@@ -117,11 +117,6 @@ def test_sqlite_catalog_survives_temporary_rename(create_cluster, has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, shardwire.ShardwireError),
-    strict=False,
-    reason="FS1: An address announcement can fence an intact catalog",
-)
 def test_announcement_does_not_fence_intact_catalog(create_cluster, has_trigger):
     """FR3: etcd restarts while an announcement is its latest write."""
     cluster = create_cluster(3)

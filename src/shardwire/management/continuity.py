@@ -48,6 +48,7 @@ class CatalogState(Struct, frozen=True):
     # Whether the node has passed this check, and has been in contact with the catalog since.
     is_confirmed: bool
     is_impaired: bool
+    logged_revision: int = 0
 
 
 GET_CATALOG_STATE = Endpoint("cluster.get_catalog_state", Empty, CatalogState, Access.NODE)
@@ -149,10 +150,11 @@ class PeerContinuityCheck:
             raise self._build_silence_error()
         self.silent_nodes = []
         revisions = [state.latest_revision for state in states.values()]
-        unconfirmed = [state.latest_revision for state in states.values() if not state.is_confirmed]
-        # Announcements also advance an old copy's revision, so they alone prove nothing.
+        unconfirmed = [state.logged_revision for state in states.values() if not state.is_confirmed]
+        # Announcements also advance an old copy's revision, so they alone prove nothing. A revision
+        # that a node has only read may be an announcement's, but that of a logged commit is not.
         announced = {entry.revision + identity.revision_offset for entry in announcements.values()}
-        required_revision = max([context.catalog.latest_revision, *unconfirmed])
+        required_revision = max([context.catalog.logged_revision, *unconfirmed])
         while required_revision in announced:
             required_revision += 1
         return max([required_revision, *revisions])
@@ -196,7 +198,11 @@ async def get_catalog_state(
 ) -> CatalogState:
     catalog, is_confirmed = context.catalog, not get_continuity_check(context).is_required()
     return CatalogState(
-        catalog.identity, catalog.latest_revision, is_confirmed, is_impaired(catalog)
+        catalog.identity,
+        catalog.latest_revision,
+        is_confirmed,
+        is_impaired(catalog),
+        catalog.logged_revision,
     )
 
 
