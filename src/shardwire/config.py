@@ -30,6 +30,8 @@ class CatalogConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     ca_file: str | None = None
     certificate_file: str | None = None
     key_file: str | None = None
+    # False on a node that joins an existing cluster, for which an empty catalog is a lost one.
+    may_initialize: bool = True
 
     def __post_init__(self) -> None:
         if bool(self.sqlite_path) == bool(self.etcd_endpoints):

@@ -142,11 +142,6 @@ def test_announcement_does_not_fence_intact_catalog(create_cluster, has_trigger)
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, shardwire.ShardwireError),
-    strict=False,
-    reason="FS4: A replaced host serves an empty etcd",
-)
 def test_replaced_host_does_not_serve_empty_etcd(create_cluster, has_trigger):
     """O16, A1 (JO2): a node without state or blocks starts before the other nodes."""
     cluster = create_cluster(2)
@@ -164,6 +159,12 @@ def test_replaced_host_does_not_serve_empty_etcd(create_cluster, has_trigger):
 
     with cluster.connect(timeout=6) as client, suppress(shardwire.DataUnavailableError):
         assert client.list_arrays() == ["events"]
+
+    cluster.start_nodes(0)
+    assert list_arrays_after_recovery(cluster, 0) == ["events"]
+    cluster.wait_until_healthy()
+    with cluster.connect_to_node(1) as client:
+        assert client.read("events").read_all().to_pydict() == {"id": [1]}
 
 
 @with_control

@@ -54,6 +54,8 @@ MAX_TRANSACTION_BYTES = 1_400_000
 # Requests supply parts of keys. The longest valid key has a few names.
 _MAX_KEY_LENGTH = 4096
 _STATE_FILE = "catalog-state"
+# The cluster UUID and epoch of a node that waits for other nodes to create or recover the catalog.
+_UNKNOWN_ID = "unknown"
 
 
 class _RememberedState(Struct, frozen=True):
@@ -133,6 +135,7 @@ class Catalog:
         cluster: str = "",
         store_directory: Path | None = None,
         has_blocks: bool = False,
+        may_initialize: bool = True,
     ) -> "Catalog":
         """Only a node's first start, with no remembered identity, needs a reachable backend.
 
@@ -155,12 +158,16 @@ class Catalog:
             elif has_blocks:
                 state, is_provisional = copy, True
         if state is None:
-            if has_blocks and not (await backend.read([KeyRange(IDENTITY_KEY)])).ranges[0]:
+            is_empty = not (await backend.read([KeyRange(IDENTITY_KEY)])).ranges[0]
+            if has_blocks and is_empty:
                 raise CatalogUnavailableError(
                     f"the catalog is empty, but store_directory {store_directory} has blocks: run "
                     "`shardwire recover` on the other nodes, or delete that directory to discard it"
                 )
-            state = _RememberedState(await load_or_create_identity(backend, cluster), 0)
+            if is_provisional := is_empty and not may_initialize:
+                state = _RememberedState(Identity(_UNKNOWN_ID, _UNKNOWN_ID, cluster=cluster), 0)
+            else:
+                state = _RememberedState(await load_or_create_identity(backend, cluster), 0)
         if is_first_start and not is_provisional:
             await asyncio.to_thread(save_state_file, path, state)
         catalog = cls(backend, state, state_directory, store_directory)
@@ -268,7 +275,15 @@ class Catalog:
                     await self.save_state()
                 return snapshot
             self._epoch_revision = None
-            if found is None or found.is_restoring or identity.epoch not in found.previous_epochs:
+            if identity.epoch == _UNKNOWN_ID:
+                if not found or found.is_restoring or found.cluster not in ("", identity.cluster):
+                    self.is_lost = True
+                    raise CatalogUnavailableError(
+                        f"the catalog is unavailable: it has no cluster {identity.cluster!r}. "
+                        "Start the other nodes, and run `shardwire recover` through another node. "
+                        "To create an empty cluster instead, remove may_initialize from node.toml"
+                    )
+            elif found is None or found.is_restoring or identity.epoch not in found.previous_epochs:
                 self.is_lost = True
                 remedy = "run `shardwire recover`"
                 if self.is_identity_provisional:

@@ -48,7 +48,13 @@ async def open_catalog(config: NodeConfig) -> Catalog:
     ensure_private_directory(store_directory)
     has_blocks = has_records(store_directory / "index")
     open_once = partial(
-        Catalog.open, backend, state_directory, config.cluster, store_directory, has_blocks
+        Catalog.open,
+        backend,
+        state_directory,
+        config.cluster,
+        store_directory,
+        has_blocks,
+        config.catalog.may_initialize,
     )
     for attempt_index in range(_OPEN_RETRY_COUNT):
         try:

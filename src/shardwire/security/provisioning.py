@@ -91,7 +91,7 @@ def initialize_cluster(
     etcd_urls = _list_etcd_urls(layout, port_offset=0)
     authority = ClusterAuthority.create(layout.cluster, directory / "authority")
     if etcd_urls:
-        catalog = CatalogConfig(etcd_endpoints=etcd_urls, **CERTIFICATE_FILES)
+        catalog = CatalogConfig(etcd_endpoints=etcd_urls, may_initialize=True, **CERTIFICATE_FILES)
     else:
         catalog = CatalogConfig(sqlite_path="../catalog.sqlite")
     for node, address in enumerate(addresses):
@@ -180,6 +180,8 @@ def add_node(
         failure_domain=failure_domain,
         store_directory=_get_store_directory(store_root, template.cluster, node),
     )
+    if others and config.catalog.etcd_endpoints:
+        config = replace(config, catalog=replace(config.catalog, may_initialize=False))
     save_config(config, output_directory / "node.toml")
     addresses = [each for each in description.addresses if each not in (*obsolete, address)]
     save_toml(directory / DESCRIPTION_FILE, replace(description, addresses=(*addresses, address)))
