@@ -12,4 +12,4 @@
   `tests/defects/test_operator_tools.py`. Variants are in `tests/backup/test_copies.py`.
 - **Cost:** Each backup directory gains an empty `owner-*` directory. A replacement cluster deletes
   its predecessor's backups only after an operator has removed those. Backups from 0.4.0 and earlier
-  have no marker, and so no protection.
+  have no marker: see FS6.

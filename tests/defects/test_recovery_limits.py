@@ -196,11 +196,6 @@ def test_forced_recovery_names_array_without_commit_copy(create_cluster, has_tri
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, shardwire.ShardwireError),
-    strict=True,
-    reason="FS6: A cluster of the same name deletes backups from 0.4.0",
-)
 def test_cluster_of_same_name_keeps_backup_of_previous_release(
     create_cluster, tmp_path, has_trigger
 ):

@@ -120,7 +120,9 @@ class _Creation:
             raise ConflictError(f"nodes {silent_nodes} did not store the backup's record")
         versions = [get_original_id(version.id)]
         event = context.audit.build_event(self._caller, "create_backup", array, versions=versions)
-        await commit_with_lock(context, event | build_set_newest_id(array, backup_id))
+        await commit_with_lock(
+            context, event | await build_set_newest_id(context, array, backup_id)
+        )
         return describe_backup(array, backup_id, record)
 
     async def _add_copies(

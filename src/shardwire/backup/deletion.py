@@ -42,6 +42,13 @@ async def delete_backups(
         raise InvalidRequestError("pass exactly one of version and keep")
     inventory = await load_inventory(context, request.array)
     _require_answers(inventory.node_errors)
+    # The caller can name a backup of unknown owner, but retention never selects one.
+    owners = {
+        key: owner
+        for key, owner in inventory.owners.items()
+        if owner != messages.UNKNOWN_OWNER or not key.endswith(f"-{request.version}")
+    }
+    inventory = inventory._replace(owners=owners)
     foreign_ids = list_foreign_ids(context, inventory)
     healths: dict[BackupLocation, Health] = {}
 
@@ -81,7 +88,7 @@ async def delete_backups(
     if not await context.catalog.commit(transaction | await load_lock_fence()):
         raise ConflictError(f"the grants of user {caller.name!r} or the backups' lock changed")
     # Until this cluster creates a backup, the newest one may be that of its predecessor.
-    update = build_set_newest_id(request.array, max(kept_ids, default=None))
+    update = await build_set_newest_id(context, request.array, max(kept_ids, default=None))
     await _remove_backups(context, inventory, removal, update if newest_id or not foreign else None)
     return [replace(each.backup, error=healths[each].missing_file) for each in deleted]
 

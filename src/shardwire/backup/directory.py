@@ -33,7 +33,13 @@ from shardwire.backup.file_format import (
     read_header,
     write_file,
 )
-from shardwire.backup.messages import BACKUP_ID_PATTERN, Backup, BackupRecord, DirectoryEntry
+from shardwire.backup.messages import (
+    BACKUP_ID_PATTERN,
+    UNKNOWN_OWNER,
+    Backup,
+    BackupRecord,
+    DirectoryEntry,
+)
 from shardwire.config import NodeConfig
 from shardwire.durable_files import sync_directory
 from shardwire.errors import CorruptDataError, DataUnavailableError, InvalidRequestError
@@ -117,6 +123,13 @@ class ArrayDirectory:
         for path in (self._path.parent, self._path, objects, backup):
             sync_directory(path)
 
+    def claim_backup(self, backup_id: str, owner: str) -> None:
+        """Mark the backup if it exists and has no other owner."""
+        if self.list_removable_ids([backup_id], owner):
+            marker = self._path / backup_id / f"{self._owner_prefix}{owner}"
+            marker.mkdir(mode=0o700, exist_ok=True)
+            sync_directory(marker.parent)
+
     def has_list(self, backup_id: str, object_ids: Iterable[str]) -> bool:
         """Return whether the list that retain_objects writes for these arguments is intact."""
         with suppress(DataUnavailableError):
@@ -148,7 +161,7 @@ class ArrayDirectory:
     def list_removable_ids(self, backup_ids: Collection[str], owner: str) -> set[str]:
         """Return those of `backup_ids` that exist and have no other owner."""
         entries = map(self._read_entry, self._list_backup_ids().intersection(backup_ids))
-        return {entry.backup_id for entry in entries if entry.owner in (None, owner)}
+        return {entry.backup_id for entry in entries if entry.owner in (None, UNKNOWN_OWNER, owner)}
 
     def remove_backups(
         self, backup_ids: Collection[str], kept_object_ids: Iterable[str] = ()

@@ -9,7 +9,12 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from shardwire.backup import messages
-from shardwire.backup.messages import Backup, BackupRecord
+from shardwire.backup.messages import UNKNOWN_OWNER, Backup, BackupRecord
+from shardwire.backup.ownership import (
+    NEWEST_PREFIX,
+    build_save_last_unmarked_id,
+    load_last_unmarked_id,
+)
 from shardwire.backup.tombstones import load_tombstones
 from shardwire.catalog import Transaction
 from shardwire.cluster.tasks import run_all
@@ -26,8 +31,6 @@ from shardwire.maintenance.jobs import Request, Result, run_job
 from shardwire.maintenance.messages import JobResponse
 from shardwire.model import generate_id
 from shardwire.rpc.endpoint import Endpoint
-
-_NEWEST_PREFIX = "backups/"
 
 
 class BackupLocation(NamedTuple):
@@ -147,11 +150,24 @@ async def collect_inventory(context: ControlContext, array: str | None) -> Inven
     return Inventory(
         list({item.backup_id: item for item in found}.values()),
         {node: set(each) for node, each in entries.items()},
-        {e.backup_id: e.owner for listing in listings.values() for e in listing if e.owner},
+        await _find_owners(context, array, [e for each in listings.values() for e in each]),
         {item.backup_id: item.backup.error for item in found if item.backup.error},
         errors,
         frozenset(tombstones),
     )
+
+
+async def _find_owners(
+    context: ControlContext, array: str | None, entries: list[messages.DirectoryEntry]
+) -> dict[str, str]:
+    owners = {e.backup_id: e.owner for e in entries if e.owner and e.owner != UNKNOWN_OWNER}
+    # An adoption leaves the markers of the nodes.
+    adopted_ids = {entry.backup_id for entry in entries if entry.nodes and not entry.owner}
+    unmarked_ids = {e.backup_id for e in entries if e.backup} - owners.keys() - adopted_ids
+    if array is not None and unmarked_ids:
+        last_id = await load_last_unmarked_id(context, array)
+        owners |= {key: UNKNOWN_OWNER for key in unmarked_ids if key > last_id}
+    return owners
 
 
 def list_foreign_ids(context: ControlContext, inventory: Inventory) -> set[str]:
@@ -168,12 +184,12 @@ def group_by_version(locations: Iterable[BackupLocation]) -> list[list[BackupLoc
 
 
 def _get_newest_key(array: str) -> str:
-    return _NEWEST_PREFIX + array
+    return NEWEST_PREFIX + array
 
 
 async def list_newest_ids(context: ControlContext) -> dict[str, str]:
-    entries = await context.catalog.list_prefix(_NEWEST_PREFIX)
-    return {entry.key.removeprefix(_NEWEST_PREFIX): entry.value.decode() for entry in entries}
+    entries = await context.catalog.list_prefix(NEWEST_PREFIX)
+    return {entry.key.removeprefix(NEWEST_PREFIX): entry.value.decode() for entry in entries}
 
 
 async def load_newest_id(context: ControlContext, array: str) -> str | None:
@@ -181,9 +197,14 @@ async def load_newest_id(context: ControlContext, array: str) -> str | None:
     return entry.value.decode() if entry else None
 
 
-def build_set_newest_id(array: str, backup_id: str | None) -> Transaction:
+async def build_set_newest_id(
+    context: ControlContext, array: str, backup_id: str | None
+) -> Transaction:
     key = _get_newest_key(array)
-    return Transaction(puts={key: backup_id.encode()}) if backup_id else Transaction(deletes=[key])
+    change = (
+        Transaction(puts={key: backup_id.encode()}) if backup_id else Transaction(deletes=[key])
+    )
+    return change | await build_save_last_unmarked_id(context, array)
 
 
 async def find_backups(

@@ -93,6 +93,10 @@ class DirectoryRequest(Struct, frozen=True):
     nonce: str
 
 
+# The owner of a backup from 0.4.0 or earlier that a cluster cannot show to be its own.
+UNKNOWN_OWNER = "unknown"
+
+
 class DirectoryEntry(Struct, frozen=True):
     backup_id: str
     # None without a record.
