@@ -21,8 +21,8 @@ def start_platform(node_count, **options):
     return shardwire.LocalPlatform({"lab": node_count}, catalog="etcd", **options)
 
 
-def connect_to_node(platform, index):
-    return platform.connect("lab", addresses=[platform.get_addresses("lab")[index]])
+def connect_to_node(platform, index, **options):
+    return platform.connect("lab", addresses=[platform.get_addresses("lab")[index]], **options)
 
 
 def list_state_files(nodes, pattern):
@@ -105,7 +105,7 @@ def test_node_that_was_paused_refuses_an_older_etcd_data_directory(tmp_path):
         time.sleep(max(0, resume_time - time.monotonic()))
         nodes[2].resume()
 
-        assert try_list_arrays(connect_to_node(platform, 2)) is None
+        assert try_list_arrays(connect_to_node(platform, 2, timeout=10)) is None
         for node in nodes[:2]:
             node.start()
         assert [try_list_arrays(connect_to_node(platform, i)) for i in range(3)] == [None] * 3
@@ -125,7 +125,7 @@ def test_minority_serves_an_intact_catalog_once_the_operator_accepts_it():
         nodes[0].start()
 
         with pytest.raises(shardwire.DataUnavailableError, match=r"\[1, 2\] do not answer"):
-            client.list_arrays()
+            connect_to_node(platform, 0, timeout=10).list_arrays()
         with pytest.raises(shardwire.DataUnavailableError, match="could be stale"):
             client.recover_catalog()
         assert client.recover_catalog(force=True).missing_nodes == [1, 2]
@@ -141,7 +141,7 @@ def test_unconfirmed_node_serves_once_paused_nodes_answer():
         nodes[0].resume()
 
         with pytest.raises(shardwire.DataUnavailableError, match="confirm that it is current"):
-            client.list_arrays()
+            connect_to_node(platform, 0, timeout=10).list_arrays()
         for node in nodes[1:]:
             node.resume()
         wait_until(lambda: try_list_arrays(client) == [])

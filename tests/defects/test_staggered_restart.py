@@ -11,11 +11,6 @@ from tests.defects.support import requires_etcd
 
 @pytest.mark.parametrize("killed_count", [3, 1], ids=["trigger", "control"])
 @requires_etcd
-@pytest.mark.xfail(
-    raises=shardwire.DataUnavailableError,
-    strict=False,
-    reason="FZ1: a call gives up while all nodes restart",
-)
 def test_read_waits_for_staggered_restart(killed_count):
     """FZ1 (C1, C2): the nodes return well within the client's timeout of 60 s."""
     with shardwire.LocalPlatform(

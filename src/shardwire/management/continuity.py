@@ -26,6 +26,7 @@ from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError, Shard
 from shardwire.futures import ignore_exception
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
+from shardwire.rpc.protocol import UNCONFIRMED_CATALOG_TEXT
 
 # The new address of a node that cannot register until it has passed this check.
 _ANNOUNCEMENT_PREFIX = INTERNAL_PREFIX + "addresses/"
@@ -169,12 +170,12 @@ class PeerContinuityCheck:
         if not self.silent_nodes:
             return CatalogUnavailableError(
                 f"the catalog is unavailable: node {self._context.config.node} is waiting for "
-                "other nodes to confirm that it is current"
+                f"other nodes to {UNCONFIRMED_CATALOG_TEXT}"
             )
         return CatalogUnavailableError(
-            f"the catalog is unavailable: node {self._context.config.node} cannot confirm that it "
-            f"is current, because nodes {self.silent_nodes} do not answer. Start them, or accept "
-            "the catalog with `shardwire recover --force`"
+            f"the catalog is unavailable: node {self._context.config.node} cannot "
+            f"{UNCONFIRMED_CATALOG_TEXT}, because nodes {self.silent_nodes} do not answer. "
+            "Start them, or accept the catalog with `shardwire recover --force`"
         )
 
 

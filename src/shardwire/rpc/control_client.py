@@ -199,6 +199,7 @@ class ControlClient:
         mismatched: set[NodeAddress] = set()
         retry_delay = _INITIAL_RETRY_DELAY_SECONDS
         refusal: ShardwireError | None = None
+        unconfirmed_error: ShardwireError | None = None
         while True:
             address = self._address
             try:
@@ -219,6 +220,13 @@ class ControlClient:
                     if untrusted.issuperset(self._addresses):
                         raise PermissionDeniedError(str(error)) from error
                 call.check_shedding(error)
+                if protocol.UNCONFIRMED_CATALOG_TEXT in str(error):
+                    # The other nodes may still be starting, so this is no loss of quorum.
+                    unconfirmed_error = error
+                elif error.__cause__ is None:
+                    unconfirmed_error = None
+                if unconfirmed_error is not None and time.monotonic() >= call.deadline:
+                    raise unconfirmed_error from None
                 if refusal is not None and time.monotonic() >= call.deadline:
                     # The refused attempts used up the time that this one lacked.
                     raise refusal from error
@@ -236,7 +244,8 @@ class ControlClient:
                     self._wait_for_retry(retry_delay, call.deadline)
                     retry_delay = min(2 * retry_delay, _MAX_RETRY_DELAY_SECONDS)
                 self._fail_over(failed)
-                call.catalog_failure_count += isinstance(error, CatalogUnavailableError)
+                if error is not unconfirmed_error:
+                    call.catalog_failure_count += isinstance(error, CatalogUnavailableError)
                 # After an ambiguous attempt, use the whole timeout to learn the outcome.
                 has_no_quorum = call.catalog_failure_count >= _MAX_CATALOG_FAILURES
                 is_final = has_no_quorum and not (call.is_mutation and call.may_have_executed)

@@ -58,6 +58,9 @@ SERVER_IDLE_TIMEOUT = RETAINED_IDLE_TIMEOUT_SECONDS + 30
 # Applies while a server receives a request or sends a response.
 SERVER_INACTIVITY_TIMEOUT_SECONDS = 20.0
 
+# In the CatalogUnavailableError of a node that reaches the catalog, but waits for other nodes.
+UNCONFIRMED_CATALOG_TEXT = "confirm that it is current"
+
 _MAX_ERROR_LENGTH = 8192
 _ERROR_TYPES = {
     name: value
