@@ -64,7 +64,9 @@ def recover_catalog(arguments: argparse.Namespace) -> None:
         "Other records that may be stale or lost": report.unverified_records,
         "Nodes without a complete commit log": list(map(str, report.missing_nodes)),
     }
-    lines = (f"{label}: {', '.join(names) or 'none'}" for label, names in rows.items())
+    lines = [f"{label}: {', '.join(names) or 'none'}" for label, names in rows.items()]
+    if report.missing_nodes:
+        lines.append("An array that only those nodes knew of is in none of these lists.")
     print_result(arguments, report, "\n".join(lines))
 
 
