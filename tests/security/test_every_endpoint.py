@@ -46,6 +46,7 @@ NODE_ONLY = [
     "backups.write_record",
     "cluster.collect_usage",
     "cluster.get_backup",
+    "cluster.list_changes",
     "cluster.get_worker_usage",
     "cluster.get_catalog_state",
     "cluster.get_release",
