@@ -100,7 +100,9 @@ class AsyncClient:
         timeout: float,
         may_resend: bool = True,
     ) -> Reply:
-        if not self._pool.has_idle_stream((address, port)):
+        # A reload replaces the context, and may have removed the CA that verified a pooled stream.
+        target = address, port, self._credentials.get_client_context(address.cluster)
+        if not self._pool.has_idle_stream(target):
             # Hundreds of TLS handshakes at once would block the event loop for seconds, so each
             # iteration starts at most one per endpoint. `timeout` does not cover this local wait.
             async with self._connect_locks[endpoint_name]:
@@ -108,7 +110,7 @@ class AsyncClient:
         try:
             async with asyncio.timeout(timeout):
                 return await self._pool.send_request(
-                    (address, port), endpoint_name, content, read_reply, may_resend
+                    target, endpoint_name, content, read_reply, may_resend
                 )
         except (OSError, EOFError, asyncio.LimitOverrunError) as error:
             raise protocol.build_unreachable_error(address, port, endpoint_name, error) from error
@@ -134,10 +136,8 @@ class AsyncClient:
                     "and reload its nodes"
                 )
 
-    async def _open_stream(self, target: tuple[NodeAddress, int]) -> Stream:
-        address, port = target
-        context = self._credentials.get_client_context(address.cluster)
-        reader, writer = await _connect(address, port, context)
+    async def _open_stream(self, target: tuple[NodeAddress, int, ssl.SSLContext]) -> Stream:
+        reader, writer = await _connect(*target)
         # The socket is None if the node has already closed the connection.
         if (tcp_socket := writer.get_extra_info("socket")) is not None:
             set_socket_options(tcp_socket)

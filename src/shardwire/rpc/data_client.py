@@ -174,7 +174,7 @@ class DataClient:
         timeout: float,
         handle: CallHandle,
     ) -> tuple[Connection, Frame]:
-        pooled = self._pool.acquire(address)
+        pooled = self._acquire_connection(address)
         while True:
             connection = pooled or self._create_connection(address, handle)
             try:
@@ -189,6 +189,13 @@ class DataClient:
                 if pooled is None or handle.is_aborted or not _is_connection_loss(error):
                     raise
                 pooled = None
+
+    def _acquire_connection(self, address: NodeAddress) -> Connection | None:
+        """A reload replaces the context, and may have removed the CA that verified a connection."""
+        context = self._credentials.get_client_context(address.cluster)
+        while (pooled := self._pool.acquire(address)) and pooled.stream.context is not context:
+            pooled.stream.close()
+        return pooled
 
     def _create_connection(self, address: NodeAddress, handle: CallHandle) -> Connection:
         stream = self._credentials.get_client_context(address.cluster).wrap_socket(
