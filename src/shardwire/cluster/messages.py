@@ -65,6 +65,7 @@ class WorkerReport(Struct, frozen=True):
     usage: NodeUsage
     view_revision: int
     traffic: Traffic
+    has_deleted_files: bool = False
 
 
 class RefreshRequest(Struct, frozen=True):

@@ -113,13 +113,6 @@ async def refresh_node(context: ControlContext, request: RefreshRequest) -> Empt
     return Empty()
 
 
-async def fetch_worker_usage(context: ControlContext, timeout: float) -> NodeUsage | None:
-    """Return this node's memory usage, or None if its worker does not answer."""
-    with suppress(DataUnavailableError):
-        return (await fetch_worker_report(context, context.config.address, timeout)).usage
-    return None
-
-
 async def fetch_worker_report(
     context: ControlContext, address: NodeAddress, timeout: float = _CALL_TIMEOUT_SECONDS
 ) -> WorkerReport:

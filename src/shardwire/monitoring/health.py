@@ -1,14 +1,15 @@
 """Whether this node can serve: its worker answers and the catalog is usable."""
 
 import asyncio
+from contextlib import suppress
 
 import msgspec
 
-from shardwire.cluster.messages import NodeUsage
+from shardwire.cluster.messages import NodeUsage, WorkerReport
 from shardwire.context import ControlContext
 from shardwire.errors import CatalogUnavailableError, DataUnavailableError
 from shardwire.management.continuity import has_stalled_disk
-from shardwire.management.status import fetch_worker_usage
+from shardwire.management.status import fetch_worker_report
 from shardwire.rpc.endpoint import Caller
 
 _WORKER_TIMEOUT_SECONDS = 1.5
@@ -18,6 +19,7 @@ class Health(msgspec.Struct, frozen=True):
     # None if the worker does not answer.
     usage: NodeUsage | None
     catalog_error: CatalogUnavailableError | None
+    has_deleted_files: bool = False
 
 
 async def check_health(context: ControlContext) -> Health:
@@ -30,10 +32,16 @@ async def check_health(context: ControlContext) -> Health:
             return error
         return None
 
-    usage, catalog_error = await asyncio.gather(
-        fetch_worker_usage(context, _WORKER_TIMEOUT_SECONDS), check_catalog()
-    )
-    return Health(usage, catalog_error)
+    async def fetch_report() -> WorkerReport | None:
+        with suppress(DataUnavailableError):
+            address = context.config.address
+            return await fetch_worker_report(context, address, _WORKER_TIMEOUT_SECONDS)
+        return None
+
+    report, catalog_error = await asyncio.gather(fetch_report(), check_catalog())
+    if report is None:
+        return Health(None, catalog_error)
+    return Health(report.usage, catalog_error, report.has_deleted_files)
 
 
 async def render_health(context: ControlContext, caller: Caller) -> bytes:
@@ -46,4 +54,8 @@ async def render_health(context: ControlContext, caller: Caller) -> bytes:
         raise DataUnavailableError(f"the state_directory of node {config.node} does not respond")
     if health.usage is None:
         raise DataUnavailableError(f"the worker of node {config.node} does not answer")
+    if health.has_deleted_files:
+        raise DataUnavailableError(
+            f"the files in the store_directory of node {config.node} were deleted"
+        )
     return msgspec.json.encode({"status": "ok", "cluster": config.cluster, "node": config.node})

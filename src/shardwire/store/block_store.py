@@ -107,6 +107,15 @@ class BlockStore:
         with self._lock:
             return self._budget.get_usage()
 
+    def has_deleted_files(self) -> bool:
+        """Return whether a restart would find no objects, although they are still readable."""
+        if self._index.is_deleted():
+            # Compaction may be replacing the file.
+            with self._index_lock:
+                if self._index.is_deleted():
+                    return True
+        return self._segment.is_deleted()
+
     def get_sequence(self) -> int:
         """Return a counter of the seals, retags and reservations made by this process."""
         with self._lock:

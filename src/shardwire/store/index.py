@@ -19,7 +19,7 @@ from xxhash import xxh3_64_intdigest
 from shardwire.errors import InsufficientMemoryError, VersionMismatchError
 from shardwire.model import generate_id
 from shardwire.store.ranges import Range
-from shardwire.store.segment import open_private_file
+from shardwire.store.segment import is_linked, open_private_file
 
 FORMAT_VERSION = 1
 
@@ -68,6 +68,9 @@ class Index:
 
     def close(self) -> None:
         os.close(self._descriptor)
+
+    def is_deleted(self) -> bool:
+        return not is_linked(self._descriptor, self._path)
 
     def load(self, segment_size: int) -> list[Record]:
         """Return the live records. The incarnation changes if any were lost."""
@@ -131,7 +134,7 @@ class Index:
         if not self._locations:
             self._size = _FILE_HEADER.size
             os.ftruncate(self._descriptor, self._size)
-        elif self._size > 2 * self._live_bytes + _MIN_COMPACTION_BYTES:
+        elif self._size > 2 * self._live_bytes + _MIN_COMPACTION_BYTES and not self.is_deleted():
             self._rewrite()
 
     def _rewrite(self) -> None:

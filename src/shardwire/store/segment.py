@@ -35,10 +35,19 @@ def open_private_file(path: Path) -> int:
     return os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
 
 
+def is_linked(descriptor: int, path: Path) -> bool:
+    """Return whether `path` still names the open file."""
+    try:
+        return os.path.samestat(os.fstat(descriptor), path.lstat())
+    except OSError:
+        return False
+
+
 class MappedSegment:
     """Maps `capacity` bytes of address space. Only committed ranges may be accessed."""
 
     def __init__(self, path: Path, capacity: int) -> None:
+        self._path = path
         self._descriptor = open_private_file(path)
         self._collapse_limiter = CollapseLimiter()
         self.file_size = os.fstat(self._descriptor).st_size
@@ -67,6 +76,9 @@ class MappedSegment:
 
     def close(self) -> None:
         os.close(self._descriptor)
+
+    def is_deleted(self) -> bool:
+        return not is_linked(self._descriptor, self._path)
 
     def resize(self, file_size: int) -> None:
         os.ftruncate(self._descriptor, file_size)
