@@ -17,7 +17,9 @@ def ensure_private_directory(directory: Path) -> None:
         # Anyone can claim a name in /dev/shm or /tmp, and later replace what is below it.
         if ancestor.parent.stat().st_mode & stat.S_IWOTH and ancestor.lstat().st_uid != 0:
             _check_owner(ancestor)
-    directory.chmod(0o700)
+    # chmod fails on a read-only file system even if it would change nothing.
+    if stat.S_IMODE(directory.stat().st_mode) != 0o700:
+        directory.chmod(0o700)
     for path in directory.iterdir():
         # mkfs creates lost+found, and a process that is still exiting may rename a file.
         if path.name != "lost+found":
