@@ -68,7 +68,6 @@ def test_float_partition_is_readable_by_pandas(client, name, tmp_path, has_trigg
         pd.timedelta_range(0, periods=2),
         pd.CategoricalIndex(["a", "b"]),
         pd.MultiIndex.from_product([["a"], pd.date_range("2026", periods=2)]),
-        pd.MultiIndex.from_tuples([("a", ""), ("b", 1)]),
     ],
 )
 def test_labels_are_restored_or_stay_text(client, name, labels):
@@ -76,3 +75,8 @@ def test_labels_are_restored_or_stay_text(client, name, labels):
     client.write(name, frame)
     actual = client.read(name).read_pandas().columns
     assert actual.equals(frame.columns) or list(actual) == client.describe(name).schema.names
+
+
+def test_mixed_label_level_becomes_text(client, name):
+    client.write(name, pd.DataFrame([[1, 2]], columns=pd.Index([("a", ""), ("b", 1)])))
+    assert list(client.read(name).read_pandas().columns) == [("a", ""), ("b", "1")]

@@ -5,7 +5,6 @@ import subprocess
 import sys
 
 import pandas as pd
-import pyarrow as pa
 
 from tests.defects.test_connectors import (
     client,  # noqa: F401
@@ -40,13 +39,3 @@ def test_partitioned_files_store_no_wrong_labels(client, name, tmp_path, has_tri
     assert "id" not in table.column_names or table["id"] == table["expected_id"]
     result = table.to_pandas()
     assert result.index.name != "id" or list(result.index) == list(result["expected_id"])
-
-
-@with_control
-def test_arrow_keys_include_named_range_index(client, name, has_trigger):
-    """UL2."""
-    client.write(name, {"id": [10, 11, 12, 13], "site": list("abab")})
-    frame = pd.DataFrame({"site": ["a", "b"]}, index=pd.RangeIndex(10, 12, name="id"))
-    keys = pa.Table.from_pandas(frame) if has_trigger else frame
-
-    assert client.read(name, keys=keys).read_all()["id"].to_pylist() == [10, 11]

@@ -14,7 +14,6 @@ import pyarrow as pa
 from shardwire.client.lease import start_renewal
 from shardwire.client.session import RELEASE_TIMEOUT_SECONDS, Session
 from shardwire.client.sources import convert_data
-from shardwire.client.writing import store_range_index
 from shardwire.encoding.jit import Bytes
 from shardwire.errors import (
     DataUnavailableError,
@@ -139,7 +138,7 @@ def _cast_keys(keys: pa.Array, plain_type: pa.DataType) -> pa.Array:
 
 def _collect_keys(keys: Any) -> pa.RecordBatch:
     """Return the keys in a form that does not depend on how they were chunked."""
-    source = store_range_index(convert_data(keys), None)
+    source = convert_data(keys)
     check_limit("key column count", len(source.schema), MAX_KEY_COLUMN_COUNT)
     schema = build_plain_schema(source.schema)
     validate_schema(schema)

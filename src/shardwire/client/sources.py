@@ -68,8 +68,13 @@ def align_types(source: Source, schema: pa.Schema | None) -> Source:
     return Source(table.schema, _list_batches(table))
 
 
-def open_source(data: Any) -> Source:
-    source = data if isinstance(data, Source) else convert_data(data, may_be_empty=True)
+def open_source(data: Any, expected: pa.Schema | None = None) -> Source:
+    source = (
+        data
+        if isinstance(data, Source)
+        else convert_data(data, may_be_empty=True, expected=expected)
+    )
+    source = align_types(source, expected)
     if source is not EMPTY_SOURCE:
         validate_schema(source.schema)
     return source
@@ -118,7 +123,9 @@ def copy_source(source: Source, copier: BatchCopier) -> Source:
     return replace(source, batches=list(map(copier.copy_batch, source.batches)))
 
 
-def convert_data(data: Any, *, may_be_empty: bool = False) -> Source:
+def convert_data(
+    data: Any, *, may_be_empty: bool = False, expected: pa.Schema | None = None
+) -> Source:
     has_objects = isinstance(data, Mapping) or _is_data_frame(data, "pandas")
     try:
         if isinstance(data, Mapping):
@@ -143,7 +150,7 @@ def convert_data(data: Any, *, may_be_empty: bool = False) -> Source:
                 f"data is a single column ({type(data).__name__}): pass {{'column_name': data}}"
             ) from error
         raise InvalidRequestError(f"data cannot be converted to an Arrow table: {error}") from error
-    return _convert_iterable(data, may_be_empty)
+    return _convert_iterable(data, may_be_empty, expected)
 
 
 def _flatten_struct_column(data: Any) -> Any:
@@ -186,7 +193,10 @@ def _describe_labels(frame: Any) -> list[Any]:
     """Return the metadata that restores the column labels. Those that Arrow cannot stay text."""
     with suppress(Exception):
         table = pa.Table.from_pandas(type(frame)(columns=frame.columns, dtype="int8"))
-        if table.to_pandas().columns.equals(frame.columns):
+        labels = table.to_pandas().columns, frame.columns
+        # A level of mixed types comes back as text, which still keeps the other levels.
+        actual, expected = (each.to_frame(index=False).astype(str) for each in labels)
+        if labels[0].equals(labels[1]) or (actual.to_numpy() == expected.to_numpy()).all():
             return list(table.schema.pandas_metadata["column_indexes"])
     return []
 
@@ -225,7 +235,7 @@ def _convert_stream(data: Any) -> Source:
     )
 
 
-def _convert_iterable(data: Any, may_be_empty: bool) -> Source:
+def _convert_iterable(data: Any, may_be_empty: bool, expected: pa.Schema | None) -> Source:
     parts = consume_stream(data if isinstance(data, Iterable) else ())
     try:
         first_part = next(parts, EMPTY_SOURCE)
@@ -245,7 +255,7 @@ def _convert_iterable(data: Any, may_be_empty: bool) -> Source:
         source = convert_data(part)
         return source if isinstance(data, list | tuple) else copy_source(source, copier)
 
-    first = convert_part(first_part)
+    first = align_types(convert_part(first_part), expected)
     schema = first.schema
 
     def iterate_later_batches() -> Iterator[pa.RecordBatch]:

@@ -12,7 +12,7 @@ from shardwire.arrays.messages import MAX_STAGED_SHARD_COUNT, StagedShard, Write
 from shardwire.client.arguments import require_instance
 from shardwire.client.dictionaries import DictionaryRecorder
 from shardwire.client.session import Session
-from shardwire.client.sources import align_types, open_source
+from shardwire.client.sources import open_source
 from shardwire.client.staging import Stager
 from shardwire.client.writing import OpenWrite, store_range_index
 from shardwire.errors import InvalidRequestError, OutcomeUnknownError, ShardwireError
@@ -109,7 +109,7 @@ def stage_shard(session: Session, handle: WriteHandle, index: int, data: Any) ->
     stager.renew_intent()
     stop_renewal = session.lease.hold_record(plan.intent, stager.set_members)
     try:
-        source = store_range_index(align_types(open_source(data), schema), schema)
+        source = store_range_index(open_source(data, schema), schema)
         check_schemas_match(schema, source.schema, f"the write to array {plan.intent.array!r}")
         owner = plan.owners[index * len(plan.owners) // shard_count]
         recorder = DictionaryRecorder(schema, is_append=plan.mode == "append")

@@ -114,7 +114,7 @@ def write_array(
     session: Session, name: str, data: Any, mode: WriteMode, replicas: int | None
 ) -> None:
     plan = None if is_in_memory(data) else _check_write(session, name, mode, replicas)
-    source = open_source(data)
+    source = open_source(data, _get_array_schema(plan) if plan else None)
     if mode == "append" and source.has_inferred_types:
         plan = plan or _check_write(session, name, mode, replicas)
         source = align_types(source, _get_array_schema(plan))
@@ -268,7 +268,7 @@ def _list_shard_owners(plan: messages.WritePlan, shard_count: int) -> list[int]:
 def _open_eagerly(
     shards: Sequence[Any], plan: messages.WritePlan
 ) -> tuple[pa.Schema, list[Iterable[pa.RecordBatch]]]:
-    sources = [align_types(open_source(shard), _get_array_schema(plan)) for shard in shards]
+    sources = [open_source(shard, _get_array_schema(plan)) for shard in shards]
     if plan.mode == "append" or all(isinstance(source.batches, list) for source in sources):
         labeled = [store_range_index(source, _get_array_schema(plan)) for source in sources]
         column_counts = {len(source.schema) for source in labeled if source is not EMPTY_SOURCE}

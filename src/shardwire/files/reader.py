@@ -102,6 +102,13 @@ def open_files(
             # A table that was filtered outside pandas keeps the range of the original.
             if is_expected and len(values) == _count_rows(path, file_format):
                 schema, counters = add_index_field(schema, name), {name: iter(values)}
+            elif is_expected and not index and name in (columns or [name]):
+                logger.warning(
+                    "warning: the pandas index %r is not loaded, because its range does not match "
+                    "the rows of %s; save it as a column with index=True or preserve_index=True",
+                    name,
+                    path,
+                )
         if len(paths) > 1:
             # Each file of a partitioned frame has the whole range, in the frame's row order.
             schema = remove_stale_range_index(schema)
@@ -114,7 +121,9 @@ def open_files(
                     f"{path} has no directory {name}=VALUE, unlike other files: load it "
                     "separately, or pass --columns"
                 )
-            schema = _remove_pandas_type(schema, name).append(pa.field(name, value.type))
+            schema = _remove_pandas_type(schema, name, value.type).append(
+                pa.field(name, value.type)
+            )
         expected = first_schema or array_schema
         keeps_row_numbers = expected is None or (
             UNNAMED_INDEX_COLUMN in expected.names and not is_keys_file
@@ -171,15 +180,23 @@ def open_files(
     return pa.RecordBatchReader.from_batches(schema, read_batches())
 
 
-def _remove_pandas_type(schema: pa.Schema, name: str) -> pa.Schema:
+def _remove_pandas_type(schema: pa.Schema, name: str, data_type: pa.DataType) -> pa.Schema:
     """A partition column gets its type from the directory names, not from the saved frame."""
     with suppress(ValueError, LookupError, TypeError):
         metadata = schema.pandas_metadata
+        if all(entry["name"] != name for entry in metadata["columns"]):
+            # The other columns' labels may have another type than text.
+            metadata["column_indexes"] = []
         for entry in metadata["columns"]:
-            if entry["name"] == name:
+            if entry["name"] == name and not _has_integer_types(entry["pandas_type"], data_type):
                 entry.update(pandas_type="object", numpy_type="object", metadata=None)
         return schema.with_metadata(schema.metadata | {b"pandas": json.dumps(metadata)})
     return schema
+
+
+def _has_integer_types(pandas_type: str, data_type: pa.DataType) -> bool:
+    """Without their nullable pandas type, integers beside a null would become floats."""
+    return pandas_type.startswith(("int", "uint")) and pa.types.is_integer(data_type)
 
 
 def measure_files(paths: Sequence[Path], file_format: FileFormat | None) -> tuple[int | None, int]:

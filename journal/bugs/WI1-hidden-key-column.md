@@ -1,0 +1,9 @@
+# WI1: Keys matched on a column that their table did not show
+
+- **Found by:** A model that tested the fixes to input.
+- **Symptom:** After UL2's fix, `keys=pq.read_table(path, columns=["site"])` selected 2 of 4 rows.
+- **Cause:** A pandas range survives the selection of columns.
+- **Fix:** UL2's fix is undone.
+- **Failed attempts:** None.
+- **Test:** `tests/defects/test_input_regressions.py`.
+- **Cost:** See UL2.
