@@ -111,7 +111,7 @@ def _fill_cluster(
 def run_local_seed(seed: int, directory: Path, profile: Profile) -> None:
     """Odd seeds leave payloads unencrypted, so that only checksums can detect corruption."""
     if os.geteuid() != 0:
-        profile = replace(profile, kinds=tuple(set(profile.kinds) - set(NETWORK_KINDS)))
+        profile = replace(profile, kinds=tuple(k for k in profile.kinds if k not in NETWORK_KINDS))
     if profile.core_count:
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-profile.core_count :])
     with patch.dict(os.environ, {DEFECTS_VARIABLE: " ".join(profile.defects)}):

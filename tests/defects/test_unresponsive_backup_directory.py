@@ -6,6 +6,8 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 
+import pytest
+
 from tests.defects import test_operator_procedures
 from tests.defects.support import generate_random_table, requires_etcd, wait_until
 from tests.defects.test_operator_procedures import requires_mount, with_control
@@ -17,7 +19,11 @@ create_cluster = test_operator_procedures.create_cluster
 @contextmanager
 def mount_unresponsive_directory(path):
     """Block every access to `path` until exit, like a hard NFS mount without its server."""
-    descriptor, libc = os.open("/dev/fuse", os.O_RDWR), ctypes.CDLL(None, use_errno=True)
+    try:
+        descriptor = os.open("/dev/fuse", os.O_RDWR)
+    except OSError as error:
+        pytest.skip(f"FUSE is unavailable: {error}")
+    libc = ctypes.CDLL(None, use_errno=True)
     options = f"fd={descriptor},rootmode=40000,user_id=0,group_id=0".encode()
     assert libc.mount(b"unresponsive", bytes(path), b"fuse", 0, options) == 0, ctypes.get_errno()
     try:

@@ -11,7 +11,7 @@ from shardwire.query.mutations import _compute_output
 from shardwire.query.rewrite import RewrittenBlocks
 from shardwire.scan.scheduler import JobCancelledError, Scheduler
 from shardwire.working_memory import Reservation, WorkingMemory, reserve_working_memory
-from tests.defects.support import wait_until
+from tests.polling import wait_until
 
 SHARED_BYTES = WorkingMemory(0).free_bytes
 TIMEOUT = 30
@@ -50,7 +50,7 @@ def test_waiting_task_frees_its_thread_and_can_be_cancelled(monkeypatch):
     with holder.open_reservation():
         reserve_all_memory()
         futures = [waiter.submit_task(reserve_all_memory) for _ in range(5)]
-        assert wait_until(lambda: waiter.suspended_count, TIMEOUT)
+        wait_until(lambda: waiter.suspended_count, TIMEOUT)
         other.submit_task(lambda: reserve_working_memory(SHARED_BYTES)).result(TIMEOUT)
         assert waiter.running_count == 1
         scheduler.cancel_job(waiter.id)
@@ -84,7 +84,7 @@ def test_update_holds_no_blocks_while_it_waits_for_output_memory():
     with Reservation(memory, job):
         reserve_all_memory()
         (thread := threading.Thread(target=_compute_output, args=arguments)).start()
-        assert wait_until(lambda: memory.wait_start_times, TIMEOUT)
+        wait_until(lambda: memory.wait_start_times, TIMEOUT)
         assert references[0]() is None
     thread.join(TIMEOUT)
     assert len(references) == 2
