@@ -107,6 +107,10 @@ class PinSlice(Struct, frozen=True):
     where: str | None
     keys: KeySet | None
 
+    def complete_pin(self, pin: Pin) -> Pin:
+        subset = replace(pin.subset, keys=self.keys)
+        return replace(pin, columns=self.columns, where=self.where, subset=subset)
+
 
 class SavedPin(NamedTuple):
     pin: Pin
@@ -242,11 +246,16 @@ async def check_retention(catalog: Catalog, pin: Pin) -> None:
 
 async def _load_pruning_fence(catalog: Catalog, pin: Pin) -> Transaction:
     """A retired version keeps only its pins' blocks, so one of those pins must cover `pin`."""
-    has_other_pins = False
+    has_other_pins, long_pins = False, {}
     for entry in await catalog.list_prefix(PIN_PREFIX):
         if (other := decode_record(entry.value, Pin)).covers(pin):
             return Transaction({entry.key: entry.revision})
         has_other_pins |= other.version_id == pin.version_id
+        if other.version_id == pin.version_id and other.slice_digest:
+            long_pins[other.slice_digest] = entry, other
+    for entry, other in long_pins.values():
+        if await _covers_with_long_slice(catalog, other, pin):
+            return Transaction({entry.key: entry.revision})
     if pin.transfer_id is None and not has_other_pins:
         # The version is within its grace period, which is meant for readers.
         return Transaction()
@@ -254,6 +263,15 @@ async def _load_pruning_fence(catalog: Catalog, pin: Pin) -> Transaction:
         f"version {pin.version_id} of array {pin.array!r} was replaced or dropped, and no pin "
         "retains the slice"
     )
+
+
+async def _covers_with_long_slice(catalog: Catalog, stored: Pin, pin: Pin) -> bool:
+    if not stored.has_slice_record:
+        return True
+    if (entry := await catalog.get(PIN_SLICE_PREFIX + stored.id)) is None:
+        return False
+    complete = decode_record(entry.value, PinSlice).complete_pin(stored)
+    return replace(complete, slice_digest=b"").covers(pin)
 
 
 def _build_write(pin: Pin, pin_revision: int, version_revision: int) -> Transaction:

@@ -4,8 +4,6 @@ import asyncio
 from dataclasses import dataclass, field
 from functools import cache, cached_property
 
-from msgspec.structs import replace
-
 from shardwire.arrays.pins import (
     KEY_SET_PREFIX,
     KEY_UPLOAD_PREFIX,
@@ -131,12 +129,7 @@ class SnapshotReader:
                 known_slices[loaded.digest] = loaded
             if found := known_slices.get(pin.slice_digest):
                 slices[found.digest] = found
-                pins[index] = replace(
-                    pin,
-                    columns=found.columns,
-                    where=found.where,
-                    subset=replace(pin.subset, keys=found.keys),
-                )
+                pins[index] = found.complete_pin(pin)
         self._slices = slices
         return pins
 

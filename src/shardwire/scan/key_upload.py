@@ -27,7 +27,7 @@ def send_keys(
 ) -> None:
     """Send `content` to the first `node_count` workers of the route that accept it.
 
-    A failure after the monotonic `end_time` is final.
+    After the monotonic `end_time`, only a full node is passed over.
     """
     failure: ShardwireError = DataUnavailableError("too few nodes can store the keys")
     route_keys = {(address.host, address.control_port) for address in route.addresses}
@@ -49,7 +49,7 @@ def send_keys(
             client.call(address, PUT_KEYS, request, payload=[content], timeout=timeout)
             node_count -= 1
         except (DataUnavailableError, InsufficientMemoryError) as error:
-            if time.monotonic() > end_time:
+            if isinstance(error, DataUnavailableError) and time.monotonic() > end_time:
                 raise
             failure = error
             if isinstance(error, NodeUnreachableError) and timeout < KEY_TIMEOUT_SECONDS:
