@@ -10,4 +10,3 @@
 - **Failed attempts:** None.
 - **Test:** `tests/defects/test_late_audit.py`.
 - **Cost:** A deletion of backups is recorded when it begins, also if it then fails.
-- **Open:** `pull` and `cancel` are still recorded only after their commit returns.

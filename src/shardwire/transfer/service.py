@@ -212,9 +212,13 @@ class TransferService:
             )
             with suppress(StaleEpochError):
                 intents = build_change_intents(previous, record)
-                record = await save_record(context.catalog, record, Checkpoint(), intents | fence)
                 name = record.status.request.name
-                context.audit.record(caller, "cancel", name, transfer_id=request.transfer_id)
+                event = context.audit.build_event(
+                    caller, "cancel", name, transfer_id=request.transfer_id
+                )
+                record = await save_record(
+                    context.catalog, record, Checkpoint(), intents | fence | event
+                )
                 coordinator = self._supervisor.start_coordinator(record, Checkpoint())
                 await coordinator.wait_for_milestone("finished", _MAX_WAIT_SECONDS)
                 return record.status
@@ -277,11 +281,13 @@ class TransferService:
         elif spec.replace:
             record = replace(record, start_revision=await context.catalog.get_revision())
         intents = build_change_intents(previous, record)
-        record = await save_record(context.catalog, record, Checkpoint(), conditions | intents)
-        self._supervisor.start_coordinator(record, Checkpoint())
-        context.audit.record(
+        event = context.audit.build_event(
             caller, "pull", spec.name, transfer_id=request.transfer_id, request=asdict(spec)
         )
+        record = await save_record(
+            context.catalog, record, Checkpoint(), conditions | intents | event
+        )
+        self._supervisor.start_coordinator(record, Checkpoint())
         return record
 
     def _build_record(
