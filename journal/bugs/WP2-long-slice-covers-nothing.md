@@ -8,3 +8,4 @@
 - **Failed attempts:** None.
 - **Test:** `tests/defects/test_slice_regressions.py`.
 - **Cost:** One catalog read for each distinct long slice of that version, in that case only.
+  It covers others only from its first renewal after the version was replaced.

@@ -266,8 +266,6 @@ async def _load_pruning_fence(catalog: Catalog, pin: Pin) -> Transaction:
 
 
 async def _covers_with_long_slice(catalog: Catalog, stored: Pin, pin: Pin) -> bool:
-    if not stored.has_slice_record:
-        return True
     if (entry := await catalog.get(PIN_SLICE_PREFIX + stored.id)) is None:
         return False
     complete = decode_record(entry.value, PinSlice).complete_pin(stored)
