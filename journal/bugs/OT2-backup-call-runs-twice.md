@@ -9,5 +9,4 @@
   repeated one returns that. Its commits compare the lock.
 - **Tests:** `test_finished_backup_operation_does_not_run_again` in
   `tests/defects/test_backup_faults.py`.
-- **Cost:** One more catalog write for each call. The record expires with the receipts, after five
-  minutes, so a request that is delayed for longer can still run again.
+- **Cost:** One more catalog write for each call. GF1 covers a request that outlives the record.

@@ -6,6 +6,7 @@ from shardwire.arrays.intents import ReceiptExpiry
 from shardwire.arrays.mutations import Admission, register_mutation
 from shardwire.arrays.read_service import ReadService
 from shardwire.arrays.write_service import WriteService
+from shardwire.cluster.call_fence import CallExpiry
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
 
@@ -33,10 +34,12 @@ def register_control(context: ControlContext) -> None:
     register_mutation(context, messages.DROP_ARRAY, writes.drop_array)
 
     expiry = ReceiptExpiry(context.catalog)
+    call_expiry = CallExpiry(context.catalog)
 
     async def expire_receipts() -> None:
         if context.membership.is_leader():
             await expiry.expire_receipts()
+            await call_expiry.expire_records()
 
     # The factor keeps the jittered interval above the ttl.
     context.start_task(run_periodically(expire_receipts, 1.3 * messages.RECEIPT_TTL_SECONDS))

@@ -12,7 +12,7 @@ from shardwire.arrays.messages import LEASE_TTL_SECONDS
 from shardwire.arrays.records import get_intent_key
 from shardwire.backup.messages import Backup, OperationRequest
 from shardwire.catalog import Transaction, decode_record, encode_record
-from shardwire.cluster.call_fence import RECEIPT_PREFIX
+from shardwire.cluster.call_fence import CALL_PREFIX, ExpiredCallError, load_call_record
 from shardwire.cluster.jobs import JobTable
 from shardwire.context import ControlContext
 from shardwire.errors import RETRYABLE_ERRORS, DataUnavailableError, ShardwireError
@@ -78,9 +78,9 @@ async def run_once(
     operate: Callable[[], Awaitable[list[Backup]]],
 ) -> list[Backup]:
     """Record the outcome, so that a delayed request does not repeat `operate`. Needs the lock."""
-    # It expires with the receipts. No array has an empty name.
-    key = f"{RECEIPT_PREFIX}/{request.operation_id}/{request.array}"
-    if entry := await context.catalog.get(key):
+    key = f"{CALL_PREFIX}{request.operation_id}/{request.array}"
+    entry, _ = await load_call_record(context.catalog, key)
+    if entry is not None:
         backups, cause = decode_record(entry.value, tuple[list[Backup], str | None])
         if cause is not None:
             raise DataUnavailableError(cause)
@@ -104,6 +104,8 @@ async def retry_step(step: Callable[[], Awaitable[Result]], timeout_seconds: flo
         start_time = time.monotonic()
         try:
             return await step()
+        except ExpiredCallError:
+            raise
         except RETRYABLE_ERRORS as error:
             # The rest of a long attempt was progress, which the next attempt reuses.
             timeout_seconds -= min(time.monotonic() - start_time, 2 * JOB_POLL_TIMEOUT_SECONDS)

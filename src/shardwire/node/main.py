@@ -133,6 +133,7 @@ async def _create_context(
             authorizer.authenticate_token,
             catalog.backend.check_responsive,
             authorizer.predict_caller,
+            lambda: catalog.latest_revision,
         ),
     )
     resources.push_async_callback(context.rpc.close)

@@ -26,7 +26,9 @@ _ACCEPT_BATCH_SIZE = 16
 
 
 class HttpConnection(web.RequestHandler):
-    def __init__(self, server: web.Server, stream: socket.socket, table: ConnectionTable) -> None:
+    def __init__(
+        self, server: web.Server, stream: socket.socket, table: ConnectionTable, min_revision: int
+    ) -> None:
         super().__init__(
             server,
             loop=asyncio.get_running_loop(),
@@ -38,6 +40,9 @@ class HttpConnection(web.RequestHandler):
         self.stream = stream
         self._table = table
         self.is_open = True
+        # A catalog revision from before the next request was sent, however long it is delayed:
+        # a caller sends it only after the TLS handshake or the previous response.
+        self.min_revision = min_revision
         # Of the running request. It expires when the caller disconnects.
         self.timeout: asyncio.Timeout | None = None
 
@@ -59,11 +64,13 @@ class ControlListener:
         get_context: Callable[[], ssl.SSLContext],
         table: ConnectionTable,
         handle_request: HttpHandler,
+        get_revision: Callable[[], int],
     ) -> None:
         self._listener = listener
         self._get_context = get_context
         self._table = table
         self._handle_request = handle_request
+        self._get_revision = get_revision
         self._server = web.Server(self._dispatch_request)
 
     async def serve_forever(self) -> None:
@@ -101,7 +108,7 @@ class ControlListener:
     async def _start_tls(self, stream: socket.socket) -> None:
         try:
             await asyncio.get_running_loop().connect_accepted_socket(
-                lambda: HttpConnection(self._server, stream, self._table),
+                lambda: HttpConnection(self._server, stream, self._table, self._get_revision()),
                 stream,
                 ssl=self._get_context(),
             )

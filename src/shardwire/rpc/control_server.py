@@ -56,6 +56,8 @@ class ControlCall:
     start_time: float
     deadline: float
     connection: HttpConnection
+    # The catalog had reached this revision before the request was sent.
+    min_revision: int
     process_id: str | None = None
     id: str | None = None
     attempt: int = 0
@@ -101,6 +103,7 @@ class ControlServer:
         authenticate_token: TokenAuthenticator,
         check_catalog: Callable[[], None] = lambda: None,
         predict_caller: Callable[[str], Prediction | None] = lambda token: None,
+        get_revision: Callable[[], int] = lambda: 0,
     ) -> None:
         # Called after each request with the endpoint name, the seconds and the error's name.
         self.observers: list[Callable[[str, float, str | None], None]] = []
@@ -117,6 +120,7 @@ class ControlServer:
         self._authenticate_token = authenticate_token
         self._check_catalog = check_catalog
         self._predict_caller = predict_caller
+        self._get_revision = get_revision
         self._table = ConnectionTable()
         self._rate_limiter = RateLimiter()
         self._user_bodies = CallerBudget("request", MAX_BUFFERED_REQUEST_BYTES_PER_USER)
@@ -186,6 +190,7 @@ class ControlServer:
             self._credentials.get_server_context,
             self._table,
             self._handle_request,
+            self._get_revision,
         )
 
     def _add_route(self, path: str, route: HttpRoute) -> None:
@@ -203,6 +208,7 @@ class ControlServer:
                 start_time - _get_seconds(request, protocol.AGE_HEADER, "0"),
                 start_time + _get_seconds(request, protocol.TIMEOUT_HEADER, "inf"),
                 connection,
+                connection.min_revision,
                 request.headers.get(protocol.PROCESS_HEADER),
                 *_get_attempt(request),
             )
@@ -221,6 +227,7 @@ class ControlServer:
         if route is not None:
             for observe in self.observers:
                 observe(route.name, time.monotonic() - start_time, error_name)
+        connection.min_revision = self._get_revision()
         return response
 
     async def _route_request(
