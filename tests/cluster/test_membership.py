@@ -103,7 +103,9 @@ def test_commands_drain_and_remove_a_node(platform, capsys):
 
 @pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed")
 def test_only_survivor_rejoins_and_reports_silent_nodes():
-    with shardwire.LocalPlatform({"mother": 3}, catalog="etcd") as platform:
+    # After a pause of over 3 s, the survivor would wait for a peer to confirm the catalog.
+    preload = ["tests.cluster.startup_continuity_check"]
+    with shardwire.LocalPlatform({"mother": 3}, catalog="etcd", preload=preload) as platform:
         *others, survivor = platform.list_nodes("mother")
         survivor.pause()
         wait_until(lambda: list_dead_nodes(read_worker_view(others[0])) == [2])
