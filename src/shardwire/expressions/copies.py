@@ -62,12 +62,23 @@ def _count_node_copies(
 
 def measure_repeated_literals(nodes: Iterable[exp.Expr]) -> int:
     """Return the bytes of the string constants that the values of each row can contain."""
-    return sum(
-        len(literal.name.encode(errors="replace"))
-        for node in nodes
-        for literal in node.find_all(exp.Literal)
-        if literal.is_string and not isinstance(literal.parent, (*_REDUCING_OPERATORS, exp.Cast))
-    )
+    return sum(_measure_node_literals(node) for node in nodes)
+
+
+def _measure_node_literals(root: exp.Expr) -> int:
+    # Iterative, because a chain of ORs can be deeper than the recursion limit.
+    sizes: dict[int, int] = {}
+    for node in reversed(list(root.bfs())):
+        operand_sizes = {id(each): sizes[id(each)] for each in node.iter_expressions()}
+        if isinstance(node, exp.Case):
+            # Each branch is evaluated on its own rows, but the operand on all rows.
+            size = operand_sizes.pop(id(node.this), 0) + max(operand_sizes.values(), default=0)
+        elif node.is_string and not isinstance(node.parent, (*_REDUCING_OPERATORS, exp.Cast)):
+            size = len(node.name.encode(errors="replace"))
+        else:
+            size = sum(operand_sizes.values())
+        sizes[id(node)] = size
+    return sizes[id(root)]
 
 
 def count_fitting_rows(
