@@ -8,5 +8,5 @@
   After any error, each runs by itself. Larger arrays still take one at a time for each shard.
 - **Failed attempts:** None.
 - **Test:** `tests/query/test_mutation_batches.py`.
-- **Cost:** The array's appends wait for a shared scan, for at most 3 s. A concurrent update of a small
+- **Cost:** The array's appends wait for a shared scan, for at most 1 s. A concurrent update of a small
   array makes one more catalog read. Four messages between nodes have a new optional field.

@@ -64,6 +64,8 @@ class _Entry:
     state: records.ArrayState
     intent_revision: int
     result: asyncio.Future[Receipt]
+    # Set if `build_change` scans the whole array, for all entries that have an equal function.
+    shares_scan: bool = False
     # Set after a batch was invalid, so that only the invalid request fails.
     is_isolated: bool = False
     # An entry whose callers have all gone is dropped, unless its group has started.
@@ -98,6 +100,7 @@ class CommitQueue:
             prepare_change: Runs before each attempt, concurrently with other changes. If it
                 returns False, it is called again with the latest version.
             get_batch_builder: Returns a function that replaces `build_change` in this attempt.
+                Its requests form a group of their own.
         """
         array, intent_id = request.array, request.intent_id
         transfer_deadline = time.monotonic() + _TRANSFER_WAIT_SECONDS
@@ -115,8 +118,15 @@ class CommitQueue:
                 self._queues[array] = {}
                 self._context.start_task(self._drain_queue(array))
             revision = states.open_revisions[intent_id]
-            builder = get_batch_builder() or build_change
-            entry = _Entry(request, builder, state, revision, asyncio.Future())
+            batch_builder = get_batch_builder()
+            entry = _Entry(
+                request,
+                batch_builder or build_change,
+                state,
+                revision,
+                asyncio.Future(),
+                shares_scan=batch_builder is not None,
+            )
             entry = self._queues[array].setdefault(intent_id, entry)
             entry.caller_count += 1
             try:
@@ -127,10 +137,12 @@ class CommitQueue:
 
     async def _drain_queue(self, array: str) -> None:
         queue = self._queues[array]
+        follows_scan = False
         while queue:
             async with self.get_lock(array):
-                if group := _select_group(queue):
+                if group := _select_group(queue, follows_scan):
                     await self._run_group(array, group)
+                    follows_scan = group[0].shares_scan
         del self._queues[array]
 
     async def _run_group(self, array: str, group: Sequence[_Entry]) -> None:
@@ -169,10 +181,17 @@ def get_commit_queue(context: ControlContext) -> CommitQueue:
     return CommitQueue(context)
 
 
-def _select_group(queue: dict[str, _Entry]) -> list[_Entry]:
+def _select_group(queue: dict[str, _Entry], follows_scan: bool) -> list[_Entry]:
+    """Alternate shared scans with the other changes, so that those wait for only one scan."""
     for intent_id in [key for key, entry in queue.items() if not entry.caller_count]:
         del queue[intent_id]
-    return list(islice(queue.values(), MAX_GROUP_SIZE))
+    entries = (entry for entry in queue.values() if not entry.shares_scan)
+    group = list(islice(entries, MAX_GROUP_SIZE))
+    oldest = next(iter(queue.values()), None)
+    if oldest is None or not oldest.shares_scan or (follows_scan and group):
+        return group
+    entries = (entry for entry in queue.values() if entry.build_change == oldest.build_change)
+    return list(islice(entries, MAX_GROUP_SIZE))
 
 
 async def _wait_for_transfer(version: Version, deadline: float) -> None:

@@ -5,6 +5,7 @@ longer than the interval between them.
 """
 
 import asyncio
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cache
@@ -22,7 +23,9 @@ from shardwire.statement_time import split_time
 # A batch is scanned inside the commit queue, so these bound the delay of the array's other writers.
 _MAX_ARRAY_BYTES = 4 << 20
 _MAX_TEXT_LENGTH = 400
-_MAX_SCAN_SECONDS = 3.0
+_MAX_SCAN_SECONDS = 1.0
+# A request that has waited this long for shared scans runs by itself. One timeout exceeds it.
+_MAX_WAIT_SECONDS = 0.9 * _MAX_SCAN_SECONDS
 
 
 def is_small_version(version: Version) -> bool:
@@ -61,8 +64,11 @@ async def predict_batching(context: ControlContext, request: MutateRequest) -> b
 
 @dataclass(eq=False)
 class BatchMember:
+    array: str
     intent_id: str
     has_failed: bool = False
+    # The total duration of the array's shared scans that have ended since this member arrived.
+    wait_seconds: float = 0.0
 
 
 @cache
@@ -80,14 +86,25 @@ class BatchBuilder:
     assigned_indices: frozenset[int]
 
     async def __call__(self, version: Version, requests: Sequence[MutateRequest]) -> Change:
-        try:
-            if version.schema == self.schema and is_small_version(version):
+        intent_ids = {request.intent_id for request in requests}
+        members = get_batch_members(self.context)
+        failed_ids = intent_ids & {member.intent_id for member in members if member.has_failed}
+        if not failed_ids and version.schema == self.schema and is_small_version(version):
+            start_time = time.monotonic()
+            try:
                 async with asyncio.timeout(_MAX_SCAN_SECONDS):
                     return await scan_for_change(self.context, version, requests)
-        except (ShardwireError, TimeoutError):
-            pass
+            except (ShardwireError, TimeoutError):
+                pass
+            finally:
+                self._record_wait(version.array, time.monotonic() - start_time)
         # Each request now runs by itself, so that it gets only its own error.
-        intent_ids = {request.intent_id for request in requests}
-        for member in get_batch_members(self.context):
-            member.has_failed |= member.intent_id in intent_ids
+        for member in members:
+            member.has_failed |= member.intent_id in (failed_ids or intent_ids)
         raise CommitConflictError
+
+    def _record_wait(self, array: str, scan_seconds: float) -> None:
+        for member in get_batch_members(self.context):
+            if member.array == array:
+                member.wait_seconds += scan_seconds
+                member.has_failed |= member.wait_seconds > _MAX_WAIT_SECONDS

@@ -39,7 +39,7 @@ class MutationChange:
         self._queue_seconds = _FIRST_QUEUE_SECONDS
         self._queued: QueuedMutation | None = None
         self._batch_builder: BatchBuilder | None = None
-        self._batch_member = BatchMember(request.intent_id)
+        self._batch_member = BatchMember(request.array, request.intent_id)
 
     def get_batch_builder(self) -> BatchBuilder | None:
         return self._batch_builder
@@ -55,6 +55,7 @@ class MutationChange:
         """Return False after waiting for other mutations, which have made `version` stale."""
         queue, mutation = get_mutation_queue(self._context), self._request.mutation
         if self._queued and self._queued.is_batched and self._batch_member.has_failed:
+            get_batch_members(self._context).discard(self._batch_member)
             queue.leave(self._queued)
             self._queued = self._batch_builder = None
         if self._queued is None:
