@@ -1,11 +1,10 @@
-# UL12: A generator without items was refused as a shard
+# UL12: An iterable without items was refused as a shard
 
 - **Found by:** A model that tested the clients and connectors.
-- **Symptom:** `stage_shard(handle, index, iter([]))`, such a shard in `write_shards`, and such an
-  append raised `InvalidRequestError`.
+- **Symptom:** Such a shard or append raised `InvalidRequestError`.
 - **Cause:** An iterable took its schema only from its first item.
-- **Fix:** An empty one takes that of the array, the write or another shard. An iterator that an
-  earlier call has exhausted is still refused, so that a retry loses no rows.
-- **Failed attempts:** None.
+- **Fix:** An empty list or tuple takes that of the array, the write or another shard. An empty
+  iterator stays refused, because it cannot be told from an exhausted one.
+- **Failed attempts:** Accepting empty iterators caused WO1 and WO2.
 - **Test:** `tests/defects/test_empty_streams.py`.
-- **Cost:** An exhausted built-in iterator is retained until the next one ends.
+- **Cost:** None.

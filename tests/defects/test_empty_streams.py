@@ -29,18 +29,18 @@ def name():
 
 
 @with_control
-def test_shard_may_be_an_empty_stream(client, name, has_trigger):
+def test_shard_may_be_an_empty_list(client, name, has_trigger):
     """UL12."""
     table = pa.table({"x": [1]})
     with client.begin_write(name, table.schema, 2) as write:
-        shards = [iter([table]), iter([] if has_trigger else [table[:0]])]
+        shards = [iter([table]), [] if has_trigger else iter([table[:0]])]
         write.commit(client.stage_shard(write.handle, *pair) for pair in enumerate(shards))
 
     assert client.read(name).read_all().equals(table)
 
 
 @pytest.mark.parametrize("wrap_shards", [list, iter])
-@pytest.mark.parametrize("wrap_parts", [list, iter])
+@pytest.mark.parametrize("wrap_parts", [list, tuple])
 def test_empty_shards_and_appends(client, name, wrap_shards, wrap_parts):
     table = pa.table({"x": [1]})
 

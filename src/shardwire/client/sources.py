@@ -23,8 +23,6 @@ from shardwire.client.streams import (
     BatchCopier,
     consume_stream,
     forget_stream,
-    is_exhausted,
-    mark_exhausted,
 )
 from shardwire.errors import InvalidRequestError
 from shardwire.schema import validate_schema
@@ -237,15 +235,10 @@ def _convert_stream(data: Any) -> Source:
 
 def _convert_iterable(data: Any, may_be_empty: bool, expected: pa.Schema | None) -> Source:
     parts = consume_stream(data if isinstance(data, Iterable) else ())
-    try:
-        first_part = next(parts, EMPTY_SOURCE)
-    except BaseException:
-        # A generator that has raised yields nothing in a retry.
-        mark_exhausted(data)
-        raise
-    is_stream = isinstance(data, Iterator | list | tuple)
-    if first_part is EMPTY_SOURCE and may_be_empty and is_stream and not is_exhausted(data):
+    # An iterator without items may be one that an earlier attempt has exhausted.
+    if may_be_empty and isinstance(data, list | tuple) and not data:
         return EMPTY_SOURCE
+    first_part = next(parts, None)
     if not isinstance(first_part, Mapping) and not hasattr(first_part, "__arrow_c_stream__"):
         raise _build_type_error(type(data).__name__)
     copier = BatchCopier()

@@ -1,8 +1,7 @@
 """Reads users' streams, which may reuse their buffers and can be read only once."""
 
-import sys
 from collections import OrderedDict
-from collections.abc import Iterable, Iterator, Sized
+from collections.abc import Iterable, Iterator
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -16,9 +15,6 @@ _LARGE_FORMS = {pa.string_view().id: pa.large_string(), pa.binary_view().id: pa.
 # By ID. Built-in iterators such as `map` have no weak references, so the latest are retained.
 _consumed_streams = WeakValueDictionary[int, Any]()
 _retained_streams = OrderedDict[int, Any]()
-# The streams that were read to their end, by ID. They would pass for empty ones.
-_exhausted_streams = WeakValueDictionary[int, Any]()
-_retained_exhausted_streams: dict[int, list[Any]] = {}
 
 
 def consume_stream(stream: Any, reader: pa.RecordBatchReader | None = None) -> Iterator[Any]:
@@ -53,26 +49,6 @@ def _mark_consumed(stream: object) -> None:
 def forget_stream(stream: object) -> None:
     _consumed_streams.pop(id(stream), None)
     _retained_streams.pop(id(stream), None)
-    mark_exhausted(stream)
-
-
-def mark_exhausted(stream: object) -> None:
-    if isinstance(stream, Sized):
-        return
-    try:
-        _exhausted_streams[id(stream)] = stream
-    except TypeError:
-        # Release the iterators to which the program no longer refers.
-        unreferenced = [object()]
-        for key, cell in _retained_exhausted_streams.copy().items():
-            if sys.getrefcount(cell[0]) <= sys.getrefcount(unreferenced[0]):
-                _retained_exhausted_streams.pop(key, None)
-        _retained_exhausted_streams[id(stream)] = [stream]
-
-
-def is_exhausted(stream: object) -> bool:
-    """Return whether an earlier call has taken all items of `stream`."""
-    return id(stream) in _exhausted_streams or id(stream) in _retained_exhausted_streams
 
 
 class BatchCopier:
