@@ -64,6 +64,8 @@ class _RememberedState(Struct, frozen=True):
     # Releases up to 0.4.0 wrote neither.
     logged_revision: int | None = None
     own_commit_revision: int = 0
+    # Unless it precedes the epoch, the revision after which the epoch has two histories.
+    fork_revision: int = -1
 
 
 class ContinuityCheck(Protocol):
@@ -124,7 +126,7 @@ class Catalog:
         # Whether only the store names the identity, and so it may be that of a deleted cluster.
         self.is_identity_provisional = False
         self._rolled_back_identity: Identity | None = None
-        self._fork_revision = -1
+        self.fork_revision = state.fork_revision
         self.commit_log = self._open_commit_log()
 
     @classmethod
@@ -261,7 +263,8 @@ class Catalog:
             elif found == identity:
                 if check is not None and check.is_required():
                     if (fork_revision := await check.find_fork_revision()) is not None:
-                        self._rolled_back_identity, self._fork_revision = identity, fork_revision
+                        self._rolled_back_identity, self.fork_revision = identity, fork_revision
+                        await self.save_state()
                         continue
                     known_revision, check = await check.fetch_latest_revision(), None
                     self._latest_revision = max(self._latest_revision, known_revision)
@@ -311,9 +314,9 @@ class Catalog:
     async def _fence_epoch(self, identity: Identity, identity_revision: int) -> None:
         """Make every node refuse a restored backup, also those that saw no later revision."""
         fence = build_install_identity(replace(identity, is_restoring=True), identity_revision)
-        if self._fork_revision >= identity.revision_offset:
+        if self.fork_revision >= identity.revision_offset:
             # This write overwrites the evidence, which recovery needs also after a restart.
-            fence |= Transaction(puts={get_fork_key(identity): encode_record(self._fork_revision)})
+            fence |= Transaction(puts={get_fork_key(identity): encode_record(self.fork_revision)})
         with suppress(CatalogUnavailableError, OutcomeUnknownError):
             await self.backend.commit(fence)
 
@@ -416,7 +419,11 @@ class Catalog:
 
     def _build_state(self) -> _RememberedState:
         return _RememberedState(
-            self.identity, self._latest_revision, self.logged_revision, self.own_commit_revision
+            self.identity,
+            self._latest_revision,
+            self.logged_revision,
+            self.own_commit_revision,
+            self.fork_revision,
         )
 
     async def close(self) -> None:

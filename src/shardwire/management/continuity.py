@@ -84,7 +84,8 @@ class PeerContinuityCheck:
         slots, epochs = snapshot.ranges
         slot_revision = max((slot.revision for slot in slots), default=0)
         # A snapshot from before the commit may be a stale read.
-        has_forked = epochs and slot_revision < commit_revision <= snapshot.revision
+        # Without slots, the state is that of a removed node on the same host.
+        has_forked = slots and epochs and slot_revision < commit_revision <= snapshot.revision
         return slot_revision + offset if has_forked else None
 
     async def fetch_latest_revision(self) -> int:

@@ -57,6 +57,7 @@ class NodeBackup(Struct, frozen=True):
     knows_members: bool
     # The highest revision that the node has seen. None if only an earlier process knew it.
     observed_revision: int | None
+    fork_revision: int = -1
 
 
 class ChangesRequest(Struct, frozen=True):
@@ -124,6 +125,7 @@ class CatalogRecovery:
             [*view, *_list_recorded_members(checkpoint, log)],
             bool(view or checkpoint.revision),
             catalog.latest_revision if math.isfinite(catalog.get_read_age()) else None,
+            catalog.fork_revision,
         )
 
     async def list_changes(self, request: ChangesRequest, caller: Caller) -> CheckpointChanges:
@@ -144,9 +146,20 @@ class CatalogRecovery:
         A checkpoint has only one of them, so it covers no revision after the fork.
         """
         snapshot = await self._context.catalog.backend.read([KeyRange(get_fork_key(lost_identity))])
-        if not snapshot.ranges[0]:
+        revisions = [decode_record(entry.value, int) for entry in snapshot.ranges[0]]
+        revisions += [backup.fork_revision for backup in evidence.backups.values()]
+        # Within one history, a checkpoint has no older value than a commit that it covers.
+        entry_revisions = {entry.key: entry.revision for entry in checkpoint.entries}
+        revisions += [
+            commit.revision - 1
+            for backup in evidence.backups.values()
+            for commit in backup.log.proposals
+            if commit.revision and commit.revision <= checkpoint.revision
+            if any(entry_revisions.get(key, math.inf) < commit.revision for key in commit.puts)
+        ]
+        if not (revisions := [each for each in revisions if each >= lost_identity.revision_offset]):
             return checkpoint
-        request = ChangesRequest(decode_record(snapshot.ranges[0][0].value, int))
+        request = ChangesRequest(min(revisions))
         for node, backup in evidence.backups.items():
             changes = await self._context.rpc.call_control(
                 evidence.addresses[node], LIST_CHANGES, request, timeout=_BACKUP_TIMEOUT_SECONDS

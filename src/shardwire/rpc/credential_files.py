@@ -29,7 +29,7 @@ class CertificateFiles(Struct, frozen=True):
             )
             if descriptor < 0:
                 raise OSError(ctypes.get_errno(), "memfd_create failed")
-            with open(descriptor, "w", encoding="ascii") as file:
+            with open(descriptor, "w", encoding="latin-1") as file:
                 file.write(f"{self.certificate}\n{self.key}\n")
                 file.flush()
                 context.load_cert_chain(f"/proc/self/fd/{descriptor}")
@@ -49,7 +49,9 @@ def read_certificate_files(config: NodeConfig) -> CertificateFiles:
     bundles = {config.cluster: read_credential(paths.ca_file)}
     bundles |= {peer.cluster: read_credential(peer.ca_file) for peer in config.peers}
     try:
-        certificate, key = map(read_credential, (paths.certificate_file, paths.key_file))
+        certificate = read_credential(paths.certificate_file)
+        # OpenSSL ignores any text outside the PEM block.
+        key = read_credential(paths.key_file, "latin-1")
     except InvalidRequestError as error:
         raise _build_key_pair_error(config, error) from None
     return CertificateFiles(bundles, certificate, key)

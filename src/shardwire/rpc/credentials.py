@@ -82,8 +82,8 @@ def get_server_name(node: int) -> str:
     return "node.shardwire.internal" if node == ANY_NODE else f"node-{node}.shardwire.internal"
 
 
-def read_credential(path: str | Path) -> str:
+def read_credential(path: str | Path, encoding: str = "ascii") -> str:
     try:
-        return Path(path).read_text(encoding="ascii").strip()
+        return Path(path).read_text(encoding=encoding).strip()
     except (OSError, UnicodeDecodeError) as error:
         raise InvalidRequestError(f"cannot read credential file {path}: {error}") from None

@@ -1,0 +1,11 @@
+# WR2: Recovery dropped the shorter of two histories
+
+- **Found by:** A model that tested the fixes to recovery.
+- **Symptom:** After an old etcd copy took fewer commits than were lost, a plain `recover` lost the
+  array written to it.
+- **Cause:** The revision alone showed the rollback, so no fork was recorded.
+- **Fix:** Recovery also infers a fork from a logged commit that the checkpoint should cover but
+  contradicts.
+- **Failed attempts:** None.
+- **Test:** `tests/defects/test_forked_histories.py`.
+- **Cost:** It misses a second history whose logs have only new keys.

@@ -1,0 +1,9 @@
+# WR3: Emptying etcd erased the evidence of a fork
+
+- **Found by:** A model that tested the fixes to recovery.
+- **Symptom:** A plain `recover` then lost an array of the first history.
+- **Cause:** Only etcd had the fork's revision.
+- **Fix:** The node that finds the fork also saves it, and reports it to recovery.
+- **Failed attempts:** None.
+- **Test:** `tests/defects/test_forked_histories.py`.
+- **Cost:** One more field in `catalog-state` and in a message.
