@@ -10,3 +10,4 @@
   `tests/cluster/test_isolation_evidence.py`.
 - **Cost:** If all other domains fall silent together, their nodes are reported at least two probe
   rounds later. With two domains, either side of a partition can still report the other.
+- **Open:** In one full test run, one healthy node was still reported as failed.

@@ -10,3 +10,5 @@
 - **Test:** `test_small_updates_are_prompt_beside_a_starved_worker`, and
   `tests/node/test_starvation.py`.
 - **Cost:** A starved node serves no statements, and repair replaces its copies after 10 s.
+- **Open:** After nine passing runs, updates took 15.5 s in one full test run. The worker may have had
+  just enough CPU time to escape detection.

@@ -1,6 +1,9 @@
 """Store files that another program deletes while their node runs."""
 
 import shutil
+import time
+
+import pytest
 
 from tests.defects import test_operator_procedures
 from tests.defects.support import generate_random_table, requires_etcd
@@ -25,6 +28,27 @@ def test_rows_survive_restart_after_healthy_status(create_cluster, has_trigger):
             cluster.stop_node(node)
             cluster.start_nodes(node)
             client.cancel_drain(node)
+            cluster.wait_until_healthy()
+
+        for node in range(3):
+            cluster.stop_node(node)
+        cluster.start_nodes(*range(3))
+
+        assert_rows_equal(client, "events", expected)
+
+
+@with_control
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="UO13: deleted store files are not recreated"
+)
+def test_deleted_store_files_are_repaired_without_an_operator(create_cluster, has_trigger):
+    """UO13 (O11, P6.b, U2): copies in unlinked files count, although a restart discards them."""
+    cluster, expected = create_cluster(3), generate_random_table(24)
+    with cluster.connect(timeout=15) as client:
+        client.write("events", expected)
+        for node in (0, 1) if has_trigger else ():
+            shutil.rmtree(cluster.store_root / f"shardwire-{cluster.name}-{node}")
+            time.sleep(15)
             cluster.wait_until_healthy()
 
         for node in range(3):

@@ -20,7 +20,9 @@ pytestmark = [
 
 
 @pytest.mark.idle_cores
-@pytest.mark.xfail(reason="UC9: the margin of the time limit is unconfirmed", strict=False)
+@pytest.mark.xfail(
+    raises=AssertionError, reason="UC9: the margin of the time limit is unconfirmed", strict=False
+)
 def test_raised_limit_admits_long_queue(has_trigger):
     """T10, B3, P4.b: raising max_transfers works like lifting it (the control)."""
     with shardwire.LocalPlatform({"mother": 3, "lab": 3}, catalog="etcd") as platform:
@@ -38,4 +40,6 @@ def test_raised_limit_admits_long_queue(has_trigger):
             outcomes = [wait_for_outcome(each, 120) for each in transfers]
         failures = [outcome for outcome in outcomes if outcome != "succeeded"]
         print(f"seconds={time.monotonic() - start_time:.0f} {len(failures)=} {max(latencies)=:.1f}")
-        assert not failures and max(latencies) < MAX_LATENCY_SECONDS, failures[:1]
+        if failures:
+            pytest.fail(failures[0])
+        assert max(latencies) < MAX_LATENCY_SECONDS
