@@ -6,6 +6,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from shardwire import InvalidRequestError
+from shardwire.client import writing
 from tests.defects.test_connectors import (
     check_command,
     client,  # noqa: F401
@@ -13,10 +15,6 @@ from tests.defects.test_connectors import (
     platform,  # noqa: F401
     run_command,
     with_control,
-)
-
-loses_labels = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="XL5: a range that precedes its rows is dropped"
 )
 
 
@@ -31,14 +29,21 @@ def write_staged(client, name, schema, shards, mode="create"):
 
 
 @with_control
-@pytest.mark.parametrize("kind", [pytest.param("staged", marks=loses_labels), "reader"])
-def test_parts_keep_their_own_labels(client, name, kind, has_trigger):
+@pytest.mark.parametrize("kind", ["staged", "reader", "long_stream"])
+def test_parts_keep_their_own_labels(client, name, monkeypatch, kind, has_trigger):
     """XL4 (A5, A8). Each part has its correct range, but the schema's range overrides it."""
     frame = build_frame(has_trigger)
     schema = pa.Schema.from_pandas(frame)
     parts = [pa.RecordBatch.from_pandas(frame.iloc[index::3]) for index in range(3)]
     if kind == "staged":
-        write_staged(client, name, schema, parts)
+        if has_trigger:
+            with pytest.raises(InvalidRequestError, match=r"'id'.*preserve_index=True"):
+                write_staged(client, name, schema, parts)
+            assert name not in client.list_arrays()
+        write_staged(client, name, pa.Schema.from_pandas(frame, preserve_index=True), parts)
+    elif kind == "long_stream":
+        monkeypatch.setattr(writing, "STREAM_BUFFER_BYTES", 1.25 * parts[0].nbytes)
+        client.write(name, iter(parts))
     else:
         client.write(name, pa.RecordBatchReader.from_batches(schema, parts))
 
@@ -48,7 +53,7 @@ def test_parts_keep_their_own_labels(client, name, kind, has_trigger):
 
 @with_control
 @pytest.mark.parametrize(
-    "kind", ["batches", "readers", "empty_shard", pytest.param("empty_array", marks=loses_labels)]
+    "kind", ["batches", "readers", "generated", "empty_shard", "empty_array", "empty_stream"]
 )
 def test_range_becomes_column_of_new_array(client, name, kind, has_trigger):
     """XL5 (A5). The IDs are lost without an error."""
@@ -59,11 +64,13 @@ def test_range_becomes_column_of_new_array(client, name, kind, has_trigger):
         client.write_shards(name, [shard.to_batches() for shard in shards])
     elif kind == "readers":
         client.write_shards(name, [shard.to_reader() for shard in shards])
+    elif kind == "generated":
+        client.write_shards(name, (shard.to_reader() for shard in shards))
     elif kind == "empty_shard":
         client.write_shards(name, [*shards[:2], table.schema.empty_table()])
     else:
         client.write(name, table.schema.empty_table())
-        client.write(name, table, mode="append")
+        client.write(name, table if kind == "empty_array" else table.to_reader(), mode="append")
 
     actual = client.read(name).read_pandas()
     assert list(actual.index) == list(actual["expected_id"])
@@ -126,8 +133,49 @@ def test_staged_write_keeps_only_a_range_that_its_shards_tile(client, name):
     write_staged(client, name, schema, parts)
     assert list(client.read(name).read_pandas().index) == list(frame.index)
 
-    write_staged(client, name, schema, parts[::-1], "replace")
+    for other_parts in (parts[::-1], parts[:1]):
+        with pytest.raises(InvalidRequestError, match="index 'id'"):
+            write_staged(client, name, schema, other_parts, "replace")
+    assert list(client.read(name).read_pandas().index) == list(frame.index)
+
+
+@pytest.mark.parametrize("kind", ["table", "reader", "shards", "staged"])
+def test_append_refuses_labels_without_a_column(client, name, kind):
+    """XL5 (A5). The append would lose its own labels and those of the array."""
+    frame = build_frame(True)
+    first, later = pa.table(frame[:3]), pa.table(frame[3:])
+    write_staged(client, name, first.schema, [first])
+
+    with pytest.raises(InvalidRequestError, match="index 'id'"):
+        if kind == "shards":
+            client.write_shards(name, [later] * 3, mode="append")
+        elif kind == "staged":
+            write_staged(client, name, later.schema, [later], "append")
+        else:
+            client.write(name, later if kind == "table" else later.to_reader(), mode="append")
+
+    assert list(client.read(name).read_pandas().index) == [10, 11, 12]
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_rows_without_labels_do_not_take_the_range_of_an_empty_array(client, name, is_stream):
+    """XL5 (A5)."""
+    client.write(name, pa.table(build_frame(True)).schema.empty_table())
+    table = pa.table({"expected_id": range(6)})
+    client.write(name, table.to_reader() if is_stream else table, mode="append")
+
     assert list(client.read(name).read_pandas().index) == list(range(6))
+
+
+def test_long_first_part_does_not_hide_the_labels_of_later_parts(client, name, monkeypatch):
+    """XL5 (A5). The schema is fixed before the second range is known."""
+    monkeypatch.setattr(writing, "STREAM_BUFFER_BYTES", 1)
+    parts = [pa.table(build_frame(True).iloc[start : start + 2]) for start in (0, 2, 4)]
+
+    with pytest.raises(InvalidRequestError, match="index 'id'"):
+        client.write(name, iter(parts))
+    with pytest.raises(InvalidRequestError, match="index 'id'"):
+        client.write_shards(name, (part.to_reader() for part in parts))
 
 
 @with_control
@@ -201,3 +249,16 @@ def test_nullable_text_partition_keeps_pandas_type(client, name, tmp_path, has_t
     check_command("load", name, *sorted(tmp_path.glob("*/*.parquet")))
 
     assert client.read(name).read_pandas()["site"].dtype == frame["site"].dtype
+
+
+@with_control
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="XL5: a change drops a range that is only metadata"
+)
+def test_metadata_range_survives_a_delete(client, name, has_trigger):
+    """XL5 (A5)."""
+    table = pa.table(build_frame(has_trigger))
+    write_staged(client, name, table.schema, [table])
+    client.delete(name, where="expected_id = 10")
+
+    assert list(client.read(name).read_pandas().index) == [*range(11, 16)]

@@ -12,7 +12,7 @@ from shardwire.arrays.compatibility import check_schemas_match
 from shardwire.arrays.messages import AppendRowsRequest, MutationRequest, WriteTicket
 from shardwire.arrays.mutations import build_node_ticket
 from shardwire.arrays.placement import is_writable
-from shardwire.arrays.range_index import remove_stale_range_index
+from shardwire.arrays.range_index import find_range_index, remove_stale_range_index
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InvalidRequestError, OverloadedError
 from shardwire.model import Shard, Version
@@ -35,13 +35,20 @@ def check_append(current: Version, schema: bytes, replicas: int | None) -> None:
         )
 
 
-def _extend_schema(current: Version, added_schemas: Sequence[bytes]) -> Version:
+def _extend_schema(current: Version, added_schemas: Sequence[bytes], row_count: int) -> Version:
     schema = original = deserialize_schema(current.schema)
     has_rows = any(shard.row_count for shard in current.shards)
     for added in dict.fromkeys(added_schemas):
         if added != current.schema:
             schema = merge_appended_categories(schema, deserialize_schema(added), has_rows)
-    schema = remove_stale_range_index(schema)
+    # The first rows keep the array's range only if they came with it, in one piece.
+    has_own_range = (
+        not has_rows
+        and len(added_schemas) == 1
+        and (index := find_range_index(schema))
+        and index == find_range_index(deserialize_schema(added_schemas[0]))
+    )
+    schema = remove_stale_range_index(schema, row_count if has_own_range else None)
     return current if schema is original else replace(current, schema=serialize_schema(schema))
 
 
@@ -63,11 +70,11 @@ async def append_staged_shards(
                 f"array {current.array!r} was replaced during the append, "
                 "with another schema or more replicas"
             )
-    current = _extend_schema(current, [append.ticket.schema for append in appends])
+    row_counts = [sum(shard.row_count for shard in append.shards) for append in appends]
+    current = _extend_schema(current, [append.ticket.schema for append in appends], sum(row_counts))
     added = [shard for append in appends for shard in append.shards]
     ticket = build_node_ticket(context, current, appends[0].intent_id)
     shards = await assemble_shards(context, ticket, current.shards, added)
-    row_counts = [sum(shard.row_count for shard in append.shards) for append in appends]
     return Change(
         shards, row_counts, min(append.member_revision for append in appends), current.schema
     )
@@ -79,13 +86,13 @@ async def append_inline_rows(
     """Have one worker store the rows of all `requests` as one extent."""
     for request in requests:
         check_append(current, request.schema, request.replicas)
-    current = _extend_schema(current, [request.schema for request in requests])
+    rows = [request.rows for request in requests]
+    row_counts = [part.row_count for part in rows]
+    current = _extend_schema(current, [request.schema for request in requests], sum(row_counts))
     membership, nodes = context.membership, list_writable_nodes(context)
     limits = choose_shard_limits(context, current.shards)
     owners = layout.order_append_owners(current.shards, nodes, limits)
     responsive = (node for node in owners if membership.is_responsive(node, context.rpc.suspects))
-    rows = [request.rows for request in requests]
-    row_counts = [part.row_count for part in rows]
     added = Shard(
         next(responsive, owners[0]), sum(row_counts), sum(part.logical_bytes for part in rows)
     )

@@ -58,7 +58,27 @@ def is_range_consistent(schema: pa.Schema, part_ranges: Sequence[range]) -> bool
     if not (index := find_range_index(schema)) or {*part_ranges} <= {index[1]}:
         return True
     offsets = pairwise(accumulate(map(len, part_ranges), initial=0))
-    return [index[1][start:stop] for start, stop in offsets] == list(part_ranges)
+    tiles = [index[1][start:stop] for start, stop in offsets]
+    return tiles == list(part_ranges) and sum(map(len, tiles)) == len(index[1])
+
+
+def build_missing_column_error(name: str) -> InvalidRequestError:
+    return InvalidRequestError(
+        f"the array has no column for the labels of the pandas index {name!r}: create it from "
+        "tables with preserve_index=True, or pass preserve_index=False to discard the labels"
+    )
+
+
+def check_ranges_repeat(
+    schema: pa.Schema, batches: Iterable[pa.RecordBatch]
+) -> Iterator[pa.RecordBatch]:
+    """Refuse a batch whose labels would be lost, because `schema` has another range for them."""
+    index = find_range_index(schema)
+    for batch in batches:
+        own = find_range_index(batch.schema) if len(batch) else None
+        if index and own and own[0] == index[0] and own[1] != index[1]:
+            raise build_missing_column_error(own[0])
+        yield batch
 
 
 def remove_stale_range_index(schema: pa.Schema, row_count: int | None = None) -> pa.Schema:

@@ -65,7 +65,8 @@ class WriteService:
         if request.mode == "append":
             current = await load_current_version(context, caller, array)
             check_append(current, schema or current.schema, request.replicas)
-            schema, replicas = current.schema, current.replicas
+            schema = _fit_schema(current.schema, sum(shard.row_count for shard in current.shards))
+            replicas = current.replicas
             limits = choose_shard_limits(context, current.shards)
             owners = layout.order_append_owners(current.shards, owners, limits)
             min_shard_bytes = max(limits.growth_bytes, _MIN_APPENDED_SHARD_BYTES)
@@ -187,6 +188,9 @@ class WriteService:
 
 
 def _fit_schema(serialized: bytes, row_count: int) -> bytes:
+    if not row_count:
+        # The range may be that of the first append.
+        return serialized
     fitted = remove_stale_range_index(schema := deserialize_schema(serialized), row_count)
     return serialized if fitted is schema else serialize_schema(fitted)
 

@@ -9,7 +9,11 @@ from msgspec import Struct
 
 from shardwire.arrays.compatibility import check_schemas_match
 from shardwire.arrays.messages import MAX_STAGED_SHARD_COUNT, StagedShard, WriteMode, WritePlan
-from shardwire.arrays.range_index import find_range_index, is_range_consistent
+from shardwire.arrays.range_index import (
+    build_missing_column_error,
+    find_range_index,
+    is_range_consistent,
+)
 from shardwire.client.arguments import require_instance
 from shardwire.client.dictionaries import DictionaryRecorder
 from shardwire.client.receipt_timer import ReceiptTimer
@@ -83,14 +87,17 @@ class StagedWrite:
             raise InvalidRequestError(
                 "results differ from those of an earlier commit of this write: begin a new write"
             )
+        ranges = [range(*labels) for index in indices if (labels := shards[index].labels)]
+        range_index = find_range_index(self._write.recorder.schema)
+        if range_index and not is_range_consistent(self._write.recorder.schema, ranges):
+            raise build_missing_column_error(range_index[0])
         for schema in filter(None, dict.fromkeys(shards[index].dictionaries for index in indices)):
             self._write.recorder.record_schema(deserialize_schema(schema))
         self._committed_shards = staged
         if previous is None:
             self._timer = ReceiptTimer()
-        ranges = [range(*labels) for index in indices if (labels := shards[index].labels)]
         try:
-            self._write.commit(staged, is_range_consistent(self._write.recorder.schema, ranges))
+            self._write.commit(staged)
         except ShardwireError as error:
             self._timer.check_error(self.handle.plan.intent.array, error)
             if not isinstance(error, OutcomeUnknownError):
@@ -118,7 +125,9 @@ def stage_shard(session: Session, handle: WriteHandle, index: int, data: Any) ->
     stager.renew_intent()
     stop_renewal = session.lease.hold_record(plan.intent, stager.set_members)
     try:
-        source = store_range_index(open_source(data, schema), schema)
+        source = open_source(data, schema)
+        # Only the commit can tell whether the shards tile the range of `schema`.
+        source = source if find_range_index(schema) else store_range_index(source, schema)
         check_schemas_match(schema, source.schema, f"the write to array {plan.intent.array!r}")
         owner = plan.owners[index * len(plan.owners) // shard_count]
         recorder = DictionaryRecorder(schema, is_append=plan.mode == "append")

@@ -15,6 +15,7 @@ from shardwire.arrays.messages import StagedShard, WriteMode
 from shardwire.arrays.range_index import (
     add_index_column,
     add_index_field,
+    check_ranges_repeat,
     find_range_index,
     remove_stale_range_index,
 )
@@ -57,13 +58,16 @@ class OpenWrite:
         self._session = session
         self.plan = _request_plan(session, name, serialize_schema(schema), mode, replicas)
         self._schema = deserialize_schema(self.plan.schema)
+        # An append's plan has the array's range, which rows without that range must not take.
+        self._has_planned_range = find_range_index(schema) == find_range_index(self._schema)
         self.stager = Stager(session, self.plan, self._schema)
         self.recorder = DictionaryRecorder(self._schema, is_append=mode == "append")
         self._stop_renewal = session.hold_record(self.plan.intent, self.stager.set_members)
 
-    def commit(self, shards: list[StagedShard], keeps_range_index: bool = True) -> None:
+    def commit(self, shards: list[StagedShard]) -> None:
         intent, recorded = self.plan.intent, self.recorder.schema
-        recorded = recorded if keeps_range_index else remove_stale_range_index(recorded)
+        if not self._has_planned_range:
+            recorded = remove_stale_range_index(recorded)
         schema = None if recorded is self._schema else serialize_schema(recorded)
         self._session.commit_intent(
             messages.COMMIT_WRITE,
@@ -165,9 +169,11 @@ def store_range_index(source: Source, array_schema: pa.Schema | None) -> Source:
         return source
     schema = add_index_field(source.schema, index[0])
     if array_schema is None:
-        batches = _buffer_short_stream(source.batches)
-        if not isinstance(batches, list):
-            return replace(source, batches=iter(batches))
+        batches, rest = _read_stream_head(source.batches)
+        if rest is not None:
+            has_own_ranges = any(find_range_index(b.schema) not in (None, index) for b in batches)
+            source = replace(source, batches=chain(iter(batches), rest))
+            return store_range_index(source, schema if has_own_ranges else source.schema)
         if not any(map(len, batches)) and index[1]:
             # Later parts of the table, which have no range of their own, would lack the column.
             return replace(source, batches=batches)
@@ -176,10 +182,11 @@ def store_range_index(source: Source, array_schema: pa.Schema | None) -> Source:
             return Source(schema, list(add_index_column(source.schema, batches)))
         return replace(source, batches=batches)
     if index[0] not in array_schema.names:
-        return source
-    labeled = add_index_column(source.schema, source.batches)
+        schema, checked = source.schema, check_ranges_repeat(array_schema, source.batches)
+    else:
+        checked = add_index_column(source.schema, source.batches)
     is_list = isinstance(source.batches, list)
-    return replace(source, schema=schema, batches=list(labeled) if is_list else labeled)
+    return replace(source, schema=schema, batches=list(checked) if is_list else checked)
 
 
 def store_range_field(
@@ -211,15 +218,23 @@ def _encode_inline_rows(batches: Iterable[pa.RecordBatch]) -> messages.InlineRow
 
 def _buffer_short_stream(batches: Iterable[pa.RecordBatch]) -> Iterable[pa.RecordBatch]:
     """Return a list if `batches` ends within STREAM_BUFFER_BYTES, and otherwise an iterator."""
+    head, rest = _read_stream_head(batches)
+    return head if rest is None else chain(iter(head), rest)
+
+
+def _read_stream_head(
+    batches: Iterable[pa.RecordBatch],
+) -> tuple[list[pa.RecordBatch], Iterable[pa.RecordBatch] | None]:
+    """Return the batches within STREAM_BUFFER_BYTES, and the rest unless the stream has ended."""
     if isinstance(batches, list):
-        return batches
+        return batches, None
     head, head_bytes = [], 0.0
     for batch in batches:
         head.append(batch)
         head_bytes += measure_batches([batch])
         if head_bytes > STREAM_BUFFER_BYTES:
-            return chain(iter(head), batches)
-    return head
+            return head, batches
+    return head, None
 
 
 def write_shards(
@@ -323,12 +338,22 @@ def _open_lazily(
     first_index, first = 0, open_source(next(shards), array_schema)
     while first is EMPTY_SOURCE and first_index < shard_count - 1:
         first_index, first = first_index + 1, open_source(next(shards), array_schema)
-    require_schema(first := store_range_index(first, array_schema or first.schema))
+    opened = {}
+    index = find_range_index(require_schema(first))
+    if index and array_schema is None and first_index < shard_count - 1:
+        head, rest = _read_stream_head(first.batches)
+        first = replace(first, batches=head if rest is None else chain(iter(head), rest))
+        if rest is None:
+            # As in _open_eagerly, equal ranges would be those of one sliced table.
+            second = opened[first_index + 1] = open_source(next(shards), first.schema)
+            if find_range_index(second.schema) not in (None, index):
+                array_schema = add_index_field(first.schema, index[0])
+    first = opened[first_index] = store_range_index(first, array_schema or first.schema)
 
     def iterate_batches(index: int) -> Iterator[pa.RecordBatch]:
         if index < first_index:
             return
-        source = open_source(next(shards), first.schema) if index > first_index else first
+        source = opened.pop(index, None) or open_source(next(shards), first.schema)
         yield from _get_matching_batches(store_range_index(source, first.schema), first.schema)
         if index == shard_count - 1:
             # A surplus shard or an error of the producer must fail the write before its commit.
