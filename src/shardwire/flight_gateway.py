@@ -89,7 +89,8 @@ class FlightGateway(flight.FlightServerBase):  # type: ignore[misc]
 
     def do_get(self, context: Any, ticket: flight.Ticket) -> flight.FlightDataStream:
         stream = self._read_shard(context, ticket)
-        return flight.RecordBatchStream(pa.RecordBatchReader.from_batches(next(stream), stream))
+        schema = next(stream)
+        return flight.GeneratorStream(schema, _yield_reader(schema, stream))
 
     def _read_shard(self, context: Any, ticket: flight.Ticket) -> Iterator[Any]:
         """Yield the schema, then the batches. The read ends when the generator does."""
@@ -109,6 +110,23 @@ class FlightGateway(flight.FlightServerBase):  # type: ignore[misc]
         except errors.ShardwireError as error:
             base = next(base for base in _FLIGHT_ERRORS if isinstance(error, base))
             raise _FLIGHT_ERRORS[base](str(error)) from None
+
+
+def _yield_reader(
+    schema: pa.Schema, batches: Iterator[pa.RecordBatch]
+) -> Iterator[pa.RecordBatchReader]:
+    """Only a reader sends dictionaries, and only an error outside it keeps its Flight status."""
+    failures = list[flight.FlightError]()
+
+    def iterate_batches() -> Iterator[pa.RecordBatch]:
+        try:
+            yield from batches
+        except flight.FlightError as error:
+            failures.append(error)
+
+    yield pa.RecordBatchReader.from_batches(schema, iterate_batches())
+    if failures:
+        raise failures.pop()
 
 
 def _create_client(profile: Profile, token: str) -> Client:

@@ -2,7 +2,9 @@
 
 import argparse
 import os
+import signal
 import sys
+import threading
 from functools import partial
 from pathlib import Path
 
@@ -106,7 +108,11 @@ def serve_flight(arguments: argparse.Namespace) -> None:
     with FlightGateway(profile, arguments.host, arguments.port, key_pair) as gateway:
         text = f"Serving {profile.credentials.cluster} at {gateway.uri}"
         print_result(arguments, {"uri": gateway.uri}, text)
-        gateway.serve()
+        # gateway.serve() and the shutdown would wait for every open stream, even after Ctrl-C.
+        try:
+            threading.Event().wait()
+        except KeyboardInterrupt:
+            os._exit(128 + signal.SIGINT)
 
 
 def _parse_cluster(text: str) -> tuple[str, int]:
