@@ -2,6 +2,8 @@
 
 import asyncio
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 
 import psutil
 import pytest
@@ -102,6 +104,72 @@ def test_saturated_workers_add_no_slots():
 )
 def test_long_pulls_all_start(pull_count, latency, timeout):
     assert count_peak_running_pulls(pull_count, 1000, latency, timeout) == pull_count
+
+
+@pytest.mark.parametrize("user_count", [20, 100])
+@pytest.mark.parametrize("interval_seconds", [0.0, 0.3])
+def test_many_users_share_the_slots_of_a_node(user_count, interval_seconds):
+    """ZH1: 100 pulls arrive at `interval_seconds`, and saturated workers end one in a second."""
+    pool, running, counts = pacing.PacerPool(lambda: 0.0), set(), []
+
+    async def run_pull(index, workers):
+        await asyncio.sleep(index * interval_seconds)
+        pacer, slot = pool.request_slot(f"user{index % user_count}", 0)
+        await slot
+        running.add(slot)
+        counts.append(len(running))
+        pacer.record_worker_latency(0.2)
+        async with workers:
+            await asyncio.sleep(1)
+        running.remove(slot)
+        pacer.release_slot(slot)
+
+    async def run_burst():
+        workers = asyncio.Lock()
+        await asyncio.gather(*(run_pull(index, workers) for index in range(100)))
+
+    with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+        runner.run(run_burst())
+    assert max(counts) <= 20
+
+
+def test_bursts_do_not_delay_another_user():
+    async def count_granted_slots(burst_count):
+        pool = pacing.PacerPool(lambda: 0.0)
+        for index in range(200):
+            pool.request_slot(f"user{index % burst_count}", 0)
+        return sum(pool.request_slot("other", 0)[1].done() for _ in range(20))
+
+    counts = [asyncio.run(count_granted_slots(burst_count)) for burst_count in (1, 2, 3, 9)]
+    assert counts == [pacing.SLOT_COUNT, pacing.SLOT_COUNT, 1, 1]
+
+
+def test_pulls_of_many_users_wait_for_shared_slots():
+    """ZH1: the wait is no stall, and `deadline` ends it."""
+    table, preload = build_noise(4_000_000), ["tests.transfer.single_slot"]
+    with shardwire.LocalPlatform({"mother": 1, "lab": 1}, preload=preload) as platform:
+        mother, lab = platform.connect("mother"), platform.connect("lab")
+        mother.write("events", table)
+
+        def connect_user(index):
+            token = lab.create_user(f"user{index}")
+            lab.grant_access("write", "*", user=f"user{index}")
+            credentials = replace(platform.get_credentials("lab"), token=token)
+            addresses = platform.get_addresses("lab")
+            return shardwire.connect(addresses=addresses, credentials=credentials)
+
+        with ThreadPoolExecutor(12) as pool:
+            *clients, waiting, expiring = pool.map(connect_user, range(12))
+        with throttle_transfers(mother, node_mbit=1):
+            running = [c.pull("mother", "events", name=f"t{i}") for i, c in enumerate(clients)]
+            wait_until(lambda: all(each.get_status().state == "streaming" for each in running))
+            queued = waiting.pull("mother", "events", name="slice", limit=10, stall_timeout=3)
+            with pytest.raises(shardwire.TransferFailedError, match="passed while counting"):
+                expiring.pull("mother", "events", name="expired", deadline=5).wait(60)
+            assert queued.get_status().state == "counting"
+            for transfer in running:
+                transfer.cancel()
+        assert_array_equal(lab, queued.wait(60).request.name, table[:10])
 
 
 def test_queued_pulls_keep_their_snapshots_and_can_end_early():

@@ -14,11 +14,14 @@ RETRY_INTERVAL_SECONDS = 0.025
 # This many streaming pulls poll without a pause.
 _UNPACED_PULL_COUNT = 32
 _POLL_PAUSE_SECONDS_PER_PULL = 0.02
+# A raised max_transfers admits a whole queue. Its calls would time out together, like an outage.
+_MAX_QUEUED_RENEWAL_COUNT = 8
 
 
 class CallBudget:
     def __init__(self, get_outage_seconds: Callable[[], float]) -> None:
         self.streaming_pulls: set[object] = set()
+        self.queued_renewals = asyncio.Semaphore(_MAX_QUEUED_RENEWAL_COUNT)
         self._get_outage_seconds = get_outage_seconds
         self._waiters: deque[asyncio.Future[None]] = deque()
 

@@ -15,7 +15,7 @@ from shardwire.transfer.coordinator import events, pinning, reporting
 from shardwire.transfer.coordinator.attempt import get_queued_write_seconds
 from shardwire.transfer.coordinator.call_budget import get_call_budget
 from shardwire.transfer.coordinator.executor import Executor
-from shardwire.transfer.coordinator.pacing import StartPacer
+from shardwire.transfer.coordinator.pacing import PacerPool, StartPacer
 from shardwire.transfer.coordinator.state import apply_events, create_state
 from shardwire.transfer.messages import Milestone, Snapshot, TransferStatus
 from shardwire.transfer.records import Checkpoint, TransferRecord
@@ -39,7 +39,7 @@ class Coordinator:
         self,
         context: ControlContext,
         source: SourceClient,
-        pacer: StartPacer,
+        pacer_pool: PacerPool,
         record: TransferRecord,
         checkpoint: Checkpoint,
     ) -> None:
@@ -54,13 +54,16 @@ class Coordinator:
         self._record_changed = asyncio.Event()
         self._has_ended = False
         self._source = source
-        self._pacer = pacer
+        self._pacer_pool = pacer_pool
         self._budget = get_call_budget(source)
+        # Set together with the slot.
+        self._pacer: StartPacer
         self._slot: asyncio.Future[None] | None = None
         # What the latest renewal added to the pin's time to live, if the source confirmed it.
         self._pin_extension_seconds = 0.0
         # Until this time, a pin in the source's queue needs no renewal.
         self._queued_renewal_time = -math.inf
+        self._is_renewal_waiting = False
 
     @property
     def record(self) -> TransferRecord:
@@ -99,6 +102,7 @@ class Coordinator:
                 was_queued = self._slot is not None and not self._slot.done()
                 batch = [await self._events.get()]
                 batch += [self._events.get_nowait() for _ in range(self._events.qsize())]
+                was_queued |= self._is_renewal_waiting
                 if was_queued and pinning.is_source_usable(self._state):
                     # Waiting for other pulls is not a stall, for as long as the source answers.
                     batch.insert(0, events.Scanned(self._source.get_outage_seconds()))
@@ -144,7 +148,8 @@ class Coordinator:
         """Request a slot for the first count, and release it before the clean-up."""
         record = self.record
         if self._slot is None and not record.parts and events.COUNT_KEY in self._state.pending:
-            self._slot = self._pacer.request_slot(self._get_size_class())
+            owner, size_class = record.status.owner, self._get_size_class()
+            self._pacer, self._slot = self._pacer_pool.request_slot(owner, size_class)
             self._slot.add_done_callback(lambda _: self._events.put_nowait(events.TimerExpired()))
         elif self._slot is not None and not record.is_running:
             self._pacer.release_slot(self._slot)
@@ -177,20 +182,29 @@ class Coordinator:
     async def _execute_timed_command(self, command: events.Command) -> object:
         start_time = time.monotonic()
         result = await self._executor.execute_command(command)
-        if isinstance(command, events.ReserveMemory):
+        if isinstance(command, events.ReserveMemory) and self._slot is not None:
             self._pacer.record_worker_latency(time.monotonic() - start_time)
         return result
 
     async def _request_admission(self, command: events.PinSnapshot) -> object:
         """Only read the position of a queued pin, until its turn or its renewal is due."""
-        pin, start_time = self._state.pin, time.monotonic()
-        if (
-            pin.snapshot is not None
-            and pin.queue_position
-            and start_time < self._queued_renewal_time
-            and (position := await self._source.fetch_queue_position(command.request.pin_key))
+        pin = self._state.pin
+        if pin.snapshot is None or not pin.queue_position:
+            return await self._renew_queued_pin(command)
+        if time.monotonic() < self._queued_renewal_time and (
+            position := await self._source.fetch_queue_position(command.request.pin_key)
         ):
             return Snapshot(version_id=pin.snapshot.version_id, queue_position=position)
+        self._is_renewal_waiting = True
+        async with self._budget.queued_renewals:
+            self._is_renewal_waiting = False
+            if not self.record.is_running:
+                # The pull ended during the wait, and must not take its pin again.
+                return pin.snapshot
+            return await self._renew_queued_pin(command)
+
+    async def _renew_queued_pin(self, command: events.PinSnapshot) -> object:
+        pin, start_time = self._state.pin, time.monotonic()
         seconds = get_queued_write_seconds(pin.queue_position or self._source.queue_length)
         request = replace(command.request, ttl=command.request.ttl + seconds)
         # A call that fails may still have shortened the time to live.

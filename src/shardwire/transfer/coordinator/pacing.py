@@ -1,4 +1,4 @@
-"""Limits how many pulls of one user from one source a node starts at once.
+"""Limits how many pulls from one source a node starts at once.
 
 A running pull costs polls and catalog writes for as long as it lasts, so pulls that share the CPUs
 cost more in total than the same pulls in sequence. journal/pull-bursts.md has the measurements.
@@ -7,7 +7,7 @@ cost more in total than the same pulls in sequence. journal/pull-bursts.md has t
 import asyncio
 import math
 import statistics
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Hashable
 
 from shardwire.futures import FairQueue
@@ -25,10 +25,14 @@ _LATENCIES_PER_PULL = 60
 _LATENCY_SAMPLE_COUNT = 32
 # This many pulls may all run at once, whatever the workers' latency.
 SHORT_QUEUE_LENGTH = 16
+# A tenant's only pull does not wait, unless this many other tenants have or await a slot.
+MAX_IMMEDIATE_TENANT_COUNT = 8
+# This many users at a time have their own pacers. All further users share one.
+DEDICATED_PACER_COUNT = 2
 
 
 class StartPacer:
-    """Grants slots to tenants in round-robin order. A tenant's only pull never waits."""
+    """Grants slots to tenants in round-robin order."""
 
     def __init__(self, get_round_trip_seconds: Callable[[], float]) -> None:
         self._get_round_trip_seconds = get_round_trip_seconds
@@ -36,10 +40,17 @@ class StartPacer:
         # The slots that are queued or granted.
         self._tenants: dict[asyncio.Future[None], Hashable] = {}
         self._grant_times: dict[asyncio.Future[None], float] = {}
+        # The slots that have expired, until their pulls end.
+        self._expiry_times: dict[asyncio.Future[None], float] = {}
         self._release_time = -math.inf
         # Each expiry adds a slot, so that n long pulls start within log(n) expiries.
         self._added_slot_count = 0
         self._worker_latencies = deque([0.0], _LATENCY_SAMPLE_COUNT)
+
+    def count_starting_pulls(self) -> int:
+        """Include recently expired slots, or a steady stream of pulls would never form a queue."""
+        min_time = asyncio.get_running_loop().time() - MAX_SLOT_SECONDS
+        return len(self._tenants) + sum(time > min_time for time in self._expiry_times.values())
 
     def record_worker_latency(self, seconds: float) -> None:
         """Record the duration of a successful call that needs no work from the worker."""
@@ -48,7 +59,9 @@ class StartPacer:
     def request_slot(self, tenant: Hashable) -> asyncio.Future[None]:
         """Return a future that is done once the pull may start."""
         slot = self._waiters.add_waiter(tenant)
-        if self._has_free_slot() or tenant not in self._tenants.values():
+        tenants = set(self._tenants.values())
+        is_immediate = tenant not in tenants and len(tenants) < MAX_IMMEDIATE_TENANT_COUNT
+        if is_immediate or self._has_free_slot():
             self._grant_slot(slot)
         self._tenants[slot] = tenant
         return slot
@@ -59,6 +72,7 @@ class StartPacer:
             self._release_time = slot.get_loop().time()
         if slot in self._grant_times:
             self._added_slot_count = max(0, self._added_slot_count - 1)
+        self._expiry_times.pop(slot, None)
         self._remove_slot(slot)
 
     def get_position(self, slot: asyncio.Future[None]) -> int:
@@ -79,7 +93,7 @@ class StartPacer:
         if (grant_time := self._grant_times.get(slot)) is None:
             return
         expiry_time = min(self._release_time + IDLE_SECONDS, grant_time + MAX_SLOT_SECONDS)
-        if len(self._tenants) > SHORT_QUEUE_LENGTH:
+        if self.count_starting_pulls() > SHORT_QUEUE_LENGTH:
             # Saturated workers make every pull slow, and each further pull would slow them more.
             latency = statistics.median(self._worker_latencies)
             pull_seconds = min(latency * _LATENCIES_PER_PULL, MAX_SLOT_SECONDS)
@@ -88,6 +102,7 @@ class StartPacer:
         if slot.get_loop().time() < expiry_time:
             slot.get_loop().call_at(expiry_time, self._check_expiry, slot)
         else:
+            self._expiry_times[slot] = slot.get_loop().time()
             self._added_slot_count += 1
             self._remove_slot(slot)
 
@@ -98,3 +113,22 @@ class StartPacer:
             self._grant_slot(waiter)
         if len(self._tenants) == len(self._grant_times):
             self._added_slot_count = 0
+
+
+class PacerPool:
+    """Bounds a node's slots for any number of users, and keeps one user's burst from the others."""
+
+    def __init__(self, get_round_trip_seconds: Callable[[], float]) -> None:
+        self._shared_pacer = StartPacer(get_round_trip_seconds)
+        self._user_pacers = defaultdict[str, StartPacer](lambda: StartPacer(get_round_trip_seconds))
+        self._active_users: set[str] = set()
+
+    def request_slot(self, user: str, size_class: int) -> tuple[StartPacer, asyncio.Future[None]]:
+        """Return the result of StartPacer.request_slot, and the pacer that must release it."""
+        self._active_users = {
+            each for each in self._active_users if self._user_pacers[each].count_starting_pulls()
+        }
+        if len(self._active_users) < DEDICATED_PACER_COUNT:
+            self._active_users.add(user)
+        pacer = self._user_pacers[user] if user in self._active_users else self._shared_pacer
+        return pacer, pacer.request_slot((user, size_class))
