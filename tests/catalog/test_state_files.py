@@ -1,9 +1,11 @@
 """A damaged state file yields no wrong record."""
 
+import asyncio
+
 import pytest
 
 from shardwire.catalog import encode_record
-from shardwire.catalog.state_files import load_state_file, save_state_file
+from shardwire.catalog.state_files import StateFileWriter, load_state_file, save_state_file
 from shardwire.errors import CorruptDataError
 
 RECORD = {"revision": 5}
@@ -24,4 +26,18 @@ def test_flipped_bits_and_truncations_are_detected(tmp_path):
 def test_file_without_checksum_is_read(tmp_path):
     (path := tmp_path / "origin").write_bytes(encode_record(RECORD))
 
+    assert load_state_file(path, dict) == RECORD
+
+
+def test_copy_in_store_waits_for_its_directory(tmp_path, caplog):
+    """ZO2: `mv` would nest a renamed store inside a recreated directory."""
+    path = tmp_path / "store/catalog-state"
+    writer = StateFileWriter(path, is_durable=False)
+
+    asyncio.run(writer.save_record(RECORD))
+    assert not path.parent.exists()
+    assert not caplog.records
+
+    path.parent.mkdir()
+    asyncio.run(writer.save_record(RECORD))
     assert load_state_file(path, dict) == RECORD

@@ -63,11 +63,6 @@ def test_restore_leaves_memory_for_array_with_more_replicas(
 
 
 @with_control
-@pytest.mark.xfail(
-    strict=False,
-    raises=(AssertionError, shardwire.DataUnavailableError),
-    reason="ZO2: the node recreates a renamed store directory",
-)
 def test_rows_survive_moving_store_directory_back(create_cluster, has_trigger):
     """ZO2 (O8): the node recreates the old directory, so `mv` nests the store inside it."""
     cluster, expected = create_cluster(1), generate_random_table(8)

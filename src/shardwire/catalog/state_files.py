@@ -47,10 +47,16 @@ def try_load_state_file(path: Path, record_type: type[Record]) -> Record | None:
 
 
 def save_state_file(
-    path: Path, record: object, *, is_durable: bool = True, has_checksum: bool = True
+    path: Path,
+    record: object,
+    *,
+    is_durable: bool = True,
+    has_checksum: bool = True,
+    creates_directory: bool = True,
 ) -> None:
     """Replace `path` atomically. With `is_durable`, power loss cannot leave it truncated."""
-    path.parent.mkdir(parents=True, exist_ok=True)
+    if creates_directory:
+        path.parent.mkdir(parents=True, exist_ok=True)
     file = tempfile.NamedTemporaryFile(dir=path.parent, prefix=path.name, delete=False)  # noqa: SIM115
     try:
         with file:
@@ -65,12 +71,16 @@ def save_state_file(
         raise
 
 
-def try_save_state_file(path: Path, record: object, *, is_durable: bool = True) -> bool:
+def try_save_state_file(
+    path: Path, record: object, *, is_durable: bool = True, creates_directory: bool = True
+) -> bool:
     """For a record that only a restart needs: a full disk must not stop the running node."""
     try:
-        save_state_file(path, record, is_durable=is_durable)
+        save_state_file(path, record, is_durable=is_durable, creates_directory=creates_directory)
     except OSError as error:
-        logger.warning("cannot save %s: %s", path, error)
+        # The directory's owner reports that it is missing.
+        if creates_directory or not isinstance(error, FileNotFoundError):
+            logger.warning("cannot save %s: %s", path, error)
         return False
     return True
 
@@ -99,6 +109,11 @@ class StateFileWriter:
 
     async def _write_records(self) -> None:
         while (record := self._record) != self._saved_record and await asyncio.to_thread(
-            try_save_state_file, self._path, record, is_durable=self._is_durable
+            try_save_state_file,
+            self._path,
+            record,
+            is_durable=self._is_durable,
+            # Only the store can tell its deleted directory from a renamed one, which may return.
+            creates_directory=self._is_durable,
         ):
             self._saved_record = record

@@ -124,7 +124,9 @@ class BlockStore:
         """Write the deleted files again, while other threads use the store. Not reentrant."""
         if self._segment.is_renamed():
             # The migration would empty the file, which the next start may open by its new name.
-            raise OSError(f"the store's files were moved: move them back into {self._directory}")
+            raise OSError(
+                f"the files or their directory were moved: move them back to {self._directory}"
+            )
         ensure_private_directory(self._directory)
         if not is_linked(self._directory_descriptor, self._directory.resolve()):
             self._lock_directory()
