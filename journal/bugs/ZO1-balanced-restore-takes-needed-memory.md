@@ -1,12 +1,15 @@
-# ZO1: A balanced restore takes memory that another array requires (open)
+# ZO1: A balanced restore took memory that another array required
 
 - **Found by:** A model that tested the fixes to restores, stores and input.
-- **Symptom:** With unequal failure domains, 81% full, restoring a `replicas=1` array first makes a
+- **Symptom:** With unequal failure domains, 81% full, restoring a `replicas=1` array first made a
   replicated one run out of memory.
-- **Cause:** XO3's fix moves copies to any emptier node, although a later array may have no
-  alternative to it.
-- **Fix:** None yet. XO3's fix stays: its bug needed neither unequal domains nor mixed `replicas`,
-  and this one yields to another order.
-- **Failed attempts:** None.
-- **Test:** `tests/defects/test_fix_side_effects.py`.
-- **Cost:** None.
+- **Cause:** XO3's fix moved copies until the nodes had equal utilization. An array can put only one
+  copy in a large domain, so it needs more than that share of the small ones.
+- **Fix:** If another array has more `replicas`, and a domain has more than one copy's share of the
+  budget, the moves equalize the domains' free bytes instead. If a node's budget is unknown then,
+  the copies keep their saved holders.
+- **Failed attempts:** Comparing only the nodes that reported their usage failed 1 of 5 runs. Its
+  layout was that of a plan without one node of the large domain.
+- **Tests:** `tests/defects/test_fix_side_effects.py`, `tests/backup/test_balance.py`.
+- **Cost:** Such a restore can leave the small domains emptier than the mean.
+- **Limit:** A new catalog lists no other arrays, so a restore assumes that they have two replicas.

@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from shardwire.backup.balance import apply_holder_moves, compute_holder_moves
+from shardwire.backup.balance import apply_holder_moves, compute_holder_moves, compute_target_bytes
 from shardwire.model import Extent
 
 EXTENT_COUNT = 1200
@@ -53,3 +53,32 @@ def test_even_backup_keeps_its_holders():
     holders = choose_all_holders([(0, 1), (1, 2), (2, 0)], loads, "abc")
 
     assert holders == [[0, 1], [1, 2], [2, 0]] * (EXTENT_COUNT // 3)
+
+
+@pytest.mark.parametrize(
+    ("saved_bytes", "used_bytes", "budgets", "domains", "replicas", "expected_bytes"),
+    [
+        ([550, 550, 0], [0] * 3, [1280] * 3, "aab", (1, 2), [550, 550, 0]),
+        ([1200, 600, 0], [0] * 3, [1280] * 3, "aab", (1, 2), [770, 770, 260]),
+        ([600, 0, 0], [640, 640, 0], [1280] * 3, "aab", (1, 2), [790, 790, 300]),
+        ([550, 550, 0], [0] * 3, [1280, 1280, 640], "abc", (1, 3), [550, 550, 0]),
+        ([500, 500, 0], [0] * 3, [2560, 640, 640], "abc", (2, 3), [500, 250, 250]),
+        ([4000, 0], [0] * 2, [2000, 1000], "ab", (1, 2), [2500, 1500]),
+        ([0, 0], [10, 0], [2000, 1000], "ab", (1, 2), [10, 0]),
+        ([550, 550, 0], [0] * 3, [1280, 1280, 640], "abc", (1, 2), None),
+        ([550, 550, 0], [0] * 3, [1280] * 3, "abc", (1, 3), None),
+        ([550, 0, 550], [0] * 3, [1280] * 3, "aab", (2, 3), None),
+        ([], [], [], "", (1, 2), None),
+    ],
+)
+def test_targets_leave_memory_for_arrays_with_more_replicas(
+    saved_bytes, used_bytes, budgets, domains, replicas, expected_bytes
+):
+    """ZO1: `replicas` has that of the restored array, and the largest in the cluster."""
+    loads = dict(enumerate(zip(used_bytes, budgets, strict=True)))
+
+    target_bytes = compute_target_bytes(
+        Counter(dict(enumerate(saved_bytes))), loads, dict(enumerate(domains)), *replicas
+    )
+
+    assert (target_bytes and [*target_bytes.values()]) == pytest.approx(expected_bytes, abs=2)

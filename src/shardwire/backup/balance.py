@@ -4,19 +4,23 @@ The cluster may have been rebalanced since the backup, and then filled with othe
 """
 
 import random
+from bisect import bisect
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 from shardwire.backup import messages
 from shardwire.backup.messages import HolderMoves
+from shardwire.cluster.domains import Domains, map_domains
 from shardwire.cluster.messages import GET_WORKER_USAGE
+from shardwire.cluster.placement import DEFAULT_REPLICAS
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.jobs import get_peer_caller, run_job
 from shardwire.maintenance.repair import MAX_CONCURRENT_SHARDS
 from shardwire.maintenance.repair_planning import MAX_EXCESS_UTILIZATION
+from shardwire.maintenance.snapshot import get_snapshot_reader
 from shardwire.model import Extent, Shard
 from shardwire.rpc.endpoint import Empty
 
@@ -27,10 +31,12 @@ async def plan_holder_moves(
     attempt_id: str,
     shards: Sequence[Shard],
     nodes: Sequence[int],
+    replicas: int,
 ) -> HolderMoves:
     """Project the memory use of `nodes` if the saved `shards` kept their holders."""
     saved_bytes = Counter[int]()
     loads: dict[int, tuple[int, int]] = {}
+    members = [member for member in context.membership.list_members() if not member.is_draining]
 
     async def measure_shard(shard: Shard) -> None:
         node = shard.node if shard.node in nodes else nodes[shard.node % len(nodes)]
@@ -45,19 +51,69 @@ async def plan_holder_moves(
 
     await map_concurrently(measure_shard, [s for s in shards if s.row_count], MAX_CONCURRENT_SHARDS)
     await map_concurrently(fetch_load, nodes, MAX_CONCURRENT_SHARDS)
-    return compute_holder_moves(saved_bytes, loads)
+    # The catalog still lists the arrays that a power loss has left to be restored.
+    records = (await get_snapshot_reader(context.catalog).read_snapshot()).records.values()
+    max_replicas = max([DEFAULT_REPLICAS, *(record.version.replicas for record in records)])
+    # Just after a power loss, a node may not have returned yet. Its budget is unknown.
+    mean_budget = sum(budget_bytes for _, budget_bytes in loads.values()) // max(1, len(loads))
+    all_loads = {member.node: loads.get(member.node, (0, mean_budget)) for member in members}
+    domains = map_domains(members)
+    target_bytes = compute_target_bytes(saved_bytes, all_loads, domains, replicas, max_replicas)
+    if target_bytes is not None and target_bytes.keys() != loads.keys():
+        return HolderMoves()
+    return compute_holder_moves(saved_bytes, loads, target_bytes)
+
+
+def compute_target_bytes(
+    saved_bytes: Counter[int],
+    loads: Mapping[int, tuple[int, int]],
+    domains: Domains,
+    replicas: int,
+    max_replicas: int,
+) -> dict[int, float] | None:
+    """Return each node's memory use, or None if equal utilization leaves room for any array.
+
+    An array with `max_replicas` can put only one copy in each failure domain. If a domain's share
+    of the budget is larger than that, equal free bytes in the domains leave it the most room.
+    """
+    used, budgets = Counter[str](), Counter[str]()
+    for node, (used_bytes, budget_bytes) in loads.items():
+        used[domains[node]] += used_bytes
+        budgets[domains[node]] += budget_bytes
+    max_replicas = min(max_replicas, len(budgets))
+    if replicas >= max_replicas or max(budgets.values()) * max_replicas <= budgets.total():
+        return None
+    total_bytes = sum(saved_bytes[node] for node in loads)
+
+    def count_added_bytes(domain: str, free_bytes: int) -> int:
+        return min(max(0, budgets[domain] - used[domain] - free_bytes), total_bytes // replicas)
+
+    # The bounds allow for an array that does not fit.
+    levels = range(-total_bytes - used.total(), budgets.total())
+    index = bisect(
+        levels, -total_bytes, key=lambda level: -sum(count_added_bytes(d, level) for d in budgets)
+    )
+    utilizations = {
+        domain: (used[domain] + count_added_bytes(domain, levels.start + index - 1)) / budget_bytes
+        for domain, budget_bytes in budgets.items()
+    }
+    return {node: utilizations[domains[node]] * budget for node, (_, budget) in loads.items()}
 
 
 def compute_holder_moves(
-    saved_bytes: Counter[int], loads: Mapping[int, tuple[int, int]]
+    saved_bytes: Counter[int],
+    loads: Mapping[int, tuple[int, int]],
+    target_bytes: Mapping[int, float] | None = None,
 ) -> HolderMoves:
-    """`loads` has each node's used bytes and budget."""
+    """`loads` has each node's used bytes and budget. The default target is the mean utilization."""
     projected = {node: used_bytes + saved_bytes[node] for node, (used_bytes, _) in loads.items()}
     budgets = {node: budget_bytes for node, (_, budget_bytes) in loads.items()}
     mean_utilization = sum(projected.values()) / max(1, sum(budgets.values()))
     excess = {node: projected[node] - mean_utilization * budgets[node] for node in loads}
     if all(excess[node] <= MAX_EXCESS_UTILIZATION * budgets[node] for node in loads):
         return HolderMoves()
+    if target_bytes is not None:
+        excess = {node: projected[node] - target_bytes[node] for node in loads}
     sources = [node for node in loads if excess[node] > 0 and saved_bytes[node]]
     return HolderMoves(
         tuple((node, min(1.0, excess[node] / saved_bytes[node])) for node in sources),

@@ -140,7 +140,7 @@ async def _load_version(
     keeps_layout = record.nodes == tuple(m.node for m in members if not m.is_draining)
     moves = messages.HolderMoves()
     if keeps_layout:
-        moves = await plan_holder_moves(context, array, target.attempt_id, saved, nodes)
+        moves = await plan_holder_moves(context, array, target.attempt_id, saved, nodes, replicas)
     planned: Sequence[_PlannedShard] = (
         [(shard.node, (ShardSection(shard, 0, shard.row_count),)) for shard in saved]
         if keeps_layout
