@@ -2,6 +2,7 @@
 
 import numpy as np
 import pyarrow as pa
+import pytest
 
 import shardwire
 from tests.backup.test_faults import restart_empty
@@ -23,4 +24,29 @@ def test_restore_uses_reservation_of_missing_copies():
         client.restore_backup("events", replace=True)
 
         platform.get_node("lab", 0).kill(wipe=True)
+        assert client.read("events").read_all().equals(table)
+
+
+@pytest.mark.parametrize("unchecked_nodes", [[0], [0, 1]], ids=["one", "both"])
+def test_restore_keeps_holders_before_nodes_have_checked_their_stores(unchecked_nodes):
+    """Such a node has reserved nothing yet, so it appears to have room for the others' copies."""
+    table = pa.table({"x": np.random.default_rng(0).integers(0, 1 << 63, 10 << 20)})
+    preload = ["tests.backup.suspended_fetches", "tests.cluster.suspended_collection"]
+    with shardwire.LocalPlatform(
+        {"lab": 3}, node_memory_bytes=64 << 20, preload=preload
+    ) as platform:
+        client = platform.connect("lab")
+        client.write("events", table)
+        client.create_backup("events")
+        expected_bytes = [node.used_bytes for node in client.get_status().nodes]
+        for index in unchecked_nodes:
+            platform.get_node("lab", index).environment["SUSPEND_COLLECTION"] = "1"
+        restart_empty(platform, "lab", [0, 1])
+        wait_until(lambda: all(node.is_alive for node in client.get_status().nodes))
+        wait_until(lambda: 1 in unchecked_nodes or client.get_status().nodes[1].reserved_bytes)
+
+        client.restore_backup("events", replace=True)
+
+        used_bytes = [node.used_bytes for node in client.get_status().nodes]
+        assert used_bytes == pytest.approx(expected_bytes, abs=1 << 18)
         assert client.read("events").read_all().equals(table)

@@ -194,7 +194,8 @@ class FindBasesRequest(Struct, frozen=True):
 
     attempt_id: str
     object_ids: tuple[str, ...]
-    samples: tuple[BlockSample, ...]
+    # Without samples, only an object with the same ID counts.
+    samples: tuple[BlockSample, ...] = ()
 
 
 class RestoreTarget(Struct, frozen=True):

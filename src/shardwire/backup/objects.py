@@ -5,7 +5,7 @@ import os
 from collections.abc import Iterable, Sequence
 from contextlib import ExitStack, suppress
 from io import BufferedReader
-from itertools import repeat
+from itertools import filterfalse, repeat
 from pathlib import Path
 
 import numpy as np
@@ -142,9 +142,13 @@ class ObjectFiles:
         return byte_count
 
     def find_bases(self, request: FindBasesRequest, lease: Lease) -> ObjectResults:
-        self._bases.update_index(request.attempt_id)
-        samples = zip(request.object_ids, request.samples, strict=True)
-        return ObjectResults({key: "" for key, each in samples if not self._bases.has_base(each)})
+        # A node fetches its missing copies in any case, so another holder would add a third copy.
+        absent_ids = {*filterfalse(self._context.restorer.is_holder, request.object_ids)}
+        if request.samples:
+            self._bases.update_index(request.attempt_id)
+            samples = zip(request.object_ids, request.samples, strict=True)
+            absent_ids -= {key for key, each in samples if self._bases.has_base(each)}
+        return ObjectResults(dict.fromkeys(absent_ids, ""))
 
     def load_objects(self, request: LoadObjectsRequest, lease: Lease) -> ObjectResults:
         directory, failures = get_array_directory(self._context.config, request.array), {}

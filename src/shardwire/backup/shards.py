@@ -65,10 +65,18 @@ def load_saved_holders(
 def measure_shard(
     context: WorkerContext, request: messages.MeasureShardRequest, lease: Lease
 ) -> dict[int, int]:
-    """Return the bytes that each holder of a saved shard had during its backup."""
+    """Return the bytes that each holder of a saved shard had during its backup.
+
+    They exclude the copies that its usage includes, because it stores or has reserved them.
+    """
+    extents = list(_fetch_saved_manifest(context, request.array, request.shard))
+    build_search = partial(messages.FindBasesRequest, request.attempt_id)
+    bases = ObjectJobs(context, messages.FIND_BASES, build_search, lease)
+    live_nodes = {member.node for member in context.directory.list_members() if member.is_alive}
+    bases.run_round((n, each.id) for each in extents for n in each.holders if n in live_nodes)
     saved_bytes = Counter[int]()
-    for extent in _fetch_saved_manifest(context, request.array, request.shard):
-        for node in extent.holders:
+    for extent in extents:
+        for node in {*extent.holders}.difference(bases.confirmed_nodes[extent.id]):
             saved_bytes[node] += extent.stored_bytes
     return dict(saved_bytes)
 
@@ -85,17 +93,19 @@ def load_shard(context: WorkerContext, request: LoadShardRequest, lease: Lease) 
     # A draining node may have a file that no other has. Repair then moves that copy.
     domains = {member.node: member.failure_domain for member in members if member.is_alive}
     writable = {member.node for member in members if is_writable(member)}
+    file_nodes, base_nodes = _find_bases(context, request, extents, members, lease)
     balanced = apply_holder_moves(extents, request.moves, domains)
     candidates = {}
     for index, extent in enumerate(extents):
         saved = [node for node in extent.holders if node in writable]
-        existing = [n for n in balanced[extent.id] if n in writable and request.keeps_holders]
+        # A copy in memory stays, so its move's target must not displace another saved holder.
+        moves = zip(extent.holders, balanced[extent.id], strict=True)
+        holders = [source if source in base_nodes[extent.id] else node for source, node in moves]
+        existing = [node for node in holders if node in writable and request.keeps_holders]
         chosen = choose_holders(
             members, request.owner, index, len(extents), request.replicas, existing
         )
         candidates[extent.id] = [*chosen, *saved]
-
-    file_nodes, base_nodes = _find_bases(context, request, extents, members, lease)
 
     def build_request(object_ids: tuple[str, ...]) -> messages.LoadObjectsRequest:
         sources = tuple(tuple(file_nodes[key]) for key in object_ids)
@@ -141,6 +151,7 @@ def _find_bases(
 ) -> tuple[Mapping[str, list[int]], Mapping[str, list[int]]]:
     """Return the nodes that have each extent's file, and those that have its blocks in memory.
 
+    A node that is about to fetch its missing copy counts among the latter.
     Repair, rebalancing and drains move both away from the saved holders, independently.
     """
     attempt_id, holders = request.target.attempt_id, {each.id: each.holders for each in extents}

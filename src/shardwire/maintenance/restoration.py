@@ -56,6 +56,11 @@ class Restorer:
                 self._thread = threading.Thread(target=self._run_round, name="restore", daemon=True)
                 self._thread.start()
 
+    def is_holder(self, object_id: str) -> bool:
+        """Return whether the store has the object, or will fetch it from another holder."""
+        is_queued = object_id in self._missing and object_id not in self._lost_ids
+        return is_queued or self._store.contains(object_id)
+
     def release_copy(self, object_id: str) -> None:
         """Leave a missing copy, and the memory reserved for it, to a job that stores it now."""
         with self._lock:
