@@ -6,9 +6,10 @@
 - **Cause:** The first removal skipped the files that only node 2 had, and deleted
   `pending-drains/3`.
 - **Fix:** After a removal without a drain the key stays, so each repetition checks the files again.
-  The first call still succeeds, because the other node may be lost too. Nothing repeats it
-  automatically.
+  The first call still succeeds, because the other node may be lost too. `remove_node` returns the
+  nodes that it could not check, and `remove-node` names them and the command to repeat. Nothing
+  repeats it automatically, because the copy holds each array's backup lock.
 - **Failed attempts:** None.
-- **Test:** `test_repeated_removal_copies_files_of_returned_node` in
-  `tests/defects/test_store_variants.py`.
+- **Tests:** `test_repeated_removal_copies_files_of_returned_node` in
+  `tests/defects/test_store_variants.py`, and `tests/backup/test_node_removal.py`.
 - **Cost:** One empty catalog key for each node ID that was removed without a drain.

@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 
 import shardwire
+from shardwire.cli.main import main
 from tests.backup.test_copies import start_cluster
 from tests.backup.test_faults import attempt_node_removal, generate_table
 from tests.polling import wait_until
@@ -66,3 +67,26 @@ def test_lost_backup_does_not_block_removal_of_two_lost_nodes(tmp_path):
 
         [backup] = client.delete_backups("events", keep=0)
         assert backup.error
+
+
+def test_removal_names_nodes_that_require_its_repetition(tmp_path, capsys):
+    """YS3: node 2 has the only remaining copy of some files, and is down."""
+    with start_cluster(tmp_path, 4) as (platform, client):
+        backup = create_backup_and_drop(client, generate_table(1000))
+        platform.get_node("lab", 2).kill()
+        destroy_node(platform, 3)
+        wait_until(lambda: sum(node.is_alive for node in client.get_status().nodes) == 2)
+        command = ["remove-node", "3", "-p", str(platform.get_profile_path("lab"))]
+
+        # The dropped version lists the node until it is collected.
+        wait_until(lambda: main(command) == 0)
+        output = capsys.readouterr().out
+        assert "nodes [2]" in output
+        assert "`shardwire remove-node 3` again" in output
+        assert client.remove_node(3) == [2]
+
+        platform.get_node("lab", 2).start()
+        wait_until(lambda: all(node.is_alive for node in client.get_status().nodes))
+        assert main(command) == 0
+        assert capsys.readouterr().out == "Node 3 is removed.\n"
+        assert client.verify_backup("events") == backup

@@ -118,13 +118,20 @@ async def _copy_record(
     return count_copies(members, location.nodes.union(written)), errors
 
 
-async def replace_removed_copies(context: ControlContext, node: int) -> list[Backup]:
-    """Copy the remaining files of each backup, because `node` was removed without a drain."""
+async def replace_removed_copies(context: ControlContext, node: int) -> list[int]:
+    """Copy the remaining files of each backup, because `node` was removed without a drain.
+
+    Return the members whose directories could not be checked, and may have a file's only copy.
+    """
     arrays = await list_locked_arrays(context)
-    arrays.update(each.backup.name for each in (await collect_inventory(context, None)).locations)
+    inventory = await collect_inventory(context, None)
+    arrays.update(each.backup.name for each in inventory.locations)
+    has_backups = arrays or await list_newest_ids(context)
+    unchecked_nodes = set(inventory.node_errors if has_backups else ())
     problems = []
     for array in sorted(arrays):
-        copy = partial(retry_step, partial(_add_missing_copies, context, array), LEASE_TTL_SECONDS)
+        step = partial(_add_missing_copies, context, array, unchecked_nodes)
+        copy = partial(retry_step, step, LEASE_TTL_SECONDS)
         try:
             problems += await run_exclusively(context, array, f"drain/{node}", copy, math.inf)
         except DataUnavailableError as error:
@@ -133,12 +140,18 @@ async def replace_removed_copies(context: ControlContext, node: int) -> list[Bac
         raise DataUnavailableError(
             f"node {node} is removed, but {problems[0]}. Repeat the removal to copy the files"
         )
-    return []
+    return sorted(unchecked_nodes.difference(*(each.sharing_nodes for each in inventory.locations)))
 
 
-async def _add_missing_copies(context: ControlContext, array: str) -> list[str]:
-    """Return why usable nodes did not take a copy. Listings report the files that have none."""
+async def _add_missing_copies(
+    context: ControlContext, array: str, unchecked_nodes: set[int]
+) -> list[str]:
+    """Return why usable nodes did not take a copy. Listings report the files that have none.
+
+    Add the nodes that fail to `unchecked_nodes`.
+    """
     inventory, problems = await _prepare_targets(context, array), []
+    unchecked_nodes.update(inventory.node_errors)
     nodes, members = inventory.nodes, context.membership.list_members()
     members = [each for each in members if each.node in nodes and not each.is_draining]
     for location in inventory.locations if members else ():
@@ -155,6 +168,7 @@ async def _add_missing_copies(context: ControlContext, array: str) -> list[str]:
             if inventory.node_errors:
                 continue
             raise
+        unchecked_nodes.update(health.node_errors)
         record_count, errors = await _copy_record(context, inventory, location, record, members)
         if health.missing_copy:
             problems.append(health.missing_copy)

@@ -42,8 +42,15 @@ def drain_node(arguments: argparse.Namespace) -> None:
 
 def remove_node(arguments: argparse.Namespace) -> None:
     with open_client(arguments) as client:
-        client.remove_node(arguments.node)
-    _print_node_state(arguments, "removed")
+        unchecked_nodes = client.remove_node(arguments.node)
+    node, text = arguments.node, f"Node {arguments.node} is removed."
+    if unchecked_nodes:
+        text += (
+            f"\nBackups may lack copies, because the backup directories of nodes {unchecked_nodes} "
+            f"are unavailable. Once they are available, run `shardwire remove-node {node}` again."
+        )
+    result = {"node": node, "state": "removed", "unchecked_nodes": unchecked_nodes}
+    print_result(arguments, result, text)
 
 
 def delete_lost_rows(arguments: argparse.Namespace) -> None:

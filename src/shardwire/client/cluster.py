@@ -59,16 +59,21 @@ class ClusterCommands:
             ) from error
         return progress.remaining_arrays
 
-    def remove_node(self, node: int) -> None:
+    def remove_node(self, node: int) -> list[int]:
         """Remove a stopped node that holds no data from the cluster's members.
 
         If it was not drained, also wait until other nodes have replaced its backup files.
+
+        Returns:
+            The nodes that were down or could not use their backup directory. They may have the
+            only copy of a backup file until the call is repeated after their return.
         """
         call = partial(self._session.control.call, messages.REMOVE_NODE)
         progress = call(NodeRequest(node), is_mutation=True)
         while progress.remaining_arrays:
             time.sleep(_DRAIN_POLL_SECONDS)
             progress = call(NodeRequest(node, is_poll=True))
+        return progress.unchecked_nodes
 
     def delete_lost_rows(self, name: str, *, include_unavailable: bool = False) -> int:
         """Atomically delete the rows in `describe(name).lost_ranges`, and return their number.

@@ -90,6 +90,8 @@ class DrainProgress(Struct, frozen=True):
     # Arrays with a version, current or pinned, that still has data on the node.
     # Release 0.4.0 omits the field in its response to REMOVE_NODE.
     remaining_arrays: list[str] = []
+    # After a removal: the members whose backup files could not be checked.
+    unchecked_nodes: list[int] = []
 
 
 class RecoveryRequest(Struct, frozen=True):

@@ -128,16 +128,23 @@ async def remove_node(context: ControlContext, request: NodeRequest, caller: Cal
     await context.membership.remove_member(request.node, event)
 
 
+@cache
+def _get_removal_jobs(context: ControlContext) -> JobTable[list[int]]:
+    return JobTable(JOB_POLL_SECONDS, LEASE_TTL_SECONDS)
+
+
 async def poll_removal(context: ControlContext, node: int) -> DrainProgress:
     """Replace the backup files of a removed node, unless its drain has copied them."""
     key = _get_pending_key(node)
     if entry := await context.catalog.get(key):
         copy = partial(replace_removed_copies, context, node)
-        if await get_operations(context).poll_job((key, entry.revision), copy) is None:
+        unchecked_nodes = await _get_removal_jobs(context).poll_job((key, entry.revision), copy)
+        if unchecked_nodes is None:
             return DrainProgress(["(backups)"])
         # An unreachable member may have had the only copy of a file. The new revision makes a
         # repeated removal start a new job.
         await context.catalog.commit(Transaction({key: entry.revision}, puts={key: b""}))
+        return DrainProgress([], unchecked_nodes)
     return DrainProgress([])
 
 
