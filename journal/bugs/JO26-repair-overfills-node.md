@@ -1,4 +1,4 @@
-# JO26: Repair left a node 16 points fuller than the mean (open in part)
+# JO26: Repair left a node 16 points fuller than the mean (transient remainder)
 
 - **Found by:** A model that read the journal and the documents.
 - **Symptom:** Seen once in a chaos run. A drain of one of five nodes, beside two worker restarts, left a
@@ -7,10 +7,13 @@
   checked their stores, so the others took all copies. A short restart changes no member, so no
   rebalancing followed. Whether the chaos run had this cause is unknown.
 - **Fix:** A plan waits up to 10 s for the usage of every live node that is not draining.
-- **Open:** A node whose worker needs over 5 s to restart is marked dead, and repair proceeds without it.
-  On busy cores, 13 of 15 drains returned with a node 11 to 16 points above the mean. In 7 of 8 further
-  runs, it was within 2 points at most 5 s later; the eighth stayed uneven for 30 s. Its node may have
-  returned before repair committed, which starts no rebalancing.
+- **Second cause:** A node whose worker needs over 5 s to restart is marked dead, and repair plans without
+  it. If it returned before repair committed, the leader found no change since its failure, and
+  counted it as balanced.
+- **Second fix:** The leader repeats that check until no repair is running.
+- **Remaining:** Rebalancing follows the repair, so a drain can return before it. On busy cores, 13 of 15
+  drains returned with a node 11 to 16 points above the mean. The test that measures this moment is
+  expected to fail.
 - **Failed attempts:** Restarts and pauses of whole nodes did not reproduce it on four nodes.
 - **Tests:** `tests/maintenance/test_repair_balance.py`, and the chaos runner's balance check.
 - **Cost:** Beside a live node whose worker is silent, repair starts up to 10 s later.

@@ -2,6 +2,8 @@
 
 import os
 import signal
+import time
+from pathlib import Path
 from statistics import fmean
 
 import numpy as np
@@ -14,7 +16,7 @@ BUDGET_BYTES = 64 << 20
 
 
 @pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="JO26: Repair omits a node that is briefly dead"
+    raises=AssertionError, strict=False, reason="JO26: A drain can return before the rebalancing"
 )
 def test_repair_beside_worker_restarts_stays_within_ten_points_of_mean():
     def list_used_bytes():
@@ -57,3 +59,30 @@ def test_repair_waits_for_delayed_usage():
 
         used_bytes = [node.used_bytes for node in client.get_status().nodes[:4] if node.is_alive]
         assert (max(used_bytes) - fmean(used_bytes)) / BUDGET_BYTES <= 0.1
+
+
+def test_node_that_returns_before_repair_commits_gets_its_share():
+    def is_balanced():
+        used_bytes = [node.used_bytes for node in client.get_status().nodes[:4]]
+        return min(used_bytes) > 0.92 * fmean(used_bytes)
+
+    preload = ["tests.maintenance.suspended_repair"]
+    with shardwire.LocalPlatform({"lab": 5}, preload=preload) as platform:
+        client, absent_node = platform.connect("lab"), platform.get_node("lab", 2)
+        client.write("events", {"x": np.random.default_rng(0).integers(0, 1 << 63, 11_000_000)})
+        marker = Path(platform.get_node("lab", 0).config.state_directory) / "suspended-repair"
+        marker.touch()
+        absent_node.kill()
+        wait_until(lambda: not client.get_status().nodes[2].is_alive)
+        with pytest.raises(TimeoutError):
+            client.drain_node(4, timeout=0)
+        wait_until(marker.read_text)
+        absent_node.start()
+        wait_until(lambda: client.get_status().nodes[2].is_alive)
+        # The leader decides about rebalancing as soon as it sees the node.
+        time.sleep(1)
+
+        marker.unlink()
+        client.drain_node(4, timeout=120)
+
+        wait_until(is_balanced)

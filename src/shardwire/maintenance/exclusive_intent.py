@@ -52,6 +52,12 @@ def get_copy_intent_id(array: str) -> str:
     return f"repair/{array}"
 
 
+async def has_running_repair(catalog: Catalog) -> bool:
+    """An interrupted repair counts until its intent expires."""
+    entries = await catalog.list_prefix(get_intent_key(get_copy_intent_id("")))
+    return any(decode_record(e.value, _HeldIntent).priority == Priority.REPAIR for e in entries)
+
+
 class ExclusiveIntent:
     def __init__(
         self, catalog: Catalog, intent_id: str, array: str, priority: Priority, holder: str = ""

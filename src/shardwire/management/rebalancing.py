@@ -23,6 +23,7 @@ from shardwire.maintenance.exclusive_intent import (
     Priority,
     build_members_changed_error,
     get_copy_intent_id,
+    has_running_repair,
 )
 from shardwire.maintenance.health import needs_repair
 from shardwire.maintenance.jobs import run_job
@@ -98,6 +99,8 @@ class Rebalancer:
         joined_nodes = writable_nodes - state.balanced_nodes
         if not (joined_nodes or state.is_running):
             return True
+        # A repair that chose its targets without a joined node may commit after the snapshot.
+        awaits_repair = bool(joined_nodes) and await has_running_repair(self._context.catalog)
         snapshot = await get_snapshot_reader(self._context.catalog).read_snapshot()
         current_keys = sorted(snapshot.records.keys() - snapshot.retired_keys)
         versions = [snapshot.records[key].version for key in current_keys]
@@ -115,6 +118,8 @@ class Rebalancer:
                 state = await self._save_state(replace(state, is_running=True))
             if state.is_running and not await self._move_copies(versions, nodes):
                 return False
+        if awaits_repair:
+            return False
         absences = {
             n: value for n, value in state.absence_revisions.items() if n not in joined_nodes
         }
