@@ -6,7 +6,7 @@ import time
 import pyarrow as pa
 
 from tests.defects import test_operator_procedures
-from tests.defects.support import generate_random_table, requires_etcd
+from tests.defects.support import generate_random_table, requires_etcd, wait_until
 from tests.defects.test_operator_procedures import assert_rows_equal, with_control
 
 pytestmark = requires_etcd
@@ -52,23 +52,46 @@ def test_streaming_write_survives_drain_and_removal(create_cluster, has_trigger)
         assert sum(map(len, client.read("events"))) == 90 * len(table)
 
 
-@with_control
-def test_secret_changes_while_one_of_two_nodes_stays_off(create_cluster, has_trigger):
-    """WO6 (security#limitations): the order of two random IDs decides whether the node serves."""
-
+def replace_secret(cluster, node, has_lower_id):
     def compute_id(secret):
         return hmac.digest(secret.strip().encode(), b"id", "sha256")
 
+    path = cluster.get_node_directory(node) / "cluster.secret"
+    old_id, secrets = compute_id(path.read_text()), (f"{i:064}" for i in range(10**6))
+    path.write_text(next(s for s in secrets if (compute_id(s) < old_id) == has_lower_id))
+
+
+@with_control
+def test_secret_changes_while_one_of_two_nodes_stays_off(create_cluster, has_trigger):
+    """WO6 (security#limitations): the order of two random IDs decides whether the node serves."""
     cluster, expected = create_cluster(2), pa.table({"x": [1]})
     with cluster.connect_to_node(0, timeout=45) as client:
         client.write("events", expected)
         cluster.stop_node(0)
         time.sleep(4)
         cluster.stop_node(1)
-        path = cluster.get_node_directory(0) / "cluster.secret"
-        old_id, secrets = compute_id(path.read_text()), (f"{i:064}" for i in range(10**6))
-        path.write_text(next(s for s in secrets if (compute_id(s) < old_id) == has_trigger))
+        replace_secret(cluster, 0, has_lower_id=has_trigger)
         command = [cluster.executable, "node", "node.toml"]
         cluster.start_process(0, command, cluster.get_node_directory(0))
 
+        assert_rows_equal(client, "events", expected)
+
+
+@with_control
+def test_node_with_previous_secret_stays_out_in_a_tie(create_cluster, has_trigger):
+    """BO1 (U4): if its secret has the greater ID, the returning node evicts the serving one."""
+    cluster, expected = create_cluster(2), pa.table({"x": [1]})
+    with cluster.connect_to_node(0, timeout=45) as client:
+        cluster.stop_node(0)
+        time.sleep(4)
+        cluster.stop_node(1)
+        replace_secret(cluster, 0, has_lower_id=has_trigger)
+        cluster.start_nodes(0)
+        client.write("events", expected, replicas=1)
+        assert wait_until(lambda: not client.get_status().nodes[1].is_alive, 30)
+
+        cluster.start_nodes(1)
+        time.sleep(3)
+
+        assert [node.is_alive for node in client.get_status().nodes] == [True, False]
         assert_rows_equal(client, "events", expected)

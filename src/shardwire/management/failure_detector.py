@@ -24,6 +24,7 @@ from shardwire.management.releases import (
     elect_release,
     get_own_release,
     is_version_mismatch,
+    load_recorded_release,
 )
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Empty
@@ -90,7 +91,10 @@ class FailureDetector:
             release = OTHER_PROTOCOL
         self._timeout.record_latency(time.monotonic() - start_time)
         own_release = get_own_release(self._context)
-        if release != own_release and await elect_release(self._context) == own_release:
+        if release == own_release:
+            return Empty()
+        recorded = await load_recorded_release(self._context)
+        if await elect_release(self._context, recorded, counts_silent_nodes=False) == own_release:
             message = f"node {address.node} runs {release}, but most nodes run {own_release}"
             logger.error("%s", message)
             raise NodeUnreachableError(message)

@@ -52,7 +52,9 @@ async def _fetch_release(context: ControlContext, member: Member) -> Release | N
         return OTHER_PROTOCOL if is_version_mismatch(error) else None
 
 
-async def elect_release(context: ControlContext, recorded: Release | None = None) -> Release:
+async def elect_release(
+    context: ControlContext, recorded: Release | None, *, counts_silent_nodes: bool = True
+) -> Release:
     """Return the most common release among a sample of the running nodes and this one.
 
     Replacing the `recorded` release takes a vote of all nodes.
@@ -62,19 +64,26 @@ async def elect_release(context: ControlContext, recorded: Release | None = None
         others = random.sample(others, min(len(others), _SAMPLE_SIZE))
     answers = await asyncio.gather(*(_fetch_release(context, member) for member in others))
     silent_votes = Counter[Release]()
-    if recorded is not None:
+    if recorded is not None and counts_silent_nodes:
         pairs = zip(others, answers, strict=True)
         silent_votes[recorded] = sum(member.is_alive and answer is None for member, answer in pairs)
-    return _select_release(context, Counter(filter(None, answers)), silent_votes)
+    return _select_release(context, Counter(filter(None, answers)), silent_votes, recorded)
 
 
 def _select_release(
-    context: ControlContext, other_votes: Counter[Release], silent_votes: Counter[Release]
+    context: ControlContext,
+    other_votes: Counter[Release],
+    silent_votes: Counter[Release],
+    recorded: Release | None,
 ) -> Release:
-    """The later release wins a tie. Secrets have no order, so the answering nodes decide."""
+    """The later release wins a tie. Among secrets, the answering nodes decide, then `recorded`."""
     votes = other_votes + Counter([get_own_release(context)])
     counts = votes + silent_votes
-    return max(counts, key=lambda key: (counts[key], replace(key, secret_id=""), votes[key], key))
+
+    def get_rank(key: Release) -> tuple[int, Release, int, bool, Release]:
+        return counts[key], replace(key, secret_id=""), votes[key], key == recorded, key
+
+    return max(counts, key=get_rank)
 
 
 async def list_silent_voters(context: ControlContext) -> list[int]:
@@ -83,9 +92,8 @@ async def list_silent_voters(context: ControlContext) -> list[int]:
         return []
     others = [m for m in context.membership.list_members() if m.node != context.config.node]
     answers = await asyncio.gather(*(_fetch_release(context, member) for member in others))
-    if _select_release(context, Counter(filter(None, answers)), Counter()) != get_own_release(
-        context
-    ):
+    votes, recorded = Counter(filter(None, answers)), await load_recorded_release(context)
+    if _select_release(context, votes, Counter(), recorded) != get_own_release(context):
         raise NodeUnreachableError(refusal)
     pairs = zip(others, answers, strict=True)
     return [member.node for member, answer in pairs if member.is_alive and answer is None]
@@ -102,7 +110,7 @@ def is_version_mismatch(error: ShardwireError) -> bool:
 
 async def check_release(context: ControlContext) -> bool:
     """Return whether this node may join. Otherwise it refuses users, who then try another node."""
-    recorded = await _load_recorded_release(context)
+    recorded = await load_recorded_release(context)
     release, refusal = await elect_release(context, recorded), None
     if release != get_own_release(context):
         refusal = (
@@ -125,7 +133,7 @@ async def check_release(context: ControlContext) -> bool:
     return refusal is None
 
 
-async def _load_recorded_release(context: ControlContext) -> Release | None:
+async def load_recorded_release(context: ControlContext) -> Release | None:
     """Read the backend directly, because silent nodes also keep the catalog unconfirmed."""
     with suppress(CatalogUnavailableError):
         for entry in (await context.catalog.backend.read([KeyRange(_RELEASE_KEY)])).ranges[0]:
