@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-import shardwire
 from shardwire.local.network import enter_namespace
 from tests.defects.pull_scenarios import connect_to_node
 from tests.defects.support import (
@@ -50,11 +49,6 @@ def query_distributed_array(platform):
         list(pool.map(query_node, range(len(platform.list_nodes("lab")))))
 
 
-@pytest.mark.xfail(
-    reason="ZC1: a failed command moves its client to the other side of a split",
-    raises=shardwire.DataUnavailableError,
-    strict=False,
-)
 def test_query_of_reachable_rows_succeeds_during_split(has_trigger):
     """ZC1, Q11: each client's node reaches both holders. The control has no split."""
     with start_shaped_platform({"lab": 4}) as platform, ThreadPoolExecutor(2) as pool:

@@ -7,14 +7,16 @@ import pytest
 from shardwire.errors import (
     ArrayExistsError,
     CatalogUnavailableError,
+    DataUnavailableError,
     NodeUnreachableError,
     OutcomeUnknownError,
     OverloadedError,
     PermissionDeniedError,
 )
 from shardwire.rpc.async_client import AsyncClient
+from shardwire.rpc.control_client import ControlClient
 from shardwire.rpc.control_connection import ControlConnection
-from shardwire.rpc.control_server import Prediction
+from shardwire.rpc.control_server import Prediction, current_call
 from shardwire.rpc.endpoint import Access, Caller
 from shardwire.rpc.protocol import HEARTBEAT_HEADER, TIMEOUT_TEXT, UNCONFIRMED_CATALOG_TEXT
 from tests.rpc.servers import ECHO, TIMEOUT, Servers, Text, declare_endpoint
@@ -54,6 +56,28 @@ def test_client_fails_over(
     control_client.set_addresses([servers.address, other.address])
     {"stop": servers.stop, "pause": pause_control}[fault]()
     assert control_client.call(ECHO, Text("text")) == Text("text")
+
+
+def test_unavailable_rows_return_client_to_refusing_node(authority, servers, close_after_test):
+    """ZC1: an earlier command has moved the client to the node that lacks the rows."""
+    other = close_after_test(Servers(authority, node=1))
+
+    async def refuse_unless_last_node(request, caller):
+        if current_call.get().can_fail_over:
+            raise NodeUnreachableError("injected")
+        return request
+
+    servers.control.register(CUSTOM, refuse_unless_last_node)
+    errors, credentials = [], authority.get_admin_credentials()
+    register_failures(other, errors)
+    client = close_after_test(
+        ControlClient([servers.address], credentials, TIMEOUT, sheddable_names=[CUSTOM.name])
+    )
+    client.set_addresses([servers.address, other.address])
+    client.call(CUSTOM, Text())
+    errors.append(DataUnavailableError)
+    assert client.call(CUSTOM, Text("text")) == Text("text")
+    assert not errors
 
 
 def test_slow_request_receives_heartbeats(servers, close_after_test):

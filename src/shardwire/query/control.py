@@ -14,10 +14,12 @@ from shardwire.cluster.link_monitor import count_copies, get_link_monitor
 from shardwire.context import ControlContext
 from shardwire.errors import (
     InvalidRequestError,
+    NodeUnreachableError,
     OverloadedError,
     StatementTimeoutError,
 )
 from shardwire.limits import MAX_COLUMN_COUNT, MAX_FILTER_LENGTH, MAX_QUERY_LENGTH, check_limit
+from shardwire.model import Version
 from shardwire.query import messages
 from shardwire.query.authorization import authorize_query
 from shardwire.query.dispatch import scan_version
@@ -63,6 +65,7 @@ async def _run_query(
     request = replace(request, sql=bind_time(request.sql, time.time()))
     array = await authorize_query(context, caller, request.sql)
     version = await load_current_version(context, caller, array)
+    _check_isolation(context, version)
     message = messages.RunQueryRequest(request, caller.name, caller.user_id, version)
     # A retry has less time left than the statement's limit, and the error must reach the caller.
     remaining_seconds = current_call.get().get_remaining_seconds() - _ERROR_MARGIN_SECONDS
@@ -71,6 +74,16 @@ async def _run_query(
         return await scan_version(
             context, version, messages.RUN_QUERY, message, timeout, caller.name
         )
+
+
+def _check_isolation(context: ControlContext, version: Version) -> None:
+    """A node that is reported as failed refuses a query, unless the live nodes may lack rows."""
+    message, is_alive = context.server.isolation_message, context.membership.is_alive
+    if message is None or not current_call.get().can_fail_over:
+        return
+    shards = (shard for shard in version.shards if shard.row_count)
+    if all(sum(not is_alive(n) for n in each.extent_holders) < each.copy_count for each in shards):
+        raise NodeUnreachableError(message)
 
 
 async def _run_mutation(
@@ -107,6 +120,7 @@ def _bind_mutation(mutation: messages.Mutation, unix_seconds: float) -> messages
 
 def register_control(context: ControlContext) -> None:
     context.server.register(messages.QUERY, partial(_admit_query, context), may_speculate=True)
+    context.server.isolation_exemptions.add(messages.QUERY.name)
     classify = partial(_classify_mutation, context)
     register_mutation(context, messages.UPDATE, partial(_run_mutation, context, False), classify)
     register_mutation(context, messages.DELETE, partial(_run_mutation, context, True), classify)

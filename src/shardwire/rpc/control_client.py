@@ -65,6 +65,7 @@ class _Call:
     # It stays 0 until an attempt may have executed.
     attempt: int = 0
     has_tried_all_nodes: bool = False
+    was_refused: bool = False
     catalog_failure_count: int = 0
     start_time: float = field(default_factory=time.monotonic)
     # Set if the process may give up this call.
@@ -116,6 +117,8 @@ class ControlClient:
         self._discovery_time = -math.inf if discovers_members else math.inf
         self._suspects = Suspects() if suspects is None else suspects
         self._address = random.choice(self._addresses)
+        # The node that this client left because of its refusal, which a partition can cause.
+        self._refusing_address: NodeAddress | None = None
         self._credentials = credentials
         self._timeout = timeout
         self._next_retry_time = 0.0
@@ -233,10 +236,8 @@ class ControlClient:
                 self._check_overload(call, error)
                 is_refusal = isinstance(error, OverloadedError | NodeUnreachableError)
                 refusal = error if is_refusal and error.__cause__ is None else None
-                is_discovery_due = time.monotonic() >= self._discovery_time
-                if isinstance(refusal, NodeUnreachableError) and is_discovery_due:
-                    # The refusing node may be the only one that this client knows.
-                    self._discover_members()
+                if isinstance(refusal, NodeUnreachableError):
+                    self._record_refusal(address, call)
                 failed.add(address)
                 call.has_tried_all_nodes |= failed.issuperset(self._addresses)
                 if failed.issuperset(self._addresses) or isinstance(error, OverloadedError):
@@ -253,6 +254,38 @@ class ControlClient:
                     if unconfirmed_error is not None:
                         raise unconfirmed_error from None
                     raise
+            except DataUnavailableError as error:
+                if type(error) is DataUnavailableError and (
+                    content := self._return_to_refusing_node(address, call)
+                ):
+                    return content
+                raise
+
+    def _record_refusal(self, address: NodeAddress, call: _Call) -> None:
+        if not call.was_refused:
+            call.was_refused, self._refusing_address = True, address
+        if time.monotonic() >= self._discovery_time:
+            # The refusing node may be the only one that this client knows.
+            self._discover_members()
+
+    def _return_to_refusing_node(self, failed_address: NodeAddress, call: _Call) -> bytes | None:
+        """Make one attempt there: in a partition, the rows may be on the side that was left."""
+        address = self._refusing_address
+        if (
+            address is None
+            or address == failed_address
+            or call.endpoint_name not in self._sheddable_names
+        ):
+            return None
+        call.has_tried_all_nodes = True
+        try:
+            content = self._attempt_call(address, call)
+        except ShardwireError as error:
+            if error.__cause__ is not None:
+                return None
+            content = None
+        self._address = address
+        return content
 
     def _record_answer(self) -> None:
         self._answer_time = time.monotonic()

@@ -116,6 +116,7 @@ class ControlServer:
         self.refusal_exemptions: set[str] = set()
         # Set while the other nodes report this one as failed. It then refuses most commands.
         self.isolation_message: str | None = None
+        # The names of the endpoints that it admits nevertheless.
         self.isolation_exemptions = {protocol.LIST_ADDRESSES.name}
         self._gates = CommandGates()
         self._credentials = credentials
@@ -274,7 +275,8 @@ class ControlServer:
         if self.refusal is not None and caller.kind is not Access.NODE and not is_exempt:
             raise NodeUnreachableError(self.refusal)
         can_fail_over = current_call.get().can_fail_over
-        if caller.kind is not Access.NODE and can_fail_over and self._is_isolated_for(route):
+        is_refusable = can_fail_over and not (route and route.name in self.isolation_exemptions)
+        if caller.kind is not Access.NODE and is_refusable and self._is_isolated_for(route):
             raise NodeUnreachableError(self.isolation_message)
         if caller.kind is Access.USER:
             self._rate_limiter.admit_request(caller.name, time.monotonic())
@@ -294,13 +296,8 @@ class ControlServer:
         return route, caller
 
     def _is_isolated_for(self, route: HttpRoute | None) -> bool:
-        """An isolated node still serves discovery, leases, metrics and recovery."""
-        return (
-            self.isolation_message is not None
-            and route is not None
-            and route.needs_catalog
-            and route.name not in self.isolation_exemptions
-        )
+        """An isolated node still serves metrics and recovery."""
+        return self.isolation_message is not None and route is not None and route.needs_catalog
 
     async def _authenticate(self, request: web.BaseRequest, needs_catalog: bool) -> Caller:
         if token := _get_token(request):
