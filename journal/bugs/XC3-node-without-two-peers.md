@@ -11,6 +11,19 @@
 - **Test:** `tests/defects/test_partial_cuts.py`.
 - **Cost:** `probe_worker` now returns the suspects, and a node calls it on its own worker every 0.2 s
   during a slow command. A node with lost links also ends slow commands that would not have needed them.
-- **Not changed:** Updates that run at the start of the cut still miss the 2 s limit. With six
-  concurrent updaters on three cores, one update of each took 2.4 to 8.4 s. The node found its lost links after
-  1.2 to 3.1 s; the cause of the remaining delay is unknown.
+
+## Updates took up to 8 s during such a cut
+
+Traces of six concurrent updaters on four nodes showed three more causes.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Nodes that could not reach the commit node used another one. The faster of the two won every conflict, so the other's updates waited until the load ended. One lost link was enough. | `arrays/commit_claims.py`: a node that loses twice claims the next commit in the catalog. | `test_updates_progress_beside_appends_on_another_commit_node` |
+| A commit replaced the copies on a silent holder, and the new holder first asked that node for them, for 5 s. | Excluded nodes are the last sources. | `test_commit_copies_rows_from_responsive_holder` |
+| Each update went to the commit node again, and was refused after 0.5 to 0.8 s. Admission queued others behind it. | The router skips a node with lost links for 5 s. | `tests/arrays/test_commit_claims.py` |
+
+- **Cost:** A commit compares one more key, `.commit-claims/ARRAY`, which recovery leaves out. A
+  conflict costs one more read. The claim of a crashed node delays the array's next change by 1 s.
+- **Open:** Updates that run at the start of the cut can still miss the 2 s limit. In 13 consecutive
+  two-peer cuts on five busy cores, the slowest took 1.4 to 3.4 s. The node needs 1.2 to 1.6 s to
+  find its lost links, and the next commit node can need 0.6 s to bypass a holder.

@@ -1,17 +1,23 @@
 """Commands that depend on a node which has lost some or all of its peers."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import pytest
 
+from shardwire.scan.receiving import FETCH_TIMEOUT_SECONDS
+from tests.defects.pull_scenarios import connect_to_node
 from tests.defects.support import (
     MAX_LATENCY_SECONDS,
     capture_error,
+    collect_samples,
     measure_seconds,
     requires_etcd,
     requires_root,
     start_shaped_platform,
+    wait_until,
 )
 
 pytestmark = [
@@ -91,3 +97,29 @@ def test_update_is_prompt_at_start_of_cut(has_trigger, peers):
         if has_trigger:
             cut_nodes(platform, COMMIT_NODE, peers)
         assert measure_seconds(lambda: client.update("s", {"v": "v + 1"})) < MAX_LATENCY_SECONDS
+
+
+def test_updates_progress_beside_appends_on_another_commit_node(has_trigger):
+    """XC3, P3.a: node 2 cannot reach the commit node of the appends. The control has no cut."""
+    with start_shaped_platform({"lab": 4}) as platform, ThreadPoolExecutor(1) as pool:
+        appender, updater = write_counters(platform, COMMIT_NODE), connect_to_node(platform, 2)
+        if has_trigger:
+            cut_nodes(platform, COMMIT_NODE, [2])
+        append = partial(appender.write, "s", {"v": [0]}, mode="append")
+        with collect_samples(append, 0), collect_samples(append, 0):
+            updates = pool.submit(lambda: [updater.update("s", {"v": "v + 1"}) for _ in range(5)])
+            assert wait_until(updates.done, 30)
+        total = updater.query("SELECT sum(v) AS total FROM s")["total"].to_pylist()
+        assert total == [sum(updates.result())]
+
+
+def test_commit_copies_rows_from_responsive_holder(has_trigger):
+    """XC3: only node 2 reaches node 1, whose copies the commit replaces. The control has no cut."""
+    with start_shaped_platform({"lab": 4}) as platform:
+        client, columns = connect_to_node(platform, 3), {"v": np.arange(200_000)}
+        client.write("s", columns)
+        if has_trigger:
+            cut_nodes(platform, COMMIT_NODE, [0, 3])
+        for _ in range(8):
+            seconds = measure_seconds(lambda: client.write("s", columns, mode="replace"))
+            assert seconds < FETCH_TIMEOUT_SECONDS

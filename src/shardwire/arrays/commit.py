@@ -11,7 +11,7 @@ from shardwire.arrays.intents import IntentStates
 from shardwire.arrays.messages import MutationRequest, Receipt
 from shardwire.arrays.records import ArrayState
 from shardwire.arrays.version_records import get_part_keys
-from shardwire.catalog import Catalog
+from shardwire.catalog import Catalog, Transaction
 from shardwire.cluster.holder_fence import load_holder_fence
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayNotFoundError
@@ -70,6 +70,7 @@ async def commit_successor(
     state: ArrayState,
     intent_revisions: Mapping[str, int],
     successor: Successor,
+    fence: Transaction | None = None,
 ) -> dict[str, Receipt] | None:
     """Return the receipts by intent ID, or None if the array, an intent or a member changed."""
     catalog, version = context.catalog, successor.version
@@ -81,6 +82,7 @@ async def commit_successor(
         transaction = records.build_publish(state, version) | await load_holder_fence(
             context.membership, version, successor.base, successor.member_revision
         )
+    transaction |= fence or Transaction()
     receipts = {}
     for intent_id, row_count in successor.row_counts.items():
         receipts[intent_id] = Receipt(get_original_id(version.id) if version else None, row_count)

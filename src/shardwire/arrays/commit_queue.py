@@ -24,6 +24,7 @@ from shardwire.arrays.commit import (
     load_commit_state,
     require_version,
 )
+from shardwire.arrays.commit_claims import CommitClaims
 from shardwire.arrays.messages import MutationRequest, Receipt
 from shardwire.context import ControlContext
 from shardwire.errors import ConflictError, InvalidRequestError
@@ -78,6 +79,7 @@ class CommitQueue:
         # Array name to intent ID to entry. A queue exists while a task drains it.
         self._queues: dict[str, dict[str, _Entry]] = {}
         self._locks = WeakValueDictionary[str, asyncio.Lock]()
+        self._claims = CommitClaims(context)
         # Called with the array's name after a commit that changed rows.
         self.observers: list[Callable[[str], None]] = []
 
@@ -171,8 +173,12 @@ class CommitQueue:
         self, state: records.ArrayState, group: Sequence[_Entry], successor: Successor
     ) -> dict[str, Receipt]:
         revisions = {entry.request.intent_id: entry.intent_revision for entry in group}
-        if not (receipts := await commit_successor(self._context, state, revisions, successor)):
+        fence = self._claims.build_fence(state.name)
+        receipts = await commit_successor(self._context, state, revisions, successor, fence)
+        if not receipts:
+            await self._claims.record_conflict(state.name)
             raise CommitConflictError
+        self._claims.record_commit(state.name)
         if any(successor.row_counts.values()):
             for observe_change in self.observers:
                 observe_change(state.name)

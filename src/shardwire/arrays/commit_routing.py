@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from shardwire.arrays.messages import MutationRequest, Receipt
 from shardwire.checksum import compute_checksum
+from shardwire.cluster.link_monitor import LOST_LINKS_TEXT
 from shardwire.cluster.messages import PING
 from shardwire.cluster.release import OWN_RELEASE
 from shardwire.cluster.tasks import discard_task
@@ -78,8 +79,10 @@ class CommitRouter:
                         return await self._forward_mutation(address, endpoint, request, deadline)
                     except CatalogUnavailableError:
                         self._suspects.add(address)
-                    except NodeUnreachableError:
+                    except NodeUnreachableError as error:
                         silent_node = address.node
+                        if LOST_LINKS_TEXT in str(error):
+                            self._suspects.add(address)
                 if address in self._suspects:
                     request = replace(request, suspects=request.suspects | {key})
             return await run_locally(request)

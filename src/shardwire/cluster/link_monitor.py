@@ -24,6 +24,8 @@ from shardwire.rpc.endpoint import Empty
 
 logger = logging.getLogger(__name__)
 
+LOST_LINKS_TEXT = "cannot reach live nodes"
+
 _CHECK_INTERVAL_SECONDS = 0.2
 # A command that needs no lost link usually ends within this time.
 _MIN_COMMAND_SECONDS = 0.5
@@ -92,7 +94,7 @@ class LinkMonitor:
 
     def _build_error(self) -> NodeUnreachableError:
         return NodeUnreachableError(
-            f"node {self._context.config.node} cannot reach live nodes {sorted(self._lost_peers)}"
+            f"node {self._context.config.node} {LOST_LINKS_TEXT} {sorted(self._lost_peers)}"
         )
 
     async def _monitor_links(self) -> None:

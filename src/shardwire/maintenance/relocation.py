@@ -127,9 +127,13 @@ class _Relocation:
 
     def _list_sources(self, holders: tuple[int, ...], target: int | None = None) -> tuple[int, ...]:
         """A drain copies the objects of an open write to a node that no manifest lists."""
-        directory = self._context.directory
-        members = filter(None, map(directory.get_member, {*holders} - self._request.excluded_nodes))
-        if self._request.is_background or not all(member.is_draining for member in members):
+        if self._request.is_background:
+            return holders
+        directory, excluded_nodes = self._context.directory, self._request.excluded_nodes
+        # A commit also excludes silent nodes that are not reported as failed.
+        holders = tuple(sorted(holders, key=excluded_nodes.__contains__))
+        members = filter(None, map(directory.get_member, {*holders} - excluded_nodes))
+        if not all(member.is_draining for member in members):
             return holders
         live_nodes = (member.node for member in directory.list_members() if member.is_alive)
         return (*holders, *(node for node in live_nodes if node not in (*holders, target)))
