@@ -21,10 +21,9 @@ from shardwire.errors import NodeUnreachableError, OverloadedError, ShardwireErr
 from shardwire.management.releases import (
     OTHER_PROTOCOL,
     check_release,
-    elect_release,
+    elect_running_release,
     get_own_release,
     is_version_mismatch,
-    load_recorded_release,
 )
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Empty
@@ -46,6 +45,8 @@ class _ProbeResult(Enum):
     # The target's host or the witness answered, so this node's own network works.
     FAILED = auto()
     SILENT = auto()
+    # The target answered this node, with another release than most running nodes.
+    OUTVOTED = auto()
 
 
 def select_successors(members: Sequence[Member], node: int, count: int) -> list[Member]:
@@ -80,6 +81,12 @@ class FailureDetector:
         self._successors_revision = -1
 
     async def ping_node(self, address: NodeAddress) -> Empty:
+        if await self._is_outvoted(address):
+            raise NodeUnreachableError(f"node {address.node} runs another release than most nodes")
+        return Empty()
+
+    async def _is_outvoted(self, address: NodeAddress) -> bool:
+        """Raise NodeUnreachableError if the node does not answer."""
         start_time = time.monotonic()
         try:
             release = await self._context.rpc.call_control(
@@ -91,14 +98,10 @@ class FailureDetector:
             release = OTHER_PROTOCOL
         self._timeout.record_latency(time.monotonic() - start_time)
         own_release = get_own_release(self._context)
-        if release == own_release:
-            return Empty()
-        recorded = await load_recorded_release(self._context)
-        if await elect_release(self._context, recorded, counts_silent_nodes=False) == own_release:
-            message = f"node {address.node} runs {release}, but most nodes run {own_release}"
-            logger.error("%s", message)
-            raise NodeUnreachableError(message)
-        return Empty()
+        if release == own_release or (await elect_running_release(self._context))[0] != own_release:
+            return False
+        logger.error("node %d runs %s, but most nodes run %s", address.node, release, own_release)
+        return True
 
     async def probe_successors(self) -> None:
         membership = self._membership
@@ -178,9 +181,14 @@ class FailureDetector:
 
     async def _probe_member(self, member: Member) -> bool:
         """Return True after reporting `member` as dead."""
-        if await self._run_probe(member.address) is _ProbeResult.ALIVE:
+        first_result = await self._run_probe(member.address)
+        if first_result is _ProbeResult.ALIVE:
             self._silent_probe_count = 0
             return False
+        if first_result is _ProbeResult.OUTVOTED:
+            # All nodes have voted, and a witness with the target's release would find it healthy.
+            await self._membership.report_failure(member)
+            return True
         candidates = [
             other
             for other in self._membership.list_members()
@@ -224,7 +232,8 @@ class FailureDetector:
     async def _send_probe(self, address: NodeAddress, witness: Member | None) -> _ProbeResult:
         try:
             if witness is None:
-                await self.ping_node(address)
+                if await self._is_outvoted(address):
+                    return _ProbeResult.OUTVOTED
             else:
                 await self._context.rpc.call_control(
                     witness.address,

@@ -52,9 +52,7 @@ async def _fetch_release(context: ControlContext, member: Member) -> Release | N
         return OTHER_PROTOCOL if is_version_mismatch(error) else None
 
 
-async def elect_release(
-    context: ControlContext, recorded: Release | None, *, counts_silent_nodes: bool = True
-) -> Release:
+async def elect_release(context: ControlContext, recorded: Release | None) -> Release:
     """Return the most common release among a sample of the running nodes and this one.
 
     Replacing the `recorded` release takes a vote of all nodes.
@@ -64,7 +62,7 @@ async def elect_release(
         others = random.sample(others, min(len(others), _SAMPLE_SIZE))
     answers = await asyncio.gather(*(_fetch_release(context, member) for member in others))
     silent_votes = Counter[Release]()
-    if recorded is not None and counts_silent_nodes:
+    if recorded is not None:
         pairs = zip(others, answers, strict=True)
         silent_votes[recorded] = sum(member.is_alive and answer is None for member, answer in pairs)
     return _select_release(context, Counter(filter(None, answers)), silent_votes, recorded)
@@ -86,17 +84,23 @@ def _select_release(
     return max(counts, key=get_rank)
 
 
+async def elect_running_release(context: ControlContext) -> tuple[Release, list[Member]]:
+    """Return the most common release among all nodes that answer, and the members that do not."""
+    others = [m for m in context.membership.list_members() if m.node != context.config.node]
+    answers = await asyncio.gather(*(_fetch_release(context, member) for member in others))
+    votes, recorded = Counter(filter(None, answers)), await _load_recorded_release(context)
+    silent = [member for member, answer in zip(others, answers, strict=True) if answer is None]
+    return _select_release(context, votes, Counter(), recorded), silent
+
+
 async def list_silent_voters(context: ControlContext) -> list[int]:
     """Return the silent nodes that keep this node out, or raise if the running ones do."""
     if (refusal := context.server.refusal) is None:
         return []
-    others = [m for m in context.membership.list_members() if m.node != context.config.node]
-    answers = await asyncio.gather(*(_fetch_release(context, member) for member in others))
-    votes, recorded = Counter(filter(None, answers)), await load_recorded_release(context)
-    if _select_release(context, votes, Counter(), recorded) != get_own_release(context):
+    release, silent_members = await elect_running_release(context)
+    if release != get_own_release(context):
         raise NodeUnreachableError(refusal)
-    pairs = zip(others, answers, strict=True)
-    return [member.node for member, answer in pairs if member.is_alive and answer is None]
+    return [member.node for member in silent_members if member.is_alive]
 
 
 async def accept_release(context: ControlContext) -> None:
@@ -110,7 +114,7 @@ def is_version_mismatch(error: ShardwireError) -> bool:
 
 async def check_release(context: ControlContext) -> bool:
     """Return whether this node may join. Otherwise it refuses users, who then try another node."""
-    recorded = await load_recorded_release(context)
+    recorded = await _load_recorded_release(context)
     release, refusal = await elect_release(context, recorded), None
     if release != get_own_release(context):
         refusal = (
@@ -133,7 +137,7 @@ async def check_release(context: ControlContext) -> bool:
     return refusal is None
 
 
-async def load_recorded_release(context: ControlContext) -> Release | None:
+async def _load_recorded_release(context: ControlContext) -> Release | None:
     """Read the backend directly, because silent nodes also keep the catalog unconfirmed."""
     with suppress(CatalogUnavailableError):
         for entry in (await context.catalog.backend.read([KeyRange(_RELEASE_KEY)])).ranges[0]:
