@@ -51,3 +51,21 @@ def test_retry_of_unaccepted_refresh_keeps_rows_of_later_refresh(has_trigger):
             mother.write("events", {"time": times[-1:]}, mode="append")
         capture_error(lambda: lab.refresh("events", transfer_id="older").wait(30))
         assert lab.describe("events").row_count >= expected_row_count
+
+
+def test_retried_refresh_keeps_rows_of_later_first_pull(has_trigger):
+    """BC1, T13. In the control, the later pull replaces the array instead of following a drop."""
+    with shardwire.LocalPlatform({"mother": 1, "lab": 1}, node_memory_bytes=64 << 20) as platform:
+        mother, lab = platform.connect("mother"), platform.connect("lab")
+        times = [datetime.now(UTC) + timedelta(seconds=index / 10) for index in range(3000)]
+        mother.write("events", {"time": times})
+        lab.pull("mother", "events", where="time <= now()").wait(30)
+        platform.get_node("mother", 0).kill()
+        assert capture_error(lambda: lab.refresh("events", transfer_id="older", stall_timeout=2))
+        platform.get_node("mother", 0).start()
+        if has_trigger:
+            lab.drop("events")
+        later = lab.pull("mother", "events", where="time <= now()", replace=not has_trigger)
+        expected_row_count = later.wait(30).row_count
+        capture_error(lambda: lab.refresh("events", transfer_id="older").wait(30))
+        assert lab.describe("events").row_count >= expected_row_count

@@ -303,7 +303,7 @@ class TransferService:
                 start_revision=previous.start_revision,
                 source_revision=previous.source_revision,
             )
-        elif spec.replace:
+        elif spec.replace or reads_clock(spec.where):
             record = replace(record, start_revision=await context.catalog.get_revision())
         intents = build_change_intents(previous, record)
         event = context.audit.build_event(
