@@ -2,16 +2,29 @@
 
 - **Found by:** A model that tested the fixes of recovery.
 - **Symptom:** The stale node started first and took 20 writes. The acknowledged array was then gone
-  on both.
-- **Cause:** One of two nodes is a quorum, and the returning node compares only revision numbers.
+  on both. After the first fix, an array that both histories had changed kept the rows of one.
+- **Cause:** One of two nodes is a quorum, and the returning node compared only revision numbers.
+  The merge then let the higher revision win each key, although both histories use the same numbers.
 - **Fix:** Every commit overwrites one of its node's writer slots in etcd. A returning node compares
-  them with its last commit, and fences a catalog that lacks it. `recover --force` then merges the
-  logs and checkpoints of both histories, and lists every array as unverified. Until that node
-  returns, the stale one serves the copy: it cannot distinguish this from the loss of one machine,
-  which it must survive.
-- **Failed attempts:** None.
+  them with its last commit, and fences a catalog that lacks it. `recover --force` merges the logs,
+  the checkpoints and the restored etcd's contents, and lists every array as unverified. It keeps
+  every version from after the fork whose retirement no node knows. One keeps the array's name, and
+  each other one becomes `NAME@fork-ID`. Such arrays share objects, so collection and the intent of
+  repair treat them as one. XO4's markers give the fork's revision.
+- **What remains:** Until the other node returns, the stale one serves the copy. No test on that node
+  can prevent this. Compare a run in which node 0 commits after the copy and the copy is restored,
+  with one in which node 0 and etcd crash at the moment of the copy. Node 1 has the same state and
+  finds the same bytes in etcd's directory, so it sees the same cluster ID, member ID, raft term and
+  leases. The second run is the loss of one machine, after which it must serve. Only a third voter
+  distinguishes them. A restore by `etcdutl` resets the raft index and so could be detected, but a
+  copied directory could not; that partial check was not built.
+- **Rejected fix:** Concatenating the appends of both histories. That is exact only if neither
+  deleted or updated rows. Truncated logs do not show this, appends rewrite the last shard's
+  manifest, and compaction can discard row lineage. No order would match both histories' reads.
 - **Tests:** `test_two_nodes_refuse_older_etcd_copy`,
-  `test_forced_recovery_merges_checkpoints_of_both_histories`. The expected failure
-  `test_array_keeps_appends_of_both_histories` shows what remains open.
-- **Cost:** One more read in each confirmation, and two more fields in `catalog-state`. An array
-  that both histories changed keeps only the change with the higher revision.
+  `test_forced_recovery_merges_checkpoints_of_both_histories`,
+  `test_recovery_keeps_both_versions_of_an_array`,
+  `test_recovery_reads_history_of_silent_node_from_etcd` and `tests/cluster/test_forks.py`. The
+  expected failure `test_array_keeps_appends_of_both_histories` shows what remains.
+- **Cost:** One more read in each confirmation, and two more fields in `catalog-state`. Recovery
+  reads the whole old copy. An array and its forks are repaired one at a time.

@@ -78,7 +78,6 @@ def test_replacement_on_host_of_removed_node_keeps_catalog(create_cluster, has_t
         assert capture_error(client.list_arrays) is None
 
 
-@pytest.mark.xfail(reason="XO4: a checkpoint records no drop", raises=AssertionError, strict=True)
 @with_control
 def test_merge_of_histories_keeps_drop(create_cluster, has_trigger):
     """XO4 (O16): a checkpoint cannot show that only its history has dropped an array."""
@@ -138,3 +137,60 @@ def test_array_keeps_appends_of_both_histories(create_cluster, has_trigger):
         if has_trigger:
             client.recover_catalog(force=True)
         assert client.read("events").read_all()["id"].to_pylist() == ([1] if error else [1, 2])
+
+
+def read_ids(client, name):
+    return client.read(name).read_all()["id"].to_pylist()
+
+
+def test_recovery_keeps_both_versions_of_an_array(create_cluster):
+    """FS3 (O16): both histories append to one array, and both create another one."""
+    cluster = create_cluster(2)
+    cluster.stop_node(1)
+    with cluster.connect() as client:
+        client.write("events", {"id": [0]}, replicas=1)
+    copy_etcd_data(cluster)
+    with cluster.connect() as client:
+        client.write("events", {"id": [1]}, mode="append")
+        client.write("created", {"id": [3]}, replicas=1)
+    for key in ("etcd", 0):
+        cluster.kill_process(key)
+    restore_etcd_data(cluster)
+    cluster.start_etcd()
+    cluster.start_nodes(1)
+    with cluster.connect() as client:
+        client.write("events", {"id": [2]}, mode="append")
+        client.write("created", {"id": [4]}, replicas=1)
+    cluster.start_nodes(0)
+
+    with cluster.connect_to_node(0, timeout=20) as client:
+        report = client.recover_catalog(force=True)
+        rows = {name: read_ids(client, name) for name in client.list_arrays()}
+
+    assert sorted(rows.values()) == [[0, 1], [0, 2], [3], [4]], rows
+    assert sorted(report.forked_arrays.values()) == ["created", "events"]
+    assert rows.keys() == {"created", "events", *report.forked_arrays}
+
+
+def test_recovery_reads_history_of_silent_node_from_etcd(create_cluster):
+    """FS3 (O16): only the restored etcd can show the second history."""
+    cluster = create_cluster(2)
+    cluster.stop_node(1)
+    copy_etcd_data(cluster)
+    with cluster.connect() as client:
+        for _ in range(20):
+            client.write("first", {"id": [1]}, replicas=1, mode="replace")
+    for key in ("etcd", 0):
+        cluster.kill_process(key)
+    restore_etcd_data(cluster)
+    cluster.start_etcd()
+    cluster.start_nodes(1)
+    with cluster.connect() as client:
+        client.write("second", {"id": [2]}, replicas=1)
+    cluster.stop_node(1)
+    cluster.start_nodes(0)
+
+    with cluster.connect_to_node(0, timeout=20) as client:
+        assert client.recover_catalog(force=True).arrays == ["first", "second"]
+        cluster.start_nodes(1)
+        assert read_ids(client, "second") == [2]

@@ -8,6 +8,7 @@ intents/ID           an open writer; its blocks are kept for as long as this key
 garbage-announced    rewritten to make every node collect soon; only a hint
 """
 
+import hashlib
 from collections.abc import Sequence
 
 from cachetools import LRUCache
@@ -18,6 +19,7 @@ from shardwire.arrays.version_records import PartKeys, decode_version, encode_ve
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
 from shardwire.errors import CorruptDataError
+from shardwire.limits import MAX_NAME_LENGTH
 from shardwire.model import Shard, Version
 
 ARRAY_PREFIX = "arrays/"
@@ -29,6 +31,10 @@ ANNOUNCE_GARBAGE = Transaction(puts={GARBAGE_KEY: b""})
 
 # How long a retired version stays readable without a pin.
 RETIREMENT_GRACE_SECONDS = 2.0
+
+_FORK_SEPARATOR = "@fork-"
+_FORK_ID_LENGTH = 12
+_MAX_BASE_NAME_LENGTH = MAX_NAME_LENGTH - len(_FORK_SEPARATOR) - _FORK_ID_LENGTH
 
 
 class ArrayPointer(Struct, frozen=True):
@@ -76,6 +82,20 @@ def get_retired_key(array: str, version_id: str) -> str:
 
 def get_intent_key(intent_id: str) -> str:
     return INTENT_PREFIX + intent_id
+
+
+def get_base_name(array: str) -> str:
+    """Return what an array's name has in common with its forks. Only these share object IDs."""
+    name = array.partition(_FORK_SEPARATOR)[0]
+    if len(name) <= _MAX_BASE_NAME_LENGTH:
+        return name
+    digest = hashlib.sha256(name.encode()).hexdigest()[:_FORK_ID_LENGTH]
+    return name[: _MAX_BASE_NAME_LENGTH - _FORK_ID_LENGTH] + digest
+
+
+def build_fork_name(array: str, version_id: str) -> str:
+    """Return the name under which recovery keeps a second history's version of `array`."""
+    return get_base_name(array) + _FORK_SEPARATOR + version_id[-_FORK_ID_LENGTH:]
 
 
 def get_known_state(catalog: Catalog, name: str) -> ArrayState:

@@ -82,6 +82,11 @@ def get_part_keys(value: bytes) -> PartKeys | None:
     return decode_record(value, _RecordKeys).parts
 
 
+def rename_version_record(value: bytes, array: str) -> bytes:
+    """A transfer replicates only the array that it names, so repair takes over from it."""
+    return encode_record(replace(decode_record(value, _Record), array=array, pending_transfer=None))
+
+
 def encode_version(key: str, version: Version, existing: PartKeys | None) -> dict[str, bytes]:
     """Return the values to write. The transaction must compare a record that has `existing`."""
     is_small = _count_holders(version.shards) <= _MAX_WHOLE_RECORD_BYTES

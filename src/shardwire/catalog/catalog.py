@@ -47,10 +47,14 @@ from shardwire.catalog.state_files import (
 )
 from shardwire.errors import CatalogUnavailableError, CorruptDataError, OutcomeUnknownError
 from shardwire.limits import check_limit
+from shardwire.model import generate_id
 
-# etcd's default limits (128 operations, 1.5 MiB), less room for the epoch and the writer slot.
+# etcd's default limits (128 operations, 1.5 MiB), less room for the keys that `commit` adds.
 MAX_OPERATION_COUNT = 120
 MAX_TRANSACTION_BYTES = 1_400_000
+# RANDOM_ID: a revision that a node accepted as current although a member did not answer. If that
+# member had later commits, only one of the two histories has the key. Only recovery deletes it.
+MARKER_PREFIX = "history-markers/"
 # Requests supply parts of keys. The longest valid key has a few names.
 _MAX_KEY_LENGTH = 4096
 _STATE_FILE = "catalog-state"
@@ -76,6 +80,9 @@ class ContinuityCheck(Protocol):
 
     # The nodes for lack of whose answers the latest check failed.
     silent_nodes: list[int]
+    # None if no member was missing from the latest check that passed. Otherwise, an upper bound
+    # on the revisions that the missing members are known to share with the backend.
+    max_shared_revision: float | None
 
     def is_required(self) -> bool:
         """Return whether the backend may have been replaced since the last read."""
@@ -131,6 +138,8 @@ class Catalog:
         self.is_identity_provisional = False
         self._rolled_back_identity: Identity | None = None
         self.fork_revision = state.fork_revision
+        # The history marker that the next commit writes, if there is one.
+        self._pending_marker: dict[str, bytes] = {}
         self.commit_log = self._open_commit_log()
 
     @classmethod
@@ -282,7 +291,10 @@ class Catalog:
                         self._rolled_back_identity, self.fork_revision = identity, fork_revision
                         await self.save_state()
                         continue
-                    known_revision, check = await check.fetch_latest_revision(), None
+                    known_revision = await check.fetch_latest_revision()
+                    if (bound := check.max_shared_revision) is not None:
+                        self._prepare_marker(int(min(snapshot.revision, bound)))
+                    check = None
                     self._latest_revision = max(self._latest_revision, known_revision)
                     continue
                 self._epoch_revision = entries[0].revision - identity.revision_offset
@@ -316,10 +328,16 @@ class Catalog:
                     f"{found and found.epoch} at revision {snapshot.revision}. "
                     f"The nodes keep their data; {remedy}"
                 )
-            self.identity = found
+            self.identity, self._pending_marker = found, {}
             if found.cluster_uuid != identity.cluster_uuid:
                 self.commit_log = self._open_commit_log()
             await self.save_state()
+
+    def _prepare_marker(self, revision: int) -> None:
+        """The key is new, because a commit of unknown outcome may have written the pending one."""
+        pending = [decode_record(value, int) for value in self._pending_marker.values()]
+        value = encode_record(min([revision, *pending]))
+        self._pending_marker = {MARKER_PREFIX + generate_id(): value}
 
     async def _synchronize_backend(self) -> None:
         try:
@@ -357,7 +375,9 @@ class Catalog:
         # A revision from an earlier epoch becomes negative, and so matches no key.
         expected = {key: value and value - offset for key, value in transaction.expected.items()}
         expected[self.identity.epoch_key] = self._epoch_revision
-        identity = self.identity
+        identity, marker = self.identity, self._pending_marker
+        if marker:
+            transaction |= Transaction(puts=marker)
         proposal = await log.append_proposal(transaction, self._latest_revision)
         report_outcome = partial(self._record_late_outcome, transaction, proposal, offset)
         try:
@@ -382,6 +402,8 @@ class Catalog:
             )
         log.append_outcome(proposal.id, revision + offset)
         self._record_commit(revision + offset, is_own=True)
+        if marker is self._pending_marker:
+            self._pending_marker = {}
         transaction.report_commit()
         if self.copy_commit is not None:
             await self.copy_commit(replace(proposal, revision=revision + offset))

@@ -72,6 +72,10 @@ def recover_catalog(arguments: argparse.Namespace) -> None:
         "Nodes without a complete commit log": list(map(str, report.missing_nodes)),
     }
     lines = [f"{label}: {', '.join(names) or 'none'}" for label, names in rows.items()]
+    lines += [
+        f"Two histories changed {name}. The other version is in {fork_name}."
+        for fork_name, name in report.forked_arrays.items()
+    ]
     if report.missing_nodes:
         lines.append("An array that only those nodes knew of is in none of these lists.")
     print_result(arguments, report, "\n".join(lines))

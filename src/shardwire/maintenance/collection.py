@@ -18,7 +18,7 @@ from functools import cache
 from msgspec.structs import replace
 
 from shardwire.arrays.expiry import RETIREMENT_DELAY_SECONDS
-from shardwire.arrays.records import GARBAGE_KEY, RETIREMENT_GRACE_SECONDS
+from shardwire.arrays.records import GARBAGE_KEY, RETIREMENT_GRACE_SECONDS, get_base_name
 from shardwire.catalog.backend import KeyRange
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
@@ -183,7 +183,7 @@ class CollectionLoop:
                     selections.get(key),
                     key in snapshot.pins,
                     key in snapshot.retired_keys,
-                    record.version.array,
+                    get_base_name(record.version.array),
                 )
                 for key, record in sorted(snapshot.records.items())
                 if self._local_shards[record]

@@ -6,7 +6,7 @@ from contextlib import suppress
 from enum import IntEnum
 from typing import TypeVar
 
-from shardwire.arrays.records import Intent, build_close_intent, get_intent_key
+from shardwire.arrays.records import Intent, build_close_intent, get_base_name, get_intent_key
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT
 from shardwire.cluster.membership import CHANGE_KEY
@@ -49,7 +49,7 @@ def get_copy_intent_id(array: str) -> str:
     An object has one intent tag. With separate IDs, a delayed request from an aborted operation
     could take a copy out of the protection of a later one.
     """
-    return f"repair/{array}"
+    return f"repair/{get_base_name(array)}"
 
 
 async def has_running_repair(catalog: Catalog) -> bool:
@@ -74,7 +74,12 @@ class ExclusiveIntent:
         while True:
             entry = await self._catalog.get(self._key)
             other = decode_record(entry.value, _HeldIntent) if entry else own
-            is_same_holder = (other.priority, other.holder) == (own.priority, own.holder)
+            # An array and its forks share the ID of their copy intent.
+            is_same_holder = (other.priority, other.holder, other.array) == (
+                own.priority,
+                own.holder,
+                own.array,
+            )
             if other.priority >= own.priority and not is_same_holder:
                 raise OverloadedError(f"another operation holds intent {self.id!r}")
             expected = {self._key: entry.revision if entry else ABSENT}

@@ -5,6 +5,7 @@ newer. So a node that starts, or has lost contact with etcd, first asks what the
 """
 
 import asyncio
+import math
 import time
 from contextlib import suppress
 from functools import cache
@@ -64,6 +65,7 @@ class PeerContinuityCheck:
         self._acceptance_deadline = 0.0
         # The nodes for lack of whose answers the latest survey failed.
         self.silent_nodes: list[int] = []
+        self.max_shared_revision: float | None = None
 
     def is_required(self) -> bool:
         catalog = self._context.catalog
@@ -113,11 +115,14 @@ class PeerContinuityCheck:
         announcements = {
             entry.key: entry async for entry in scan_entries(read, _ANNOUNCEMENT_PREFIX, False)
         }
+        member_revision, has_announcement = 0, False
         async for entry in scan_entries(read, MEMBER_PREFIX, False):
+            member_revision = max(member_revision, entry.revision + identity.revision_offset)
             member = decode_record(entry.value, Member)
             announcement = announcements.get(f"{_ANNOUNCEMENT_PREFIX}{member.node}")
             if announcement and announcement.revision > entry.revision:
                 member = replace(member, address=decode_record(announcement.value, NodeAddress))
+                has_announcement = True
             if member.node == context.config.node:
                 has_moved = member.address != context.config.address
             if context.membership.detect_removal(member):
@@ -154,6 +159,12 @@ class PeerContinuityCheck:
                 await self._announce_address()
             raise self._build_silence_error()
         self.silent_nodes = []
+        expected = [*sample, *(member for member in others if not member.is_alive)]
+        if self._is_local or all(member.node in states for member in expected):
+            self.max_shared_revision = None
+        else:
+            # Announcements advance an old copy's revision before any node accepts that copy.
+            self.max_shared_revision = member_revision if has_announcement else math.inf
         revisions = [state.latest_revision for state in states.values()]
         unconfirmed = [state.logged_revision for state in states.values() if not state.is_confirmed]
         # Announcements also advance an old copy's revision, so they alone prove nothing. A revision

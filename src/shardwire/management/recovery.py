@@ -15,10 +15,16 @@ from msgspec.structs import replace
 
 from shardwire.arrays import records
 from shardwire.arrays.pins import PIN_PREFIX, Pin
-from shardwire.arrays.version_records import get_part_keys
+from shardwire.arrays.version_records import PART_PREFIX, get_part_keys
 from shardwire.catalog import Catalog, decode_record, encode_record
-from shardwire.catalog.backend import KeyRange, scan_entries
-from shardwire.catalog.catalog import get_fork_key
+from shardwire.catalog.backend import (
+    INTERNAL_PREFIX,
+    KeyRange,
+    get_prefix_stop,
+    scan_entries,
+    scan_range,
+)
+from shardwire.catalog.catalog import MARKER_PREFIX, get_fork_key
 from shardwire.catalog.checkpoint import CatalogCheckpoint, load_checkpoint
 from shardwire.catalog.commit_log import LogContents, Proposal
 from shardwire.catalog.identity import MEMBER_PREFIX, Identity, get_revision_offset
@@ -35,6 +41,7 @@ from shardwire.errors import (
     NodeUnreachableError,
     OutcomeUnknownError,
 )
+from shardwire.management import forks
 from shardwire.management.checkpoints import request_checkpoint
 from shardwire.management.commit_mirror import RECORD_PREFIXES
 from shardwire.management.continuity import get_continuity_check, inspect_backend
@@ -63,17 +70,18 @@ class NodeBackup(Struct, frozen=True):
     fork_revision: int = -1
     # By key, for the checkpoint's newest entries.
     entry_revisions: dict[str, int] = {}
+    # The checkpoint's history markers.
+    markers: CatalogCheckpoint = CatalogCheckpoint()
 
 
 class ChangesRequest(Struct, frozen=True):
-    fork_revision: int
+    """Selects the entries after `revision`, the array pointers, and the other version parts."""
+
+    revision: int
+    known_part_keys: frozenset[str]
 
 
-class CheckpointChanges(Struct, frozen=True):
-    commits: list[Proposal]
-
-
-LIST_CHANGES = Endpoint("cluster.list_changes", ChangesRequest, CheckpointChanges, Access.NODE)
+LIST_CHANGES = Endpoint("cluster.list_changes", ChangesRequest, CatalogCheckpoint, Access.NODE)
 GET_BACKUP = Endpoint("cluster.get_backup", Empty, NodeBackup, Access.NODE)
 RESTORE_CATALOG = Endpoint("cluster.restore_catalog", RecoveryRequest, RecoveryReport, Access.NODE)
 
@@ -86,6 +94,10 @@ class _Evidence:
     # Where each node answered. `backups` omits those that lost their state.
     addresses: dict[int, NodeAddress] = field(default_factory=dict)
     backups: dict[int, NodeBackup] = field(default_factory=dict)
+    fork: forks.Fork | None = None
+
+    def list_proposals(self) -> list[Proposal]:
+        return [proposal for backup in self.backups.values() for proposal in backup.log.proposals]
 
     def add_members(self, members: Iterable[Member]) -> None:
         for member in members:
@@ -135,17 +147,19 @@ class CatalogRecovery:
             catalog.latest_revision if math.isfinite(catalog.get_read_age()) else None,
             catalog.fork_revision,
             {entry.key: entry.revision for entry in entries[-_COMPARED_ENTRY_COUNT:]},
+            forks.select_markers(checkpoint),
         )
 
-    async def list_changes(self, request: ChangesRequest, caller: Caller) -> CheckpointChanges:
+    async def list_changes(self, request: ChangesRequest, caller: Caller) -> CatalogCheckpoint:
         checkpoint = await load_checkpoint(self._context.catalog)
-        return CheckpointChanges(
-            [
-                Proposal(generate_id(), 0, {entry.key: entry.value}, [], entry.revision)
-                for entry in checkpoint.entries
-                if entry.revision > request.fork_revision
-            ]
+        entries = (
+            entry
+            for entry in checkpoint.entries
+            if entry.revision > request.revision
+            or entry.key.startswith(records.ARRAY_PREFIX)
+            or (entry.key.startswith(PART_PREFIX) and entry.key not in request.known_part_keys)
         )
+        return CatalogCheckpoint(checkpoint.revision, tuple(entries))
 
     async def _merge_histories(
         self, checkpoint: CatalogCheckpoint, evidence: _Evidence, lost_identity: Identity
@@ -154,7 +168,8 @@ class CatalogRecovery:
 
         A checkpoint has only one of them, so it covers no revision after the fork.
         """
-        snapshot = await self._context.catalog.backend.read([KeyRange(get_fork_key(lost_identity))])
+        backend, offset = self._context.catalog.backend, lost_identity.revision_offset
+        snapshot = await backend.read([KeyRange(get_fork_key(lost_identity))])
         revisions = [decode_record(entry.value, int) for entry in snapshot.ranges[0]]
         revisions += [backup.fork_revision for backup in evidence.backups.values()]
         entry_revisions = {entry.key: entry.revision for entry in checkpoint.entries}
@@ -162,18 +177,32 @@ class CatalogRecovery:
             _infer_fork_revision(backup, checkpoint.revision, entry_revisions)
             for backup in evidence.backups.values()
         ]
-        if not (revisions := [each for each in revisions if each >= lost_identity.revision_offset]):
+        old_copy = await _read_old_copy(self._context.catalog, lost_identity)
+        markers = [old_copy, *(backup.markers for backup in evidence.backups.values())]
+        commits = evidence.list_proposals()
+        if (marked_revision := forks.find_marked_fork(markers, commits, offset)) is not None:
+            revisions.append(marked_revision)
+        elif forks.has_duplicate_revision(commits, offset):
+            revisions.append(offset)
+        if not (revisions := [each for each in revisions if each >= offset]):
             return checkpoint
-        request = ChangesRequest(min(revisions))
+        part_keys = frozenset(key for key in entry_revisions if key.startswith(PART_PREFIX))
+        request = ChangesRequest(min(checkpoint.revision, *revisions), part_keys)
+        checkpoints = [checkpoint, old_copy]
         for node, backup in evidence.backups.items():
             changes = await self._context.rpc.call_control(
                 evidence.addresses[node], LIST_CHANGES, request, timeout=_BACKUP_TIMEOUT_SECONDS
             )
-            proposals = [*backup.log.proposals, *changes.commits]
+            checkpoints.append(changes)
             # The histories can conflict, so no log proves that the result is current.
-            log = replace(backup.log, start_revision=None, proposals=proposals)
-            evidence.backups[node] = replace(backup, log=log)
-        return replace(checkpoint, revision=min(checkpoint.revision, request.fork_revision))
+            evidence.backups[node] = replace(backup, log=replace(backup.log, start_revision=None))
+        # A silent node may have the only marker of a fork at a lower revision.
+        has_all_markers = evidence.list_required_nodes() <= evidence.backups.keys()
+        if marked_revision is not None and has_all_markers:
+            evidence.fork = forks.Fork(marked_revision, True, checkpoints)
+        else:
+            evidence.fork = forks.Fork(min(revisions), False, checkpoints)
+        return replace(checkpoint, revision=request.revision)
 
     def _list_principal_commits(self) -> list[Proposal]:
         """A change to a principal reaches the live nodes before it is acknowledged."""
@@ -296,6 +325,22 @@ class CatalogRecovery:
         return evidence
 
 
+async def _read_old_copy(catalog: Catalog, lost_identity: Identity) -> CatalogCheckpoint:
+    """If the backend holds a copy of the lost catalog, return it. Its nodes may be silent."""
+    found = await inspect_backend(catalog)
+    if found is None or replace(found.identity, is_restoring=False) != lost_identity:
+        return CatalogCheckpoint()
+    # The first page is small, because values can be large.
+    keys = KeyRange("", get_prefix_stop(""), limit=1)
+    entries = [
+        replace(entry, revision=entry.revision + lost_identity.revision_offset)
+        async for entry in scan_range(catalog.backend.read, keys)
+        if not entry.key.startswith(INTERNAL_PREFIX)
+    ]
+    # The backend's own revision also counts the writes that fenced it.
+    return CatalogCheckpoint(max((entry.revision for entry in entries), default=0), tuple(entries))
+
+
 def _list_recorded_members(checkpoint: CatalogCheckpoint, log: LogContents) -> list[Member]:
     writes = [(entry.key, entry.value, entry.revision) for entry in checkpoint.entries] + [
         (key, value, proposal.revision)
@@ -350,9 +395,16 @@ def _plan_recovery(
     }
     missing_nodes = sorted(evidence.list_required_nodes() - complete_nodes)
     observations = [backup.observed_revision for backup in evidence.backups.values()]
+    proposals, fork = evidence.list_proposals(), evidence.fork
+    changes = [
+        Proposal(generate_id(), 0, {entry.key: entry.value}, [], entry.revision)
+        for each in (fork.checkpoints if fork else ())
+        for entry in each.entries
+        if entry.revision > checkpoint.revision
+    ]
     replay = replay_proposals(
         checkpoint,
-        [proposal for log in logs.values() for proposal in log.proposals],
+        [*proposals, *changes],
         get_record_meaning,
         None if missing_nodes or None in observations else max(filter(None, observations)),
     )
@@ -362,7 +414,12 @@ def _plan_recovery(
         if log.truncation.checkpoint_revision > checkpoint.revision
         for name in log.truncation.array_names
     }
-    return reconcile_arrays(replay, missing_nodes, truncated_names)
+    forked_arrays: dict[str, str] = {}
+    if fork is not None:
+        replay, forked_arrays = forks.merge_arrays(replay, fork, proposals)
+    values, report = reconcile_arrays(replay, missing_nodes, truncated_names)
+    values = {key: value for key, value in values.items() if not key.startswith(MARKER_PREFIX)}
+    return values, replace(report, forked_arrays=forked_arrays)
 
 
 def _check_checkpoint(checkpoint: CatalogCheckpoint, evidence: _Evidence) -> None:
