@@ -1,13 +1,20 @@
-# FS5: Forced recovery does not name an array that no survivor saw (open)
+# FS5: Forced recovery does not name an array that no survivor saw
 
 - **Found by:** A model that tested the fixes of recovery.
-- **Symptom:** The report named the missing node, but not its array.
+- **Symptom:** The report named the missing node, but not its array. When that node returned, it
+  freed the array's rows.
 - **Cause:** The only other node was stopped during the commit, so it has no copy.
-- **Fix:** None is possible. The survivor's memory, disk and messages are the same whether or not the
-  write happened, and for any name, so no report can contain that name. Only refusing writes while
-  one of two nodes is down would prevent this, and the cluster must serve after that loss. Plain
-  `recover` refuses and names the missing node. The command's report now says that its lists can
-  omit such arrays.
+- **Fix:** Recovery leaves each silent node a record of the array changes that it knew. Before that
+  node frees a block, truncates its log or replaces its checkpoint, it compares them with the record,
+  and publishes each later version as `NAME@fork-ID`. The array's own name is not used, because users
+  have worked with the recovered state meanwhile.
+- **What remains:** The report cannot name the array. The survivor's memory, disk and messages are
+  the same whether or not the write happened, and for any name. Only refusing writes while one of two
+  nodes is down would prevent this, and the cluster must serve after that loss. Plain `recover`
+  refuses and names the missing node. The comparison uses revisions, so it can omit a version if the
+  silent node also wrote to an old copy of etcd (FS3) that was emptied before the recovery.
 - **Failed attempts:** None.
-- **Test:** `test_forced_recovery_names_array_without_commit_copy`, an expected failure.
-- **Cost:** None.
+- **Tests:** `test_returning_node_keeps_versions_that_recovery_missed`. The expected failure
+  `test_forced_recovery_names_array_without_commit_copy` shows what remains.
+- **Cost:** One key under `recovery-coverage/` for each silent node, until it returns. One more
+  catalog read for each checkpoint. A fork has lost rows where only other nodes held its blocks.

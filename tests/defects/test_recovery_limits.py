@@ -10,7 +10,7 @@ import pytest
 
 import shardwire
 from tests.defects import test_operator_procedures
-from tests.defects.support import capture_error, requires_etcd
+from tests.defects.support import capture_error, requires_etcd, wait_until
 from tests.defects.test_operator_procedures import with_control
 from tests.defects.test_operator_tools import EXECUTABLE, run_command
 
@@ -193,6 +193,33 @@ def test_forced_recovery_names_array_without_commit_copy(create_cluster, has_tri
         report = client.recover_catalog(force=True, timeout=15)
 
     assert "events" in {*report.arrays, *report.unverified_arrays}, report
+
+
+def test_returning_node_keeps_versions_that_recovery_missed(create_cluster):
+    """FS5: node 0 alone has an append and a new array, and misses the recovery."""
+    cluster = create_cluster(2)
+    with cluster.connect() as client:
+        client.write("unchanged", {"id": [0]})
+        client.write("appended", {"id": [1]}, replicas=1)
+    cluster.wait_for_checkpoint()
+    cluster.stop_node(1)
+    with cluster.connect_to_node(0) as client:
+        client.write("appended", {"id": [2]}, mode="append")
+        client.write("created", {"id": [3]}, replicas=1)
+    for key in ("etcd", 0):
+        cluster.kill_process(key)
+    shutil.rmtree(cluster.directory / "etcd-0" / "data")
+    cluster.start_etcd()
+    cluster.start_nodes(1)
+
+    with cluster.connect_to_node(1, timeout=20) as client:
+        assert client.recover_catalog(force=True).arrays == ["appended", "unchanged"]
+        cluster.start_nodes(0)
+        assert wait_until(lambda: len(client.list_arrays()) == 4, 20), client.list_arrays()
+        cluster.wait_until_healthy()
+        rows = [client.read(name).read_all()["id"].to_pylist() for name in client.list_arrays()]
+
+    assert rows == [[1], [1, 2], [3], [0]]
 
 
 @with_control

@@ -78,6 +78,7 @@ def recover_catalog(arguments: argparse.Namespace) -> None:
     ]
     if report.missing_nodes:
         lines.append("An array that only those nodes knew of is in none of these lists.")
+        lines.append("If such a node returns, it adds that array as NAME@fork-ID.")
     print_result(arguments, report, "\n".join(lines))
 
 

@@ -33,6 +33,7 @@ from shardwire.maintenance.messages import (
     StoreState,
     StoreWaitRequest,
 )
+from shardwire.maintenance.missed_commits import get_missed_commits
 from shardwire.maintenance.snapshot import CatalogSnapshot, VersionRecord, get_snapshot_reader
 from shardwire.model import Shard
 from shardwire.rpc.endpoint import Empty
@@ -152,7 +153,7 @@ class CollectionLoop:
             )
             if await catalog.get_revision(max_age) <= self._completed_revision:
                 return
-        snapshot = await get_snapshot_reader(catalog).read_snapshot()
+        snapshot = await self._read_snapshot()
         self._completed_revision = snapshot.revision
         if state.process_id != self._process_id:
             self._process_id, self._inherited_intents = state.process_id, snapshot.open_intents
@@ -165,6 +166,16 @@ class CollectionLoop:
             self._completed_request = request if response.is_complete else None
             self._missing_bytes = response.missing_bytes
             self._pass_completed.set()
+
+    async def _read_snapshot(self) -> CatalogSnapshot:
+        """Return a snapshot that has the versions which a recovery without this node missed."""
+        catalog = self._context.catalog
+        while True:
+            identity = catalog.identity
+            await get_missed_commits(self._context).publish_versions()
+            snapshot = await get_snapshot_reader(catalog).read_snapshot()
+            if catalog.identity == identity:
+                return snapshot
 
     def _build_request(self, state: StoreState, snapshot: CatalogSnapshot) -> CollectRequest:
         self._local_shards = {

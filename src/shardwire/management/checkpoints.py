@@ -12,6 +12,7 @@ from shardwire.cluster.members import Member
 from shardwire.cluster.messages import SAVE_CHECKPOINT
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
+from shardwire.maintenance.missed_commits import get_missed_commits
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Empty
 
@@ -52,6 +53,7 @@ class CheckpointScheduler:
         catalog = self._context.catalog
         await catalog.save_state()
         coverage = await load_coverage(catalog)
+        await get_missed_commits(self._context).publish_versions()
         await catalog.commit_log.truncate(*coverage, await list_array_names(catalog))
 
 

@@ -16,6 +16,7 @@ from shardwire.context import ControlContext
 from shardwire.errors import CatalogUnavailableError, DataUnavailableError
 from shardwire.maintenance.collection import get_collection_loop
 from shardwire.maintenance.losses.control import update_store_marker
+from shardwire.maintenance.missed_commits import get_missed_commits
 from shardwire.management.checkpoints import (
     CHECKPOINT_INTERVAL_SECONDS,
     TRUNCATION_INTERVAL_SECONDS,
@@ -169,6 +170,9 @@ def _start_checkpoints(context: ControlContext) -> None:
             raise DataUnavailableError(f"the disk of node {context.config.node} does not respond")
         # A slow checkpoint must not replace a later one, nor a hanging disk take many threads.
         async with lock:
+            # The read shows a recovery, which may have missed versions in the old checkpoint.
+            await context.catalog.get_revision()
+            await get_missed_commits(context).publish_versions()
             prefixes = PART_PREFIX, PIN_SLICE_PREFIX, REQUEST_PREFIX
             return messages.SavedCheckpoint(await save_checkpoint(context.catalog, prefixes))
 

@@ -41,6 +41,7 @@ from shardwire.errors import (
     NodeUnreachableError,
     OutcomeUnknownError,
 )
+from shardwire.maintenance.missed_commits import encode_coverage
 from shardwire.management import forks
 from shardwire.management.checkpoints import request_checkpoint
 from shardwire.management.commit_mirror import RECORD_PREFIXES
@@ -419,6 +420,9 @@ def _plan_recovery(
         replay, forked_arrays = forks.merge_arrays(replay, fork, proposals)
     values, report = reconcile_arrays(replay, missing_nodes, truncated_names)
     values = {key: value for key, value in values.items() if not key.startswith(MARKER_PREFIX)}
+    silent_nodes = evidence.list_required_nodes() - logs.keys()
+    # A node that has been silent since an earlier recovery keeps that one's record.
+    values = encode_coverage(replay, checkpoint.revision, silent_nodes) | values
     return values, replace(report, forked_arrays=forked_arrays)
 
 
