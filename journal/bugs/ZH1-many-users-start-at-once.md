@@ -13,10 +13,12 @@
   A pull counts toward XC6's limit for 10 s after its slot expires. A node renews eight queued pins
   at a time, after which 35 calls timed out. Neither wait is a stall while the source answers.
 - **Failed attempts:** Shared slots alone, with an immediate start for up to 16 users, still had 232
-  pulls streaming after 45 s, and an update took 14 s.
+  pulls streaming after 45 s, and an update took 14 s. With an immediate start for ten users, and
+  all slots of the first two, about 50 pulls started at once and few ended for 10 s. One of five runs
+  then did not commit all pulls within 75 s.
 - **Tests:** `test_many_users_share_the_slots_of_a_node`, `test_bursts_do_not_delay_another_user` and
   `test_pulls_of_many_users_wait_for_shared_slots` in `tests/transfer/test_pacing.py`, and
   `tests/defects/test_many_user_admission.py` with `--full-scale`.
 - **Cost:** If four or more users start pulls through one node at once, the third and later ones
-  share slots. With more than ten, even a user's only pull can wait for its turn. No limit covers a
+  share slots. With more than eight, even a user's only pull can wait for its turn. No limit covers a
   whole cluster.

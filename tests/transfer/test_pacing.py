@@ -130,7 +130,7 @@ def test_many_users_share_the_slots_of_a_node(user_count, interval_seconds):
 
     with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
         runner.run(run_burst())
-    assert max(counts) <= 20
+    assert max(counts) <= pacing.SHORT_QUEUE_LENGTH
 
 
 def test_bursts_do_not_delay_another_user():
@@ -140,7 +140,7 @@ def test_bursts_do_not_delay_another_user():
             pool.request_slot(f"user{index % burst_count}", 0)
         return sum(pool.request_slot("other", 0)[1].done() for _ in range(20))
 
-    counts = [asyncio.run(count_granted_slots(burst_count)) for burst_count in (1, 2, 3, 9)]
+    counts = [asyncio.run(count_granted_slots(burst_count)) for burst_count in (1, 2, 3, 7)]
     assert counts == [pacing.SLOT_COUNT, pacing.SLOT_COUNT, 1, 1]
 
 
@@ -158,8 +158,8 @@ def test_pulls_of_many_users_wait_for_shared_slots():
             addresses = platform.get_addresses("lab")
             return shardwire.connect(addresses=addresses, credentials=credentials)
 
-        with ThreadPoolExecutor(12) as pool:
-            *clients, waiting, expiring = pool.map(connect_user, range(12))
+        with ThreadPoolExecutor(10) as pool:
+            *clients, waiting, expiring = pool.map(connect_user, range(10))
         with throttle_transfers(mother, node_mbit=1):
             running = [c.pull("mother", "events", name=f"t{i}") for i, c in enumerate(clients)]
             wait_until(lambda: all(each.get_status().state == "streaming" for each in running))

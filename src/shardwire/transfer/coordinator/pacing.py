@@ -26,7 +26,7 @@ _LATENCY_SAMPLE_COUNT = 32
 # This many pulls may all run at once, whatever the workers' latency.
 SHORT_QUEUE_LENGTH = 16
 # A tenant's only pull does not wait, unless this many other tenants have or await a slot.
-MAX_IMMEDIATE_TENANT_COUNT = 8
+MAX_IMMEDIATE_TENANT_COUNT = 6
 # This many users at a time have their own pacers. All further users share one.
 DEDICATED_PACER_COUNT = 2
 
@@ -47,6 +47,10 @@ class StartPacer:
         self._added_slot_count = 0
         self._worker_latencies = deque([0.0], _LATENCY_SAMPLE_COUNT)
 
+    @property
+    def has_many_tenants(self) -> bool:
+        return len(set(self._tenants.values())) >= MAX_IMMEDIATE_TENANT_COUNT
+
     def count_starting_pulls(self) -> int:
         """Include recently expired slots, or a steady stream of pulls would never form a queue."""
         min_time = asyncio.get_running_loop().time() - MAX_SLOT_SECONDS
@@ -59,8 +63,7 @@ class StartPacer:
     def request_slot(self, tenant: Hashable) -> asyncio.Future[None]:
         """Return a future that is done once the pull may start."""
         slot = self._waiters.add_waiter(tenant)
-        tenants = set(self._tenants.values())
-        is_immediate = tenant not in tenants and len(tenants) < MAX_IMMEDIATE_TENANT_COUNT
+        is_immediate = tenant not in self._tenants.values() and not self.has_many_tenants
         if is_immediate or self._has_free_slot():
             self._grant_slot(slot)
         self._tenants[slot] = tenant
@@ -131,4 +134,7 @@ class PacerPool:
         if len(self._active_users) < DEDICATED_PACER_COUNT:
             self._active_users.add(user)
         pacer = self._user_pacers[user] if user in self._active_users else self._shared_pacer
+        if self._shared_pacer.has_many_tenants and pacer.count_starting_pulls():
+            # While many users wait, a dedicated pacer only starts one pull without a wait.
+            pacer = self._shared_pacer
         return pacer, pacer.request_slot((user, size_class))
