@@ -214,6 +214,9 @@ class _GrammarChecker:
     def _check_call(self) -> None:
         token, name = self._tokens[self._index], self._words[self._index]
         self._index += 2
+        # DuckDB prints the names that are also keywords in quotes.
+        if token.token_type is TokenType.IDENTIFIER and token.text.upper() in _ARGUMENT_COUNTS:
+            name = token.text.upper()
         if name == "CAST":
             self._check_expression()
             self._require_word("AS")
