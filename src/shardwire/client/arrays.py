@@ -15,6 +15,7 @@ from msgspec import Meta
 from shardwire.arrays import messages
 from shardwire.arrays.messages import ArrayRequest, MutationRequest, OpenReadRequest, WriteMode
 from shardwire.client.arguments import build_message, convert_argument, require_instance
+from shardwire.client.fork_guard import check_fork_imports
 from shardwire.client.session import Session
 from shardwire.client.subsets import build_subset
 from shardwire.errors import InvalidRequestError
@@ -44,6 +45,7 @@ class ArrayCommands:
             mode: "create" needs a new name, "append" an existing one; "replace" takes either.
             replicas: The number of copies. The default is two, or the array's own for an append.
         """
+        check_fork_imports()
         from shardwire.client.writing import write_array
 
         write_array(self._session, name, data, mode, _convert_replicas(replicas))
@@ -57,6 +59,7 @@ class ArrayCommands:
         replicas: int | None = None,
     ) -> None:
         """Like `write`, with one table or stream for each node, in row order."""
+        check_fork_imports()
         from shardwire.client.writing import write_shards
 
         write_shards(self._session, name, shards, mode, _convert_replicas(replicas))
@@ -71,6 +74,7 @@ class ArrayCommands:
         replicas: int | None = None,
     ) -> StagedWrite:
         """Open an atomic write whose `shard_count` shards any number of processes can stage."""
+        check_fork_imports()
         import pyarrow as pa
 
         from shardwire.client.staged_write import StagedWrite
@@ -83,6 +87,7 @@ class ArrayCommands:
 
     def stage_shard(self, handle: WriteHandle, index: int, data: Any) -> ShardResult:
         """Store shard `index` of an open write. Pass the result to `StagedWrite.commit`."""
+        check_fork_imports()
         from shardwire.client.staged_write import WriteHandle, stage_shard
 
         require_instance("handle", handle, WriteHandle)
@@ -113,6 +118,7 @@ class ArrayCommands:
             shard: An index into `describe(name).shards`, to read only those rows.
             version: A `describe(name).version`. ArrayNotFoundError is raised if it is gone.
         """
+        check_fork_imports()
         from shardwire.client.reading import open_reader
 
         validate_name("array", name)
@@ -134,6 +140,7 @@ class ArrayCommands:
 
     def describe(self, name: str, *, cluster: str | None = None) -> ArrayDescription:
         """Describe an array of this cluster, or one that it may pull from `cluster`."""
+        check_fork_imports()
         from shardwire.client.description import describe_version
 
         validate_name("array", name)
@@ -149,6 +156,7 @@ class ArrayCommands:
         self, name: str, *, version: str | None = None, target_bytes: int = 128_000_000
     ) -> list[Partition]:
         """Return row ranges that tile the version in order, each with the nodes that store it."""
+        check_fork_imports()
         from shardwire.client.partitions import list_partitions
 
         validate_name("array", name)
@@ -162,6 +170,7 @@ class ArrayCommands:
 
         Until it exits, any process can pass its `version` to `read`.
         """
+        check_fork_imports()
         from shardwire.client.pinning import pin_version
 
         validate_name("array", name)

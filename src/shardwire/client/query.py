@@ -8,6 +8,7 @@ from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from shardwire.client.arguments import Timeout, convert_argument
+from shardwire.client.fork_guard import check_fork_imports
 from shardwire.client.session import Session
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, InvalidRequestError
 from shardwire.query import messages
@@ -31,6 +32,7 @@ class QueryCommands:
         `timeout` is the query's time limit in seconds, by default the client's timeout.
         """
         # Commands that move no rows start without pyarrow.
+        check_fork_imports()
         from shardwire.query.fetch import fetch_table
 
         _require_text("sql", sql)

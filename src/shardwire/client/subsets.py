@@ -7,6 +7,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from shardwire.client.arguments import build_message, require_instance
+from shardwire.client.fork_guard import check_fork_imports
 from shardwire.client.session import Session
 from shardwire.errors import InvalidRequestError
 from shardwire.subset import MAX_ROW_INDEX, Subset
@@ -26,6 +27,7 @@ def build_subset(
     subset = build_message(Subset, rows=_convert_rows(rows), sample=sample, seed=seed, limit=limit)
     if keys is None:
         return subset, lambda **_: nullcontext()
+    check_fork_imports()
     # This module needs pyarrow, which other pulls do not import.
     from shardwire.client.keys import KeyUpload
 
