@@ -139,7 +139,7 @@ def test_full_disk_and_crash_leave_the_previous_backup_whole(platform, lab, arra
         wait_until((root / "waiting-1").exists)
         for node in platform.list_nodes("lab"):
             node.kill(wipe=True)
-        assert isinstance(backup.exception(), shardwire.DataUnavailableError)
+        assert isinstance(backup.exception(), shardwire.OutcomeUnknownError)
     restart_empty(platform, range(3))
 
     assert lab.restore_backup(array_name, replace=True) == first

@@ -38,8 +38,14 @@ def register_control(context: ControlContext) -> None:
             work: Callable[[], Awaitable[list[Backup]]] = partial(operate, context, request, caller)
             if isinstance(request, messages.CreateRequest | messages.DeleteRequest):
                 work = partial(run_once, context, request, work)
+            has_caller = partial(operations.is_polled, request)
             backups = await run_exclusively(
-                context, request.array, request.operation_id, work, request.timeout_seconds
+                context,
+                request.array,
+                request.operation_id,
+                work,
+                request.timeout_seconds,
+                has_caller,
             )
             # The commit of a change records its event.
             if operate is verify_backup or not backups:

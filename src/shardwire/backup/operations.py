@@ -15,7 +15,7 @@ from shardwire.catalog import Transaction, decode_record, encode_record
 from shardwire.cluster.call_fence import CALL_PREFIX, ExpiredCallError, load_call_record
 from shardwire.cluster.jobs import JobTable
 from shardwire.context import ControlContext
-from shardwire.errors import RETRYABLE_ERRORS, DataUnavailableError, ShardwireError
+from shardwire.errors import RETRYABLE_ERRORS, ConflictError, DataUnavailableError, ShardwireError
 from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority
 from shardwire.maintenance.messages import JOB_POLL_SECONDS, JOB_POLL_TIMEOUT_SECONDS
 
@@ -41,12 +41,17 @@ async def run_exclusively(
     holder: str,
     operate: Callable[[], Awaitable[Result]],
     timeout_seconds: float,
+    has_caller: Callable[[], bool] = lambda: True,
 ) -> Result:
     async def open_lock() -> ExclusiveIntent:
         lock = ExclusiveIntent(
             context.catalog, _LOCK_PREFIX + array, array, Priority.OPERATOR, holder
         )
         await lock.open()
+        # A caller that has given up may have completed later operations, which this must not undo.
+        if not has_caller():
+            await lock.close()
+            raise ConflictError(f"the client stopped waiting for the backups of array {array!r}")
         return lock
 
     lock = await retry_step(open_lock, timeout_seconds)

@@ -11,7 +11,12 @@ from shardwire.backup.messages import Backup
 from shardwire.client.arguments import convert_argument
 from shardwire.client.receipt_timer import ReceiptTimer
 from shardwire.client.session import Session
-from shardwire.errors import OutcomeUnknownError, ShardwireError
+from shardwire.errors import (
+    RETRYABLE_ERRORS,
+    DataUnavailableError,
+    OutcomeUnknownError,
+    ShardwireError,
+)
 from shardwire.limits import validate_name
 from shardwire.maintenance.messages import JobResponse
 from shardwire.model import generate_id
@@ -31,7 +36,7 @@ class BackupCommands:
         validate_name("array", name)
         verify = convert_argument("verify", verify, bool)
         request = messages.CreateRequest(name, generate_id(), self._session.timeout, verify)
-        return self._run_operation(messages.CREATE_BACKUP, request)[0]
+        return self._run_change(messages.CREATE_BACKUP, request)[0]
 
     def list_backups(self) -> list[Backup]:
         """Return the backups of the arrays that the user may read, oldest first."""
@@ -96,7 +101,28 @@ class BackupCommands:
         version = convert_argument("version", version, Identifier | None)
         keep = convert_argument("keep", keep, Annotated[int, Meta(ge=0)] | None)
         request = messages.DeleteRequest(name, generate_id(), self._session.timeout, version, keep)
-        return self._run_operation(messages.DELETE_BACKUPS, request)
+        return self._run_change(messages.DELETE_BACKUPS, request)
+
+    def _run_change(
+        self, endpoint: Endpoint[Request, JobResponse[list[Backup]]], request: Request
+    ) -> list[Backup]:
+        """Raise OutcomeUnknownError if a poll fails, because the node's job may still complete."""
+        has_started = False
+        while True:
+            try:
+                backups = self._session.control.call(endpoint, request, is_mutation=True).result
+            except RETRYABLE_ERRORS as error:
+                # The job reports its own failure with this class, whatever earlier polls did.
+                if type(cause := error.__cause__) is DataUnavailableError:
+                    raise cause from None
+                if has_started and not isinstance(error, OutcomeUnknownError):
+                    raise OutcomeUnknownError(
+                        f"{endpoint.name} may or may not have taken effect: {error}"
+                    ) from error
+                raise
+            if backups is not None:
+                return backups
+            has_started = True
 
     def _run_operation(
         self,

@@ -16,6 +16,11 @@ class JobTable(Generic[Result]):
         self._poll_seconds = poll_seconds
         self._expiry_seconds = expiry_seconds
         self._jobs: dict[Hashable, tuple[asyncio.Future[Result], asyncio.TimerHandle]] = {}
+        self._polled_keys: list[Hashable] = []
+
+    def is_polled(self, key: Hashable) -> bool:
+        """Return whether a caller is waiting for the job at this moment."""
+        return key in self._polled_keys
 
     async def poll_job(
         self,
@@ -35,7 +40,11 @@ class JobTable(Generic[Result]):
             task = asyncio.ensure_future(start_job())
         timer = task.get_loop().call_later(self._expiry_seconds, self._remove_job, key, task)
         self._jobs[key] = task, timer
-        await asyncio.wait([task], timeout=self._poll_seconds)
+        self._polled_keys.append(key)
+        try:
+            await asyncio.wait([task], timeout=self._poll_seconds)
+        finally:
+            self._polled_keys.remove(key)
         if not task.done() or task.cancelled():
             return None
         if task.exception() or not keeps_result:
