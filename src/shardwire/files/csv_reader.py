@@ -130,6 +130,8 @@ class CsvFile:
             names[0] = UNNAMED_INDEX_COLUMN
         # With two columns, a title line also has one blank name.
         may_be_title = len(names) < 3 and not fillers and not array_names.issuperset(names)
+        padding = list(self.inferred_schema)[len(names) - _count_padding_columns(self._header) :]
+        may_be_title |= any(field.type != pa.null() for field in padding)
         _validate_header(self._path, self._header if may_be_title else names, self._options)
         types = _find_array_types(names, array_schema) if array_schema else {}
         omitted_types = {
@@ -137,6 +139,7 @@ class CsvFile:
             for name, data_type in fillers.items()
             if is_keys_file or (array_schema and not columns and name not in types)
         }
+        omitted_types |= {field.name: field.type for field in padding}
         types |= omitted_types
         types |= {name: parse_type(text) for name, text in self._options.column_types.items()}
         types |= {name: pa.binary() for name in names if columns and name not in columns}
@@ -362,9 +365,17 @@ def _find_array_types(names: list[str], array_schema: pa.Schema) -> dict[str, pa
     }
 
 
+def _count_padding_columns(header: list[str]) -> int:
+    """Count several blank names after the last column, as a spreadsheet saves for cleared cells."""
+    blank_count = header.count("")
+    is_padded = 1 < blank_count < len(header) and not any(header[-blank_count:])
+    return blank_count if is_padded else 0
+
+
 def _name_columns(header: list[str]) -> list[str]:
     """Name a pandas index, or the column after a trailing delimiter. Other gaps suggest a title."""
-    if len(header) < 2 or header.count("") > 1 or "" in header[1:-1]:
+    has_gaps = len(header) < 2 or header.count("") > 1 or "" in header[1:-1]
+    if has_gaps and not _count_padding_columns(header):
         return list(header)
     return [name or f"column_{number}" for number, name in enumerate(header, 1)]
 
