@@ -100,6 +100,10 @@ class Transfer:
             # This handle has heard from the coordinator since its last checkpoint.
             names = set(messages.TransferStatistics.__struct_fields__) - {"stall_cause"}
             status = msgspec.structs.replace(status, **{n: getattr(last, n) for n in names})
+        elif status.is_stale and status.attempt == last.attempt and last.queue_position:
+            # A queued pull's elapsed_seconds is an estimate, so its position may still be older.
+            position = min(status.queue_position, last.queue_position)
+            status = msgspec.structs.replace(status, queue_position=position)
         self.last_status = status
         return status
 

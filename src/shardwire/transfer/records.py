@@ -8,7 +8,7 @@ transfer-requests/ID/SIZE-DIGEST   a long request, until it is evicted or the re
 
 import hashlib
 import time
-from collections.abc import MutableMapping
+from collections.abc import Callable, MutableMapping
 
 from cachetools import LRUCache
 from msgspec import Struct, field
@@ -283,13 +283,18 @@ async def load_active_records(catalog: Catalog) -> list[TransferRecord]:
     return await load_records(catalog, [entry.key.removeprefix(ACTIVE_PREFIX) for entry in entries])
 
 
-async def load_last_status(catalog: Catalog, record: TransferRecord) -> TransferStatus:
+async def load_last_status(
+    catalog: Catalog, record: TransferRecord, estimate_elapsed_seconds: Callable[[Entry], float]
+) -> TransferStatus:
     """Return the status of a transfer whose coordinator does not answer."""
     if not record.is_running:
         return record.status
     entry = await catalog.get(ACTIVE_PREFIX + record.status.id)
     statistics = decode_active_record(entry).checkpoint.statistics if entry else None
     status = replace(record.status, **asdict(statistics)) if statistics else record.status
+    if entry and status.state == "queued":
+        # The checkpoint of a queued pull can be minutes old.
+        status = replace(status, elapsed_seconds=estimate_elapsed_seconds(entry))
     cause = f"the coordinator, destination node {status.coordinator}, does not answer"
     return replace(status, is_stale=True, stall_cause=cause)
 

@@ -39,7 +39,7 @@ from shardwire.statement_time import reads_clock
 from shardwire.transfer import messages
 from shardwire.transfer.assignment import adapt_partition, validate_partition
 from shardwire.transfer.coordinator.executor import build_exists_error, list_required_grants
-from shardwire.transfer.coordinator.takeover import WATCH_SECONDS, Supervisor
+from shardwire.transfer.coordinator.takeover import WATCH_SECONDS, Supervisor, get_supervisor
 from shardwire.transfer.dry_run import compute_plan
 from shardwire.transfer.messages import (
     FINAL_STATES,
@@ -185,7 +185,7 @@ class TransferService:
             return coordinator.get_status()
         if caller.kind is Access.USER and record.is_active and coordinator is None:
             return await fetch_live_status(self._context, record, request)
-        return await load_last_status(self._context.catalog, record)
+        return await _load_stale_status(self._context, record)
 
     async def list_transfers(self, request: Empty, caller: Caller) -> messages.TransferList:
         """Return the caller's transfers among the most recent ones, oldest first."""
@@ -215,7 +215,7 @@ class TransferService:
                 status_request = messages.StatusRequest(request.transfer_id)
                 last = await fetch_live_status(context, previous, status_request)
             else:
-                last = await load_last_status(context.catalog, previous)
+                last = await _load_stale_status(context, previous)
             elapsed_seconds, active_key = last.elapsed_seconds, ACTIVE_PREFIX + request.transfer_id
             if last.is_stale and (entry := await context.catalog.get(active_key)):
                 elapsed_seconds = self._supervisor.estimate_elapsed_seconds(entry)
@@ -386,6 +386,11 @@ class TransferService:
             )
 
 
+async def _load_stale_status(context: ControlContext, record: TransferRecord) -> TransferStatus:
+    supervisor = get_supervisor(context)
+    return await load_last_status(context.catalog, record, supervisor.estimate_elapsed_seconds)
+
+
 async def fetch_live_status(
     context: ControlContext, record: TransferRecord, request: messages.StatusRequest
 ) -> TransferStatus:
@@ -403,7 +408,7 @@ async def fetch_live_status(
                 request,
                 timeout=request.wait_seconds + _FORWARD_SECONDS,
             )
-    status = status or await load_last_status(context.catalog, record)
+    status = status or await _load_stale_status(context, record)
     if request.wait_seconds and not status.has_reached(request.milestone):
         # Without a coordinator the reply is immediate, and the client would spin.
         await asyncio.sleep(_POLL_SECONDS / 5)
@@ -437,7 +442,7 @@ async def fetch_live_statuses(
         for status in await run_all(
             fetch_live_status(context, record, messages.StatusRequest(record.status.id))
             if reply
-            else load_last_status(context.catalog, record)
+            else _load_stale_status(context, record)
             for record in reloaded
         ):
             statuses[status.id] = replace(status, request=statuses[status.id].request)
@@ -473,7 +478,7 @@ def _require_same_request(status: TransferStatus, spec: SliceSpec) -> None:
 
 
 def register_control(context: ControlContext) -> None:
-    supervisor = Supervisor(context)
+    supervisor = get_supervisor(context)
     service = TransferService(context, supervisor)
     context.server.register(messages.PULL, service.start_pull)
     context.server.register(messages.GET_PULL, service.get_pull)

@@ -6,7 +6,7 @@ import math
 import time
 from collections.abc import Iterable
 from contextlib import suppress
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 from itertools import compress, islice
 
 from msgspec.structs import replace
@@ -250,6 +250,11 @@ class Supervisor:
                 continue
             if record.status.start_time < cutoff_time:
                 await catalog.commit(records.build_delete_record(record))
+
+
+@lru_cache(maxsize=1024)
+def get_supervisor(context: ControlContext) -> Supervisor:
+    return Supervisor(context)
 
 
 def _get_transfer_id(entry: Entry) -> str:
