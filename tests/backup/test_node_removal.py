@@ -90,3 +90,25 @@ def test_removal_names_nodes_that_require_its_repetition(tmp_path, capsys):
         assert main(command) == 0
         assert capsys.readouterr().out == "Node 3 is removed.\n"
         assert client.verify_backup("events") == backup
+
+
+def test_removal_refuses_drain_that_an_earlier_release_interrupted(tmp_path):
+    """BO3: node 1 has the only copy of some files."""
+    preload = ["tests.backup.unrecorded_drains"]
+    with start_cluster(tmp_path, 2, preload=preload) as (platform, client):
+        create_backup_and_drop(client, generate_table(1000), replicas=1)
+        wait_until(lambda: not any(node.used_bytes for node in client.get_status().nodes))
+
+        def awaits_backup_files():
+            with pytest.raises(TimeoutError) as raised:
+                client.drain_node(1, timeout=0)
+            return "(backups)" in str(raised.value)
+
+        wait_until(awaits_backup_files)
+        platform.get_node("lab", 1).kill()
+        wait_until(lambda: not client.get_status().nodes[1].is_alive)
+
+        with pytest.raises(shardwire.InvalidRequestError, match="has not copied its backup files"):
+            client.remove_node(1)
+        client.cancel_drain(1)
+        client.remove_node(1)

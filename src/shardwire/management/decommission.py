@@ -25,10 +25,12 @@ from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.transfer.records import load_active_records
 
 _PING_TIMEOUT_SECONDS = 0.5
+# Releases up to 0.4.0 wrote no key, so its absence does not show that a drain has finished.
+_FINISHED_VALUE = b"finished"
 
 
 def _get_pending_key(node: int) -> str:
-    """The key exists until a drain copies the backup files, and after a removal without one."""
+    """The value is empty until a drain copies the backup files, and after a removal without one."""
     return f"pending-drains/{node}"
 
 
@@ -85,7 +87,8 @@ async def _poll_backup_copy(context: ControlContext, node: int) -> bool:
     await context.membership.refresh()
     if not _is_draining(context, node):
         return False
-    return await context.catalog.commit(Transaction({key: revision}, deletes=[key])) is not None
+    completion = Transaction({key: revision}, puts={key: _FINISHED_VALUE})
+    return await context.catalog.commit(completion) is not None
 
 
 def _is_draining(context: ControlContext, node: int) -> bool:
@@ -114,7 +117,8 @@ async def remove_node(context: ControlContext, request: NodeRequest, caller: Cal
             "or delete the rows whose only copy it held (delete-lost-rows --include-unavailable)"
         )
     key = _get_pending_key(request.node)
-    is_pending = _is_draining(context, request.node) and await context.catalog.get(key)
+    is_finished = (entry := await context.catalog.get(key)) and entry.value == _FINISHED_VALUE
+    is_pending = _is_draining(context, request.node) and not is_finished
     if is_pending and (
         await list_newest_ids(context) or (await collect_inventory(context, None)).locations
     ):
@@ -136,7 +140,7 @@ def _get_removal_jobs(context: ControlContext) -> JobTable[list[int]]:
 async def poll_removal(context: ControlContext, node: int) -> DrainProgress:
     """Replace the backup files of a removed node, unless its drain has copied them."""
     key = _get_pending_key(node)
-    if entry := await context.catalog.get(key):
+    if (entry := await context.catalog.get(key)) and entry.value != _FINISHED_VALUE:
         copy = partial(replace_removed_copies, context, node)
         unchecked_nodes = await _get_removal_jobs(context).poll_job((key, entry.revision), copy)
         if unchecked_nodes is None:
