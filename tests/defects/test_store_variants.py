@@ -5,7 +5,11 @@ import shutil
 import time
 
 import pytest
+from msgspec import msgpack
 
+from shardwire import InvalidRequestError
+from shardwire.cluster.messages import REMOVE_NODE, DrainProgress
+from shardwire.rpc.endpoint import Empty
 from tests.defects import test_operator_procedures
 from tests.defects.support import capture_error, generate_random_table, requires_etcd, wait_until
 from tests.defects.test_operator_procedures import assert_rows_equal, with_control
@@ -121,11 +125,22 @@ def test_client_removes_node_of_previous_release(create_cluster, has_trigger):
         def attempt_removal():
             errors.append(capture_error(lambda: client.remove_node(1)))
             # 0.4.0 refuses until its failure detector has marked the node as dead.
-            return "is running" not in str(errors[-1])
+            if not has_trigger or "is running" not in str(errors[-1]):
+                return True
+            assert isinstance(errors[-1], InvalidRequestError)
+            assert len(client.get_status().nodes) == 2
+            return False
 
         wait_until(attempt_removal, 20)
 
         assert (errors[-1], len(client.get_status().nodes)) == (None, 1)
+
+
+def test_removal_response_of_previous_release_is_decoded():
+    """YS6 (U3), without an installation of 0.4.0."""
+    assert (
+        msgpack.decode(msgpack.encode(Empty()), type=REMOVE_NODE.response_type) == DrainProgress()
+    )
 
 
 @with_control
