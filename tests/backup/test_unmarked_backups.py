@@ -67,3 +67,22 @@ def test_restore_takes_no_older_backup_if_audit_event_is_lost(tmp_path):
         with pytest.raises(shardwire.DataUnavailableError, match=newest.version):
             client.restore_backup("events", replace=True)
         assert client.restore_backup("events", version=newest.version, replace=True) == newest
+
+
+def test_retention_deletes_adopted_backups_of_an_earlier_release(tmp_path):
+    """BO4: only the marker of a node distinguishes an adopted backup from an unmarked one."""
+    with start_platform({"lab": 1}, backup_directory=tmp_path) as platform:
+        client, node = platform.connect("lab"), platform.get_node("lab", 0)
+        adopted = [create_backup(client, value) for value in (0, 1)]
+        node.kill()
+        remove_markers(tmp_path, node, "unmarked-backups/%")
+        node.start()
+        wait_for_markers(tmp_path, 2)
+        wait_until(lambda: len(list(tmp_path.glob("lab/*/*/node-*"))) == 2, timeout=10)
+    for path in list(tmp_path.glob("lab/*/*/owner-*")):
+        path.rmdir()
+    with start_platform({"lab": 1}, backup_directory=tmp_path) as platform:
+        client = platform.connect("lab")
+        create_backup(client, 2)
+
+        assert client.delete_backups("events", keep=1) == adopted

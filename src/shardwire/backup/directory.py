@@ -136,8 +136,10 @@ class ArrayDirectory:
         """Mark the backup if it exists and has no other owner."""
         if self.list_removable_ids([backup_id], owner):
             marker = self._path / backup_id / f"{self._owner_prefix}{owner}"
-            marker.mkdir(mode=0o700, exist_ok=True)
-            sync_directory(marker.parent)
+            # The node's marker remains after an adoption. Without an owner, it would signify one.
+            for path in (marker, marker.with_name(f"node-{self._node}")):
+                path.mkdir(mode=0o700, exist_ok=True)
+                sync_directory(path.parent)
 
     def has_list(self, backup_id: str, object_ids: Iterable[str]) -> bool:
         """Return whether the list that retain_objects writes for these arguments is intact."""
