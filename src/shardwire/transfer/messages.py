@@ -129,6 +129,8 @@ class StoredPullRequest(Struct, frozen=True):
     transfer_id: str | None
     # False from a 0.4.0 client, whose refresh would discard concurrent changes.
     sends_refreshed_spec: bool = False
+    # The filter that the refresh will substitute.
+    where: str | None = None
 
 
 class StoredPull(Struct, frozen=True):

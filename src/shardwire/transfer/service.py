@@ -19,6 +19,7 @@ from shardwire.cluster.periodic import run_periodically
 from shardwire.cluster.tasks import run_all
 from shardwire.context import ControlContext
 from shardwire.errors import (
+    ArrayNotFoundError,
     DataUnavailableError,
     InvalidRequestError,
     PermissionDeniedError,
@@ -136,12 +137,20 @@ class TransferService:
             validate_name("transfer", request.transfer_id)
             if record := await load_record(context.catalog, request.transfer_id):
                 await self._require_owner(record, caller)
-                # Otherwise the pull compares the array's request with the evicted one's digest.
-                if record.status.request.where != OMITTED_FILTER or (
-                    record.status.state != "failed"
-                    and await context.catalog.get(get_array_key(name)) is None
-                ):
+                if record.status.request.where != OMITTED_FILTER:
                     return record.status.request
+                # The array may still have the evicted request. Only a retry cannot do without it.
+                if record.status.state != "failed":
+                    with suppress(ArrayNotFoundError, InvalidRequestError):
+                        spec = await self._load_array_spec(name, caller)
+                        where = spec.where if request.where is None else request.where
+                        spec = replace(spec, name=name, where=where, replace=True)
+                        record = adopt_request(record, spec)
+                    return record.status.request
+        return await self._load_array_spec(name, caller)
+
+    async def _load_array_spec(self, name: str, caller: Caller) -> SliceSpec:
+        context = self._context
         version = await load_current_version(context, caller, name)
         if (pull := decode_pull(version)) is None:
             raise InvalidRequestError(
