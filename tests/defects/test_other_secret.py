@@ -2,6 +2,9 @@
 
 import time
 
+import pytest
+
+from shardwire import DataUnavailableError, PermissionDeniedError
 from tests.defects import test_operator_procedures
 from tests.defects.support import generate_random_table, requires_etcd, wait_until
 from tests.defects.test_operator_procedures import assert_rows_equal, with_control
@@ -48,3 +51,21 @@ def test_running_nodes_with_minority_secret_are_evicted(create_cluster, has_trig
         assert wait_until(lambda: list_live_nodes() == changed_nodes, 30), list_live_nodes()
         assert_rows_equal(client, "events", expected)
         client.write("copy", expected)
+
+
+@with_control
+@pytest.mark.xfail(
+    strict=False, raises=PermissionDeniedError, reason="BO5: a write reaches an excluded node"
+)
+def test_write_that_needs_excluded_node_fails_as_unavailable(create_cluster, has_trigger):
+    """BO5: the node's data port still answers, and refuses the ticket."""
+    cluster = create_cluster(2)
+    with cluster.connect_to_node(0, timeout=5) as client:
+        cluster.stop_node(1)
+        assert wait_until(lambda: not client.get_status().nodes[1].is_alive, 30)
+        if has_trigger:
+            (cluster.get_node_directory(1) / "cluster.secret").write_text("ab" * 32)
+            cluster.start_nodes(1)
+
+        with pytest.raises(DataUnavailableError):
+            client.write("events", {"x": [1]})
