@@ -22,6 +22,8 @@ Traces of six concurrent updaters on four nodes showed three more causes.
 | A commit replaced the copies on a silent holder, and the new holder first asked that node for them, for 5 s. | Excluded nodes are the last sources. | `test_commit_copies_rows_from_responsive_holder` |
 | Each update went to the commit node again, and was refused after 0.5 to 0.8 s. Admission queued others behind it. | The router skips a node with lost links for 5 s. | `tests/arrays/test_commit_claims.py` |
 
+- **Failed attempts:** Overwriting a claim after 1 s could keep two slower nodes from ever committing.
+  The waiting node now shares that claim, and the first commit wins.
 - **Cost:** A commit compares one more key, `.commit-claims/ARRAY`, which recovery leaves out. A
   conflict costs one more read. The claim of a crashed node delays the array's next change by 1 s.
 - **Open:** Updates that run at the start of the cut can still miss the 2 s limit. In 13 consecutive

@@ -21,7 +21,7 @@ from shardwire.model import NodeAddress
 from shardwire.rpc.protocol import TIMEOUT_TEXT
 
 
-@pytest.mark.parametrize("outcome", ["commit", "crash", "expiry"])
+@pytest.mark.parametrize("outcome", ["commit", "late_commit", "crash", "expiry"])
 def test_claim_blocks_other_node_until_it_ends(tmp_path, monkeypatch, outcome):
     if outcome == "expiry":
         monkeypatch.setattr(commit_claims, "_EXPIRY_SECONDS", 0)
@@ -37,6 +37,10 @@ def test_claim_blocks_other_node_until_it_ends(tmp_path, monkeypatch, outcome):
         assert await catalog.commit(winner.build_fence("other")) is not None
         if outcome == "commit":
             assert await catalog.commit(loser.build_fence("events")) is not None
+        elif outcome == "late_commit":
+            await winner.record_conflict("events")
+            assert await catalog.commit(loser.build_fence("events")) is not None
+            winner = CommitClaims(context)
         elif outcome == "crash":
             await winner.record_conflict("events")
         else:

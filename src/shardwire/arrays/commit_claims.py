@@ -16,7 +16,7 @@ from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
 
 _CLAIM_PREFIX = INTERNAL_PREFIX + "commit-claims/"
 _POLL_SECONDS = 0.025
-# Another node's claim is overwritten after this wait, because that node may have failed.
+# Another node's claim is shared after this wait, because that node may have failed.
 _MAX_WAIT_SECONDS = 1.0
 _EXPIRY_SECONDS = 5.0
 
@@ -24,7 +24,7 @@ _EXPIRY_SECONDS = 5.0
 class CommitClaims:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
-        # For each array whose last commit failed: the revision of this node's claim, or ABSENT.
+        # For each array whose last commit failed: the revision of a claim to use, or ABSENT.
         self._revisions: dict[str, int] = {}
 
     def build_fence(self, array: str) -> Transaction:
@@ -53,8 +53,10 @@ class CommitClaims:
         while claim is not None and time.monotonic() < deadline:
             await asyncio.sleep(_POLL_SECONDS)
             claim = await catalog.get(key)
-        expected = {key: ABSENT if claim is None else claim.revision}
-        if revision := await catalog.transact(expected, {key: b""}):
+        if claim is not None:
+            # Two slow nodes that overwrote each other's claims would never commit.
+            self._revisions[array] = claim.revision
+        elif revision := await catalog.transact({key: ABSENT}, {key: b""}):
             self._revisions[array] = revision
             self._context.start_task(self._expire_claim(array, revision))
 
