@@ -11,6 +11,9 @@
 - **Test:** `test_small_updates_are_prompt_beside_a_starved_worker`, `tests/node/test_starvation.py`
   and `tests/query/test_shared_scan_order.py`.
 - **Cost:** A starved node serves no statements, and repair replaces its copies after 10 s.
-- **Open:** The case passed 8 of 8 runs, with a worst latency of 1.6 s. In two of three runs of a script
-  beside other load, one read took 2.2 or 2.7 s at the moment of detection, so the case keeps its
+- **Open:** Of 11 runs on five cores of a busy machine, 7 failed, with commands of up to 13.6 s. The
+  delay rule takes one sample for each answered ping, and needs four within 5 s. In two traces, which
+  both passed, a starved worker's samples were 0.7 to 4.1 s apart and detection took 4.4 and 4.8 s, so
+  slower answers can delay or prevent it. Weighting samples by their duration was not tried: it could
+  report workers that are only overloaded, and needs runs of the overload tests. The case keeps its
   non-strict xfail mark.
