@@ -7,5 +7,6 @@
 - **Fix:** None yet. Acceptances would have to share transactions, or be spread over the nodes.
 - **Failed attempts:** Starting no queued pull for up to 3 s during a burst gave 4.2 and 4.5 s.
   Starting none at all gave 2.9 s, and 3.6 s if the client also opened connections without pauses.
-- **Test:** `test_burst_of_pulls_is_accepted_promptly`, expected to fail. In its latest run, on a busy
-  machine, acceptance took up to 7.4 s and other commands 0.7 s.
+- **Test:** `test_burst_of_pulls_is_accepted_promptly`, expected to fail. In one run, on a busy
+  machine, acceptance took up to 7.4 s and other commands 0.7 s. On five cores of a busier machine it
+  took 12.6 and 15.3 s with the fix of ZH1, and 15.6 s without. Other commands took up to 2.1 s.

@@ -18,11 +18,11 @@ MAX_BURST_LATENCY_SECONDS = 5
 @requires_etcd
 @pytest.mark.skipif("not config.getoption('full_scale')", reason="needs --full-scale")
 @pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="ZH1: many users' pulls all start at once"
+    raises=AssertionError, strict=False, reason="ZH1: an update can still take over 5 s"
 )
 @pytest.mark.parametrize("user_count", [20, 1], ids=["trigger", "control"])
 def test_raised_limit_admits_pulls_of_many_users(user_count):
-    """ZH1 (XC6), P3.a, P4.b: each pair of node and user has slots of its own."""
+    """ZH1 (XC6), P3.a, P4.b: the slots of a node must not grow with the number of users."""
     with shardwire.LocalPlatform({"mother": 2, "lab": 3}, catalog="etcd") as platform:
         mother, lab = platform.connect("mother"), connect_to_node(platform, 1)
         clients = []
