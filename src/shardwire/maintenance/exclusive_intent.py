@@ -74,11 +74,9 @@ class ExclusiveIntent:
         while True:
             entry = await self._catalog.get(self._key)
             other = decode_record(entry.value, _HeldIntent) if entry else own
-            # An array and its forks share the ID of their copy intent.
-            is_same_holder = (other.priority, other.holder, other.array) == (
-                own.priority,
-                own.holder,
-                own.array,
+            # An array and its forks share their copy intent. The repair loop runs them in turn.
+            is_same_holder = (other.priority, other.holder) == (own.priority, own.holder) and (
+                other.array == own.array or own.priority == Priority.REPAIR
             )
             if other.priority >= own.priority and not is_same_holder:
                 raise OverloadedError(f"another operation holds intent {self.id!r}")

@@ -3,9 +3,11 @@
 import asyncio
 import logging
 import time
+from weakref import WeakValueDictionary
 
 from shardwire.arrays.records import (
     build_relocate,
+    get_base_name,
     get_version_key,
 )
 from shardwire.cluster.domains import count_writable_domains, map_domains
@@ -49,6 +51,8 @@ class RepairLoop:
         self._healthy_state: tuple[int, frozenset[int]] | None = None
         self._audit_time = 0.0
         self._slots = asyncio.Semaphore(MAX_CONCURRENT_ARRAYS)
+        # By base name: an array and its forks have one intent.
+        self._locks = WeakValueDictionary[str, asyncio.Lock]()
         self._tasks: dict[str, asyncio.Task[None]] = {}
         # The next attempt's time and the current delay, by array. Membership changes reset them.
         self._retries: dict[str, tuple[float, float]] = {}
@@ -135,7 +139,7 @@ class RepairLoop:
                 if not await self._run_round(array, intent, usable_nodes):
                     break
 
-        async with self._slots:
+        async with self._locks.setdefault(get_base_name(array), asyncio.Lock()), self._slots:
             usable_nodes = self._list_usable_nodes()
             try:
                 await intent.open()
