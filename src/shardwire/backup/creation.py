@@ -21,7 +21,7 @@ from shardwire.backup.inventory import (
     run_on_nodes,
 )
 from shardwire.backup.messages import Backup, BackupRecord, Check, CreateRequest, KeyObject
-from shardwire.backup.operations import commit_with_lock, load_lock_fence, retry_step
+from shardwire.backup.operations import build_effect_marker, commit_with_lock, retry_step
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
 from shardwire.errors import (
@@ -113,7 +113,7 @@ class _Creation:
         await self._add_copies(backup_id, record, nodes)
         record = replace(record, written_bytes=self._written_bytes)
         # Another node may have finished this operation during a pause of this one.
-        await load_lock_fence()
+        await commit_with_lock(context, build_effect_marker(self._request))
         commit = messages.WriteRecordRequest(array, backup_id, record)
         confirmed = await run_on_nodes(context, messages.WRITE_RECORD, commit, nodes)
         if silent_nodes := sorted(nodes - confirmed.keys()):

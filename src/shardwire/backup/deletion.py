@@ -22,7 +22,7 @@ from shardwire.backup.inventory import (
     run_on_nodes,
 )
 from shardwire.backup.messages import Backup, Check, RemoveRequest
-from shardwire.backup.operations import load_lock_fence
+from shardwire.backup.operations import build_effect_marker, load_lock_fence
 from shardwire.backup.tombstones import build_add_tombstones
 from shardwire.catalog import Transaction
 from shardwire.cluster.tasks import map_concurrently, run_all
@@ -81,6 +81,7 @@ async def delete_backups(
     if newest_id and request.keep != 0 and not newest_id.endswith(f"-{request.version}"):
         kept_ids.add(newest_id)
     transaction |= await build_add_tombstones(context, request.array, removed_ids, inventory.nodes)
+    transaction |= build_effect_marker(request)
     versions = [each.backup.version for each in deleted]
     transaction |= context.audit.build_event(
         caller, "delete_backups", request.array, versions=versions

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from shardwire.arrays.messages import LEASE_TTL_SECONDS
 from shardwire.arrays.records import get_intent_key
-from shardwire.backup.messages import Backup, OperationRequest
+from shardwire.backup.messages import UNKNOWN_OUTCOME_TEXT, Backup, OperationRequest
 from shardwire.catalog import Transaction, decode_record, encode_record
 from shardwire.cluster.call_fence import CALL_PREFIX, ExpiredCallError, load_call_record
 from shardwire.cluster.jobs import JobTable
@@ -22,6 +22,7 @@ from shardwire.maintenance.messages import JOB_POLL_SECONDS, JOB_POLL_TIMEOUT_SE
 Result = TypeVar("Result")
 
 _LOCK_PREFIX = "backup/"
+_MARKER_SUFFIX = "/has-effect"
 _current_lock = ContextVar[ExclusiveIntent]("current_lock")
 
 
@@ -77,13 +78,32 @@ async def commit_with_lock(context: ControlContext, transaction: Transaction) ->
         pass
 
 
+def _get_call_key(request: OperationRequest) -> str:
+    return f"{CALL_PREFIX}{request.operation_id}/{request.array}"
+
+
+def build_effect_marker(request: OperationRequest) -> Transaction:
+    """Commit this before the first visible effect. A later failure then has an unknown outcome."""
+    return Transaction(puts={_get_call_key(request) + _MARKER_SUFFIX: b""})
+
+
+async def _build_failure(
+    context: ControlContext, request: OperationRequest, error: ShardwireError
+) -> ShardwireError:
+    with suppress(ShardwireError):
+        if await context.catalog.get(_get_call_key(request) + _MARKER_SUFFIX) is None:
+            return error
+    # OutcomeUnknownError itself would make every caller retry.
+    return DataUnavailableError(f"{UNKNOWN_OUTCOME_TEXT}: {error}")
+
+
 async def run_once(
     context: ControlContext,
     request: OperationRequest,
     operate: Callable[[], Awaitable[list[Backup]]],
 ) -> list[Backup]:
     """Record the outcome, so that a delayed request does not repeat `operate`. Needs the lock."""
-    key = f"{CALL_PREFIX}{request.operation_id}/{request.array}"
+    key = _get_call_key(request)
     entry, _ = await load_call_record(context.catalog, key)
     if entry is not None:
         backups, cause = decode_record(entry.value, tuple[list[Backup], str | None])
@@ -93,13 +113,17 @@ async def run_once(
     try:
         backups = await retry_step(operate, request.timeout_seconds)
     except ShardwireError as error:
+        failure = await _build_failure(context, request, error)
         with suppress(ShardwireError):
             await commit_with_lock(
-                context, Transaction(puts={key: encode_record(([], str(error)))})
+                context, Transaction(puts={key: encode_record(([], str(failure)))})
             )
-        raise
+        raise failure from None
     receipt = Transaction(puts={key: encode_record((backups, None))})
-    await retry_step(partial(commit_with_lock, context, receipt), LEASE_TTL_SECONDS)
+    try:
+        await retry_step(partial(commit_with_lock, context, receipt), LEASE_TTL_SECONDS)
+    except ShardwireError as error:
+        raise await _build_failure(context, request, error) from None
     return backups
 
 

@@ -111,11 +111,14 @@ class BackupCommands:
         while True:
             try:
                 backups = self._session.control.call(endpoint, request, is_mutation=True).result
-            except RETRYABLE_ERRORS as error:
+            except (DataUnavailableError, OutcomeUnknownError) as error:
+                if messages.UNKNOWN_OUTCOME_TEXT in str(error):
+                    raise OutcomeUnknownError(str(error)) from error
                 # The job reports its own failure with this class, whatever earlier polls did.
                 if type(cause := error.__cause__) is DataUnavailableError:
                     raise cause from None
-                if has_started and not isinstance(error, OutcomeUnknownError):
+                is_lost_poll = isinstance(error, RETRYABLE_ERRORS)
+                if has_started and is_lost_poll and not isinstance(error, OutcomeUnknownError):
                     raise OutcomeUnknownError(
                         f"{endpoint.name} may or may not have taken effect: {error}"
                     ) from error

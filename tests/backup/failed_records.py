@@ -1,0 +1,16 @@
+"""Preloaded into nodes. Replies are lost after the records of two arrays are written or removed."""
+
+from shardwire.backup import creation, deletion, inventory, messages
+from shardwire.errors import NodeUnreachableError
+
+FAILING_ARRAYS = {messages.WRITE_RECORD.name: "created", messages.REMOVE_RECORDS.name: "deleted"}
+
+
+async def run_on_nodes(context, endpoint, request, *arguments):
+    responses = await inventory.run_on_nodes(context, endpoint, request, *arguments)
+    if FAILING_ARRAYS.get(endpoint.name) == request.array:
+        raise NodeUnreachableError("the reply was lost")
+    return responses
+
+
+creation.run_on_nodes = deletion.run_on_nodes = run_on_nodes

@@ -1,0 +1,20 @@
+"""DL4 (A2): an operation that fails after its first effect raises no definite error."""
+
+import pytest
+
+import shardwire
+
+
+def test_lost_replies_give_an_unknown_outcome():
+    with shardwire.LocalPlatform({"lab": 1}, preload=["tests.backup.failed_records"]) as platform:
+        client, short_timeout_client = platform.connect("lab"), platform.connect("lab", timeout=3)
+        for name in ("created", "deleted"):
+            client.write(name, {"x": [1]})
+        client.create_backup("deleted")
+
+        with pytest.raises(shardwire.OutcomeUnknownError, match="reply was lost"):
+            short_timeout_client.create_backup("created")
+        with pytest.raises(shardwire.OutcomeUnknownError):
+            short_timeout_client.delete_backups("deleted", keep=0)
+
+        assert [backup.name for backup in client.list_backups()] == ["created"]
