@@ -51,17 +51,23 @@ client = shardwire.connect(sys.argv[1])
 has_paused, may_continue = threading.Event(), threading.Event()
 
 def pause_import(event, arguments):
-    if event == "import" and arguments[0] == "pyarrow":
+    if event == "import" and arguments[0] == sys.argv[3]:
         has_paused.set()
         may_continue.wait()
 
+read_array = lambda: client.read(sys.argv[2]).read_all()
+if sys.argv[3] == "pyarrow":
+    target = read_array
+else:
+    read_array()
+    target = lambda: __import__("pyarrow.flight")
 sys.addaudithook(pause_import)
-threading.Thread(target=lambda: client.read(sys.argv[2]).read_all()).start()
+threading.Thread(target=target).start()
 has_paused.wait()
 if not os.fork():
     signal.alarm(20)
     try:
-        client.read(sys.argv[2])
+        print(len(read_array()), "row", flush=True)
     except shardwire.ShardwireError as error:
         print(error, flush=True)
     os._exit(0)
@@ -70,11 +76,17 @@ os.wait()
 """
 
 
-def test_child_of_an_importing_process_does_not_hang(platform, lab, array_name):
-    """BL5 (C1)."""
+@pytest.mark.parametrize(
+    ("module", "expected"),
+    [("pyarrow", "forked while another thread imported shardwire"), ("pyarrow._flight", "1 row")],
+)
+def test_child_of_an_importing_process_does_not_hang(platform, lab, array_name, module, expected):
+    """BL5, DL3 (C1)."""
     lab.write(array_name, {"x": [1]})
     command = [sys.executable, "-c", FORK_SCRIPT, platform.get_profile_path("lab"), array_name]
 
-    result = subprocess.run(command, capture_output=True, text=True, timeout=200, check=True)
+    result = subprocess.run(
+        [*command, module], capture_output=True, text=True, timeout=200, check=True
+    )
 
-    assert "forked while another thread imported shardwire" in result.stdout
+    assert expected in result.stdout

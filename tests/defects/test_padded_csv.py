@@ -32,3 +32,10 @@ def test_value_in_a_column_without_a_name_is_refused(client, name, tmp_path, tex
     result = run_command("load", name, path)
     assert result.returncode == 2 and ("column 3" in result.stderr or "column_3" in result.stderr)
     assert name not in client.list_arrays()
+
+
+def test_column_without_a_name_loads_if_it_has_a_type(client, name, tmp_path):
+    """DL2: the error for a late value suggests this option."""
+    (path := tmp_path / "rows.csv").write_text("id,city,,\n" + "1,Oslo,,\n" * 600_000 + "2,a,b,\n")
+    check_command("load", name, path, "--type", "column_3=string")
+    assert client.read(name, where="id = 2").read_all()["column_3"].to_pylist() == ["b"]

@@ -262,3 +262,15 @@ def test_metadata_range_survives_a_delete(client, name, has_trigger):
     client.delete(name, where="expected_id = 10")
 
     assert list(client.read(name).read_pandas().index) == [*range(11, 16)]
+
+
+def test_load_can_omit_labels_without_a_column(client, name, tmp_path):
+    """DL1 (A3)."""
+    frame = build_frame(True)
+    client.write(name, pa.table(frame[:3]).schema.empty_table())
+    frame[3:].to_parquet(path := tmp_path / "rows.parquet")
+
+    assert "--columns" in run_command("load", name, path, "--mode", "append").stderr
+    check_command("load", name, path, "--mode", "append", "--columns", "expected_id")
+
+    assert client.read(name).read_all()["expected_id"].to_pylist() == [13, 14, 15]

@@ -65,7 +65,8 @@ def is_range_consistent(schema: pa.Schema, part_ranges: Sequence[range]) -> bool
 def build_missing_column_error(name: str) -> InvalidRequestError:
     return InvalidRequestError(
         f"the array has no column for the labels of the pandas index {name!r}: create it from "
-        "tables with preserve_index=True, or pass preserve_index=False to discard the labels"
+        "tables with preserve_index=True, or discard the labels with preserve_index=False or "
+        "the --columns of `shardwire load`"
     )
 
 

@@ -6,7 +6,7 @@ import sys
 from shardwire.errors import ShardwireError
 
 # The client imports these on first use, or Arrow does.
-_LAZY_PACKAGES = ("numba", "numpy", "pandas", "pyarrow", "shardwire", "sqlglot")
+_LAZY_MODULES = ("numba", "numpy", "pandas", "pyarrow", "pyarrow.compute", "sqlglot")
 _unfinished_modules = list[str]()
 
 
@@ -14,7 +14,7 @@ def _record_unfinished_imports() -> None:
     _unfinished_modules[:] = [
         name
         for name, module in sys.modules.copy().items()
-        if name.partition(".")[0] in _LAZY_PACKAGES
+        if (name in _LAZY_MODULES or name.startswith("shardwire."))
         and getattr(getattr(module, "__spec__", None), "_initializing", False)
     ]
 

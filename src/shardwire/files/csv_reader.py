@@ -139,7 +139,8 @@ class CsvFile:
             for name, data_type in fillers.items()
             if is_keys_file or (array_schema and not columns and name not in types)
         }
-        omitted_types |= {field.name: field.type for field in padding}
+        named_columns = {*self._options.column_types, *(columns or ()), *array_names}
+        omitted_types |= {f.name: f.type for f in padding if f.name not in named_columns}
         types |= omitted_types
         types |= {name: parse_type(text) for name, text in self._options.column_types.items()}
         types |= {name: pa.binary() for name in names if columns and name not in columns}

@@ -116,7 +116,7 @@ def open_files(
                     name,
                     path,
                 )
-        if len(paths) > 1:
+        if len(paths) > 1 or (range_index and columns and range_index[0] not in columns):
             # Each file of a partitioned frame has the whole range, in the frame's row order.
             schema = remove_stale_range_index(schema)
         constants = {
