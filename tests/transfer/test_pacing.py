@@ -144,6 +144,38 @@ def test_bursts_do_not_delay_another_user():
     assert counts == [pacing.SLOT_COUNT, pacing.SLOT_COUNT, 1, 1]
 
 
+def test_each_size_class_starts_a_bounded_number_of_pulls():
+    """DC1: 30 users wait for the shared slots with arrays of one size class."""
+
+    async def count_granted_slots(size_classes):
+        pool = pacing.PacerPool(lambda: 0.0)
+        for index in range(60):
+            pool.request_slot(f"user{index % 30}", 5)
+        return [
+            sum(pool.request_slot(f"user{index}", size_class)[1].done() for index in range(30))
+            for size_class in size_classes
+        ]
+
+    assert asyncio.run(count_granted_slots([1, 2, 5])) == [pacing.SLOT_COUNT, pacing.SLOT_COUNT, 0]
+
+
+def test_small_pulls_and_many_long_ones_do_not_delay_each_other():
+    """DC1: a small pull that ends in the shared pacer would postpone the expiry of its slots."""
+
+    async def count_started_pulls():
+        pool = pacing.PacerPool(lambda: 0.0)
+        slots = [pool.request_slot(f"user{index % 30}", 5)[1] for index in range(60)]
+        for _ in range(24):
+            pacer, slot = pool.request_slot("other", 1)
+            assert slot.done()
+            await asyncio.sleep(0.5)
+            pacer.release_slot(slot)
+        return sum(slot.done() for slot in slots)
+
+    with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+        assert runner.run(count_started_pulls()) == 60
+
+
 def test_pulls_of_many_users_wait_for_shared_slots():
     """ZH1: the wait is no stall, and `deadline` ends it."""
     table, preload = build_noise(4_000_000), ["tests.transfer.single_slot"]

@@ -9,6 +9,7 @@ import math
 import statistics
 from collections import defaultdict, deque
 from collections.abc import Callable, Hashable
+from typing import Any
 
 from shardwire.futures import FairQueue
 
@@ -50,6 +51,10 @@ class StartPacer:
     @property
     def has_many_tenants(self) -> bool:
         return len(set(self._tenants.values())) >= MAX_IMMEDIATE_TENANT_COUNT
+
+    def count_pulls(self, is_counted: Callable[[Any], bool]) -> int:
+        """Return how many pulls have or await a slot, of the tenants that match `is_counted`."""
+        return sum(map(is_counted, self._tenants.values()))
 
     def count_starting_pulls(self) -> int:
         """Include recently expired slots, or a steady stream of pulls would never form a queue."""
@@ -124,6 +129,7 @@ class PacerPool:
     def __init__(self, get_round_trip_seconds: Callable[[], float]) -> None:
         self._shared_pacer = StartPacer(get_round_trip_seconds)
         self._user_pacers = defaultdict[str, StartPacer](lambda: StartPacer(get_round_trip_seconds))
+        self._size_pacers = defaultdict[int, StartPacer](lambda: StartPacer(get_round_trip_seconds))
         self._active_users: set[str] = set()
 
     def request_slot(self, user: str, size_class: int) -> tuple[StartPacer, asyncio.Future[None]]:
@@ -137,4 +143,11 @@ class PacerPool:
         if self._shared_pacer.has_many_tenants and pacer.count_starting_pulls():
             # While many users wait, a dedicated pacer only starts one pull without a wait.
             pacer = self._shared_pacer
+        if pacer is self._shared_pacer and pacer.has_many_tenants:
+            # A few pulls bypass the queue of other size classes. They use another pacer, because
+            # each pull that ends in this one postpones the expiry of its slots.
+            size_pacer = self._size_pacers[size_class]
+            shared_count = pacer.count_pulls(lambda tenant: tenant[1] == size_class)
+            if shared_count + size_pacer.count_starting_pulls() < SLOT_COUNT:
+                pacer = size_pacer
         return pacer, pacer.request_slot((user, size_class))
