@@ -14,6 +14,9 @@
 - **Failed attempts.** Encoding the merged column again also gave 1,250 kB. Skipping every larger merge
   would end the compaction of ordinary time series: 25 blocks of 10,000 ascending times grow from 489
   to 563 kB. A block would need an offset for each run of rows, which changes its format.
+  Allowing 4 KiB for each extent instead of 64 KiB kept three pulls within their plans, of which two
+  exceeded them otherwise. But the estimate then also refuses to merge appends of 3,000 rows with one
+  timestamp each, so such an array would gain an extent of 3.4 kB with every append, without limit.
 - **Test.** `test_large_extents_are_not_merged_into_a_much_wider_range` and
   `test_plan_covers_a_pull_after_a_compaction_of_the_source`. The open part is in
   `test_plan_covers_a_pull_after_a_merge_of_small_appends`, expected to fail.
