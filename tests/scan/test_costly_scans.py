@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 
 import shardwire
+from shardwire.query.messages import QUERY, QueryRequest
 from tests.polling import wait_until
 
 NODE_COUNT = 3
@@ -66,6 +67,14 @@ def test_query_past_its_time_limit_stops_scanning(platform, source):
 
     wait_until(has_stopped)
     assert sum(count_scanned_rows(platform)) < ROW_COUNT
+
+
+def test_query_that_waited_before_it_reached_the_node_reports_overload(source):
+    """BC4: the call has used 59 s of its limit, as in the client's pool, and finds no queue."""
+    request = QueryRequest(f"SELECT count(*) FROM events WHERE {SLOW_FILTER}", 60)
+
+    with pytest.raises(shardwire.OverloadedError):
+        source._session.control.call(QUERY, request, timeout=2, start_time=time.monotonic() - 59)
 
 
 def test_count_is_progress_for_a_pull(platform, source):

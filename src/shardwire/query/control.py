@@ -25,6 +25,7 @@ from shardwire.query.authorization import authorize_query
 from shardwire.query.dispatch import scan_version
 from shardwire.query.mutation_batch import predict_batching
 from shardwire.query.mutation_change import MutationChange
+from shardwire.rpc.backlog import STALE_SECONDS
 from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Caller
 from shardwire.rpc.gates import get_statement_shape
@@ -41,11 +42,15 @@ _MIN_SCAN_TIMEOUT_SECONDS = 0.1
 async def _admit_query(
     context: ControlContext, request: messages.QueryRequest, caller: Caller
 ) -> messages.ResultReference:
-    timeout = min(request.timeout, current_call.get().get_remaining_seconds())
+    call = current_call.get()
+    timeout = min(request.timeout, call.get_remaining_seconds())
+    # The call may have waited in the client's pool, or in attempts that were refused.
+    age = time.monotonic() - call.start_time
+    is_late = age >= max(_MIN_WAIT_FRACTION * request.timeout, STALE_SECONDS)
     async with context.server.admit_command(
         caller, (messages.QUERY.name, get_statement_shape(request.sql)), _MIN_QUERY_LIMIT, timeout
     ) as wait_seconds:
-        if wait_seconds < _MIN_WAIT_FRACTION * timeout:
+        if not is_late and wait_seconds < _MIN_WAIT_FRACTION * timeout:
             return await _run_query(context, request, caller)
         try:
             return await _run_query(
@@ -54,7 +59,7 @@ async def _admit_query(
         except StatementTimeoutError:
             raise OverloadedError(
                 f"the statement exceeded its time limit, timeout={request.timeout:.3g} s, "
-                f"after waiting {wait_seconds:.3g} s for admission"
+                f"after waiting {age + wait_seconds:.3g} s for admission"
             ) from None
 
 
