@@ -7,6 +7,7 @@ from typing import cast
 
 _MIN_RETRY_SECONDS = 0.00005
 _MAX_RETRY_SECONDS = 0.002
+_HANDOVER_SECONDS = 0.0001
 
 
 class _PollingLock:
@@ -19,12 +20,14 @@ class _PollingLock:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self.release = self._lock.release
+        self.was_contended = False
 
     def acquire(self, blocking: bool = True) -> bool:
         retry_seconds = _MIN_RETRY_SECONDS
         while not self._lock.acquire(False):
             if not blocking:
                 return False
+            self.was_contended = True
             time.sleep(retry_seconds)
             retry_seconds = min(2 * retry_seconds, _MAX_RETRY_SECONDS)
         return True
@@ -41,3 +44,11 @@ def create_short_lock() -> threading.Lock:
     if sys.version_info >= (3, 13):
         return threading.Lock()
     return cast(threading.Lock, _PollingLock())
+
+
+def yield_to_waiters(lock: object) -> None:
+    """Let a waiter take the released `lock` before a loop takes it again. Locks are not fair."""
+    if isinstance(lock, _PollingLock) and lock.was_contended:
+        lock.was_contended = False
+        time.sleep(_MAX_RETRY_SECONDS)
+    time.sleep(_HANDOVER_SECONDS)

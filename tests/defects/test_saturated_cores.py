@@ -55,6 +55,18 @@ def test_commands_are_prompt_beside_faults(cores, tmp_path):
     assert [violation.message for violation in check_latency(load_history(tmp_path))] == []
 
 
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=False,
+    reason="BC3: commands exceed 2 s while saturated cores serve the backlog of an overload",
+)
+def test_commands_are_prompt_after_an_overload(cores, tmp_path):
+    """P3.b, BC3."""
+    run_local_seed(1, tmp_path, replace(PROFILES["overload"], fault_count=2))
+
+    assert [violation.message for violation in check_latency(load_history(tmp_path))] == []
+
+
 def select_newest(share):
     return f"event_id >= {int(ROW_COUNT * (1 - share))}"
 

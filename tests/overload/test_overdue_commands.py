@@ -76,3 +76,28 @@ def test_backlog_in_the_client_shares_the_gate(monkeypatch, is_starved, age, exp
         return len(started)
 
     assert asyncio.run(count_started_commands()) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("is_starved", "is_cpu_bound", "expected_count"),
+    [(True, True, 2), (True, False, 8), (False, True, 8)],
+)
+def test_first_queries_of_a_burst_have_the_reduced_limit(
+    monkeypatch, is_starved, is_cpu_bound, expected_count
+):
+    """BC3: no command of the class has ended, so none has lowered the limit."""
+    monkeypatch.setattr(gates._CpuMonitor, "is_starved", lambda self: is_starved)
+    command_gates, started = gates.CommandGates(), []
+
+    async def run_command(index):
+        arguments = "ann", "query", 8, time.monotonic(), 60, None, is_cpu_bound
+        async with command_gates.admit_command(*arguments):
+            started.append(index)
+            await asyncio.Future()
+
+    async def count_started_commands():
+        tasks = [asyncio.create_task(run_command(index)) for index in range(20)]
+        await asyncio.wait(tasks, timeout=0.01)
+        return len(started)
+
+    assert asyncio.run(count_started_commands()) == expected_count

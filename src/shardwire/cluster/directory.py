@@ -3,7 +3,6 @@
 import ctypes
 import os
 import struct
-import threading
 from collections.abc import Mapping
 
 from shardwire.catalog import decode_record, encode_record
@@ -11,6 +10,7 @@ from shardwire.checksum import compute_checksum
 from shardwire.cluster.members import Member, MemberView
 from shardwire.config import NodeConfig
 from shardwire.errors import NodeUnreachableError
+from shardwire.locks import create_short_lock
 
 # The first byte says whether the node has passed the release check.
 _HEADER_OFFSET = 1
@@ -49,7 +49,7 @@ class Directory(MemberView):
         self._descriptor = descriptor
         self._members = {config.node: Member(config.address, config.failure_domain)}
         self._header = b""
-        self._lock = threading.Lock()
+        self._lock = create_short_lock()
 
     def _get_members(self) -> Mapping[int, Member]:
         header = os.pread(self._descriptor, _HEADER.size, _HEADER_OFFSET)

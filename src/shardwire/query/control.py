@@ -47,8 +47,9 @@ async def _admit_query(
     # The call may have waited in the client's pool, or in attempts that were refused.
     age = time.monotonic() - call.start_time
     is_late = age >= max(_MIN_WAIT_FRACTION * request.timeout, STALE_SECONDS)
+    command_class = messages.QUERY.name, get_statement_shape(request.sql)
     async with context.server.admit_command(
-        caller, (messages.QUERY.name, get_statement_shape(request.sql)), _MIN_QUERY_LIMIT, timeout
+        caller, command_class, _MIN_QUERY_LIMIT, timeout, is_cpu_bound=True
     ) as wait_seconds:
         if not is_late and wait_seconds < _MIN_WAIT_FRACTION * timeout:
             return await _run_query(context, request, caller)

@@ -1,13 +1,13 @@
 """Limits on connections, request rate and buffered bytes. A refusal is an OverloadedError."""
 
 import socket
-import threading
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from shardwire import limits
 from shardwire.errors import InsufficientMemoryError, OverloadedError
+from shardwire.locks import create_short_lock
 from shardwire.rpc.endpoint import Access, Caller
 from shardwire.rpc.protocol import describe_caller
 from shardwire.rpc.sockets import abort_socket
@@ -22,7 +22,7 @@ class ConnectionTable:
     """The open connections of one port. Thread-safe; remove a socket before closing it."""
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = create_short_lock()
         self._accept_times: dict[socket.socket, float] = {}
         self._callers: dict[socket.socket, Caller] = {}
         self._counts = Counter[Caller]()
@@ -96,7 +96,7 @@ class CallerBudget:
         self._max_bytes = max_bytes
         self._max_total_bytes = total_factor * max_bytes
         self._total_bytes = 0
-        self._lock = threading.Lock()
+        self._lock = create_short_lock()
         self._used_bytes = Counter[Caller]()
 
     @contextmanager
@@ -131,7 +131,7 @@ class PayloadBudget:
 
     def __init__(self, get_unused_store_bytes: Callable[[], int]) -> None:
         self._get_unused_store_bytes = get_unused_store_bytes
-        self._lock = threading.Lock()
+        self._lock = create_short_lock()
         self._used_bytes = 0
         self._caller_bytes = Counter[Caller]()
 

@@ -174,14 +174,26 @@ class ControlServer:
 
     @asynccontextmanager
     async def admit_command(
-        self, caller: Caller, command_class: Hashable, min_limit: int, timeout: float = math.inf
+        self,
+        caller: Caller,
+        command_class: Hashable,
+        min_limit: int,
+        timeout: float = math.inf,
+        *,
+        is_cpu_bound: bool = False,
     ) -> AsyncIterator[float]:
         """For handlers: wait for a slot of the caller's `command_class`, and yield the seconds."""
         call = current_call.get()
         timeout = min(timeout, call.get_remaining_seconds())
         call.is_queued = True
         async with self._gates.admit_command(
-            caller.name, command_class, min_limit, call.start_time, timeout, call.process_id
+            caller.name,
+            command_class,
+            min_limit,
+            call.start_time,
+            timeout,
+            call.process_id,
+            is_cpu_bound,
         ) as seconds:
             call.is_queued = False
             yield seconds

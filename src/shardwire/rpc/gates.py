@@ -63,10 +63,11 @@ class _Waiter(asyncio.Future[None]):
 
 
 class _Gate:
-    def __init__(self, min_limit: int, cpu: _CpuMonitor) -> None:
+    def __init__(self, min_limit: int, cpu: _CpuMonitor, is_cpu_bound: bool) -> None:
         self._min_limit = min_limit
         self._cpu = cpu
-        self._limit = float(min_limit)
+        # The limit falls only as commands end, which is too late for the first ones of a burst.
+        self._limit = self._get_min_limit() if is_cpu_bound else float(min_limit)
         self._min_seconds = math.inf
         self.running_count = 0
         # Commands that started overdue show a backlog, which may be in the client's pool.
@@ -105,8 +106,7 @@ class _Gate:
     def leave(self, seconds: float) -> None:
         self._min_seconds = min(self._min_seconds, seconds)
         if seconds > _FAST_SECONDS:
-            divisor = _STARVATION_DIVISOR if self._cpu.is_starved() else 1
-            self._limit = max(self._limit - 1, self._min_limit / divisor, 1)
+            self._limit = max(self._limit - 1, self._get_min_limit())
         elif self.waiters:
             self._limit = min(self._limit + 0.5, _MAX_LIMIT)
         self.release_slot()
@@ -119,6 +119,9 @@ class _Gate:
                 self.waiters.pop_oldest().set_result(None)
             else:
                 self.waiters.pop_next(time.monotonic()).set_result(None)
+
+    def _get_min_limit(self) -> float:
+        return max(self._min_limit / (_STARVATION_DIVISOR if self._cpu.is_starved() else 1), 1)
 
     def _build_error(self, condition: str) -> OverloadedError:
         return OverloadedError(
@@ -155,8 +158,12 @@ class CommandGates:
         start_time: float,
         timeout: float,
         process_id: str | None,
+        is_cpu_bound: bool = False,
     ) -> AsyncIterator[float]:
-        """Yield the seconds that the command waited, or raise OverloadedError within `timeout`."""
+        """Yield the seconds that the command waited, or raise OverloadedError within `timeout`.
+
+        On a host without a free core, a class with `is_cpu_bound` starts at the reduced limit.
+        """
         arrival_time = time.monotonic()
         deadline = arrival_time + timeout * (1 - _RESERVED_TIMEOUT_FRACTION)
         gates, wait_seconds = self._gates[user], 0.0
@@ -167,7 +174,9 @@ class CommandGates:
             if key is not _OVERDUE_CLASS and key not in gates and len(gates) >= _MAX_CLASS_COUNT:
                 # The classes of an endpoint that has several are tuples, which start with its name.
                 key = key[:1] if isinstance(key, tuple) else None
-            gate = gates.get(key) or gates.setdefault(key, _Gate(limit, self._cpu))
+            if key not in gates:
+                gates[key] = _Gate(limit, self._cpu, is_cpu_bound and key is not _OVERDUE_CLASS)
+            gate = gates[key]
 
             def remove_idle_gate() -> None:
                 if not gate.running_count and gates.get(key) is gate:

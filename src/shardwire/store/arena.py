@@ -5,6 +5,7 @@ import time
 from collections.abc import Iterable
 
 from shardwire.errors import InsufficientMemoryError
+from shardwire.locks import create_short_lock, yield_to_waiters
 from shardwire.store.ranges import Range, RangeSet, align_range, round_up
 from shardwire.store.segment import HUGE_PAGE_BYTES, MappedSegment
 from shardwire.threads import lower_thread_priority
@@ -32,7 +33,7 @@ class Arena:
         """
         self._retained_bytes = retained_bytes - retained_bytes % HUGE_PAGE_BYTES
         self._segment = segment
-        self._lock = threading.Lock()
+        self._lock = create_short_lock()
         bounds = [0, *(bound for used in used_ranges for bound in used)]
         self._free = RangeSet(zip(bounds[::2], [*bounds[1::2], segment.capacity], strict=True))
         # The free ranges that may be resident, and those of them that were so at the last trim.
@@ -94,7 +95,10 @@ class Arena:
                     self._segment.begin_migration()
                 else:
                     return
-            time.sleep(0.0001 if has_progress else _WRITE_POLL_SECONDS)
+            if has_progress:
+                yield_to_waiters(self._lock)
+            else:
+                time.sleep(_WRITE_POLL_SECONDS)
 
     def _try_migrate_range(self, start: int, stop: int) -> bool:
         if any(other[0] < stop and start < other[1] for other in self._write_ranges):
@@ -194,8 +198,7 @@ class Arena:
                     if self._is_closed or not (self._expiring or self._inherited):
                         return
                     self._release_next_range()
-            # Python's locks are not fair, so let a waiting allocation run.
-            time.sleep(0.0001)
+            yield_to_waiters(self._lock)
 
     def _release_next_range(self) -> None:
         if self._expiring:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, StaleEpochError
+from shardwire.locks import create_short_lock
 from shardwire.maintenance.jobs import Lease, register_job
 from shardwire.model import Shard
 from shardwire.rpc.data_server import DataCall
@@ -38,7 +39,7 @@ class Receiver:
         self._context = context
         # One pool bounds the threads of all pulls and their copies.
         self._pool = FetchPool(context.config.core_count)
-        self._lock = threading.Lock()
+        self._lock = create_short_lock()
         # By intent ID.
         self._work: dict[str, AssignedWork] = {}
         # The highest epoch seen for each recent attempt; infinite once it has ended.
