@@ -156,7 +156,6 @@ class ObjectFiles:
 
         def load_object(object_id: str, source_nodes: Sequence[int]) -> None:
             lease.require_valid()
-            self._context.restorer.release_copy(derive_object_id(object_id, request.target.id_salt))
             try:
                 self._load_object(request, directory.get_object_path(object_id), object_id)
             except DataUnavailableError as error:
@@ -164,11 +163,13 @@ class ObjectFiles:
                     failures[object_id] = str(error)
 
         def load_beside_repair(object_id: str, source_nodes: Sequence[int]) -> None:
-            try:
-                load_object(object_id, source_nodes)
-            except InsufficientMemoryError:
-                self._context.restorer.wait_for_round(lease)
-                load_object(object_id, source_nodes)
+            restorer = self._context.restorer
+            with restorer.claim_copy(derive_object_id(object_id, request.target.id_salt)):
+                try:
+                    load_object(object_id, source_nodes)
+                except InsufficientMemoryError:
+                    restorer.wait_for_round(lease)
+                    load_object(object_id, source_nodes)
 
         sources = request.source_nodes or repeat(())
         list(self._pool.map(load_beside_repair, request.object_ids, sources))

@@ -3,7 +3,7 @@
 import threading
 from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import Future
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 
 from shardwire.context import WorkerContext
@@ -125,11 +125,11 @@ class _CopyJob(FetchJob):
     def _copy_object(self, copy: Copy) -> None:
         context, unreachable = self._context, self._unreachable
         try:
-            if self._intent_id != RESTORE_INTENT:
-                context.restorer.release_copy(copy.object_id)
+            is_job = self._intent_id != RESTORE_INTENT
             sources = [n for n in copy.sources if n != context.config.node and n not in unreachable]
             sources.sort(key=lambda node: not context.directory.is_alive(node))
-            try_holders(sources, unreachable, partial(self._fetch_from, copy))
+            with context.restorer.claim_copy(copy.object_id) if is_job else nullcontext():
+                try_holders(sources, unreachable, partial(self._fetch_from, copy))
         except DataUnavailableError as error:
             self._failures[copy.object_id] = str(error)
         except Exception as error:

@@ -3,9 +3,9 @@
 import logging
 import threading
 import time
-from collections import deque
-from collections.abc import Callable, Collection, Sequence
-from contextlib import suppress
+from collections import Counter, deque
+from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, ShardwireError
@@ -45,12 +45,18 @@ class Restorer:
         # The copies that every other holder lacks too. They get no reservation.
         self._lost_ids: set[str] = set()
         self._retired_ids: Collection[str] = ()
+        # The number of jobs that are storing each object. Their allocations count as used memory.
+        self._claim_counts = Counter[str]()
 
     def set_missing_copies(self, copies: Sequence[Copy], retired_ids: Collection[str] = ()) -> None:
         """`retired_ids` get no reservation, because they mostly share the blocks of the others."""
         with self._lock:
             self._retired_ids = retired_ids
-            self._missing = {copy.object_id: copy for copy in copies if len(copy.sources) > 1}
+            self._missing = {
+                copy.object_id: copy
+                for copy in copies
+                if len(copy.sources) > 1 and copy.object_id not in self._claim_counts
+            }
             self._reserve_memory()
             if self._missing and not (self._thread and self._thread.is_alive()):
                 self._thread = threading.Thread(target=self._run_round, name="restore", daemon=True)
@@ -59,19 +65,32 @@ class Restorer:
     def is_holder(self, object_id: str) -> bool:
         """Return whether the store has the object, or will fetch it from another holder."""
         is_queued = object_id in self._missing and object_id not in self._lost_ids
-        return is_queued or self._store.contains(object_id)
+        return is_queued or object_id in self._claim_counts or self._store.contains(object_id)
 
-    def release_copy(self, object_id: str) -> None:
-        """Leave a missing copy, and the memory reserved for it, to a job that stores it now."""
+    @contextmanager
+    def claim_copy(self, object_id: str) -> Iterator[None]:
+        """Leave a missing copy, and the memory reserved for it, to a job that stores it now.
+
+        A collection pass lists the copy as missing until it is sealed, but reserves nothing for it.
+        """
         with self._lock:
-            if (copy := self._missing.pop(object_id, None)) is None:
-                return
-            if reserved_bytes := self._store.get_reserved_bytes(RESTORE_INTENT):
-                reserved_bytes = max(0, reserved_bytes - self._count_required_bytes(copy))
-                with suppress(InsufficientMemoryError):
-                    self._store.reserve(RESTORE_INTENT, reserved_bytes)
-                if not reserved_bytes:
-                    self._store.release_reservation(RESTORE_INTENT)
+            self._release_copy(object_id)
+            self._claim_counts[object_id] += 1
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._claim_counts -= Counter([object_id])
+
+    def _release_copy(self, object_id: str) -> None:
+        if (copy := self._missing.pop(object_id, None)) is None:
+            return
+        if reserved_bytes := self._store.get_reserved_bytes(RESTORE_INTENT):
+            reserved_bytes = max(0, reserved_bytes - self._count_required_bytes(copy))
+            with suppress(InsufficientMemoryError):
+                self._store.reserve(RESTORE_INTENT, reserved_bytes)
+            if not reserved_bytes:
+                self._store.release_reservation(RESTORE_INTENT)
 
     def wait_for_round(self, lease: Lease) -> None:
         """Return once the reservation omits the copies that are lost, or already stored."""
