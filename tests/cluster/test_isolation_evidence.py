@@ -67,7 +67,8 @@ async def probe_from_cut_domain(directory, domain_size, reported_nodes):
             return _ProbeResult.SILENT
         return _ProbeResult.ALIVE if address.node < domain_size else _ProbeResult.FAILED
 
-    detector = FailureDetector(SimpleNamespace(config=config, membership=membership))
+    membership.is_started, server = True, SimpleNamespace(refusal=None)
+    detector = FailureDetector(SimpleNamespace(config=config, membership=membership, server=server))
     detector._run_probe = run_probe
     try:
         await save_pending_members()

@@ -1,12 +1,15 @@
 """A node that missed a change of the cluster secret."""
 
 import time
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
-from shardwire import DataUnavailableError, PermissionDeniedError
+from shardwire import DataUnavailableError, LocalPlatform, PermissionDeniedError
 from tests.defects import test_operator_procedures
-from tests.defects.support import generate_random_table, requires_etcd, wait_until
+from tests.defects.support import generate_random_table, requires_etcd, requires_root, wait_until
 from tests.defects.test_operator_procedures import assert_rows_equal, with_control
 
 pytestmark = requires_etcd
@@ -42,7 +45,8 @@ def test_running_nodes_with_minority_secret_are_evicted(create_cluster, has_trig
     cluster, expected = create_cluster(5), generate_random_table(1)
     changed_nodes = [*range(3 if has_trigger else 4)]
     with cluster.connect_to_node(0, timeout=20) as client:
-        client.write("events", expected, replicas=3)
+        # Otherwise, during a slow restart, repair can move every copy to the evicted nodes.
+        client.write("events", expected, replicas=5)
         for node in changed_nodes:
             cluster.kill_process(node)
             (cluster.get_node_directory(node) / "cluster.secret").write_text("ab" * 32)
@@ -69,3 +73,52 @@ def test_write_that_needs_excluded_node_fails_as_unavailable(create_cluster, has
 
         with pytest.raises(DataUnavailableError):
             client.write("events", {"x": [1]})
+
+
+def change_secret(nodes):
+    path = Path(nodes[0].config.state_directory).with_name("new.secret")
+    path.write_text("ab" * 32)
+    path.chmod(0o600)
+    for node in nodes:
+        node.kill()
+        credentials = replace(node.config.credentials, secret_file=str(path))
+        node.config = replace(node.config, credentials=credentials)
+    for node in nodes:
+        node.start(wait=False)
+
+
+def sample_live_nodes(client, seconds):
+    samples, deadline = [], time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        with suppress(DataUnavailableError):
+            samples.append({node.node for node in client.get_status().nodes if node.is_alive})
+        time.sleep(0.2)
+    assert samples
+    return samples
+
+
+@requires_root
+def test_refused_nodes_report_no_member():
+    """DO2 (U4): two nodes with a wrong secret reach only one of the other three."""
+    with LocalPlatform(
+        {"lab": 5}, catalog="etcd", link_mbit=10_000, poll_interval_scale=1
+    ) as platform:
+        nodes, client = platform.list_nodes("lab"), platform.connect("lab", timeout=5)
+        hosts = [node.host.index for node in nodes]
+        platform.network.cut(hosts[3:], hosts[1:3])
+        change_secret(nodes[3:])
+
+        assert all(0 in sample for sample in sample_live_nodes(client, 14))
+
+
+def test_old_secret_stays_out_when_nodes_with_the_new_one_fail():
+    """DO3: the two evicted nodes then outnumber the one that serves."""
+    with LocalPlatform({"lab": 5}, catalog="etcd", poll_interval_scale=1) as platform:
+        nodes, client = platform.list_nodes("lab"), platform.connect("lab", timeout=30)
+        change_secret(nodes[:3])
+        # The client may move to another node, whose view must not predate the evictions.
+        assert wait_until(lambda: all(s == {0, 1, 2} for s in sample_live_nodes(client, 3)), 60)
+        nodes[1].kill()
+        nodes[2].kill()
+
+        assert [sample for sample in sample_live_nodes(client, 14) if sample & {3, 4}] == []

@@ -105,7 +105,9 @@ class FailureDetector:
 
     async def probe_successors(self) -> None:
         membership = self._membership
-        if not membership.is_alive(self._address.node):
+        # After a quick restart, the record is still alive although this node may be refused.
+        is_admitted = membership.is_started and self._context.server.refusal is None
+        if not (is_admitted and membership.is_alive(self._address.node)):
             self._silent_probe_count, self._probe_width = 0, 1
             return
         if self._successors_revision != membership.revision:

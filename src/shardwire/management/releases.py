@@ -64,7 +64,9 @@ async def elect_release(context: ControlContext, recorded: Release | None) -> Re
     silent_votes = Counter[Release]()
     if recorded is not None:
         pairs = zip(others, answers, strict=True)
-        silent_votes[recorded] = sum(member.is_alive and answer is None for member, answer in pairs)
+        # While a member may serve with `recorded`, the nodes that it reported as dead count too.
+        if any(member.is_alive and answer in (recorded, None) for member, answer in pairs):
+            silent_votes[recorded] = answers.count(None)
     return _select_release(context, Counter(filter(None, answers)), silent_votes, recorded)
 
 

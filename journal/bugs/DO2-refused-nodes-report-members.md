@@ -1,0 +1,11 @@
+# DO2: Nodes with a wrong secret could evict the majority
+
+- **Found by:** A model that tested the fixes to the operator's tools.
+- **Symptom:** Two of five restarted with a wrong secret, and reached only one other node. They evicted
+  it in 3 of 3 runs, once all three.
+- **Cause:** After a quick restart their records were still alive, and the failure detector checked
+  nothing else.
+- **Fix:** Only an admitted node probes others.
+- **Failed attempts:** None.
+- **Test:** `test_refused_nodes_report_no_member`.
+- **Cost:** None.
