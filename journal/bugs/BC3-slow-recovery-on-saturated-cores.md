@@ -24,7 +24,8 @@
   however long they take. Trimming and migration take 2 ms longer for each step during which a thread waited.
 - **Open:** P3.b still fails on these cores, so `test_commands_are_prompt_after_an_overload` is marked
   xfail. In a run of two bursts, six updates and deletes timed out after the second, on the source, and
-  five pulls with `stall_timeout=0.5` failed. Starting every class and the shared gate at the reduced
+  five pulls with `stall_timeout=0.5` failed. In the test's one run, 61 of 357 commands at the
+  destination were late or failed, and more than 1% failed. Starting every class and the shared gate at the reduced
   limit gave 5.5 s in one run. It was not adopted, because one blocked update would then delay its class.
 
 The slowest small command on the destination that started 24 to 48 s into the workload, whose burst
