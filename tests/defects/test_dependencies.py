@@ -124,6 +124,11 @@ class Ext4Disk:
         fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
         os.close(descriptor)
         run_command("umount", self.path)
+        # Another test's mount namespace can keep the failed file system alive. A new inode gets a
+        # new loop device, so the mount cannot return that instance.
+        copy_path = self._image_path.with_suffix(".copy")
+        run_command("cp", "--sparse=always", self._image_path, copy_path)
+        copy_path.replace(self._image_path)
         self._mount()
 
 
