@@ -11,6 +11,7 @@
   to both histories, so a later checkpoint without the array proves a drop. The drop applies unless
   the other history changed the array's rows.
 - **What remains:** A silent node may have the only lower marker, so the merge then infers no drop.
+  DF2 covers the drop of a version from after the fork.
 - **Rejected fixes:** The same rule with an estimated fork revision. A key can have one revision in
   both histories by coincidence, and too high an estimate would delete an array that only one
   history created. Tombstones would add a key for each drop, and would still not show whether the

@@ -7,7 +7,7 @@ from shardwire.arrays.version_records import PART_PREFIX, encode_version
 from shardwire.catalog import Entry, decode_record, encode_record
 from shardwire.catalog.checkpoint import CatalogCheckpoint
 from shardwire.catalog.commit_log import Proposal
-from shardwire.catalog.restore import Replay
+from shardwire.catalog.restore import replay_proposals
 from shardwire.limits import MAX_NAME_LENGTH, validate_name
 from shardwire.management import forks
 from shardwire.management.recovery import reconcile_arrays
@@ -34,7 +34,7 @@ def build_commit(revision, puts, deletes=()):
 
 def merge_histories(checkpoints, commits=(), is_proven=True):
     """Return each array's version ID, and the values. The first checkpoint is the base."""
-    replay = Replay({entry.key: entry.value for entry in checkpoints[0].entries}, set())
+    replay = replay_proposals(checkpoints[0], commits)
     fork = forks.Fork(FORK_REVISION, is_proven, checkpoints)
     values, report = reconcile_arrays(forks.merge_arrays(replay, fork, commits)[0], [])
     return {
@@ -81,6 +81,67 @@ def test_superseded_version_gets_no_name():
     commit = build_commit(21, build_puts("b") | records.build_mark_retired("events", "a").puts)
 
     assert merge_histories([build_checkpoint("a", 20)], [commit])[0] == {"events": "b"}
+
+
+def build_drop(revision, version_id):
+    puts = records.build_mark_retired("events", version_id).puts
+    return build_commit(revision, puts, ["arrays/events"])
+
+
+def build_history_checkpoint(checkpoint_revision, version_id=None, revision=0, markers=()):
+    entries = build_checkpoint(version_id, revision).entries
+    return CatalogCheckpoint(checkpoint_revision, (*entries, *markers))
+
+
+@pytest.mark.parametrize("base_index", range(3))
+@pytest.mark.parametrize("is_marked", [False, True])
+@pytest.mark.parametrize(
+    ("later", "other", "commits", "expected"),
+    [
+        ((), (), [], {}),
+        (("b", 40), (), [build_drop(60, "b")], {}),
+        ((), ("shared", 5), [], {}),
+        ((), ("c", 15), [], {"events": "c"}),
+        (("b", 40), (), [], {"events": "b"}),
+    ],
+    ids=["truncated_drop", "logged_drop", "shared_array", "other_changed", "replaced"],
+)
+def test_version_of_stale_checkpoint_gets_fork_name(
+    later, other, commits, expected, is_marked, base_index
+):
+    """DF2: the retirement of version `a` is in no log."""
+    markers, other_markers = ([MARKER], []) if is_marked else ([], [MARKER])
+    restart_marker = Entry("history-markers/2", encode_record(35), 36)
+    checkpoints = [
+        build_history_checkpoint(30, "a", 20, markers),
+        build_history_checkpoint(50, *later, markers=[*markers, restart_marker]),
+        build_history_checkpoint(70, *other, markers=other_markers),
+    ]
+    checkpoints.insert(0, checkpoints.pop(base_index))
+
+    assert merge_histories(checkpoints, commits)[0] == expected | {"events@fork-a": "a"}
+
+
+@pytest.mark.parametrize("is_marked", [False, True])
+@pytest.mark.parametrize("commits", [[], [build_drop(40, "shared")], [build_drop(40, "b")]])
+def test_absence_in_other_history_keeps_array_name(commits, is_marked):
+    markers, other_markers = ([MARKER], []) if is_marked else ([], [MARKER])
+    checkpoints = [
+        build_history_checkpoint(50, markers=other_markers),
+        build_history_checkpoint(30, "a", 20, markers),
+    ]
+
+    assert merge_histories(checkpoints, commits)[0] == {"events": "a"}
+
+
+@pytest.mark.parametrize(
+    ("drop", "expected_name"),
+    [((40, "b"), "events@fork-a"), ((15, "b"), "events"), ((40, "shared"), "events")],
+)
+def test_logged_version_before_ambiguous_drop_gets_fork_name(drop, expected_name):
+    commits = [build_commit(20, build_puts("a")), build_drop(*drop)]
+
+    assert merge_histories([build_checkpoint("shared", 5)], commits)[0] == {expected_name: "a"}
 
 
 def test_fork_has_its_own_record_and_parts():

@@ -110,6 +110,45 @@ def test_merge_of_histories_keeps_drop(create_cluster, has_trigger):
         assert client.list_arrays() == ["second"]
 
 
+def has_saved_key(cluster, node, file_pattern, key):
+    paths = cluster.get_node_directory(node).glob(f"state/catalog-*/{file_pattern}")
+    return any(key.encode() in path.read_bytes() for path in paths)
+
+
+def test_stale_checkpoint_does_not_revive_dropped_array(create_cluster):
+    """DF2 (O16): node 2's checkpoint has a version whose retirement is in no log."""
+    cluster = create_cluster(3)
+
+    def is_checkpointed(node):
+        return has_saved_key(cluster, node, "checkpoint", "arrays/dropped")
+
+    cluster.stop_node(1)
+    copy_etcd_data(cluster)
+    with cluster.connect_to_node(0) as client:
+        client.write("dropped", {"id": [1]})
+        assert wait_until(lambda: is_checkpointed(0) and is_checkpointed(2), 60)
+        cluster.stop_node(2)
+        client.write("dropped", {"id": [2]}, mode="replace", replicas=1)
+        client.drop("dropped")
+    assert wait_until(lambda: not is_checkpointed(0), 60)
+    cluster.stop_node(0)
+    # The node itself truncates its log only after up to a minute.
+    for path in cluster.get_node_directory(0).glob("state/catalog-*/*.log"):
+        path.unlink()
+    cluster.kill_process("etcd")
+    restore_etcd_data(cluster)
+    cluster.start_etcd()
+    cluster.start_nodes(1)
+    with cluster.connect_to_node(1, timeout=20) as client:
+        client.recover_catalog(force=True)
+        client.write("second", {"id": [3]}, replicas=1)
+    cluster.start_nodes(0, 2)
+
+    with cluster.connect_to_node(0, timeout=20) as client:
+        report = client.recover_catalog(force=True)
+        assert set(client.list_arrays()) - report.forked_arrays.keys() == {"second"}
+
+
 @pytest.mark.xfail(reason="FS3: a stale node serves the copy", raises=AssertionError, strict=True)
 @with_control
 def test_array_keeps_appends_of_both_histories(create_cluster, has_trigger):

@@ -73,7 +73,7 @@ def recover_catalog(arguments: argparse.Namespace) -> None:
     }
     lines = [f"{label}: {', '.join(names) or 'none'}" for label, names in rows.items()]
     lines += [
-        f"Two histories changed {name}. The other version is in {fork_name}."
+        f"{fork_name} keeps a version of {name} that may be the last one of its history."
         for fork_name, name in report.forked_arrays.items()
     ]
     if report.missing_nodes:

@@ -2,12 +2,14 @@
 
 Both histories use the same revision numbers, so the higher revision is not the later version.
 Version IDs are random, so a version from after the fork belongs to one history, and that history
-has superseded it if any node knows its retirement. Every other such version must be kept.
+has superseded it if any node knows its retirement. Every other such version must be kept, but
+only under a fork name if its retirement may have been truncated from the logs.
 """
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
+from itertools import permutations
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -92,7 +94,7 @@ def merge_arrays(
 ) -> tuple[Replay, dict[str, str]]:
     """Return `replay` with each history's last version of every array, and the added names.
 
-    One version keeps the array's name. Each added name maps to that name.
+    One version keeps the array's name, unless all are stale. Each added name maps to that name.
     """
     offset = get_revision_offset(fork.revision)
     puts = sorted(_iterate_puts(fork.checkpoints, commits, 0), key=lambda put: put[2])
@@ -106,6 +108,8 @@ def merge_arrays(
             version_id = decode_record(value, records.ArrayPointer).version_id
             publications[key.removeprefix(records.ARRAY_PREFIX)][version_id] = revision
     absence_revisions = _find_absence_revisions(fork, commits, publications)
+    staleness = _compare_checkpoints(fork)
+    drops = _group_drops_by_array(commits)
     values, forked_arrays = dict(replay.values), {}
     for name, revisions in publications.items():
         shared = {key: revision for key, revision in revisions.items() if revision <= fork.revision}
@@ -119,19 +123,30 @@ def merge_arrays(
             and records.get_retired_key(name, version_id) not in written_keys
             and records.get_version_key(name, version_id) in known_values
         )
-        if (
-            fork.is_proven
-            and is_dropped
-            and not any(is_changed for is_changed, *_ in last_versions)
-        ):
+        # A history that dropped a shared version has published none of `last_versions` before.
+        drop_revision = max(
+            (revision for revision, key in drops.get(name, ()) if key not in shared_ids), default=-1
+        )
+        stale_ids = {
+            version_id
+            for _, revision, version_id in last_versions
+            if staleness.get((name, version_id), revision < drop_revision)
+        }
+        changed_ids = {version_id for is_changed, _, version_id in last_versions if is_changed}
+        array_key = records.get_array_key(name)
+        if array_key in values and _get_version_id(values[array_key]) in stale_ids:
+            del values[array_key]
+        if fork.is_proven and is_dropped and changed_ids <= stale_ids:
             # A later pointer without a known successor has changed the rows.
-            pointer = values.get(records.get_array_key(name))
-            if pointer is None or _get_original_version_id(pointer) in shared_ids:
-                values.pop(records.get_array_key(name), None)
-                continue
-        for index, (_, _, version_id) in enumerate(reversed(last_versions)):
+            pointer = values.get(array_key)
+            if pointer is None or get_original_id(_get_version_id(pointer)) in shared_ids:
+                values.pop(array_key, None)
+                last_versions = [each for each in last_versions if each[2] in changed_ids]
+        version_ids = [version_id for *_, version_id in reversed(last_versions)]
+        current_id = next((each for each in version_ids if each not in stale_ids), None)
+        for version_id in version_ids:
             record, array = known_values[records.get_version_key(name, version_id)], name
-            if index:
+            if version_id != current_id:
                 array = records.build_fork_name(name, version_id)
                 record, forked_arrays[array] = rename_version_record(record, array), name
             values[records.get_array_key(array)] = encode_record(records.ArrayPointer(version_id))
@@ -142,8 +157,53 @@ def merge_arrays(
     return replace(replay, values=values), forked_arrays
 
 
-def _get_original_version_id(pointer: bytes) -> str:
-    return get_original_id(decode_record(pointer, records.ArrayPointer).version_id)
+def _get_version_id(pointer: bytes) -> str:
+    return decode_record(pointer, records.ArrayPointer).version_id
+
+
+def _compare_checkpoints(fork: Fork) -> dict[tuple[str, str], bool]:
+    """Return whether a later checkpoint of its own history lacks each checkpointed version.
+
+    The keys are array names and version IDs. Two checkpoints have one history up to the lowest
+    value of a marker that only one of them has.
+    """
+    if not fork.is_proven:
+        return {}
+    summaries = []
+    for checkpoint in fork.checkpoints:
+        entries = [entry for entry in checkpoint.entries if entry.revision > fork.revision]
+        markers = {(each.key, each.value) for each in entries if each.key.startswith(MARKER_PREFIX)}
+        versions = {
+            (
+                each.key.removeprefix(records.ARRAY_PREFIX),
+                _get_version_id(each.value),
+            ): each.revision
+            for each in entries
+            if each.key.startswith(records.ARRAY_PREFIX)
+        }
+        summaries.append((checkpoint.revision, markers, versions))
+    staleness = {key: False for *_, versions in summaries for key in versions}
+    for earlier, later in permutations(summaries, 2):
+        revision, markers, versions = earlier
+        later_revision, later_markers, later_versions = later
+        if revision < later_revision:
+            limits = (decode_record(value, int) for _, value in markers ^ later_markers)
+            shared_revision = min(limits, default=revision)
+            for key in versions.keys() - later_versions.keys():
+                staleness[key] |= versions[key] <= shared_revision
+    return staleness
+
+
+def _group_drops_by_array(commits: Iterable[Proposal]) -> Mapping[str, list[tuple[int, str]]]:
+    """Return the revision and the original version ID of each logged drop."""
+    drops = defaultdict(list)
+    for commit in commits:
+        for key in commit.puts:
+            if commit.revision and key.startswith(records.RETIRED_PREFIX):
+                _, name, version_id = key.split("/", 2)
+                if records.get_array_key(name) in commit.deletes:
+                    drops[name].append((commit.revision, get_original_id(version_id)))
+    return drops
 
 
 def _find_absence_revisions(
