@@ -149,6 +149,30 @@ def test_stale_checkpoint_does_not_revive_dropped_array(create_cluster):
         assert set(client.list_arrays()) - report.forked_arrays.keys() == {"second"}
 
 
+def test_second_recovery_replaces_coverage_of_returned_node(create_cluster):
+    """DF3: node 2 returns from one forced recovery, and misses another before a checkpoint."""
+    cluster = create_cluster(3)
+
+    def recover_without_node(client):
+        for key in ("etcd", 2):
+            cluster.kill_process(key)
+        shutil.rmtree(cluster.directory / "etcd-0" / "data")
+        cluster.start_etcd()
+        client.recover_catalog(force=True)
+
+    with cluster.connect_to_node(0, timeout=20) as client:
+        recover_without_node(client)
+        cluster.start_nodes(2)
+        assert wait_until(lambda: has_saved_key(cluster, 2, "*.log", "recovery-coverage/2"), 20)
+        # The commit does not wait for its copies. Without them, the last assertion fails.
+        wait_until(lambda: has_saved_key(cluster, 0, "*.log", "recovery-coverage/2"), 2)
+        client.write("dropped", {"id": [1]})
+        recover_without_node(client)
+        client.drop("dropped")
+        cluster.start_nodes(2)
+        assert not wait_until(client.list_arrays, 3), client.list_arrays()
+
+
 @pytest.mark.xfail(reason="FS3: a stale node serves the copy", raises=AssertionError, strict=True)
 @with_control
 def test_array_keeps_appends_of_both_histories(create_cluster, has_trigger):

@@ -23,7 +23,7 @@ from shardwire.errors import CorruptDataError, InvalidRequestError
 
 logger = logging.getLogger(__name__)
 
-_COVERAGE_PREFIX = "recovery-coverage/"
+COVERAGE_PREFIX = "recovery-coverage/"
 # Keeps the record within one transaction.
 _MAX_ARRAY_COUNT = 2000
 
@@ -49,13 +49,13 @@ def encode_coverage(
         max((revision for revision, _ in changes[:-_MAX_ARRAY_COUNT]), default=checkpoint_revision),
         {key: revision for revision, key in changes[-_MAX_ARRAY_COUNT:]},
     )
-    return {f"{_COVERAGE_PREFIX}{node}": encode_record(coverage) for node in silent_nodes}
+    return {f"{COVERAGE_PREFIX}{node}": encode_record(coverage) for node in silent_nodes}
 
 
 class MissedCommits:
     def __init__(self, catalog: Catalog, node: int) -> None:
         self._catalog = catalog
-        self._key = f"{_COVERAGE_PREFIX}{node}"
+        self._key = f"{COVERAGE_PREFIX}{node}"
         self._lock = asyncio.Lock()
         self._checked_epoch: str | None = None
 
