@@ -173,6 +173,27 @@ def test_second_recovery_replaces_coverage_of_returned_node(create_cluster):
         assert not wait_until(client.list_arrays, 3), client.list_arrays()
 
 
+def test_second_returning_node_does_not_publish_dropped_fork(create_cluster):
+    """DF4: nodes 0 and 2 both have a commit that the recovery missed."""
+    cluster = create_cluster(3)
+    cluster.stop_node(1)
+    with cluster.connect_to_node(0) as client:
+        client.write("events", {"id": [1]})
+    for key in ("etcd", 0, 2):
+        cluster.kill_process(key)
+    shutil.rmtree(cluster.directory / "etcd-0" / "data")
+    cluster.start_etcd()
+    cluster.start_nodes(1)
+
+    with cluster.connect_to_node(1, timeout=20) as client:
+        assert client.recover_catalog(force=True).arrays == []
+        cluster.start_nodes(0)
+        assert wait_until(client.list_arrays, 20)
+        client.drop(*client.list_arrays())
+        cluster.start_nodes(2)
+        assert not wait_until(client.list_arrays, 3), client.list_arrays()
+
+
 @pytest.mark.xfail(reason="FS3: a stale node serves the copy", raises=AssertionError, strict=True)
 @with_control
 def test_array_keeps_appends_of_both_histories(create_cluster, has_trigger):

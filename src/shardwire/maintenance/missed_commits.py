@@ -24,6 +24,8 @@ from shardwire.errors import CorruptDataError, InvalidRequestError
 logger = logging.getLogger(__name__)
 
 COVERAGE_PREFIX = "recovery-coverage/"
+# NAME@fork-ID: outlasts a drop of that fork, whose version other silent nodes can have too.
+_PUBLISHED_PREFIX = "published-forks/"
 # Keeps the record within one transaction.
 _MAX_ARRAY_COUNT = 2000
 
@@ -97,7 +99,9 @@ class MissedCommits:
             if (value := entry.value if entry else replay.values.get(key)) is None:
                 return
             puts[key] = value
-        if await catalog.transact({records.get_array_key(array): ABSENT}, puts):
+        published_key = _PUBLISHED_PREFIX + array
+        expected = {records.get_array_key(array): ABSENT, published_key: ABSENT}
+        if await catalog.transact(expected, puts | {published_key: b""}):
             logger.warning(
                 "the recovery missed a version of array %r, which is now %r", name, array
             )
