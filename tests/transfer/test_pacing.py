@@ -144,7 +144,7 @@ def test_bursts_do_not_delay_another_user():
     assert counts == [pacing.SLOT_COUNT, pacing.SLOT_COUNT, 1, 1]
 
 
-def test_each_size_class_starts_a_bounded_number_of_pulls():
+def test_few_pulls_of_smaller_arrays_bypass_the_shared_slots():
     """DC1: 30 users wait for the shared slots with arrays of one size class."""
 
     async def count_granted_slots(size_classes):
@@ -156,7 +156,7 @@ def test_each_size_class_starts_a_bounded_number_of_pulls():
             for size_class in size_classes
         ]
 
-    assert asyncio.run(count_granted_slots([1, 2, 5])) == [pacing.SLOT_COUNT, pacing.SLOT_COUNT, 0]
+    assert asyncio.run(count_granted_slots([6, 5, 1, 2])) == [0, 0, pacing.SLOT_COUNT, 0]
 
 
 def test_small_pulls_and_many_long_ones_do_not_delay_each_other():

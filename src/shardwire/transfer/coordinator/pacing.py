@@ -129,7 +129,7 @@ class PacerPool:
     def __init__(self, get_round_trip_seconds: Callable[[], float]) -> None:
         self._shared_pacer = StartPacer(get_round_trip_seconds)
         self._user_pacers = defaultdict[str, StartPacer](lambda: StartPacer(get_round_trip_seconds))
-        self._size_pacers = defaultdict[int, StartPacer](lambda: StartPacer(get_round_trip_seconds))
+        self._bypass_pacer = StartPacer(get_round_trip_seconds)
         self._active_users: set[str] = set()
 
     def request_slot(self, user: str, size_class: int) -> tuple[StartPacer, asyncio.Future[None]]:
@@ -144,10 +144,9 @@ class PacerPool:
             # While many users wait, a dedicated pacer only starts one pull without a wait.
             pacer = self._shared_pacer
         if pacer is self._shared_pacer and pacer.has_many_tenants:
-            # A few pulls bypass the queue of other size classes. They use another pacer, because
+            # A few pulls bypass the queue of larger size classes. They use another pacer, because
             # each pull that ends in this one postpones the expiry of its slots.
-            size_pacer = self._size_pacers[size_class]
-            shared_count = pacer.count_pulls(lambda tenant: tenant[1] == size_class)
-            if shared_count + size_pacer.count_starting_pulls() < SLOT_COUNT:
-                pacer = size_pacer
+            is_smallest = not pacer.count_pulls(lambda tenant: tenant[1] <= size_class)
+            if is_smallest and self._bypass_pacer.count_starting_pulls() < SLOT_COUNT:
+                pacer = self._bypass_pacer
         return pacer, pacer.request_slot((user, size_class))
