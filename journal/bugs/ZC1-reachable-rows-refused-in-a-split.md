@@ -15,3 +15,4 @@
   client there. For such a client, a query of rows that neither side has fails after two such waits.
 - **Not changed:** An update or delete runs on the side that is not reported as failed. If its rows
   are on the other side, it raises `DataUnavailableError` and has no effect. Release 0.4.0 ran it.
+  `test_update_of_reachable_rows_succeeds_during_split` is expected to fail.

@@ -36,11 +36,6 @@ def start_cluster(create_cluster, domains, megabytes):
     [("aab", [128] * 3, 2, 100), ("abc", [128, 128, 64], 3, 50)],
     ids=["unequal_racks", "unequal_budgets"],
 )
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="ZO1: a restore takes memory that a later one requires",
-)
 def test_restore_leaves_memory_for_array_with_more_replicas(
     create_cluster, domains, megabytes, replicas, replicated_megabytes, has_trigger
 ):

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+from shardwire import DataUnavailableError, OutcomeUnknownError
 from shardwire.local.network import enter_namespace
 from tests.defects.pull_scenarios import connect_to_node
 from tests.defects.support import (
@@ -66,6 +67,28 @@ def test_query_of_reachable_rows_succeeds_during_split(has_trigger):
                 time.sleep(0.1)
 
         list(pool.map(repeat_query, clients, statements))
+
+
+@pytest.mark.xfail(
+    reason="ZC1: updates run only on the side that is not reported as failed",
+    raises=(DataUnavailableError, OutcomeUnknownError),
+    strict=False,
+)
+def test_update_of_reachable_rows_succeeds_during_split(has_trigger):
+    """ZC1."""
+    with start_shaped_platform({"lab": 4}) as platform, ThreadPoolExecutor(2) as pool:
+        clients = [connect_to_node(platform, index, timeout=15) for index in (0, 2)]
+        list(map(write_small_array, clients, [{0, 1}, {2, 3}]))
+        clients[0].write("distributed", {"v": np.arange(1000)}, replicas=1)
+        hosts = [node.host.index for node in platform.list_nodes("lab")]
+        if has_trigger:
+            platform.network.cut(hosts[:2], hosts[2:])
+        query_distributed_array(platform)
+
+        def update_array(client, name):
+            return client.update(name, {"v": "v + 1"})
+
+        assert list(pool.map(update_array, clients, ["small0", "small2"])) == [1, 1]
 
 
 def test_query_meets_latency_limit_if_client_reaches_one_node(has_trigger):

@@ -2,9 +2,6 @@
 
 import time
 
-import pytest
-
-import shardwire
 from tests.defects import test_operator_procedures
 from tests.defects.support import generate_random_table, requires_etcd
 from tests.defects.test_operator_procedures import assert_rows_equal, with_control
@@ -14,11 +11,6 @@ create_cluster = test_operator_procedures.create_cluster
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=shardwire.InsufficientMemoryError,
-    strict=False,
-    reason="WI8: A worker's stale member view misplaces restored copies",
-)
 def test_restore_fits_beside_repair(create_cluster, has_trigger):
     """WI8 (K7, K8): the cluster is 86% full. The trigger depends on timing, so it repeats."""
     cluster, expected = create_cluster(3), generate_random_table(330)
