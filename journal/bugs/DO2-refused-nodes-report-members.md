@@ -9,3 +9,5 @@
 - **Failed attempts:** None.
 - **Test:** `test_refused_nodes_report_no_member`.
 - **Cost:** None.
+- **Not changed:** In a rolling change of the secret with cut links, an admitted old node can evict a new
+  one. The members converged within 9 s in 3 of 3 runs.

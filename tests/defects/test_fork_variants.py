@@ -79,10 +79,27 @@ def test_replacement_on_host_of_removed_node_keeps_catalog(create_cluster, has_t
 
 
 @with_control
-def test_merge_of_histories_keeps_drop(create_cluster, has_trigger):
+@pytest.mark.parametrize(
+    "has_silent_node",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                reason="XO4: a silent node may have a lower marker",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_merge_of_histories_keeps_drop(create_cluster, has_silent_node, has_trigger):
     """XO4 (O16): a checkpoint cannot show that only its history has dropped an array."""
-    cluster = create_cluster(2)
+    cluster = create_cluster(2 + has_silent_node)
     with cluster.connect() as client:
+        if has_silent_node:
+            cluster.stop_node(2)
+            assert wait_until(lambda: not client.get_status().nodes[2].is_alive, 30)
         client.write("dropped", {"id": [1]})
     cluster.stop_node(1)
     copy_etcd_data(cluster)
