@@ -7,4 +7,5 @@
 - **Failed attempts:** None. The first version of the test failed 3 of 15 runs with the fix. In the one
   that was traced, its first sample came from a node that had not yet seen an eviction. It now waits for that.
 - **Test:** `test_old_secret_stays_out_when_nodes_with_the_new_one_fail`.
-- **Cost:** Beside many dead members, a new secret takes effect only when the last old node has stopped.
+- **Cost:** Beside many dead members, a new secret takes effect only once the last old node has it too,
+  or after `recover --force`.

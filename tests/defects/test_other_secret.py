@@ -9,7 +9,13 @@ from msgspec.structs import replace
 
 from shardwire import DataUnavailableError, LocalPlatform, PermissionDeniedError
 from tests.defects import test_operator_procedures
-from tests.defects.support import generate_random_table, requires_etcd, requires_root, wait_until
+from tests.defects.support import (
+    capture_error,
+    generate_random_table,
+    requires_etcd,
+    requires_root,
+    wait_until,
+)
 from tests.defects.test_operator_procedures import assert_rows_equal, with_control
 
 pytestmark = requires_etcd
@@ -122,3 +128,26 @@ def test_old_secret_stays_out_when_nodes_with_the_new_one_fail():
         nodes[2].kill()
 
         assert [sample for sample in sample_live_nodes(client, 14) if sample & {3, 4}] == []
+
+
+def test_forced_recovery_overrules_dead_members(create_cluster):
+    """EO1: two dead members and one with the old secret outvote two with the new one."""
+
+    def list_live_nodes():
+        return [node.node for node in client.get_status().nodes if node.is_alive]
+
+    cluster, expected = create_cluster(5), generate_random_table(1)
+    with cluster.connect_to_node(0, timeout=20) as client:
+        client.write("events", expected, replicas=5)
+        cluster.power_off_nodes(3, 4)
+        assert wait_until(lambda: list_live_nodes() == [0, 1, 2], 30)
+        for node in (0, 1):
+            cluster.stop_node(node)
+            (cluster.get_node_directory(node) / "cluster.secret").write_text("ab" * 32)
+        cluster.start_nodes(0, 1)
+
+        client.recover_catalog(force=True)
+
+        assert wait_until(lambda: not capture_error(client.get_status), 30)
+        assert wait_until(lambda: list_live_nodes() == [0, 1], 30)
+        assert_rows_equal(client, "events", expected)

@@ -102,7 +102,7 @@ async def list_silent_voters(context: ControlContext) -> list[int]:
     release, silent_members = await elect_running_release(context)
     if release != get_own_release(context):
         raise NodeUnreachableError(refusal)
-    return [member.node for member in silent_members if member.is_alive]
+    return [member.node for member in silent_members]
 
 
 async def accept_release(context: ControlContext) -> None:
