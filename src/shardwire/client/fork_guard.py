@@ -6,7 +6,17 @@ import sys
 from shardwire.errors import ShardwireError
 
 # The client imports these on first use, or Arrow does.
-_LAZY_MODULES = ("numba", "numpy", "pandas", "pyarrow", "pyarrow.compute", "sqlglot")
+_LAZY_MODULES = (
+    "numba",
+    "numpy",
+    "pandas",
+    "pyarrow",
+    "pyarrow.compute",
+    "pyarrow.pandas_compat",
+    "pyarrow.vendored",
+    "pyarrow.vendored.version",
+    "sqlglot",
+)
 _unfinished_modules = list[str]()
 
 
