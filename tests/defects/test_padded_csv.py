@@ -39,3 +39,11 @@ def test_column_without_a_name_loads_if_it_has_a_type(client, name, tmp_path):
     (path := tmp_path / "rows.csv").write_text("id,city,,\n" + "1,Oslo,,\n" * 600_000 + "2,a,b,\n")
     check_command("load", name, path, "--type", "column_3=string")
     assert client.read(name, where="id = 2").read_all()["column_3"].to_pylist() == ["b"]
+
+
+def test_padding_of_keys_file_is_no_key_column(client, name, tmp_path):
+    """EO3: the array has a column with the name that is generated for the padding."""
+    client.write(name, {"id": [1, 2], "city": ["a", "b"], "column_3": ["v", "w"]})
+    (path := tmp_path / "keys.csv").write_text("id,city,,\n2,b,,\n")
+    result = run_command("export", name, "-", "--format", "csv", "--keys", path)
+    assert result.stdout.splitlines()[1:] == ['2,"b","w"']

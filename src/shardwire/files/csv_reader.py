@@ -139,7 +139,10 @@ class CsvFile:
             for name, data_type in fillers.items()
             if is_keys_file or (array_schema and not columns and name not in types)
         }
-        named_columns = {*self._options.column_types, *(columns or ()), *array_names}
+        named_columns = {*self._options.column_types, *(columns or ())}
+        # In a keys file, an empty column would match no row.
+        if not is_keys_file:
+            named_columns |= array_names
         omitted_types |= {f.name: f.type for f in padding if f.name not in named_columns}
         types |= omitted_types
         types |= {name: parse_type(text) for name, text in self._options.column_types.items()}
