@@ -21,7 +21,7 @@
 - **Test:** `tests/overload/test_lock_convoys.py` and
   `test_first_queries_of_a_burst_have_the_reduced_limit`.
 - **Cost:** On a host without a free core, a third query of one class waits for one of the first two,
-  however long they take. Trimming and migration take 2 ms longer for each step during which a thread waited.
+  within the bounds of EC1. Trimming and migration take 2 ms longer for each step during which a thread waited.
 - **Open:** P3.b still fails on these cores, so `test_commands_are_prompt_after_an_overload` is marked
   xfail. In a run of two bursts, six updates and deletes timed out after the second, on the source, and
   five pulls with `stall_timeout=0.5` failed. In the test's one run, 61 of 357 commands at the

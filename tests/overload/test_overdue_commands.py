@@ -101,3 +101,27 @@ def test_first_queries_of_a_burst_have_the_reduced_limit(
         return len(started)
 
     assert asyncio.run(count_started_commands()) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("command_count", "class_count", "expected_count"), [(3, 1, 3), (8, 1, 8), (9, 1, 2), (9, 3, 6)]
+)
+def test_initial_limit_delays_a_short_queue_only_briefly(
+    monkeypatch, command_count, class_count, expected_count
+):
+    """EC1: no command ends, and only a count above `min_limit` is a burst."""
+    monkeypatch.setattr(gates._CpuMonitor, "is_starved", lambda self: True)
+    command_gates, started = gates.CommandGates(), []
+
+    async def run_command(index):
+        arguments = "ann", index % class_count, 8, time.monotonic(), 60, None, True
+        async with command_gates.admit_command(*arguments):
+            started.append(index)
+            await asyncio.Future()
+
+    async def count_started_commands():
+        tasks = [asyncio.create_task(run_command(index)) for index in range(command_count)]
+        await asyncio.wait(tasks, timeout=1)
+        return len(started)
+
+    assert asyncio.run(count_started_commands()) == expected_count

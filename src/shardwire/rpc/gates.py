@@ -20,6 +20,8 @@ _FAST_SECONDS = 0.1
 _MAX_LIMIT = 64
 # Without a free core, concurrency only adds latency, so the minimum falls by this factor.
 _STARVATION_DIVISOR = 4
+# A queue that is still short after this time is no burst, so the initial reduction ends for it.
+_BURST_DETECTION_SECONDS = 0.5
 # Commands that always take this long are late in any order, so they keep their order of arrival.
 _SLOW_SECONDS = 1.0
 # A command is refused while it has this fraction of its timeout left.
@@ -63,11 +65,20 @@ class _Waiter(asyncio.Future[None]):
 
 
 class _Gate:
-    def __init__(self, min_limit: int, cpu: _CpuMonitor, is_cpu_bound: bool) -> None:
+    def __init__(
+        self,
+        min_limit: int,
+        cpu: _CpuMonitor,
+        is_cpu_bound: bool,
+        user_gates: dict[Hashable, "_Gate"],
+    ) -> None:
+        self._user_gates = user_gates
         self._min_limit = min_limit
         self._cpu = cpu
         # The limit falls only as commands end, which is too late for the first ones of a burst.
         self._limit = self._get_min_limit() if is_cpu_bound else float(min_limit)
+        # What the limit would have fallen to without that initial reduction.
+        self._unreduced_limit = min_limit if self._limit < min_limit else 0
         self._min_seconds = math.inf
         self.running_count = 0
         # Commands that started overdue show a backlog, which may be in the client's pool.
@@ -84,6 +95,8 @@ class _Gate:
         now, waiter = time.monotonic(), _Waiter()
         waiter.process_id = process_id
         self.waiters.add(waiter, start_time, now + timeout)
+        if self._has_short_queue():
+            waiter.get_loop().call_later(_BURST_DETECTION_SECONDS, self._admit_short_queue)
         try:
             await asyncio.wait([waiter], timeout=timeout)
         except asyncio.CancelledError:
@@ -107,12 +120,26 @@ class _Gate:
         self._min_seconds = min(self._min_seconds, seconds)
         if seconds > _FAST_SECONDS:
             self._limit = max(self._limit - 1, self._get_min_limit())
+            self._unreduced_limit -= 1
         elif self.waiters:
             self._limit = min(self._limit + 0.5, _MAX_LIMIT)
         self.release_slot()
 
     def release_slot(self) -> None:
         self.running_count -= 1
+        self._admit_waiters()
+
+    def _has_short_queue(self) -> bool:
+        return self.running_count + len(self.waiters) <= self._unreduced_limit
+
+    def _admit_short_queue(self) -> None:
+        # Most of a burst can wait in the client's pool, so one class alone may have a short queue.
+        user_count = sum(g.running_count + len(g.waiters) for g in self._user_gates.values())
+        if self._has_short_queue() and user_count <= self._min_limit:
+            self._limit = max(self._limit, self.running_count + len(self.waiters))
+            self._admit_waiters()
+
+    def _admit_waiters(self) -> None:
         while self.waiters and self.running_count < int(self._limit):
             self.running_count += 1
             if self._min_seconds > _SLOW_SECONDS:
@@ -175,7 +202,8 @@ class CommandGates:
                 # The classes of an endpoint that has several are tuples, which start with its name.
                 key = key[:1] if isinstance(key, tuple) else None
             if key not in gates:
-                gates[key] = _Gate(limit, self._cpu, is_cpu_bound and key is not _OVERDUE_CLASS)
+                is_reduced = is_cpu_bound and key is not _OVERDUE_CLASS
+                gates[key] = _Gate(limit, self._cpu, is_reduced, gates)
             gate = gates[key]
 
             def remove_idle_gate() -> None:
