@@ -159,6 +159,20 @@ def test_few_pulls_of_smaller_arrays_bypass_the_shared_slots():
     assert asyncio.run(count_granted_slots([6, 5, 1, 2])) == [0, 0, pacing.SLOT_COUNT, 0]
 
 
+def test_burst_of_six_size_classes_does_not_delay_another_user():
+    """EC2: one user's burst fills the shared pacer with six tenants."""
+
+    async def request_slot():
+        pool = pacing.PacerPool(lambda: 0.0)
+        for user in ("first", "second"):
+            pool.request_slot(user, 5)
+        for index in range(90):
+            pool.request_slot("burst", index % 6)
+        return pool.request_slot("other", 1)[1].done()
+
+    assert asyncio.run(request_slot())
+
+
 def test_small_pulls_and_many_long_ones_do_not_delay_each_other():
     """DC1: a small pull that ends in the shared pacer would postpone the expiry of its slots."""
 

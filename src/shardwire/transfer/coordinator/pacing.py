@@ -56,6 +56,10 @@ class StartPacer:
         """Return how many pulls have or await a slot, of the tenants that match `is_counted`."""
         return sum(map(is_counted, self._tenants.values()))
 
+    def list_tenants(self) -> list[Any]:
+        """Return the tenant of each pull that has or awaits a slot."""
+        return list(self._tenants.values())
+
     def count_starting_pulls(self) -> int:
         """Include recently expired slots, or a steady stream of pulls would never form a queue."""
         min_time = asyncio.get_running_loop().time() - MAX_SLOT_SECONDS
@@ -147,6 +151,9 @@ class PacerPool:
             # A few pulls bypass the queue of larger size classes. They use another pacer, because
             # each pull that ends in this one postpones the expiry of its slots.
             is_smallest = not pacer.count_pulls(lambda tenant: tenant[1] <= size_class)
-            if is_smallest and self._bypass_pacer.count_starting_pulls() < SLOT_COUNT:
+            # The tenants may also be the size classes of a few other users' bursts.
+            users = {tenant[0] for tenant in pacer.list_tenants()}
+            may_bypass = is_smallest or (user not in users and len(users) < SLOT_COUNT)
+            if may_bypass and self._bypass_pacer.count_starting_pulls() < SLOT_COUNT:
                 pacer = self._bypass_pacer
         return pacer, pacer.request_slot((user, size_class))
