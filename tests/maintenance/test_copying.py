@@ -1,4 +1,4 @@
-from unittest.mock import Mock
+from unittest.mock import MagicMock
 
 import pytest
 
@@ -9,7 +9,7 @@ from shardwire.maintenance.messages import Copy
 
 def fetch_objects(error, object_count):
     """Return the failures and the requests of copies from a source that raises `error`."""
-    context = Mock(config=Mock(core_count=2))
+    context = MagicMock(config=MagicMock(core_count=2))
     # No object shares blocks.
     context.rpc.call.return_value = {}, None
     context.rpc.open_call.side_effect = error
@@ -30,7 +30,7 @@ def test_a_silent_source_costs_one_timeout():
 
 
 def test_a_source_that_answers_no_call_costs_one_timeout():
-    context = Mock(config=Mock(core_count=2))
+    context = MagicMock(config=MagicMock(core_count=2))
     rpc = context.rpc
     rpc.call.side_effect = rpc.open_call.side_effect = NodeUnreachableError("timed out")
     copies = (Copy(str(index), 1000, (1,)) for index in range(20))
