@@ -64,7 +64,7 @@ class Stager:
         self._uploader = Uploader(
             session.data, plan.members, plan.ticket, plan.replicas, session.timeout
         )
-        self._is_small = True
+        self._encoded_bytes = 0
         self._is_append = plan.mode == "append"
         self._first_extent_index = get_scatter_offset(plan.intent.intent_id)
 
@@ -157,8 +157,8 @@ class Stager:
 
     def _upload_extent(self, task: _ExtentTask, is_temporary: bool = False) -> StagedExtent:
         blocks = self._encode_rows(task.batches)
-        if sum(map(len, blocks)) > messages.MAX_INLINE_BYTES:
-            self._is_small = False
+        encoded_bytes = sum(map(len, blocks))
+        self._encoded_bytes += encoded_bytes
         return self._wait_for_memory(
             lambda: self._uploader.upload_extent(
                 blocks,
@@ -221,13 +221,15 @@ class Stager:
         )
 
     def _wait_for_memory(self, operation: Callable[[], Result]) -> Result:
-        wait_seconds = _MEMORY_POLL_SECONDS if self._is_small else _MEMORY_WAIT_SECONDS
-        deadline = time.monotonic() + min(wait_seconds, self._session.timeout)
+        start_time = time.monotonic()
         while True:
             try:
                 return operation()
             except InsufficientMemoryError as error:
-                if time.monotonic() >= deadline:
+                # Other threads encode more extents meanwhile.
+                is_small = self._encoded_bytes <= messages.MAX_INLINE_BYTES
+                wait_seconds = _MEMORY_POLL_SECONDS if is_small else _MEMORY_WAIT_SECONDS
+                if time.monotonic() >= start_time + min(wait_seconds, self._session.timeout):
                     raise InsufficientMemoryError(f"{error}{self._summarize_pins()}") from None
             time.sleep(_MEMORY_POLL_SECONDS)
 
