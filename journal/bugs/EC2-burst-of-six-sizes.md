@@ -7,4 +7,4 @@
   then took at most 0.69 s in 3 of 3 runs.
 - **Failed attempts:** None.
 - **Test:** `test_burst_of_six_size_classes_does_not_delay_another_user`.
-- **Cost:** None measured.
+- **Cost:** It caused GA1.

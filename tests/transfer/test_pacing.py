@@ -173,6 +173,22 @@ def test_burst_of_six_size_classes_does_not_delay_another_user():
     assert asyncio.run(request_slot())
 
 
+def test_large_pulls_of_one_user_leave_bypass_slots_free():
+    """GA1."""
+
+    async def request_slot():
+        pool = pacing.PacerPool(lambda: 0.0)
+        for user in ("first", "second"):
+            pool.request_slot(user, 5)
+        for index in range(90):
+            pool.request_slot(f"burst{index % 2}", 2 + index % 3)
+        for _ in range(pacing.SLOT_COUNT):
+            pool.request_slot("first", 5)
+        return pool.request_slot("other", 1)[1].done()
+
+    assert asyncio.run(request_slot())
+
+
 def test_small_pulls_and_many_long_ones_do_not_delay_each_other():
     """DC1: a small pull that ends in the shared pacer would postpone the expiry of its slots."""
 

@@ -153,7 +153,8 @@ class PacerPool:
             is_smallest = not pacer.count_pulls(lambda tenant: tenant[1] <= size_class)
             # The tenants may also be the size classes of a few other users' bursts.
             users = {tenant[0] for tenant in pacer.list_tenants()}
-            may_bypass = is_smallest or (user not in users and len(users) < SLOT_COUNT)
+            has_pull = user in users or self._bypass_pacer.count_pulls(lambda t: t[0] == user)
+            may_bypass = is_smallest or (not has_pull and len(users) < SLOT_COUNT)
             if may_bypass and self._bypass_pacer.count_starting_pulls() < SLOT_COUNT:
                 pacer = self._bypass_pacer
         return pacer, pacer.request_slot((user, size_class))
