@@ -18,3 +18,18 @@ def test_lost_replies_give_an_unknown_outcome():
             short_timeout_client.delete_backups("deleted", keep=0)
 
         assert [backup.name for backup in client.list_backups()] == ["created"]
+
+
+def test_repeated_attempt_returns_the_deleted_backups():
+    """EH2."""
+    with shardwire.LocalPlatform({"lab": 1}, preload=["tests.backup.failed_records"]) as platform:
+        client, versions = platform.connect("lab"), {}
+        for name in ("by_keep", "by_version"):
+            client.write(name, {"x": [1]})
+            versions[name] = client.create_backup(name).version
+
+        deleted = client.delete_backups("by_keep", keep=0)
+        deleted += client.delete_backups("by_version", version=versions["by_version"])
+
+        assert {backup.name: backup.version for backup in deleted} == versions
+        assert client.list_backups() == []

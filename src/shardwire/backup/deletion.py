@@ -22,7 +22,7 @@ from shardwire.backup.inventory import (
     run_on_nodes,
 )
 from shardwire.backup.messages import Backup, Check, RemoveRequest
-from shardwire.backup.operations import build_effect_marker, load_lock_fence
+from shardwire.backup.operations import build_effect_marker, load_deleted_backups, load_lock_fence
 from shardwire.backup.tombstones import build_add_tombstones
 from shardwire.catalog import Transaction
 from shardwire.cluster.tasks import map_concurrently, run_all
@@ -40,6 +40,7 @@ async def delete_backups(
     """Also remove the incomplete backups. The caller's lock proves that none is running."""
     if (request.version is None) == (request.keep is None):
         raise InvalidRequestError("pass exactly one of version and keep")
+    earlier = await load_deleted_backups(context, request)
     inventory = await load_inventory(context, request.array)
     _require_answers(inventory.node_errors)
     # The caller can name a backup of unknown owner, but retention never selects one.
@@ -62,14 +63,21 @@ async def delete_backups(
     await map_concurrently(check_version, foreign, MAX_SHARDS_PER_NODE)
     listed = [max(group, key=lambda each: healths[each].rank) for group in groups]
     if request.keep is None:
-        _require_own_version(context, inventory, request)
+        if not earlier:
+            _require_own_version(context, inventory, request)
         deleted = [each for each in listed if each.backup.version == request.version]
     else:
         deleted = _select_expired(listed, healths, request.keep, inventory.deleted_ids)
     kept = [each for group in groups if {*group}.isdisjoint(deleted) for each in group]
     kept_ids = {each.backup_id for each in kept}
     if not (removed_ids := frozenset(inventory.backup_ids - foreign_ids - kept_ids)):
-        return []
+        return earlier
+    earlier_versions = {each.version for each in earlier}
+    results = earlier + [
+        replace(each.backup, error=healths[each].missing_file)
+        for each in deleted
+        if each.backup.version not in earlier_versions
+    ]
     kept += [each for [each] in foreign]
     removal = await _build_removal(context, request.array, removed_ids, kept, healths)
     transaction = await context.authorizer.fence_grants(
@@ -81,7 +89,7 @@ async def delete_backups(
     if newest_id and request.keep != 0 and not newest_id.endswith(f"-{request.version}"):
         kept_ids.add(newest_id)
     transaction |= await build_add_tombstones(context, request.array, removed_ids, inventory.nodes)
-    transaction |= build_effect_marker(request)
+    transaction |= build_effect_marker(request, results)
     versions = [each.backup.version for each in deleted]
     transaction |= context.audit.build_event(
         caller, "delete_backups", request.array, versions=versions
@@ -91,7 +99,7 @@ async def delete_backups(
     # Until this cluster creates a backup, the newest one may be that of its predecessor.
     update = await build_set_newest_id(context, request.array, max(kept_ids, default=None))
     await _remove_backups(context, inventory, removal, update if newest_id or not foreign else None)
-    return [replace(each.backup, error=healths[each].missing_file) for each in deleted]
+    return results
 
 
 def _require_answers(node_errors: dict[int, ShardwireError]) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
 from functools import cache, partial
@@ -82,9 +82,15 @@ def _get_call_key(request: OperationRequest) -> str:
     return f"{CALL_PREFIX}{request.operation_id}/{request.array}"
 
 
-def build_effect_marker(request: OperationRequest) -> Transaction:
+def build_effect_marker(request: OperationRequest, deleted: Sequence[Backup] = ()) -> Transaction:
     """Commit this before the first visible effect. A later failure then has an unknown outcome."""
-    return Transaction(puts={_get_call_key(request) + _MARKER_SUFFIX: b""})
+    return Transaction(puts={_get_call_key(request) + _MARKER_SUFFIX: encode_record(deleted)})
+
+
+async def load_deleted_backups(context: ControlContext, request: OperationRequest) -> list[Backup]:
+    """Return what earlier attempts of `request` deleted, on any node."""
+    entry = await context.catalog.get(_get_call_key(request) + _MARKER_SUFFIX)
+    return decode_record(entry.value, list[Backup]) if entry else []
 
 
 async def _build_failure(
