@@ -1,4 +1,4 @@
-"""Preloaded into nodes. Replies are lost after the records of some arrays are written or removed."""
+"""Preloaded into nodes. Replies are lost after the backups of some arrays have changed."""
 
 from shardwire.backup import creation, deletion, inventory, messages
 from shardwire.errors import NodeUnreachableError
