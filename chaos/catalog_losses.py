@@ -51,6 +51,7 @@ def run_catalog_losses(
         node_memory_bytes=256 << 20,
         core_count=2,
         poll_interval_scale=1,
+        min_shard_bytes=0,
     ) as platform:
         violations, totals = [], Counter()
         for index in range(episode_count):

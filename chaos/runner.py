@@ -14,7 +14,7 @@ from unittest.mock import patch
 
 import msgspec
 
-import shardwire
+import shardwire.config
 from chaos import final_phase
 from chaos.client_process import CONFIG_FILE, ClientProcess
 from chaos.defects import DEFECTS_VARIABLE
@@ -128,6 +128,8 @@ def run_local_seed(seed: int, directory: Path, profile: Profile) -> None:
             node_memory_bytes=profile.node_memory_bytes,
             tls=seed % 2 == 0,
             core_count=2,
+            # With 0, every fault affects the small arrays too.
+            min_shard_bytes=0 if seed % 3 else shardwire.config.DEFAULT_MIN_SHARD_BYTES,
             preload=["chaos.preload"],
         )
     with platform:

@@ -32,6 +32,7 @@ def run_single_faults(seed: int, node_count: int) -> list[str]:
         node_memory_bytes=256 << 20,
         core_count=2,
         poll_interval_scale=1,
+        min_shard_bytes=0,
     ) as platform:
         return _Run(platform, random.Random(seed)).run_faults()
 

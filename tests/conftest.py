@@ -63,6 +63,13 @@ def fork_from_template():
         yield
 
 
+@pytest.fixture(scope="session", autouse=True)
+def spread_small_arrays():
+    """Give even a tiny array a shard on every node, so that any fault affects its rows."""
+    with patch.dict(shardwire.LocalPlatform.__init__.__kwdefaults__, min_shard_bytes=0):
+        yield
+
+
 @pytest.fixture(scope="module")
 def platform():
     """Shared within a module only, because idle nodes cost CPU. Fault tests start their own."""

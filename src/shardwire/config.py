@@ -16,6 +16,7 @@ from shardwire.toml_files import load_toml, save_toml
 ANY_NODE = -1
 # A core_count that load_config replaces with the number of cores on the node's host.
 ALL_CORES = 0
+DEFAULT_MIN_SHARD_BYTES = 512 << 10
 
 Section = TypeVar("Section", bound=Struct)
 Port = Annotated[int, Meta(ge=1, le=65535)]
@@ -86,6 +87,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     # a virtual machine. See journal/memory-preallocation.md.
     preallocate: bool = False
     core_count: Annotated[int, Meta(ge=0)] = field(default_factory=count_cores)
+    # An array gets at most one shard for each this many logical bytes. 0 uses every node.
+    min_shard_bytes: Annotated[int, Meta(ge=0)] = DEFAULT_MIN_SHARD_BYTES
     store_directory: str
     state_directory: str
     # None disables backups. Nodes may share the directory.

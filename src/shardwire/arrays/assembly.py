@@ -136,7 +136,10 @@ def choose_shard_limits(context: ControlContext, shards: Sequence[Shard]) -> lay
     node_count = len(context.membership.list_members())
     if not shards:
         return layout.ShardLimits(0, layout.get_max_shard_count(node_count), False)
-    return layout.choose_shard_limits(shards, node_count, context.config.memory_bytes)
+    config = context.config
+    return layout.choose_shard_limits(
+        shards, node_count, config.memory_bytes, config.min_shard_bytes
+    )
 
 
 async def assemble_shards(

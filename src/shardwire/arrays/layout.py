@@ -58,13 +58,15 @@ def get_max_shard_count(node_count: int) -> int:
     return max(min(MAX_SHARDS_PER_NODE * node_count, _MAX_SHARD_COUNT), node_count + 2)
 
 
-def choose_shard_limits(shards: Sequence[Shard], node_count: int, memory_bytes: int) -> ShardLimits:
+def choose_shard_limits(
+    shards: Sequence[Shard], node_count: int, memory_bytes: int, min_shard_bytes: int = 0
+) -> ShardLimits:
     """`memory_bytes` is the budget of one node."""
     share = sum(shard.logical_bytes for shard in shards) // node_count
     stored_share = sum(shard.stored_bytes for shard in shards) // node_count
     if stored_share <= min(_SMALL_ARRAY_MEMORY_SHARE * memory_bytes, _MAX_GROWING_SHARD_BYTES):
         # With this margin, a rolling window empties its first shard before it needs a merge.
-        growth_bytes = max(share + share // 20, _MIN_GROWING_SHARD_BYTES)
+        growth_bytes = max(share + share // 20, _MIN_GROWING_SHARD_BYTES, min_shard_bytes)
         return ShardLimits(growth_bytes, node_count + 2, True)
     growth_bytes = min(share // MAX_SHARDS_PER_NODE, _MAX_GROWING_SHARD_BYTES)
     return ShardLimits(growth_bytes, get_max_shard_count(node_count), False)

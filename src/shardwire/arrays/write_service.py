@@ -96,7 +96,7 @@ class WriteService:
             schema=schema,
             replicas=replicas,
         )
-        return await _create_plan(context, ticket, owners, 0)
+        return await _create_plan(context, ticket, owners, context.config.min_shard_bytes)
 
     async def renew_intent(self, request: MutationRequest, caller: Caller) -> messages.MemberList:
         await authorize_array(self._context, caller, "write", request.array)

@@ -65,7 +65,7 @@ class Stager:
             session.data, plan.members, plan.ticket, plan.replicas, session.timeout
         )
         self._encoded_bytes = 0
-        self._is_append = plan.mode == "append"
+        self._is_append = self._skips_full_nodes = plan.mode == "append"
         self._first_extent_index = get_scatter_offset(plan.intent.intent_id)
 
     def renew_intent(self) -> None:
@@ -78,7 +78,13 @@ class Stager:
     def choose_owners(self, total_bytes: float) -> list[int]:
         """Return the nodes over which to spread `total_bytes` of new rows."""
         owners, min_bytes = self._plan.owners, self._plan.min_shard_bytes
-        return owners[: max(1, int(total_bytes // min_bytes))] if min_bytes else owners
+        owner_count = max(1, int(total_bytes // min_bytes)) if min_bytes else len(owners)
+        if self._is_append or owner_count >= len(owners):
+            return owners[:owner_count]
+        # Nobody asked for these owners, so a full one must not fail the write.
+        self._skips_full_nodes = True
+        start = compute_checksum(self._plan.intent.array.encode()) % len(owners)
+        return sorted((owners[start:] + owners[:start])[:owner_count])
 
     def stage_shards(
         self,
@@ -166,7 +172,7 @@ class Stager:
                 task.extent_index,
                 task.extent_count,
                 is_temporary=is_temporary,
-                skips_full_nodes=self._is_append,
+                skips_full_nodes=self._skips_full_nodes,
             )
         )
 

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from shardwire.client.client import Client, connect
 from shardwire.client.profiles import Profile, save_profile
-from shardwire.config import CatalogConfig, NodeConfig, PeerConfig
+from shardwire.config import DEFAULT_MIN_SHARD_BYTES, CatalogConfig, NodeConfig, PeerConfig
 from shardwire.errors import DataUnavailableError, InvalidRequestError, ShardwireError
 from shardwire.limits import suggest_name, validate_name
 from shardwire.local import resources
@@ -62,6 +62,7 @@ class LocalPlatform:
         preload: Modules to import before nodes are forked, for example to inject faults.
         poll_interval_scale: Multiplies the intervals of background polls, which saves CPU time.
         backup_directory: Keep the backups after exit, in one subdirectory of this per cluster.
+        min_shard_bytes: The logical size from which an array gets another shard. 0 uses every node.
     """
 
     def __init__(
@@ -77,8 +78,11 @@ class LocalPlatform:
         preload: Sequence[str] = (),
         poll_interval_scale: float | None = None,
         backup_directory: str | Path | None = None,
+        min_shard_bytes: int = DEFAULT_MIN_SHARD_BYTES,
     ) -> None:
         _validate_clusters(clusters)
+        if not isinstance(min_shard_bytes, int) or min_shard_bytes < 0:
+            raise InvalidRequestError(f"{min_shard_bytes=} must be a non-negative integer")
         if catalog not in ("sqlite", "etcd"):
             raise InvalidRequestError(f"catalog must be 'sqlite' or 'etcd', got {catalog!r}")
         if node_memory_bytes is None:
@@ -89,6 +93,7 @@ class LocalPlatform:
         self.core_count = _require_positive("core_count", core_count)
         self.network: ShapedNetwork | None = None
         self._tls = tls
+        self._min_shard_bytes = min_shard_bytes
         self._poll_interval_scale = poll_interval_scale or resources.choose_poll_interval_scale(
             sum(clusters.values())
         )
@@ -251,6 +256,7 @@ class LocalPlatform:
             failure_domain=f"{cluster.name}-{index}",
             memory_bytes=self.node_memory_bytes,
             core_count=self.core_count,
+            min_shard_bytes=self._min_shard_bytes,
             poll_interval_scale=self._poll_interval_scale,
             store_directory=str(self.store_directory / f"{cluster.name}-{index}"),
             state_directory=str(cluster.directory / f"node-{index}"),
