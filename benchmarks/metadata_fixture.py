@@ -40,10 +40,10 @@ ARRAY_NAME = "without_payload"
 _measure_extents = Selection.measure_extents
 
 
-def _measure_extents_without_payload(selection, extents):
+def _measure_extents_without_payload(selection, extents, *arguments):
     if selection.ticket.array == ARRAY_NAME:
         return [_SELECTED_SIZE] * len(extents.ids)
-    return _measure_extents(selection, extents)
+    return _measure_extents(selection, extents, *arguments)
 
 
 Selection.measure_extents = _measure_extents_without_payload

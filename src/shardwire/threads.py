@@ -3,10 +3,27 @@
 import _thread
 import os
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 _BULK_NICENESS = 10
+
+
+class _RemoteTime(threading.local):
+    cpu_seconds = 0.0
+
+
+_remote_time = _RemoteTime()
+
+
+def get_thread_cpu_seconds() -> float:
+    """Return the calling thread's CPU time, with that of its calls in other processes."""
+    return time.thread_time() + _remote_time.cpu_seconds
+
+
+def record_remote_cpu_seconds(seconds: float) -> None:
+    _remote_time.cpu_seconds += seconds
 
 
 def start_thread(function: Callable[[], object], name: str, is_daemon: bool = True) -> None:

@@ -8,6 +8,7 @@ import ctypes
 import threading
 import time
 import traceback
+from abc import ABC, abstractmethod
 from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext
 from contextvars import ContextVar
@@ -29,7 +30,7 @@ _CANCELLATION_POLL_SECONDS = 0.5
 _MAX_OVERTAKING_SECONDS = 20.0
 
 _libc = ctypes.CDLL(None)
-_current_reservation = ContextVar["Reservation | None"]("reservation", default=None)
+_current_reservation = ContextVar["_ThreadReservation | None"]("reservation", default=None)
 
 
 class ReservationOwner(Protocol):
@@ -47,19 +48,10 @@ class WorkingMemory:
         self.wait_start_times: dict[Reservation, float] = {}
 
 
-class Reservation:
+class _ThreadReservation(ABC):
     """Inside its `with` block, reserve_working_memory grows this reservation."""
 
-    def __init__(
-        self,
-        memory: WorkingMemory,
-        owner: ReservationOwner,
-        enter_wait: Callable[[], AbstractContextManager[None]] = nullcontext,
-    ) -> None:
-        self._memory = memory
-        self._owner = owner
-        self._enter_wait = enter_wait
-        self._byte_count = 0
+    _byte_count = 0
 
     def __enter__(self) -> Self:
         self._token = _current_reservation.set(self)
@@ -75,6 +67,39 @@ class Reservation:
             pa.default_memory_pool().release_unused()
         if self._byte_count > _MAX_UNTRIMMED_BYTES:
             _libc.malloc_trim(0)
+
+    @abstractmethod
+    def reserve_bytes(self, byte_count: int) -> None:
+        """Grow to at least `byte_count`, which may wait."""
+
+
+class RemoteReservation(_ThreadReservation):
+    """In a bulk process, grows the reservation of the worker's thread that has made the call."""
+
+    def __init__(self, call_function: Callable[..., object]) -> None:
+        self._call_function = call_function
+
+    def reserve_bytes(self, byte_count: int) -> None:
+        if byte_count > max(self._byte_count, _UNCOUNTED_BYTES):
+            self._call_function(reserve_working_memory, byte_count)
+            self._byte_count = byte_count
+
+
+class Reservation(_ThreadReservation):
+    def __init__(
+        self,
+        memory: WorkingMemory,
+        owner: ReservationOwner,
+        enter_wait: Callable[[], AbstractContextManager[None]] = nullcontext,
+    ) -> None:
+        self._memory = memory
+        self._owner = owner
+        self._enter_wait = enter_wait
+
+    def __exit__(self, kind: object, error: object, frames: TracebackType | None) -> None:
+        super().__exit__(kind, error, frames)
+        if not self._byte_count:
+            return
         with (memory := self._memory).condition:
             if memory.unlimited_reservation is self:
                 memory.unlimited_reservation = None

@@ -7,7 +7,6 @@ import time
 from contextlib import contextmanager, suppress
 
 import numpy as np
-import pyarrow as pa
 import pytest
 
 from benchmarks.tables import TABLES
@@ -15,7 +14,6 @@ from shardwire import encoding
 from shardwire.encoding import layout
 from shardwire.errors import CorruptDataError, VersionMismatchError
 from shardwire.expressions import compile_filter
-from shardwire.scan.bitmap_cache import BitmapCache
 from tests.encoding.columns import build_selections
 
 # Another process, so that the flips do not wait for the GIL.
@@ -142,16 +140,3 @@ def test_copy_of_any_size_is_verified(size):
         with pytest.raises(encoding.CorruptBlockError):
             encoding.copy_verified_blocks(table)
         table.memory[position] ^= 1
-
-
-def test_corrupt_cached_bitmap_is_a_miss():
-    cache, row_filter = BitmapCache(0), compile_filter("x > 0", pa.schema({"x": pa.int8()}))
-    selections = build_selections(np.random.default_rng(0).random((2, 640)) < 0.5)
-    bitmaps = cache.add_selections(row_filter, ["a", "b"], selections)
-    content, checksum = cache._bitmaps[row_filter]["a"]
-    cache._bitmaps[row_filter]["a"] = bytes([content[0] ^ 1]) + content[1:], checksum
-
-    corrupt, intact = cache.get_bitmaps(row_filter, ["a", "b"])
-
-    assert corrupt is None
-    assert np.array_equal(intact, bitmaps[1])

@@ -4,16 +4,17 @@ import time
 from pathlib import Path
 
 from shardwire.expressions import Filter
-from shardwire.scan.engine import ScanEngine
+from shardwire.node import worker
 
 SECONDS_PER_ROW = 6e-6
-select_batch, initialize_engine = Filter.select_batch, ScanEngine.__init__
+select_batch, start_services = Filter.select_batch, worker._start_services
 log_paths = []
 
 
-def record_log_path(engine, context):
-    log_paths.append(Path(context.config.state_directory, "scanned_rows"))
-    initialize_engine(engine, context)
+def record_log_path(config, *arguments):
+    """Runs before the worker forks, so that its bulk processes have the path too."""
+    log_paths.append(Path(config.state_directory, "scanned_rows"))
+    return start_services(config, *arguments)
 
 
 def select_with_delay(row_filter, table, live_rows, *arguments):
@@ -25,4 +26,4 @@ def select_with_delay(row_filter, table, live_rows, *arguments):
     return select_batch(row_filter, table, live_rows, *arguments)
 
 
-Filter.select_batch, ScanEngine.__init__ = select_with_delay, record_log_path
+Filter.select_batch, worker._start_services = select_with_delay, record_log_path

@@ -47,8 +47,8 @@ class PausedScheduler:
 @pytest.fixture
 def paused(monkeypatch):
     paused = PausedScheduler()
-    clock = SimpleNamespace(thread_time=lambda: paused.cpu_seconds, monotonic=lambda: 0.0)
-    monkeypatch.setattr(scheduler_module, "time", clock)
+    monkeypatch.setattr(scheduler_module, "time", SimpleNamespace(monotonic=lambda: 0.0))
+    monkeypatch.setattr(scheduler_module, "get_thread_cpu_seconds", lambda: paused.cpu_seconds)
     return paused
 
 

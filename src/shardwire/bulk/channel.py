@@ -1,27 +1,36 @@
 """The connection between one thread of the worker and one thread of a bulk process.
 
 The two ends take turns, so at most one message is in transit. Both run the same code as the same
-user, so messages are pickled. Three types are passed by reference:
+user, so messages are pickled. Four types are passed by reference:
 
 - A BlockTable in the store's segment, which both processes map.
 - A socket, as a descriptor that stays valid until the call returns.
-- A Callback, which runs on the worker's waiting thread.
+- A SharedMemory, which the caller keeps until the call returns.
+- A Callback, which runs on the waiting thread of the end that has passed it.
+
+The caller's thread is charged with the CPU time and the working memory of its call.
 """
 
 import io
+import os
 import pickle
 import socket
 import struct
+import time
 import traceback
 from collections.abc import Callable
+from contextlib import nullcontext
 from contextvars import ContextVar
 from functools import partial
 from ssl import SSLSocket
 from typing import Any, Generic, NamedTuple, ParamSpec, TypeVar
 
+from shardwire.bulk.shared_memory import SharedMemory, attach_shared_memory
 from shardwire.encoding.jit import Bytes, Words3D
 from shardwire.encoding.tables import BlockTable
 from shardwire.errors import ShardwireError
+from shardwire.threads import record_remote_cpu_seconds
+from shardwire.working_memory import RemoteReservation
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
@@ -38,7 +47,7 @@ class ChannelClosedError(Exception):
 
 
 class Callback(Generic[Parameters, Result]):
-    """Marks a function that a bulk process may call, and that runs in the worker."""
+    """Marks a function that the other process may call, and that runs in this one."""
 
     def __init__(self, function: Callable[Parameters, Result]) -> None:
         self.function = function
@@ -56,6 +65,7 @@ class _Call(NamedTuple):
 class _Reply(NamedTuple):
     result: Any
     error: Exception | None
+    cpu_seconds: float
 
 
 class Channel:
@@ -66,39 +76,53 @@ class Channel:
         self._address: int = memory.ctypes.data
         self._callbacks: list[Callable[..., Any]] = []
         self._sent_descriptors: list[int] = []
+        # Those of the latest message, until its objects have taken them.
+        self._received_descriptors: dict[int, int] = {}
         self._received_sockets: list[socket.socket] = []
+        self._is_serving = False
 
     def call_function(self, function: Callable[..., Any] | int, *arguments: Any) -> Any:
         """Run `function` at the other end, and serve its callbacks until it returns."""
+        callback_count = len(self._callbacks)
         try:
             self._send_message(_Call(function, arguments))
             while isinstance(message := self._receive_message(), _Call):
                 self._answer_call(message)
         finally:
-            self._callbacks.clear()
+            del self._callbacks[callback_count:]
+        record_remote_cpu_seconds(message.cpu_seconds)
         if message.error is not None:
             raise message.error
         return message.result
 
     def serve_call(self) -> None:
-        self._answer_call(self._receive_message())
+        self._is_serving = True
+        try:
+            self._answer_call(self._receive_message())
+        finally:
+            self._close_sockets()
+
+    def _close_sockets(self) -> None:
+        while self._received_sockets:
+            self._received_sockets.pop().close()
 
     def _answer_call(self, call: _Call) -> None:
         function, is_callback = call.function, isinstance(call.function, int)
         if isinstance(function, int):
             function = self._callbacks[function]
+        start_seconds, result, failure = time.thread_time(), None, None
         try:
-            reply = _Reply(function(*call.arguments), None)
+            with RemoteReservation(self.call_function) if self._is_serving else nullcontext():
+                result = function(*call.arguments)
         except ChannelClosedError:
             raise
         except Exception as error:
             if not isinstance(error, ShardwireError | OSError):
                 error.add_note(traceback.format_exc())
-            reply = _Reply(None, error.with_traceback(None))
-        finally:
-            while not is_callback and self._received_sockets:
-                self._received_sockets.pop().close()
-        self._send_message(reply)
+            failure = error.with_traceback(None)
+        if not is_callback:
+            self._close_sockets()
+        self._send_message(_Reply(result, failure, time.thread_time() - start_seconds))
 
     def _send_message(self, message: _Call | _Reply) -> None:
         output = io.BytesIO()
@@ -107,6 +131,7 @@ class Channel:
         pickler.dispatch_table = {
             BlockTable: self._reduce_table,
             Callback: self._reduce_callback,
+            SharedMemory: self._reduce_shared_memory,
             socket.socket: self._reduce_socket,
             SSLSocket: self._reduce_socket,
         }
@@ -127,10 +152,19 @@ class Channel:
 
     def _receive_message(self) -> Any:
         try:
+            content = self._receive_content()
+            _receiving_channel.set(self)
+            return pickle.loads(content)
+        finally:
+            while self._received_descriptors:
+                os.close(self._received_descriptors.popitem()[1])
+
+    def _receive_content(self) -> memoryview:
+        try:
             content, descriptors, flags, _ = socket.recv_fds(
                 self.stream, _FIRST_READ_BYTES, _MAX_DESCRIPTOR_COUNT
             )
-            self._received_sockets += [socket.socket(fileno=each) for each in descriptors]
+            self._received_descriptors.update(enumerate(descriptors))
             if len(content) < _SIZE.size or flags & socket.MSG_CTRUNC:
                 raise ChannelClosedError("the connection ended, or no descriptor was free")
             message = memoryview(content)
@@ -143,8 +177,7 @@ class Channel:
                     missing = missing[count:]
         except OSError as error:
             raise ChannelClosedError(str(error)) from None
-        _receiving_channel.set(self)
-        return pickle.loads(message[_SIZE.size :])
+        return message[_SIZE.size :]
 
     def _reduce_table(self, table: BlockTable) -> tuple[Any, ...]:
         offset = table.memory.ctypes.data - self._address
@@ -155,6 +188,10 @@ class Channel:
     def _reduce_callback(self, callback: Callback[..., Any]) -> tuple[Any, ...]:
         self._callbacks.append(callback.function)
         return _load_callback, (len(self._callbacks) - 1,)
+
+    def _reduce_shared_memory(self, memory: SharedMemory) -> tuple[Any, ...]:
+        self._sent_descriptors.append(memory.descriptor)
+        return _load_shared_memory, (len(self._sent_descriptors) - 1, memory.key)
 
     def _reduce_socket(self, stream: socket.socket) -> tuple[Any, ...]:
         self._sent_descriptors.append(stream.fileno())
@@ -169,5 +206,12 @@ def _load_callback(index: int) -> Callable[..., Any]:
     return partial(_receiving_channel.get().call_function, index)
 
 
+def _load_shared_memory(index: int, key: bytes) -> SharedMemory:
+    return attach_shared_memory(_receiving_channel.get()._received_descriptors[index], key)
+
+
 def _load_socket(index: int) -> socket.socket:
-    return _receiving_channel.get()._received_sockets[index]
+    channel = _receiving_channel.get()
+    stream = socket.socket(fileno=channel._received_descriptors.pop(index))
+    channel._received_sockets.append(stream)
+    return stream

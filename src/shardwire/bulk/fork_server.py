@@ -9,6 +9,7 @@ import socket
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from itertools import pairwise
 from typing import NoReturn
 
 from shardwire.bulk.process import run_bulk_process
@@ -27,12 +28,14 @@ _MAX_MESSAGE_BYTES = 32
 class ForkServer:
     """The worker's handle. No method waits for the server."""
 
-    def __init__(self) -> None:
+    def __init__(self, inherited_descriptor: int) -> None:
+        """All processes keep `inherited_descriptor` open."""
         self._socket, server_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
         worker_pid = os.getpid()
         with server_socket:
             if os.fork() == 0:
-                _run_child(worker_pid, FORK_SERVER_NAME, partial(_serve_requests, server_socket))
+                serve_requests = partial(_serve_requests, server_socket, inherited_descriptor)
+                _run_child(worker_pid, FORK_SERVER_NAME, serve_requests)
         self._socket.setblocking(False)
 
     def start_process(self, control: socket.socket, descriptors: list[int], capacity: int) -> None:
@@ -62,10 +65,11 @@ def _run_child(parent_pid: int, name: str, function: Callable[[], None]) -> NoRe
         os._exit(1)
 
 
-def _serve_requests(connection: socket.socket) -> None:
+def _serve_requests(connection: socket.socket, inherited_descriptor: int) -> None:
     # The control process notices the worker's exit when the last copy of their socket closes.
-    os.closerange(3, connection.fileno())
-    os.closerange(connection.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
+    kept = sorted([2, connection.fileno(), inherited_descriptor, os.sysconf("SC_OPEN_MAX")])
+    for previous, descriptor in pairwise(kept):
+        os.closerange(previous + 1, descriptor)
     with open(os.devnull) as null_file:
         os.dup2(null_file.fileno(), 0)
     server_pid, worker_pid = os.getpid(), os.getppid()

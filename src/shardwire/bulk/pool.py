@@ -21,10 +21,11 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from operator import attrgetter
-from typing import Any, TypeVar
+from typing import Any, Protocol, TypeVar
 
 from shardwire.bulk.channel import Channel, ChannelClosedError
 from shardwire.bulk.fork_server import ForkServer
+from shardwire.errors import OverloadedError
 from shardwire.locks import create_short_lock
 from shardwire.processes import is_runnable
 from shardwire.store import BlockStore
@@ -38,6 +39,13 @@ MIN_BULK_BYTES = 256 << 10
 _PING_SECONDS = 0.25
 _MAX_MISSED_PING_COUNT = 3
 _IDLE_SECONDS = 60.0
+_MAX_ATTEMPT_COUNT = 4
+
+
+class RunFunction(Protocol):
+    """Either BulkPool.run_repeatable or operator.call."""
+
+    def __call__(self, function: Callable[..., Result], /, *arguments: Any) -> Result: ...
 
 
 class BulkProcessError(ConnectionAbortedError):
@@ -93,6 +101,15 @@ class BulkPool:
             raise BulkProcessError(f"bulk process {process.pid} has exited: {error}") from None
         finally:
             self._release_process(process, channel)
+
+    def run_repeatable(self, function: Callable[..., Result], *arguments: Any) -> Result:
+        """Like `run`, for a function that another process can repeat after a partial run."""
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            try:
+                return self.run(function, *arguments)
+            except BulkProcessError as error:
+                cause = error
+        raise OverloadedError(f"a task has failed {_MAX_ATTEMPT_COUNT} times: {cause}")
 
     def select_for(self, byte_count: int) -> "BulkPool | None":
         """Return the pool, unless work on `byte_count` bytes costs less than a call."""
@@ -200,8 +217,12 @@ class BulkPool:
                 if not (processes := list(self._processes.values())):
                     self._has_monitor = False
                     return
+            # Idle processes are pinged too, so that a repeated task meets no other stopped one.
+            is_active = any(
+                each.call_count or now - each.last_call_time < _PING_SECONDS for each in processes
+            )
             for process in processes:
-                self._check_process(process, now)
+                self._check_process(process, now, is_active)
 
     def _receive_message(self, process: _Process) -> None:
         message = b""
@@ -225,7 +246,7 @@ class BulkPool:
         if process.pid is not None:
             self._fork_server.reap_process(process.pid)
 
-    def _check_process(self, process: _Process, now: float) -> None:
+    def _check_process(self, process: _Process, now: float, is_pool_active: bool) -> None:
         """Counting pings, unlike a timeout, omits a pause of the whole node."""
         if process.pid is None:
             return
@@ -236,8 +257,8 @@ class BulkPool:
                 self._kill_process(process)
             return
         with self._lock, suppress(OSError):
-            if process.call_count or now - process.last_call_time < _PING_SECONDS:
+            if not process.call_count and now - process.last_call_time > _IDLE_SECONDS:
+                self._send_kill(process)
+            elif is_pool_active:
                 process.missed_ping_count = 0
                 process.control.send(b"p")
-            elif now - process.last_call_time > _IDLE_SECONDS:
-                self._send_kill(process)

@@ -22,6 +22,7 @@ from shardwire.encoding import (
 )
 from shardwire.encoding.bitmaps import build_bitmap, count_bitmap_words
 from shardwire.encoding.filtering.program import (
+    Program,
     assemble_program,
     run_program,
 )
@@ -81,12 +82,17 @@ class Filter:
         restricted.test = self.test
         return restricted
 
+    def replace_program(self, program: Program) -> "Filter":
+        replaced = copy(self)
+        replaced.program = program
+        return replaced
+
     def _assemble(self, test: Condition) -> None:
         # Two-valued, and true on at least the matching rows.
         self.test = test
         instructions = lower_test(self.test, self._schema)
-        self._program = assemble_program(instructions, self.column_indices)
-        self.byte_count = sum(words.nbytes for words in self._program)
+        self.program = assemble_program(instructions, self.column_indices)
+        self.byte_count = sum(words.nbytes for words in self.program)
 
     def select_batch(
         self,
@@ -110,7 +116,7 @@ class Filter:
         if table.entries.shape[:2] != shape or len(first_rows) != len(row_counts):
             raise ValueError(f"{table.entries.shape=} and {len(first_rows)=} do not fit {shape=}")
         selections, counts = run_program(
-            self._program, table, live_rows, np.array(first_rows, np.int64)
+            self.program, table, live_rows, np.array(first_rows, np.int64)
         )
         if self.uses_arrow:
             with report_evaluation_errors("the filter"):

@@ -128,7 +128,7 @@ def _start_services(
     warm_up()
     rule_checks.append(lambda: check_admission(view_descriptor))
     gc.freeze()
-    fork_server = ForkServer()
+    fork_server = ForkServer(view_descriptor)
     authorizer = WorkerAuthorizer(config, credentials)
     store = BlockStore(
         config.store_directory,

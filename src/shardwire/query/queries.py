@@ -32,9 +32,10 @@ from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.scan.dispatcher import BatchResult, Indices
 from shardwire.scan.engine import Scan, ShardScan, get_engine
+from shardwire.scan.leases import LeasedBlocks, lease_blocks
 from shardwire.scan.messages import BatchReport, ExtentBatch
 from shardwire.scan.scheduler import LOCAL_TENANT
-from shardwire.scan.selection import select_rows
+from shardwire.working_memory import reserve_working_memory
 
 Result = TypeVar("Result")
 _AcceptResponse = Callable[[messages.QueryShardResponse], Awaitable[None]]
@@ -216,18 +217,15 @@ class _Query:
         return BatchResult(report, partial(self._add_states, states, batch_states.states))
 
     async def _scan_batch(self, batch: ExtentBatch, states: StateAccumulator) -> BatchReport:
-        plan, store = self.plan, self._context.store
+        plan, context, scan = self.plan, self._context, self._get_scan()
 
         def add_extents(extents: ExtentBatch) -> None:
-            selections = select_rows(store, extents, len(plan.schema), plan.filter)
-            with (
-                store.open_table(extents.ids, plan.column_indices) as table,
-                limit_value_bytes(self._service.memory.query_limit),
-            ):
-                for state in plan.compute_states(table, selections, extents.first_rows):
-                    states.add_states([state])
+            columns = len(plan.schema), plan.filter, plan.column_indices
+            with lease_blocks(context.store, extents, *columns) as blocks:
+                arguments = self._job, blocks, context.config.memory_bytes
+                states.add_states(scan.select_runner(extents)(_compute_states, *arguments))
 
-        return await self._get_scan().run_batch(batch, add_extents)
+        return await scan.run_batch(batch, add_extents)
 
     def _get_scan(self) -> Scan:
         job = self._context.scheduler.get_job(LOCAL_TENANT, self._job.scan_id)
@@ -286,6 +284,18 @@ class _Query:
         if scan_id is not None and states.byte_count <= _MAX_LOOP_BYTES:
             return publish_table()
         return await scan.run_task(publish_table)
+
+
+def _compute_states(job: QueryJob, blocks: LeasedBlocks, memory_bytes: int) -> list[pa.Table]:
+    """Any process can run this. The states count as working memory until the worker has them."""
+    plan, memory = compile_query(job.sql, job.schema), QueryMemory(memory_bytes)
+    selections = blocks.apply_filter(plan.filter)
+    states = StateAccumulator(plan, memory, job.scan_id)
+    with report_evaluation_errors("the query"), limit_value_bytes(memory.query_limit):
+        for state in plan.compute_states(blocks.table, selections, blocks.extents.first_rows):
+            states.add_states([state])
+            reserve_working_memory(states.byte_count)
+        return [states.merge_states()] if states.states else []
 
 
 async def _scan_prefix(

@@ -1,73 +1,109 @@
-"""Keeps the bitmaps of a count for the chunks that follow, and for pulls with the same filter."""
+"""Keeps the bitmaps of a count for the chunks that follow, and for pulls with the same filter.
 
-from collections import deque
-from collections.abc import Hashable, Sequence
-from weakref import WeakKeyDictionary
+All processes of a node share one ring of records and one hash table of their positions.
+
+- There is no lock, so a killed or paused process blocks no other.
+- A reader copies a record, and then verifies its key and its checksum. A record that is
+  overwritten, incomplete or corrupt is therefore a miss, and the filter is evaluated again.
+"""
+
+import os
+import struct
+from collections.abc import Sequence
 
 import numpy as np
 
+from shardwire.bulk.shared_memory import create_shared_memory
 from shardwire.checksum import compute_checksum
 from shardwire.encoding import Selections
 from shardwire.encoding.jit import Words
-from shardwire.expressions import Filter
-from shardwire.locks import create_short_lock
 
 # An extent's words, or ALL_ROWS or NO_ROWS.
 Bitmap = Words | int
-# A bitmap's bytes and their checksum, because it can stay in memory for as long as a block.
-_Entry = tuple[bytes, int] | int
 
-_MIN_BUDGET_BYTES = 64 << 20
+KEY_BYTES = 16
+
+_MIN_RING_BYTES = 64 << 20
 # A bitmap of a whole table with 80 bytes a row takes 1/640 of the table's memory.
 _MEMORY_SHARE = 1 / 128
-_ENTRY_BYTES = 256
+_RING_BYTES_PER_SLOT = 512
+_SLOTS_PER_BUCKET = 8
+# Each slot has a part of a key, and the record's position among all bytes ever written.
+_SLOT = struct.Struct("<2Q")
+_BUCKET = struct.Struct(f"<{2 * _SLOTS_PER_BUCKET}Q")
+# The checksum of the rest of the record, the key, and the word count or a bitmap without words.
+_CHECKSUM, _HEADER = struct.Struct("<Q"), struct.Struct(f"<{KEY_BYTES}sq")
+_WORDS_OFFSET = _CHECKSUM.size + _HEADER.size
 
 
 class BitmapCache:
-    """Thread-safe. It evicts the oldest batches first."""
+    """It evicts the oldest records first. A bulk process receives it by reference."""
 
     def __init__(self, node_memory_bytes: int) -> None:
-        self._free_bytes = max(_MIN_BUDGET_BYTES, int(node_memory_bytes * _MEMORY_SHARE))
-        self._lock = create_short_lock()
-        self._bitmaps = WeakKeyDictionary[Filter, dict[Hashable, _Entry]]()
-        self._batches: deque[tuple[dict[Hashable, _Entry], Sequence[Hashable], int]] = deque()
+        self._ring_bytes = max(_MIN_RING_BYTES, int(node_memory_bytes * _MEMORY_SHARE)) & -8
+        self._bucket_count = self._ring_bytes // (_RING_BYTES_PER_SLOT * _SLOTS_PER_BUCKET)
+        self._memory = create_shared_memory(self._ring_bytes + self._bucket_count * _BUCKET.size)
 
-    def get_bitmaps(self, row_filter: Filter, keys: Sequence[Hashable]) -> list[Bitmap | None]:
-        """Return verified copies, and None for a bitmap that is absent or corrupt."""
-        with self._lock:
-            entries = list(map(self._bitmaps.get(row_filter, {}).get, keys))
-        return [_load_bitmap(*entry) if isinstance(entry, tuple) else entry for entry in entries]
+    def get_bitmap(self, key: bytes, row_count: int) -> Bitmap | None:
+        """Return a verified copy, or None if the bitmap is absent or corrupt."""
+        _, tag, tags, positions = self._read_bucket(key)
+        if tag not in tags:
+            return None
+        buffer, start = self._memory.buffer, positions[tags.index(tag)] % self._ring_bytes
+        size = _HEADER.unpack_from(buffer, start + _CHECKSUM.size)[1]
+        if size > (row_count + 63) // 64:
+            return None
+        stop = start + _WORDS_OFFSET + 8 * max(size, 0)
+        record = memoryview(bytearray(memoryview(buffer)[start:stop]))
+        content = record[_CHECKSUM.size :]
+        is_intact = _CHECKSUM.unpack_from(record)[0] == compute_checksum(content)
+        if not is_intact or _HEADER.unpack_from(content) != (key, size):
+            return None
+        return int(size) if size < 0 else np.frombuffer(record[_WORDS_OFFSET:], np.int64)
 
-    def add_selections(
-        self, row_filter: Filter, keys: Sequence[Hashable], selections: Selections
-    ) -> list[Bitmap]:
-        stops = selections.offsets + (selections.row_counts + 63) // 64
-        bitmaps: list[Bitmap] = [
-            start if start < 0 else selections.words[start:stop]
-            for start, stop in zip(selections.offsets.tolist(), stops.tolist(), strict=True)
+    def add_bitmaps(self, keys: Sequence[bytes], bitmaps: Sequence[Bitmap]) -> None:
+        buffer = self._memory.buffer
+        contents = [
+            _HEADER.pack(key, bitmap)
+            if isinstance(bitmap, int)
+            else _HEADER.pack(key, len(bitmap)) + bitmap.data
+            for key, bitmap in zip(keys, bitmaps, strict=True)
         ]
-        added: list[_Entry] = [
-            bitmap if isinstance(bitmap, int) else (bitmap.tobytes(), compute_checksum(bitmap))
-            for bitmap in bitmaps
-        ]
-        byte_count = _ENTRY_BYTES * len(keys)
-        byte_count += sum(len(entry[0]) for entry in added if isinstance(entry, tuple))
-        with self._lock:
-            entries = self._bitmaps.setdefault(row_filter, {})
-            entries.update(zip(keys, added, strict=True))
-            self._batches.append((entries, keys, byte_count))
-            self._free_bytes -= byte_count
-            while self._free_bytes < 0:
-                entries, keys, byte_count = self._batches.popleft()
-                self._free_bytes += byte_count
-                for key in keys:
-                    entries.pop(key, None)
-        return bitmaps
+        byte_count = sum(_CHECKSUM.size + len(content) for content in contents)
+        if (position := self._reserve_bytes(byte_count)) is None:
+            return
+        for key, content in zip(keys, contents, strict=True):
+            start = position % self._ring_bytes + _CHECKSUM.size
+            buffer[start : start + len(content)] = content
+            _CHECKSUM.pack_into(buffer, start - _CHECKSUM.size, compute_checksum(content))
+            offset, tag, tags, positions = self._read_bucket(key)
+            index = tags.index(tag) if tag in tags else positions.index(min(positions))
+            _SLOT.pack_into(buffer, offset + index * _SLOT.size, tag, position)
+            position += _CHECKSUM.size + len(content)
+
+    def _reserve_bytes(self, byte_count: int) -> int | None:
+        """The processes share one file description, whose offset is an atomic counter."""
+        while byte_count <= self._ring_bytes // 2:
+            # Position 0 marks an empty slot.
+            position = os.lseek(self._memory.descriptor, byte_count, os.SEEK_CUR) - byte_count + 8
+            if position % self._ring_bytes + byte_count <= self._ring_bytes:
+                return position
+        return None
+
+    def _read_bucket(self, key: bytes) -> tuple[int, int, tuple[int, ...], tuple[int, ...]]:
+        """Return the bucket's offset, the key's tag, and the tags and positions of the slots."""
+        bucket_hash, tag = _SLOT.unpack(key)
+        offset = self._ring_bytes + bucket_hash % self._bucket_count * _BUCKET.size
+        slots = _BUCKET.unpack_from(self._memory.buffer, offset)
+        return offset, tag, slots[::2], slots[1::2]
 
 
-def _load_bitmap(content: bytes, checksum: int) -> Words | None:
-    copy = bytearray(content)
-    return np.frombuffer(copy, np.int64) if compute_checksum(copy) == checksum else None
+def split_bitmaps(selections: Selections) -> list[Bitmap]:
+    stops = selections.offsets + (selections.row_counts + 63) // 64
+    return [
+        start if start < 0 else selections.words[start:stop]
+        for start, stop in zip(selections.offsets.tolist(), stops.tolist(), strict=True)
+    ]
 
 
 def join_bitmaps(bitmaps: Sequence[Bitmap], row_counts: Sequence[int]) -> Selections:

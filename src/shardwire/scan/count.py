@@ -53,7 +53,8 @@ async def count_extents(
     first_rows = np.array(batch.first_rows)
 
     def measure_extents(extents: ExtentBatch) -> None:
-        sizes[first_rows.searchsorted(extents.first_rows)] = selection.measure_extents(extents)
+        measured = selection.measure_extents(extents, scan.select_runner(extents))
+        sizes[first_rows.searchsorted(extents.first_rows)] = measured
 
     scan = engine.get_scan(selection.job, _is_costly(selection, await selection.wait_for_filter()))
     report = await scan.run_batch(batch, measure_extents)
@@ -228,4 +229,5 @@ class ShardCounter:
             return sizes
         # With few extents, skew inside one of them would unbalance the receivers.
         batch = build_batch(manifest, indices, self.first_row)
-        return await scan.run_task(partial(self._selection.split_runs, batch, sizes))
+        run_function = scan.select_runner(batch)
+        return await scan.run_task(partial(self._selection.split_runs, batch, sizes, run_function))

@@ -5,7 +5,7 @@ scheduler. Everything but the tasks runs on the data server's event loop.
 """
 
 import asyncio
-import time
+import operator
 from collections import Counter
 from collections.abc import Callable, Collection, Coroutine, MutableMapping
 from functools import cache, partial
@@ -15,6 +15,7 @@ from typing import Any, TypeVar
 import numpy as np
 from cachetools import LRUCache
 
+from shardwire.bulk.pool import RunFunction
 from shardwire.cluster.calls import PeerCaller
 from shardwire.cluster.tasks import run_all
 from shardwire.context import WorkerContext
@@ -25,6 +26,7 @@ from shardwire.rpc.async_client import AsyncClient
 from shardwire.scan.dispatcher import BatchResult, Dispatcher, ExtentsUnavailableError, Indices
 from shardwire.scan.messages import BatchReport, ExtentBatch
 from shardwire.scan.scheduler import Job
+from shardwire.threads import get_thread_cpu_seconds
 
 Result = TypeVar("Result")
 
@@ -40,6 +42,8 @@ _INITIAL_ARROW_SECONDS_PER_ROW = 1e-7
 _LONG_SCAN_SECONDS = 0.25
 _MAX_LONG_SCAN_COUNT = 4
 _RETAINED_SCAN_COUNT = 4096
+# A short job runs a task in the worker if it expects less CPU time than this.
+_MIN_BULK_SECONDS = _TASK_SECONDS / 2
 
 
 class ScanEngine:
@@ -101,6 +105,12 @@ class Scan:
     def run_task(self, function: Callable[[], Result]) -> asyncio.Future[Result]:
         return asyncio.wrap_future(self.job.submit_task(function))
 
+    def select_runner(self, extents: ExtentBatch) -> RunFunction:
+        """Return the means to run a function of `extents`: a bulk process, unless they are few."""
+        if self.job.is_short and _compute_cost(extents) * self.seconds_per_row < _MIN_BULK_SECONDS:
+            return operator.call
+        return self.engine.context.bulk.run_repeatable
+
     async def run_batch(
         self, batch: ExtentBatch, consume_extents: Callable[[ExtentBatch], None]
     ) -> BatchReport:
@@ -133,7 +143,7 @@ class Scan:
         self, batch: ExtentBatch, positions: range, consume_extents: Callable[[ExtentBatch], None]
     ) -> list[int]:
         """Return the positions of the absent and corrupt extents."""
-        start_time, extents = time.thread_time(), batch.take_extents(positions)
+        start_time, extents = get_thread_cpu_seconds(), batch.take_extents(positions)
         try:
             consume_extents(extents)
         except OverloadedError:
@@ -143,11 +153,15 @@ class Scan:
                 return list(positions)
             halves = positions[: len(positions) // 2], positions[len(positions) // 2 :]
             return [p for half in halves for p in self._scan_extents(batch, half, consume_extents)]
-        cost = sum(extents.row_counts) + _EXTENT_OVERHEAD_ROWS * len(positions)
-        measured = max((time.thread_time() - start_time) / cost, _MIN_SECONDS_PER_ROW)
+        seconds = get_thread_cpu_seconds() - start_time
+        measured = max(seconds / _compute_cost(extents), _MIN_SECONDS_PER_ROW)
         # Concurrent tasks may overwrite each other's sample, which is harmless.
         self.seconds_per_row = (self.seconds_per_row + measured) / 2
         return []
+
+
+def _compute_cost(extents: ExtentBatch) -> int:
+    return sum(extents.row_counts) + _EXTENT_OVERHEAD_ROWS * len(extents.ids)
 
 
 def build_batch(

@@ -27,7 +27,6 @@ from shardwire.errors import (
     PermissionDeniedError,
     ShardwireError,
 )
-from shardwire.expressions import Filter
 from shardwire.expressions.subsets import compile_subset
 from shardwire.limits import MAX_KEY_BYTES, check_limit
 from shardwire.rpc.data_server import DataCall
@@ -45,6 +44,7 @@ from shardwire.scan.key_messages import (
 )
 from shardwire.scan.key_upload import KEY_TIMEOUT_SECONDS, send_keys
 from shardwire.scan.messages import ScanTicket
+from shardwire.scan.shared_filter import SharedFilter
 from shardwire.schema import deserialize_schema
 
 # It is never opened, because pins protect the objects.
@@ -55,20 +55,22 @@ MIN_KEY_COPY_COUNT = 2
 key_filters = KeyFilterCache()
 
 
-def load_filter(context: WorkerContext, ticket: ScanTicket) -> Filter | None:
+def load_filter(context: WorkerContext, ticket: ScanTicket) -> SharedFilter | None:
     """Return the ticket's filter. This may wait for another node.
 
     A filter with keys is large, so callers must not keep it. They retry after SenderBusyError.
     """
     keys, schema = ticket.subset.keys, deserialize_schema(ticket.schema)
     if keys is None:
-        return compile_subset(ticket.where, ticket.subset, None, schema)
+        row_filter = compile_subset(ticket.where, ticket.subset, None, schema)
+        return None if row_filter is None else SharedFilter(row_filter, ticket)
 
-    def compile_keys(reserve_bytes: ReserveBytes) -> Filter:
+    def compile_keys(reserve_bytes: ReserveBytes) -> SharedFilter:
         batch = decode_keys(keys, _fetch_keys(context, keys.digest), reserve_bytes)
         row_filter = compile_subset(ticket.where, ticket.subset, batch, schema)
         assert row_filter is not None
-        return row_filter
+        del batch
+        return SharedFilter(row_filter, ticket)
 
     cache_key = keys.digest, (ticket.schema, ticket.where, ticket.subset)
     return key_filters.load_filter(cache_key, context.config.memory_bytes, compile_keys)

@@ -10,12 +10,13 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from shardwire.encoding.intervals import IntervalDigest, digest_intervals
+from shardwire.encoding.intervals import IntervalDigest, compact_selections, digest_intervals
 from shardwire.manifest.provenance import Span
 from shardwire.manifest.table import Manifest
 from shardwire.scan.count import ShardCounter
 from shardwire.scan.dispatcher import BatchResult, Indices
 from shardwire.scan.engine import ScanEngine, ShardScan, uses_arrow
+from shardwire.scan.leases import ExtentLease
 from shardwire.scan.locating_messages import (
     DIGEST_INTERVALS,
     DigestRequest,
@@ -80,13 +81,21 @@ async def digest_extents(
     digests: dict[str, list[IntervalDigest]] = {}
 
     def digest_selections(extents: ExtentBatch) -> None:
-        selections = selection.omit_deleted_rows(extents.ids, selection.select_rows(extents))
         intervals = [(i, *each) for i, key in enumerate(extents.ids) for each in bounds[key]]
-        results = iter(digest_intervals(selections, intervals))
+        with selection.lease_extents(extents) as lease:
+            results = iter(scan.select_runner(extents)(_digest_lease, lease, intervals))
         digests.update({key: [next(results) for _ in bounds[key]] for key in extents.ids})
 
     scan = engine.get_scan(selection.job, uses_arrow(await selection.wait_for_filter()))
     return DigestResponse(await scan.run_batch(request.batch, digest_selections), digests)
+
+
+def _digest_lease(
+    lease: ExtentLease, intervals: list[tuple[int, int, int]]
+) -> list[IntervalDigest]:
+    # Lineage counts only the live rows.
+    selections = compact_selections(lease.select_rows(), lease.load_live_rows())
+    return digest_intervals(selections, intervals)
 
 
 def _find_intervals(manifest: Manifest, spans: Sequence[Span]) -> _Intervals:

@@ -21,7 +21,7 @@ from cachetools import LRUCache
 
 from shardwire.errors import OverloadedError, ShardwireError
 from shardwire.locks import create_short_lock
-from shardwire.threads import lower_thread_priority
+from shardwire.threads import get_thread_cpu_seconds, lower_thread_priority
 from shardwire.working_memory import Reservation, WorkingMemory
 
 Result = TypeVar("Result")
@@ -124,13 +124,13 @@ class Job:
         inline_slots = self.scheduler._inline_slots
         if not self.is_short or not inline_slots.acquire(blocking=False):
             return self.submit_task(function, is_abandoned).result()
-        start_time = time.thread_time()
+        start_time = get_thread_cpu_seconds()
         try:
             with self.open_reservation():
                 return function()
         finally:
             inline_slots.release()
-            self.scheduler._record_task(self, time.thread_time() - start_time, 0.0)
+            self.scheduler._record_task(self, get_thread_cpu_seconds() - start_time, 0.0)
 
     def open_reservation(self) -> Reservation:
         scheduler = self.scheduler
@@ -290,9 +290,9 @@ class Scheduler:
             # Without this advance charge, all threads that are free would choose the same job.
             charged_seconds = job.expected_task_seconds
             self._advance_virtual_times(job, charged_seconds)
-        start_time = time.thread_time()
+        start_time = get_thread_cpu_seconds()
         _execute_task(job, task)
-        self._record_task(job, time.thread_time() - start_time, charged_seconds)
+        self._record_task(job, get_thread_cpu_seconds() - start_time, charged_seconds)
         with self._lock:
             job.running_count -= 1
             del self._start_times[task]

@@ -4,12 +4,15 @@ import asyncio
 import math
 import operator
 import threading
-from collections.abc import Callable, Hashable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
 from functools import partial
+from typing import TypedDict
 
 import numpy as np
 
+from shardwire.bulk.channel import Callback
+from shardwire.bulk.pool import RunFunction
 from shardwire.context import WorkerContext
 from shardwire.encoding import (
     ALL_ROWS,
@@ -20,26 +23,25 @@ from shardwire.encoding import (
     STORED_BYTES,
     BlockTable,
     Selections,
+    measure_selections,
 )
-from shardwire.encoding.intervals import compact_selections
 from shardwire.encoding.jit import Words, Words2D
 from shardwire.encoding.measure import compute_merge_allowance
-from shardwire.encoding.tables import count_selected_rows
-from shardwire.errors import DataUnavailableError, InvalidRequestError
+from shardwire.errors import DataUnavailableError
 from shardwire.expressions import Filter
 from shardwire.manifest.deletions import load_live_rows
 from shardwire.scan.admission import SenderBusyError
-from shardwire.scan.bitmap_cache import BitmapCache, join_bitmaps
+from shardwire.scan.bitmap_cache import BitmapCache
 from shardwire.scan.keys import load_filter
+from shardwire.scan.leases import ExtentLease, RunTask, lease_blocks
 from shardwire.scan.messages import ExtentBatch, RowRange, ScanTicket
 from shardwire.scan.projection import Projection, compile_projection
+from shardwire.scan.shared_filter import SharedFilter
 from shardwire.scan.tickets import read_tags
 from shardwire.schema import deserialize_schema, qualify_filter
 from shardwire.store import BlockStore
 from shardwire.store.segment import PAGE_BYTES
 from shardwire.subset import Subset
-
-RunTask = Callable[[Callable[[], Selections]], Selections]
 
 SIZE_FIELD_COUNT = FIXED_BYTES + 1
 
@@ -47,15 +49,19 @@ _MAX_SPLIT_DEPTH = 7
 _SKEW_TOLERANCE = 0.1
 
 
+class _SizeOptions(TypedDict):
+    """See Projection.measure_pieces."""
+
+    is_exact: bool
+    may_skip_rows: bool
+
+
 def select_rows(
     store: BlockStore, extents: ExtentBatch, column_count: int, row_filter: Filter | None
 ) -> Selections:
     """Return the live rows that match, or raise DataUnavailableError if an extent is not intact."""
-    live_rows = load_live_rows(store, extents.ids, column_count, extents.row_counts)
-    if row_filter is None:
-        return live_rows
-    with store.open_table(extents.ids, row_filter.column_indices) as table:
-        return row_filter.select_batch(table, live_rows, extents.first_rows)[0]
+    with lease_blocks(store, extents, column_count, row_filter) as blocks:
+        return blocks.apply_filter(row_filter)
 
 
 class Selection:
@@ -67,7 +73,10 @@ class Selection:
         self._cache = cache
         self._column_count = len(deserialize_schema(ticket.schema))
         self._projection: Projection | None = None
-        self._filter: Filter | None = None
+        self._size_options = _SizeOptions(
+            is_exact=ticket.has_exact_sizes, may_skip_rows=ticket.subset.limit is not None
+        )
+        self._filter: SharedFilter | None = None
         self._has_filter_loaded = ticket.where is None and ticket.subset == Subset()
         self._filter_lock = threading.Lock()
         self._filter_wait_lock = asyncio.Lock()
@@ -83,7 +92,7 @@ class Selection:
     def has_computed_columns(self) -> bool:
         return not all(isinstance(column, int) for column in self.ticket.columns)
 
-    def load_filter(self) -> Filter | None:
+    def load_filter(self) -> SharedFilter | None:
         """The first call compiles the filter, which can take seconds."""
         if self.ticket.subset.keys is not None:
             return load_filter(self._context, self.ticket)
@@ -98,12 +107,34 @@ class Selection:
         async with self._filter_wait_lock:
             while not self._has_filter_loaded:
                 try:
-                    return await asyncio.to_thread(self.load_filter)
+                    return _get_filter(await asyncio.to_thread(self.load_filter))
                 except SenderBusyError as error:
                     await asyncio.sleep(error.retry_seconds)
-        return self._filter
+        return _get_filter(self._filter)
 
-    def measure_extents(self, extents: ExtentBatch) -> Words2D:
+    @contextmanager
+    def lease_extents(
+        self, extents: ExtentBatch, run_task: RunTask = operator.call
+    ) -> Iterator[ExtentLease]:
+        """A caller that is not a task of the scheduler passes `run_task`, which submits one."""
+        ticket, shared = self.ticket, self.load_filter()
+        arguments = self._column_count, _get_filter(shared), self.projection.input_indices
+        if run_task is not operator.call:
+            run_task = Callback(run_task)
+        with lease_blocks(self._store, extents, *arguments) as blocks:
+            yield ExtentLease(blocks, shared, self._cache, ticket.columns, ticket.schema, run_task)
+
+    def lease_ranges(
+        self, ranges: Sequence[RowRange], run_task: RunTask = operator.call
+    ) -> AbstractContextManager[ExtentLease]:
+        """Lease the extent of each range. The caller must have verified the ranges' tags."""
+        extent_ids, tags = [rows.extent_id for rows in ranges], read_tags(ranges)
+        row_counts, first_rows = tags["row_count"].tolist(), tags["first_row"].tolist()
+        return self.lease_extents(ExtentBatch(extent_ids, row_counts, first_rows), run_task)
+
+    def measure_extents(
+        self, extents: ExtentBatch, run_function: RunFunction = operator.call
+    ) -> Words2D:
         """Return the fields of measure_selections for each extent, with the store's overhead."""
         sizes = np.zeros((len(extents.ids), SIZE_FIELD_COUNT), np.int64)
         positions = np.arange(len(sizes))
@@ -112,34 +143,19 @@ class Selection:
             # Collection has freed their blocks, because the pin does not need them.
             positions = np.flatnonzero([extent_id not in excluded for extent_id in extents.ids])
             extents = extents.take_extents(positions.tolist())
-        words, offsets, row_counts = self.select_rows(extents)
-        if len(matches := np.flatnonzero(offsets != NO_ROWS)):
-            extent_ids = [extents.ids[position] for position in matches.tolist()]
-            with self._store.open_table(extent_ids, self.projection.input_indices) as table:
-                selections = Selections(words, offsets[matches], row_counts[matches])
-                sizes[positions[matches]] = self._measure_pieces(table, selections)
+        with self.lease_extents(extents) as lease:
+            sizes[positions] = run_function(_measure_lease, lease, self._size_options)
         return sizes
 
-    def split_runs(self, extents: ExtentBatch, sizes: Words2D) -> Words2D:
+    def split_runs(
+        self, extents: ExtentBatch, sizes: Words2D, run_function: RunFunction
+    ) -> Words2D:
         """Bisect the extents' selections until the rows within each run have similar sizes."""
-
-        def bisect_run(start: int, run: Words, depth: int) -> list[Words]:
-            middle, stop = start + run[SELECTED_ROWS] // 2, start + run[SELECTED_ROWS]
-            if depth == _MAX_SPLIT_DEPTH or middle == start:
-                return [run]
-            left, right = (
-                self._measure_pieces(table, selections, np.array([half], np.int64))[0]
-                for half in ((start, middle), (middle, stop))
-            )
-            if math.isclose(left[LOGICAL_BYTES], right[LOGICAL_BYTES], rel_tol=_SKEW_TOLERANCE):
-                return [run]
-            return bisect_run(start, left, depth + 1) + bisect_run(middle, right, depth + 1)
-
         runs = []
         for position, size in enumerate(sizes):
             try:
-                with self._open_extents(extents.take_extents([position])) as (table, selections):
-                    runs += bisect_run(0, size, 0)
+                with self.lease_extents(extents.take_extents([position])) as lease:
+                    runs += run_function(_split_run, lease, self._size_options, size)
             except DataUnavailableError:
                 runs.append(size)
         return np.array(runs)
@@ -148,68 +164,57 @@ class Selection:
     def open_rows(
         self, ranges: Sequence[RowRange], run_task: RunTask = operator.call
     ) -> Iterator[tuple[BlockTable, Selections]]:
-        """Provide the unverified input blocks and the whole selection of each range's extent.
-
-        The caller must have verified the tags of `ranges`. `run_task` runs the filter, if needed.
-        """
-        extent_ids, tags = [rows.extent_id for rows in ranges], read_tags(ranges)
-        row_counts, first_rows = tags["row_count"].tolist(), tags["first_row"].tolist()
-        extents = ExtentBatch(extent_ids, row_counts, first_rows)
-        with self._open_extents(extents, run_task) as opened:
-            for rows, count in zip(ranges, count_selected_rows(opened[1]).tolist(), strict=True):
-                if not 0 <= rows.start < rows.stop <= count:
-                    raise InvalidRequestError(
-                        f"range [{rows.start}, {rows.stop}) is outside the {count} selected rows"
-                    )
-            yield opened
-
-    @contextmanager
-    def _open_extents(
-        self, extents: ExtentBatch, run_task: RunTask = operator.call
-    ) -> Iterator[tuple[BlockTable, Selections]]:
-        selections = self.select_rows(extents, run_task)
-        with self._store.open_table(extents.ids, self.projection.input_indices) as table:
-            yield table, selections
-
-    def omit_deleted_rows(self, extent_ids: Sequence[str], selections: Selections) -> Selections:
-        """Return the same selection with a bit only for each live row, as lineage counts them."""
-        return compact_selections(
-            selections, self.load_live_rows(extent_ids, selections.row_counts)
-        )
+        with self.lease_ranges(ranges, run_task) as lease:
+            yield lease.table, lease.select_ranges(ranges)
 
     def load_live_rows(self, extent_ids: Sequence[str], row_counts: Words) -> Selections:
         return load_live_rows(self._store, extent_ids, self._column_count, row_counts)
 
-    def select_rows(self, extents: ExtentBatch, run_task: RunTask = operator.call) -> Selections:
-        if (row_filter := self.load_filter()) is None:
-            return select_rows(self._store, extents, self._column_count, None)
-        keys: Sequence[Hashable] = extents.ids
-        if row_filter.uses_row_index:
-            keys = list(zip(extents.ids, extents.first_rows, strict=True))
-        cached = self._cache.get_bitmaps(row_filter, keys)
-        added = []
-        if misses := [position for position, bitmap in enumerate(cached) if bitmap is None]:
-            missed = extents.take_extents(misses)
-            selections = run_task(
-                partial(select_rows, self._store, missed, self._column_count, row_filter)
-            )
-            added = self._cache.add_selections(row_filter, [keys[i] for i in misses], selections)
-            if len(misses) == len(keys):
-                return selections
-        added.reverse()
-        bitmaps = [added.pop() if bitmap is None else bitmap for bitmap in cached]
-        return join_bitmaps(bitmaps, extents.row_counts)
 
-    def _measure_pieces(
-        self, table: BlockTable, selections: Selections, ranges: Words2D | None = None
-    ) -> Words2D:
-        sizes = self.projection.measure_pieces(
-            table,
-            selections,
-            ranges,
-            is_exact=self.ticket.has_exact_sizes,
-            may_skip_rows=self.ticket.subset.limit is not None,
+def _get_filter(shared: SharedFilter | None) -> Filter | None:
+    return None if shared is None else shared.filter
+
+
+def _measure_lease(lease: ExtentLease, options: _SizeOptions) -> Words2D:
+    words, offsets, row_counts = lease.select_rows()
+    sizes = np.zeros((len(offsets), SIZE_FIELD_COUNT), np.int64)
+    if len(matches := np.flatnonzero(offsets != NO_ROWS)):
+        table = BlockTable(lease.table.memory, lease.table.entries[matches])
+        selections = Selections(words, offsets[matches], row_counts[matches])
+        sizes[matches] = _measure_pieces(lease, options, table, selections)
+    return sizes
+
+
+def _split_run(lease: ExtentLease, options: _SizeOptions, size: Words) -> list[Words]:
+    measure_range = partial(_measure_pieces, lease, options, lease.table, lease.select_rows())
+
+    def bisect_run(start: int, run: Words, depth: int) -> list[Words]:
+        middle, stop = start + run[SELECTED_ROWS] // 2, start + run[SELECTED_ROWS]
+        if depth == _MAX_SPLIT_DEPTH or middle == start:
+            return [run]
+        left, right = (
+            measure_range(np.array([half], np.int64))[0]
+            for half in ((start, middle), (middle, stop))
         )
-        sizes[:, [STORED_BYTES, FIXED_BYTES]] += PAGE_BYTES
-        sizes[:, STORED_BYTES] += compute_merge_allowance(sizes) * (selections.offsets != ALL_ROWS)
-        return sizes[:, :SIZE_FIELD_COUNT]
+        if math.isclose(left[LOGICAL_BYTES], right[LOGICAL_BYTES], rel_tol=_SKEW_TOLERANCE):
+            return [run]
+        return bisect_run(start, left, depth + 1) + bisect_run(middle, right, depth + 1)
+
+    return bisect_run(0, size, 0)
+
+
+def _measure_pieces(
+    lease: ExtentLease,
+    options: _SizeOptions,
+    table: BlockTable,
+    selections: Selections,
+    ranges: Words2D | None = None,
+) -> Words2D:
+    if lease.has_computed_columns:
+        projection = compile_projection(lease.outputs, lease.schema)
+        sizes = projection.measure_pieces(table, selections, ranges, **options)
+    else:
+        sizes = measure_selections(table, selections, ranges)
+    sizes[:, [STORED_BYTES, FIXED_BYTES]] += PAGE_BYTES
+    sizes[:, STORED_BYTES] += compute_merge_allowance(sizes) * (selections.offsets != ALL_ROWS)
+    return sizes[:, :SIZE_FIELD_COUNT]

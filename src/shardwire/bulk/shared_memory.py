@@ -1,0 +1,41 @@
+"""Memory outside the store that the worker owns, and lends to bulk processes by reference."""
+
+import mmap
+import os
+import threading
+import weakref
+
+from cachetools import LRUCache
+
+_RETAINED_MAPPING_COUNT = 16
+
+
+class SharedMemory:
+    """An anonymous file. Its pages are freed with the worker's object, whoever still maps it."""
+
+    def __init__(self, descriptor: int, key: bytes) -> None:
+        """Takes ownership of `descriptor`. `key` identifies the file in all processes."""
+        self.descriptor, self.key = descriptor, key
+        weakref.finalize(self, os.close, descriptor)
+        self.buffer = mmap.mmap(descriptor, 0)
+
+
+def create_shared_memory(byte_count: int) -> SharedMemory:
+    """The memory is zeroed, and a page is allocated at its first access."""
+    descriptor = os.memfd_create("shardwire")
+    os.ftruncate(descriptor, byte_count)
+    memory = SharedMemory(descriptor, os.urandom(16))
+    weakref.finalize(memory, memory.buffer.madvise, mmap.MADV_REMOVE)
+    return memory
+
+
+_mappings = LRUCache[bytes, SharedMemory](_RETAINED_MAPPING_COUNT)
+_mappings_lock = threading.Lock()
+
+
+def attach_shared_memory(descriptor: int, key: bytes) -> SharedMemory:
+    """Reuse an earlier mapping of the file, because a new one faults on each page again."""
+    with _mappings_lock:
+        if key not in _mappings:
+            _mappings[key] = SharedMemory(os.dup(descriptor), key)
+        return _mappings[key]

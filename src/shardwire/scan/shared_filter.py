@@ -1,0 +1,60 @@
+"""A ticket's filter in a form that a bulk process uses without compiling it again."""
+
+import hashlib
+from typing import Any
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from shardwire.bulk.shared_memory import SharedMemory, create_shared_memory
+from shardwire.encoding.filtering.program import Program
+from shardwire.expressions import Filter, compile_filter
+from shardwire.scan.bitmap_cache import KEY_BYTES
+from shardwire.scan.messages import ExtentBatch, ScanTicket
+from shardwire.schema import deserialize_schema
+
+# Larger compiled keys exist once on a node. Other programs are copied with each call.
+_MAX_COPIED_KEY_BYTES = 1 << 20
+
+
+class SharedFilter:
+    def __init__(self, row_filter: Filter, ticket: ScanTicket) -> None:
+        self.filter, self.byte_count = row_filter, row_filter.byte_count
+        identity = ticket.schema, ticket.where, replace(ticket.subset, limit=None)
+        self._digest = hashlib.sha256(msgspec.msgpack.encode(identity)).digest()
+        self._schema = ticket.schema
+        # The terms that Arrow evaluates are closures, which each process compiles for itself.
+        self._arrow_where = ticket.where if row_filter.uses_arrow else None
+        self._operands: SharedMemory | None = None
+        if ticket.subset.keys is not None and self.byte_count > _MAX_COPIED_KEY_BYTES:
+            operands = row_filter.program.operands
+            self._operands = create_shared_memory(operands.nbytes)
+            self._operands.buffer[:] = operands.data.cast("B")
+            self._load_filter(row_filter, row_filter.program)
+
+    def compute_keys(self, extents: ExtentBatch) -> list[bytes]:
+        """Return the key of each extent's bitmap. No user can make two filters share one."""
+        names = extents.ids
+        if self.filter.uses_row_index:
+            names = [f"{row} {name}" for name, row in zip(names, extents.first_rows, strict=True)]
+        return [hashlib.sha256(self._digest + name.encode()).digest()[:KEY_BYTES] for name in names]
+
+    def __getstate__(self) -> tuple[Any, ...]:
+        row_filter, program = self.filter, self.filter.program
+        if self._operands is not None:
+            program = program._replace(operands=program.operands[:0])
+        fields = {name: value for name, value in vars(self).items() if name != "filter"}
+        return fields, program, row_filter.column_indices, row_filter.uses_row_index
+
+    def __setstate__(self, state: tuple[Any, ...]) -> None:
+        fields, program, column_indices, uses_row_index = state
+        vars(self).update(fields)
+        schema = deserialize_schema(self._schema)
+        self._load_filter(compile_filter(self._arrow_where or "TRUE", schema), program)
+        self.filter.column_indices, self.filter.uses_row_index = column_indices, uses_row_index
+
+    def _load_filter(self, row_filter: Filter, program: Program) -> None:
+        if self._operands is not None:
+            program = program._replace(operands=np.frombuffer(self._operands.buffer, np.int64))
+        self.filter = row_filter.replace_program(program)
