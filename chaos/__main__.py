@@ -16,6 +16,7 @@ from chaos.defects import DEFECTS
 from chaos.history import SIDES
 from chaos.main_job import run_main_job
 from chaos.profiles import PROFILES, Profile, WorkloadOptions
+from chaos.rack_loss import RACK_FAULTS, run_rack_loss
 from chaos.report import report_histories
 from chaos.runner import run_local_seed, run_workload
 from chaos.schedule import FAULT_KINDS
@@ -53,6 +54,9 @@ def parse_arguments() -> argparse.Namespace:
     single = commands.add_parser("single-faults", help="lose one machine, or etcd, at a time")
     single.add_argument("--seed", type=int, default=1)
     single.add_argument("--node-count", type=int, default=3)
+    rack_loss = commands.add_parser("rack-loss", help="lose one of two racks under load")
+    rack_loss.add_argument("--seed", type=int, default=1)
+    rack_loss.add_argument("--fault", choices=RACK_FAULTS, default=RACK_FAULTS[0])
     for command in (local, suite, deployed, main_job, catalog):
         command.add_argument("--output-directory", type=Path, help="default: a temporary one")
     check = commands.add_parser("check", help="check saved histories")
@@ -146,6 +150,8 @@ def main() -> int:
             return _print_violations(violations)
         case "single-faults":
             return _print_violations(run_single_faults(arguments.seed, arguments.node_count))
+        case "rack-loss":
+            return _print_violations(run_rack_loss(arguments.seed, arguments.fault))
         case "deployed":
             directories = run_deployed(arguments)
         case _:

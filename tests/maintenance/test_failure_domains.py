@@ -1,11 +1,14 @@
 """Copies that share a failure domain are counted and separated."""
 
+import pyarrow as pa
 import pytest
 from msgspec import msgpack
 from msgspec.structs import astuple, replace
 
 from shardwire.cluster.domains import may_lack_domains, verify_holder_sets
-from shardwire.model import Shard
+from shardwire.cluster.members import Member
+from shardwire.cluster.placement import place_copies, subdivide_domains
+from shardwire.model import NodeAddress, Shard
 
 RACKS = {0: "a", 1: "a", 2: "b", 3: "b"}
 
@@ -73,3 +76,56 @@ def test_write_that_spans_a_change_of_domains_commits_separated_copies(cluster, 
         cluster.get_node(index).kill(wipe=True)
 
     cluster.assert_array_equals("events", events)
+
+
+@pytest.mark.parametrize(
+    ("domains", "hosts", "replicas", "expected_domains"),
+    [
+        ("aaBB", "0123", 2, "aa"),
+        ("aaBB", "0023", 2, "a"),
+        ("aaaBBB", "012345", 3, "aaa"),
+        ("aaaabC", "012345", 3, "aab"),
+        ("aabbCC", "012345", 2, "ab"),
+    ],
+)
+def test_hosts_replace_only_missing_domains(domains, hosts, replicas, expected_domains):
+    """A capital letter is a domain that is down."""
+    members = [
+        Member(NodeAddress("c", node, host, 1, 2), domain, is_alive=domain.islower())
+        for node, (domain, host) in enumerate(zip(domains, hosts, strict=True))
+    ]
+    live_members = [member for member in subdivide_domains(members, replicas) if member.is_alive]
+
+    for start in range(len(live_members)):
+        nodes = place_copies(live_members[start:] + live_members[:start], replicas)
+        assert "".join(sorted(domains[node] for node in nodes)) == expected_domains
+        assert len({hosts[node] for node in nodes}) == len(nodes)
+
+
+def test_rows_written_without_a_rack_survive_a_host_and_are_separated_later(cluster, events):
+    client, lab = cluster.client, cluster.platform.connect("lab")
+    set_domains(cluster, RACKS)
+    lab.write("events", events)
+    client.write("saved", events)
+    client.create_backup("saved")
+    client.drop("saved")
+    for index in (2, 3):
+        cluster.get_node(index).kill(wipe=True)
+
+    client.write("written", events)
+    client.restore_backup("saved")
+    keys = pa.table({"sensor_id": events["sensor_id"].unique()})
+    client.pull("lab", "events", name="pulled", keys=keys).wait(replicated=True)
+    names = ("written", "saved", "pulled")
+    assert cluster.get_under_replicated_bytes() > 0
+    cluster.get_node(1).kill()
+    for name in names:
+        cluster.assert_array_equals(name, events)
+
+    for index in (1, 2, 3):
+        cluster.get_node(index).start()
+    cluster.wait_until_replicated()
+    for index in (0, 1):
+        cluster.get_node(index).kill(wipe=True)
+    for name in names:
+        cluster.assert_array_equals(name, events)

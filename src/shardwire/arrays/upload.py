@@ -3,6 +3,7 @@
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -11,7 +12,7 @@ from shardwire.arrays.messages import PUT_EXTENT, PutExtentRequest, StagedExtent
 from shardwire.arrays.placement import choose_holders
 from shardwire.checksum import compute_checksum
 from shardwire.cluster.members import Member
-from shardwire.cluster.placement import MemoryLoads
+from shardwire.cluster.placement import MemoryLoads, subdivide_domains
 from shardwire.encoding import Block, get_row_count
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, NodeUnreachableError
 from shardwire.model import generate_id
@@ -45,8 +46,13 @@ class Uploader:
         replicas: int,
         timeout: float,
         local_stores: Mapping[int, StoreExtent] | None = None,
+        refresh_members: Callable[[], None] = lambda: None,
     ) -> None:
-        """`local_stores` has the function with which a worker stores its own node's copy."""
+        """`local_stores` has the function with which a worker stores its own node's copy.
+
+        `refresh_members` calls `set_members`. It runs when no known placement has succeeded.
+        """
+        self._refresh_members = refresh_members
         self._local_stores = local_stores or {}
         self._client = client
         self._ticket = ticket
@@ -58,7 +64,7 @@ class Uploader:
         self.set_members(members)
 
     def set_members(self, members: Sequence[Member]) -> None:
-        self._members = {member.node: member for member in members}
+        self._members = {m.node: m for m in subdivide_domains(members, self._replicas)}
 
     def upload_extent(
         self,
@@ -123,6 +129,8 @@ class Uploader:
                     raise cause
             # Liveness is only a hint, so later rounds try every node.
             avoided.clear()
+            with suppress(DataUnavailableError):
+                self._refresh_members()
         raise DataUnavailableError(
             f"rows were stored in only {len(copies)} of replicas={self._replicas} failure domains: "
             + ("; ".join(map(str, errors.values())) or "the other nodes are silent or draining")

@@ -62,7 +62,12 @@ class Stager:
         self._schema = schema
         self._required_indices = [i for i, field in enumerate(schema) if not field.nullable]
         self._uploader = Uploader(
-            session.data, plan.members, plan.ticket, plan.replicas, session.timeout
+            session.data,
+            plan.members,
+            plan.ticket,
+            plan.replicas,
+            session.timeout,
+            refresh_members=self.renew_intent,
         )
         self._encoded_bytes = 0
         self._is_append = self._skips_full_nodes = plan.mode == "append"

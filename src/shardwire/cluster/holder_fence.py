@@ -71,8 +71,7 @@ def loses_domains(
     members = view.list_members()
     domains = map_domains(members)
     writable_count = len({member.failure_domain for member in members if is_writable(member)})
-    # Lost rows can be deleted from `base` while too few domains are alive.
-    count = min(replicas, writable_count) if base else replicas
+    count = min(replicas, writable_count)
     return any(may_lack_domains(shard, count, domains) for shard in shards) and not any(
         may_lack_domains(shard, count, domains) for shard in base
     )

@@ -1,10 +1,14 @@
 """Chooses nodes by failure domain and free memory, for the copies of every kind of object."""
 
-from collections.abc import Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+
+from msgspec.structs import replace
 
 from shardwire.cluster.members import Member
 
 DEFAULT_REPLICAS = 2
+_SUBDOMAIN_SEPARATOR = "\0"
 
 
 class MemoryLoads:
@@ -37,6 +41,36 @@ class MemoryLoads:
         """A preferred node also keeps at least half of the mean free memory."""
         mean = self._used_bytes / max(1, self._capacity_bytes)
         return mean + min(self._max_excess, (1 - mean) / 2)
+
+
+def subdivide_domains(members: Sequence[Member], replicas: int) -> Sequence[Member]:
+    """Return the members with the failure domains by which a writer places `replicas` copies.
+
+    While too few domains are alive, the hosts of the largest one stand in for the missing ones.
+    The copies still span every live domain. Status, repair and commits use the real domains, so
+    such copies count as under-replicated until repair has separated them.
+    """
+    hosts = defaultdict[str, set[str]](set)
+    for member in members:
+        if member.is_alive:
+            hosts[member.failure_domain].add(member.address.host)
+    if not 0 < len(hosts) < replicas:
+        return members
+    domain = max(hosts, key=lambda name: len(hosts[name]))
+    # With more groups than that, the copies could omit another live domain.
+    group_count = replicas - len(hosts) + 1 if len(hosts) > 1 else len(hosts[domain])
+    groups = {host: index % group_count for index, host in enumerate(sorted(hosts[domain]))}
+
+    def assign_group(member: Member) -> Member:
+        group = groups.get(member.address.host, 0)
+        return replace(member, failure_domain=f"{domain}{_SUBDOMAIN_SEPARATOR}{group}")
+
+    return [assign_group(each) if each.failure_domain == domain else each for each in members]
+
+
+def get_configured_domain(member: Member) -> str:
+    """Undo `subdivide_domains`."""
+    return member.failure_domain.partition(_SUBDOMAIN_SEPARATOR)[0]
 
 
 def place_copies(

@@ -16,6 +16,8 @@ from shardwire.cluster.domains import (
     select_distinct_holders,
     verify_holder_sets,
 )
+from shardwire.cluster.members import Member
+from shardwire.cluster.placement import subdivide_domains
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, OverloadedError
 from shardwire.maintenance.health import needs_manifest_copy
@@ -106,7 +108,7 @@ class _Relocation:
         self._lease = lease
         sources = self._list_sources(request.shard.manifest_holders)
         self._manifest = load_manifest(context, replace(request.shard, manifest_holders=sources))
-        self._domains = map_domains(context.directory.list_members())
+        self._domains = map_domains(self._list_members())
         extents, targets = list(self._manifest), dict(request.targets)
         moves = assign_moves(extents, request.moves)
         # These three are by index, and omit the extents that a later round repairs.
@@ -124,6 +126,11 @@ class _Relocation:
                 self._planned_targets[index] = planned or ()
         self._target_errors: dict[int, Exception] = {}
         self._source_errors: dict[str, str] = {}
+
+    def _list_members(self) -> Sequence[Member]:
+        """A commit needs all copies. Repair adds none that share a failure domain."""
+        members, request = self._context.directory.list_members(), self._request
+        return members if request.is_background else subdivide_domains(members, request.replicas)
 
     def _list_sources(self, holders: tuple[int, ...], target: int | None = None) -> tuple[int, ...]:
         """A drain copies the objects of an open write to a node that no manifest lists."""
@@ -153,7 +160,8 @@ class _Relocation:
             if set(holders) != set(extent.holders):
                 replacements[index] = [replace(extent, holders=holders)]
         manifest_copy_count = len(set(shard.manifest_holders) - request.excluded_nodes)
-        domain_digest = verify_holder_sets(self._manifest.list_holder_sets(), self._domains)
+        configured_domains = map_domains(self._context.directory.list_members())
+        domain_digest = verify_holder_sets(self._manifest.list_holder_sets(), configured_domains)
         manifest_domain_count = len(select_distinct_holders(shard.manifest_holders, self._domains))
         if not (
             replacements
@@ -183,7 +191,7 @@ class _Relocation:
             replace(member, is_alive=False)
             if member.node in self._target_errors or member.node in self._request.excluded_nodes
             else member
-            for member in self._context.directory.list_members()
+            for member in self._list_members()
         ]
         owner, replicas = self._request.shard.node, self._request.replicas
         # Each target costs two TLS handshakes, so a small shard gets few targets.

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from shardwire.checksum import compute_checksum
 from shardwire.cluster.domains import map_domains, verify_holder_sets
 from shardwire.cluster.members import Member
-from shardwire.cluster.placement import get_metadata_copy_count, place_copies
+from shardwire.cluster.placement import get_metadata_copy_count, place_copies, subdivide_domains
 from shardwire.context import WorkerContext
 from shardwire.encoding import Block
 from shardwire.errors import (
@@ -349,7 +349,7 @@ def _write_copies(
     required_count = min(replicas, max(map(len, holder_sets)))
     members = {
         member.node: member
-        for member in context.directory.list_members()
+        for member in subdivide_domains(context.directory.list_members(), required_count)
         if not member.is_draining or member.node in extent_holders
     }
     avoided = context.directory.list_unresponsive_nodes(context.rpc.suspects)

@@ -8,6 +8,7 @@ from itertools import accumulate, chain
 from msgspec.structs import replace
 
 from shardwire.arrays.placement import is_writable
+from shardwire.cluster.placement import subdivide_domains
 from shardwire.cluster.tasks import run_until_first
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, OutcomeUnknownError
@@ -91,7 +92,7 @@ async def _plan_slice(
     shard_runs, free_bytes = await asyncio.gather(
         counter.count_shards(snapshot), _fetch_free_bytes(context)
     )
-    members = {member.node: member for member in context.membership.list_members()}
+    members = {m.node: m for m in subdivide_domains(context.membership.list_members(), replicas)}
     capacities = {
         n: free_bytes[n] for n, m in members.items() if n in free_bytes and is_writable(m)
     }

@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterable, Mapping
 
 from shardwire.cluster.domains import map_domains, may_lack_domains
 from shardwire.cluster.members import Member
+from shardwire.cluster.placement import get_configured_domain
 from shardwire.model import Shard
 
 # Stands for every domain, if some rows may have no reachable copy even now.
@@ -26,7 +27,7 @@ def is_pin_independent(
 
 def _list_domain_names(members: Mapping[int, Member], nodes: Iterable[int]) -> frozenset[str]:
     found = [members[node] for node in nodes if node in members]
-    return frozenset(name for each in found for name in (each.failure_domain, each.address.host))
+    return frozenset(name for m in found for name in (get_configured_domain(m), m.address.host))
 
 
 def list_critical_domains(

@@ -9,6 +9,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from shardwire.cluster.members import Member
+from shardwire.cluster.placement import subdivide_domains
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
 from shardwire.transfer.coordinator import events, pinning, reporting
@@ -44,6 +45,7 @@ class Coordinator:
         checkpoint: Checkpoint,
     ) -> None:
         self._membership = membership = context.membership
+        self._replicas = record.replicas
         self._state = create_state(
             record, checkpoint, self._get_members(), membership.revision, time.monotonic()
         )
@@ -240,7 +242,9 @@ class Coordinator:
             )
 
     def _get_members(self) -> dict[int, Member]:
-        return {member.node: member for member in self._membership.list_members()}
+        return {
+            m.node: m for m in subdivide_domains(self._membership.list_members(), self._replicas)
+        }
 
     def _notify_waiters(self) -> None:
         self._record_changed.set()
