@@ -97,6 +97,8 @@ if TYPE_CHECKING:
 else:
 
     def __getattr__(name: str) -> object:
+        if name in ("dask", "polars"):
+            return import_module(f"shardwire.{name}")
         if name not in _LAZY_MODULES:
             raise AttributeError(f"module 'shardwire' has no attribute {name!r}")
         return getattr(import_module(_LAZY_MODULES[name]), name)

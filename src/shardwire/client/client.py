@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache
 from pathlib import Path
-from typing import Any, Self
+from typing import TYPE_CHECKING, Any, Self
 
 from msgspec.structs import replace
 
@@ -13,6 +13,7 @@ from shardwire.client.arrays import ArrayCommands
 from shardwire.client.backups import BackupCommands
 from shardwire.client.cluster import ClusterCommands
 from shardwire.client.column_changes import ColumnCommands
+from shardwire.client.fork_guard import check_fork_imports
 from shardwire.client.profile_credentials import ProfileCredentials
 from shardwire.client.profiles import Profile, find_profile, load_profile
 from shardwire.client.query import QueryCommands
@@ -21,6 +22,9 @@ from shardwire.client.transfers import TransferCommands
 from shardwire.client.versions import VersionCommands
 from shardwire.config import parse_address
 from shardwire.rpc.credentials import ClientCredentials
+
+if TYPE_CHECKING:
+    from shardwire.client.dataset import ArrayDataset
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
 _MAX_SHARED_SESSION_COUNT = 16
@@ -58,6 +62,17 @@ class Client(
             else profile.credentials,
             timeout,
         )
+
+    def dataset(self, name: str, *, version: str | None = None) -> "ArrayDataset":
+        """Return a `pyarrow.dataset.Dataset` of one version, which stays pinned while it exists.
+
+        Its scans push columns and filters down to the nodes. Its pickle contains this client's.
+        """
+        check_fork_imports()
+        from shardwire.client.dataset import ArrayDataset
+        from shardwire.client.pinning import PinnedVersion
+
+        return ArrayDataset(PinnedVersion.open(self, name, version))
 
     def close(self) -> None:
         """Close the pooled connections. Those that unpickled clients share close when idle."""

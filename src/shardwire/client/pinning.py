@@ -1,37 +1,170 @@
-"""Keeps one version readable while other processes read it."""
+"""Keeps one version readable, for a block of code or for the lifetime of an object."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
-from time import monotonic
+from __future__ import annotations
+
+import sys
+import threading
+import time
+import weakref
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from typing import Any
+
+import pyarrow as pa
 
 from shardwire.arrays import messages
+from shardwire.arrays.messages import DescribedVersion, ReadPinRequest
+from shardwire.client.arguments import convert_version, require_instance
+from shardwire.client.client import Client
 from shardwire.client.description import ArrayDescription, describe_version
 from shardwire.client.session import Session
-from shardwire.errors import ArrayNotFoundError, DataUnavailableError
+from shardwire.errors import (
+    ArrayNotFoundError,
+    DataUnavailableError,
+    InvalidRequestError,
+    ShardwireError,
+)
+from shardwire.limits import validate_name
 from shardwire.model import generate_id
+
+# A pickled object's pin outlives it by this much, so that the receiver can take its own.
+_HANDOVER_SECONDS = 5.0
+
+
+class ReadPin:
+    def __init__(self, session: Session, request: ReadPinRequest) -> None:
+        self._session = session
+        self._request = request
+        self._stop_renewal: Callable[[], bool] = lambda: False
+        self.handover_deadline = 0.0
+
+    def acquire(self) -> None:
+        self._stop_renewal = self._session.hold_record(self._request)
+        self._session.control.call(messages.PIN_READ, self._request)
+
+    def release(self) -> None:
+        if self._stop_renewal():
+            self._session.close_read(self._request)
+
+    def release_in_background(self) -> None:
+        """For finalizers, which can run while their thread holds a connection pool's lock."""
+        if self._stop_renewal():
+            # Without renewals, the pin lasts longer than the handover.
+            delay_seconds = max(0.0, self.handover_deadline - time.monotonic())
+            timer = threading.Timer(delay_seconds, self._session.close_read, [self._request])
+            timer.name, timer.daemon = "shardwire-unpin", True
+            timer.start()
+
+
+def _acquire_pin(session: Session, name: str, version_id: str) -> ReadPin:
+    pin = ReadPin(session, ReadPinRequest(name, version_id, generate_id()))
+    try:
+        pin.acquire()
+        session.lease.renew()
+    except BaseException:
+        pin.release()
+        raise
+    return pin
+
+
+def _pin_named_version(
+    session: Session, name: str, version_name: str | None
+) -> tuple[DescribedVersion, ReadPin]:
+    deadline = time.monotonic() + session.timeout
+    request = messages.DescribeRequest(name, version_name)
+    while True:
+        version = session.control.call(messages.DESCRIBE_ARRAY, request)
+        try:
+            return version, _acquire_pin(session, name, version.id)
+        except ArrayNotFoundError as error:
+            # A writer replaced the version, and its grace period has ended.
+            if time.monotonic() >= deadline:
+                raise DataUnavailableError(f"cannot pin {name!r}: {error}") from error
 
 
 @contextmanager
 def pin_version(
     session: Session, name: str, version_name: str | None
 ) -> Iterator[ArrayDescription]:
-    control, deadline = session.control, monotonic() + session.timeout
-    while True:
-        version = control.call(
-            messages.DESCRIBE_ARRAY, messages.DescribeRequest(name, version_name)
-        )
-        request = messages.ReadPinRequest(name, version.id, generate_id())
-        try:
-            control.call(messages.PIN_READ, request)
-            break
-        except ArrayNotFoundError as error:
-            # A writer replaced the version, and its grace period has ended.
-            if monotonic() >= deadline:
-                raise DataUnavailableError(f"cannot pin {name!r}: {error}") from error
-    stop_renewal = session.hold_record(request)
+    version, pin = _pin_named_version(session, name, version_name)
     try:
-        session.lease.renew()
         yield describe_version(version)
     finally:
-        if stop_renewal():
-            session.close_read(request)
+        pin.release()
+
+
+class PinnedVersion:
+    """A version that stays pinned until it is closed or garbage-collected.
+
+    Its pickle holds the client and the version's record. Each process that unpickles it has one
+    copy, with a pin of its own.
+    """
+
+    def __init__(self, client: Client, record: DescribedVersion, identity: str) -> None:
+        self.client = client
+        self.description = describe_version(record)
+        self.identity = identity
+        self._record = record
+        self._pin: ReadPin | None = None
+        self._is_closed = False
+
+    @classmethod
+    def open(cls, client: Client, name: str, version_name: str | None) -> PinnedVersion:
+        require_instance("client", client, Client)
+        validate_name("array", name)
+        version_name = convert_version("version", version_name)
+        record, pin = _pin_named_version(client._session, name, version_name)
+        pinned = cls(client, record, generate_id())
+        pinned._set_pin(pin)
+        return pinned
+
+    def _set_pin(self, pin: ReadPin) -> None:
+        self._pin = pin
+        weakref.finalize(self, pin.release_in_background).atexit = False
+        if self._is_closed:
+            pin.release()
+
+    def _pin_copy(self) -> None:
+        # A scheduler may have no route to the cluster. A read reports a version that is gone.
+        with suppress(ShardwireError):
+            self._set_pin(_acquire_pin(self.client._session, self._record.array, self._record.id))
+
+    def read(self, **arguments: Any) -> pa.RecordBatchReader:
+        """Takes the arguments of Client.read."""
+        name, version = self.description.name, self.description.version
+        if self._is_closed:
+            raise InvalidRequestError(f"this dataset of array {name!r} is closed")
+        return self.client.read(name, version=version, **arguments)
+
+    def choose_columns(self, names: list[str]) -> list[str]:
+        """A read needs a column, so one that only counts rows gets the narrowest."""
+        return names or [min(self.description.schema, key=_get_bit_width).name]
+
+    def close(self) -> None:
+        self._is_closed = True
+        _copies.pop(self.identity, None)
+        if self._pin is not None:
+            self._pin.release()
+
+    def __reduce__(self) -> tuple[Callable[..., PinnedVersion], tuple[object, ...]]:
+        if self._pin is not None:
+            self._pin.handover_deadline = time.monotonic() + _HANDOVER_SECONDS
+        return _unpickle_version, (self.client, self._record, self.identity)
+
+    def __dask_tokenize__(self) -> str:
+        return self.identity
+
+
+def _get_bit_width(field: pa.Field) -> int:
+    return int(field.type.bit_width) if pa.types.is_primitive(field.type) else sys.maxsize
+
+
+_copies = weakref.WeakValueDictionary[str, PinnedVersion]()
+
+
+def _unpickle_version(client: Client, record: DescribedVersion, identity: str) -> PinnedVersion:
+    if (pinned := _copies.get(identity)) is None:
+        pinned = _copies[identity] = PinnedVersion(client, record, identity)
+        # An event loop may be unpickling, and must not wait for the cluster.
+        threading.Thread(target=pinned._pin_copy, name="shardwire-pin", daemon=True).start()
+    return pinned

@@ -2,12 +2,10 @@
 
 import os
 import random
-import threading
 import time
 import weakref
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import suppress
-from functools import partial
 from itertools import accumulate
 
 import pyarrow as pa
@@ -19,6 +17,7 @@ from shardwire.arrays.messages import OpenReadRequest, ReadPinRequest, ReadPlan
 from shardwire.client.batch_reader import ClosingReader
 from shardwire.client.dictionaries import DictionaryRestorer, hide_dictionaries
 from shardwire.client.parallel import Item, Result, map_parallel
+from shardwire.client.pinning import ReadPin
 from shardwire.client.session import Session
 from shardwire.encoding import decode_batches
 from shardwire.encoding.tables import list_blocks
@@ -77,7 +76,7 @@ def _start_reader(
     session: Session, request: OpenReadRequest, plan: ReadPlan, is_retry: bool
 ) -> ClosingReader:
     scan = _Scan(session, replace(request, version_id=plan.version_id), plan)
-    pin = _ReadPin(
+    pin = ReadPin(
         session, ReadPinRequest(request.array, plan.version_id, generate_id(), request.subset.keys)
     )
     batches: Iterator[pa.RecordBatch] = scan.iterate_batches()
@@ -97,31 +96,10 @@ def _start_reader(
     return ClosingReader(scan.schema, stream, stream.close)
 
 
-class _ReadPin:
-    def __init__(self, session: Session, request: ReadPinRequest) -> None:
-        self._session = session
-        self._request = request
-        self._stop_renewal: Callable[[], bool] = lambda: False
-
-    def acquire(self) -> None:
-        self._stop_renewal = self._session.hold_record(self._request)
-        self._session.control.call(messages.PIN_READ, self._request)
-
-    def release(self) -> None:
-        if self._stop_renewal():
-            self._session.close_read(self._request)
-
-    def release_in_background(self) -> None:
-        """For finalizers, which can run while their thread holds a connection pool's lock."""
-        if self._stop_renewal():
-            close_read = partial(self._session.close_read, self._request)
-            threading.Thread(target=close_read, name="shardwire-unpin", daemon=True).start()
-
-
 class _BatchStream(Iterator[pa.RecordBatch]):
     """Releases the pin when it ends. An error repeats, so it never looks like the last row."""
 
-    def __init__(self, batches: Iterator[pa.RecordBatch], pin: _ReadPin) -> None:
+    def __init__(self, batches: Iterator[pa.RecordBatch], pin: ReadPin) -> None:
         self._batches = batches
         self._pin = pin
         self._error: BaseException | None = None

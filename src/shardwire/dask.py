@@ -1,0 +1,265 @@
+"""Arrays as Dask data frames."""
+
+import socket
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import cache, partial
+from typing import Any
+
+import pyarrow as pa
+
+from shardwire.arrays.compatibility import get_plain_form
+from shardwire.arrays.messages import MAX_STAGED_SHARD_COUNT, WriteMode
+from shardwire.client.client import Client
+from shardwire.client.pinning import PinnedVersion
+from shardwire.client.sources import convert_data
+from shardwire.client.staged_write import ShardResult, WriteHandle
+from shardwire.errors import InvalidRequestError
+from shardwire.extras import require_extra
+
+with require_extra("dask"):
+    import dask
+    import dask.dataframe as dd
+    import distributed
+    import pandas as pd
+    from dask.dataframe.utils import clear_known_categories
+    from dask.task_spec import Task
+
+_CASTABLE_KINDS = (
+    lambda data_type: pa.types.is_integer(data_type) or pa.types.is_floating(data_type),
+    lambda data_type: pa.types.is_timestamp(data_type) and data_type.tz is None,
+    lambda data_type: pa.types.is_timestamp(data_type) and data_type.tz is not None,
+    pa.types.is_decimal,
+    pa.types.is_duration,
+    pa.types.is_time,
+)
+
+
+@dataclass(frozen=True)
+class _RowRange:
+    rows: range
+    # The name and the addresses of the host from which `rows` are read.
+    hosts: tuple[str, ...]
+
+
+def read_array(
+    client: Client,
+    name: str,
+    *,
+    columns: Sequence[str] | None = None,
+    where: str | None = None,
+    version: str | None = None,
+) -> dd.DataFrame:
+    """Return a frame of one version, with one partition for each entry of `list_partitions`.
+
+    The version stays pinned while the frame, or a task of it, exists in any process. If a
+    distributed client exists at this call, tasks prefer the hosts that store their rows.
+    """
+    pinned = PinnedVersion.open(client, name, version)
+    try:
+        reader = _PartitionReader(pinned, columns, where)
+        partitions = client.list_partitions(name, version=pinned.description.version)
+    except BaseException:
+        pinned.close()
+        raise
+    is_distributed = _register_plugin()
+    ranges = [
+        _RowRange(each.rows, _resolve_host(each.hosts[0]) if is_distributed and each.hosts else ())
+        for each in partitions
+    ] or [_RowRange(range(0), ())]
+    divisions = None
+    if reader.has_row_labels and all(each.rows for each in ranges):
+        divisions = [*(each.rows.start for each in ranges), ranges[-1].rows.stop - 1]
+    # The conversion would turn decimals, dates and bytes into text.
+    with dask.config.set({"dataframe.convert-string": False}):
+        frame: dd.DataFrame = dd.from_map(
+            reader, ranges, meta=reader.meta, divisions=divisions, label="read-shardwire"
+        )
+    return frame
+
+
+class _PartitionReader:
+    def __init__(self, pinned: PinnedVersion, columns: Any, where: str | None) -> None:
+        self._pinned, self._where = pinned, where
+        schema = pinned.description.schema
+        # pandas metadata has a dict for a range, and a name for a stored index.
+        indexes = (schema.pandas_metadata or {}).get("index_columns", [])
+        self._index_names = [each for each in indexes if each in schema.names]
+        self._expressions = columns if isinstance(columns, dict) else None
+        if columns is not None and self._expressions is None and not isinstance(columns, str):
+            columns = [*columns, *(each for each in self._index_names if each not in columns)]
+        # This validates the arguments, and moves no rows.
+        empty = pinned.read(columns=columns, where=where, rows=range(0)).read_all()
+        self._index_names = [each for each in self._index_names if each in empty.schema.names]
+        frame = empty.to_pandas()
+        self.meta = clear_known_categories(frame, index=False)
+        self.has_row_labels = where is None and not self._index_names and not frame.index.name
+        # A label is not text if it was not in the frame that was written.
+        names = [each for each in empty.schema.names if each not in self._index_names]
+        self._names_by_label = dict(zip(frame.columns, names, strict=True))
+
+    def __call__(self, row_range: _RowRange, columns: list[Any]) -> pd.DataFrame:
+        names = [*map(self._names_by_label.__getitem__, columns), *self._index_names]
+        if self._expressions is None:
+            selected: Any = self._pinned.choose_columns(names)
+        else:
+            selected = {name: self._expressions[name] for name in names} or self._expressions
+        reader = self._pinned.read(columns=selected, where=self._where, rows=row_range.rows)
+        frame = reader.read_all().to_pandas(use_threads=False)[columns]
+        if self.has_row_labels:
+            frame.index = pd.RangeIndex.from_range(row_range.rows)
+        return frame
+
+    def __dask_tokenize__(self) -> str:
+        return self._pinned.identity
+
+
+@cache
+def _resolve_host(host: str) -> tuple[str, ...]:
+    """The scheduler knows a worker's host by its address."""
+    try:
+        return tuple({host, *(str(entry[4][0]) for entry in socket.getaddrinfo(host, None))})
+    except OSError:
+        return (host,)
+
+
+def _register_plugin() -> bool:
+    try:
+        scheduler_client = distributed.get_client()
+    except ValueError:
+        return False
+    if scheduler_client.asynchronous:
+        return False
+    scheduler_client.register_plugin(_LocalityPlugin())
+    return True
+
+
+class _LocalityPlugin(distributed.SchedulerPlugin):  # type: ignore[misc]
+    """Data frames ignore annotations, so the scheduler finds the row ranges in fused tasks."""
+
+    name = "shardwire-locality"
+    idempotent = True
+
+    def list_worker_hosts(self, scheduler: Any) -> set[str]:
+        return {worker.host for worker in scheduler.workers.values()}
+
+    def update_graph(self, scheduler: Any, *, tasks: list[Any], **arguments: Any) -> None:
+        worker_hosts = self.list_worker_hosts(scheduler)
+        for state in map(scheduler.tasks.__getitem__, tasks):
+            if state.dependencies or state.host_restrictions or state.worker_restrictions:
+                continue
+            row_range = next(_find_row_ranges(state.run_spec), None)
+            hosts = worker_hosts.intersection(row_range.hosts if row_range else ())
+            # A restriction exempts a task from queuing, so set only one that excludes a worker.
+            if hosts and hosts != worker_hosts:
+                state.host_restrictions, state.loose_restrictions = hosts, True
+
+
+def _find_row_ranges(value: object) -> Iterator[_RowRange]:
+    if isinstance(value, _RowRange):
+        yield value
+    elif isinstance(value, Task):
+        for argument in value.args:
+            yield from _find_row_ranges(argument)
+    elif isinstance(value, dict):
+        for task in value.values():
+            yield from _find_row_ranges(task) if isinstance(task, Task) else ()
+
+
+def write_array(
+    client: Client,
+    name: str,
+    frame: dd.DataFrame,
+    *,
+    mode: WriteMode = "create",
+    schema: pa.Schema | None = None,
+    replicas: int | None = None,
+    if_version: str | None = None,
+) -> None:
+    """Compute `frame` and publish it atomically. Each worker stores its own partitions.
+
+    Args:
+        schema: The column types. By default they follow from the frame's dtypes, and those of
+            object columns from the first partition that has a value for them.
+    """
+    if not isinstance(frame, dd.DataFrame):
+        raise InvalidRequestError(f"frame must be a Dask DataFrame, not {type(frame).__name__}")
+    if frame.npartitions > MAX_STAGED_SHARD_COUNT:
+        frame = frame.repartition(npartitions=MAX_STAGED_SHARD_COUNT)
+    partitions = frame.to_delayed()
+    if schema is None:
+        schema = _infer_schema(frame, partitions)
+        if mode == "append":
+            schema = _adopt_types(schema, client.describe(name).schema)
+    with client.begin_write(
+        name, schema, len(partitions), mode=mode, replicas=replicas, if_version=if_version
+    ) as write:
+        stage = dask.delayed(partial(_stage_partition, client, write.handle, schema))
+        write.commit(dask.compute(*map(stage, range(len(partitions)), partitions)))
+
+
+def _infer_schema(frame: dd.DataFrame, partitions: list[Any]) -> pa.Schema:
+    schema = _convert_frame(frame._meta).schema
+    for index, field in enumerate(schema):
+        if pa.types.is_dictionary(field.type):
+            # The partitions may have more categories.
+            data_type = pa.dictionary(pa.int32(), field.type.value_type, field.type.ordered)
+            schema = schema.set(index, field.with_type(data_type))
+    get_schema = dask.delayed(lambda partition: _convert_frame(partition).schema)
+    for sample in (partitions[:1], partitions[1:]):
+        if pa.null() in schema.types:
+            for found in dask.compute(*map(get_schema, sample)):
+                schema = pa.schema(map(partial(_resolve_null_type, found), schema), schema.metadata)
+    return schema
+
+
+def _resolve_null_type(found: pa.Schema, field: pa.Field) -> pa.Field:
+    if field.type != pa.null() or field.name not in found.names:
+        return field
+    data_type = found.field(field.name).type
+    if pa.types.is_decimal128(data_type):
+        data_type = pa.decimal128(38, data_type.scale)
+    return field.with_type(data_type)
+
+
+def _adopt_types(schema: pa.Schema, stored: pa.Schema) -> pa.Schema:
+    fields = (stored.field(each.name) if each.name in stored.names else each for each in schema)
+    return pa.schema(fields, schema.metadata)
+
+
+def _convert_frame(frame: pd.DataFrame) -> pa.Table:
+    source = convert_data(frame)
+    return pa.Table.from_batches(source.batches, source.schema)
+
+
+def _stage_partition(
+    client: Client, handle: WriteHandle, schema: pa.Schema, index: int, partition: pd.DataFrame
+) -> ShardResult:
+    """A repeated task stores the shard again. Only the copy that the commit names is kept."""
+    table = _convert_frame(partition)
+    for position, field in enumerate(table.schema):
+        if field.name in schema.names:
+            column = _cast_exactly(table[position], schema.field(field.name).type)
+            table = table.set_column(position, field.with_type(column.type), column)
+    if set(table.schema.names) == set(schema.names):
+        table = table.select(schema.names)
+    return client.stage_shard(handle, index, table)
+
+
+def _cast_exactly(column: pa.ChunkedArray, data_type: pa.DataType) -> pa.ChunkedArray:
+    """A partition's dtypes can differ from the frame's: pandas makes floats of integers with nulls.
+
+    Returns `column` if a value would change. The write then refuses it by name.
+    """
+    if get_plain_form(column.type) == get_plain_form(data_type):
+        return column
+    if column.null_count == len(column):
+        return pa.chunked_array([pa.nulls(len(column), data_type)])
+    if not any(is_kind(column.type) and is_kind(data_type) for is_kind in _CASTABLE_KINDS):
+        return column
+    with suppress(pa.ArrowException):
+        # The way back also refuses a float that is too large to have held the integer exactly.
+        if (cast := column.cast(data_type)).cast(column.type).equals(column):
+            return cast
+    return column

@@ -1,0 +1,199 @@
+import gc
+from decimal import Decimal
+
+import dask.dataframe as dd
+import distributed
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+from pandas.testing import assert_frame_equal
+
+import shardwire
+from shardwire.dask import read_array, write_array
+from shardwire.sample_data import generate_events
+from tests.engines.tables import generate_table
+from tests.polling import wait_until
+
+EVENTS = pa.table(generate_events(0, 0, 30_000))
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with distributed.LocalCluster(
+        n_workers=2,
+        threads_per_worker=1,
+        host="127.0.0.1",
+        dashboard_address=None,
+        scheduler_kwargs={"dashboard_address": "127.0.0.1:0"},
+    ) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def scheduler_client(cluster):
+    with distributed.Client(cluster) as scheduler_client:
+        yield scheduler_client
+
+
+def write_thirds(client, name, table):
+    size = len(table) // 3
+    client.write_shards(name, [table[index * size : (index + 1) * size] for index in range(3)])
+
+
+def is_pinned(client, name):
+    gc.collect()
+    return any(pin.array == name for pin in client.list_outbound())
+
+
+def test_every_type_equals_the_conversion_of_the_table(lab, array_name):
+    table = generate_table(0, ["time_ns"])
+    write_thirds(lab, array_name, table)
+
+    frame = read_array(lab, array_name)
+
+    assert frame.npartitions == len(lab.list_partitions(array_name)) == 3
+    assert_frame_equal(frame.compute(), table.to_pandas())
+    assert frame.loc[250:252, "row"].compute().to_list() == [250, 251, 252]
+
+
+def test_columns_and_where_are_pushed_down(lab, array_name, reads):
+    write_thirds(lab, array_name, EVENTS)
+    expected = EVENTS.to_pandas().query("channel < 100").groupby("site")["value"].max()
+
+    frame = read_array(lab, array_name, where="channel < 100")
+
+    assert frame.groupby("site")["value"].max().compute().sort_index().equals(expected)
+    assert [sorted(read["columns"]) for read in reads[1:]] == [["site", "value"]] * 3
+    assert len(frame) == (EVENTS["channel"].to_numpy() < 100).sum()
+    assert frame[[]].compute().shape == (len(frame), 0)
+    assert read_array(lab, array_name, columns=["site", "value"]).compute().shape == (30_000, 2)
+    computed = read_array(lab, array_name, columns={"a": "2 * event_id", "b": "site"})
+    assert computed["a"].max().compute() == 59_998
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [
+        pd.DataFrame({"a": [1, 2, 3], "b": 0.5}, pd.Index(["x", "y", "z"], name="key")),
+        pd.DataFrame({0: [1, 2, 3], 1: 0.5}),
+        pd.DataFrame({"a": pd.array([1, None, 3], "Int64"), "b": pd.Categorical(["x", "y", "x"])}),
+        pd.DataFrame({"a": [1], "b": 0.5})[:0],
+    ],
+    ids=["index", "integer labels", "extension types", "empty"],
+)
+def test_pandas_frames_keep_their_labels(lab, array_name, frame):
+    write_thirds(lab, array_name, frame)
+    label = frame.columns[1]
+
+    assert_frame_equal(read_array(lab, array_name).compute(), frame)
+    assert_frame_equal(read_array(lab, array_name)[[label]].compute(), frame[[label]])
+
+
+def test_invalid_arguments_leave_no_pin(lab, array_name):
+    lab.write(array_name, {"id": [1]})
+
+    for arguments in ({"where": "missing = 1"}, {"columns": ["missing"]}, {"columns": "id"}):
+        with pytest.raises(shardwire.InvalidRequestError):
+            read_array(lab, array_name, **arguments)
+    with pytest.raises(shardwire.InvalidRequestError, match="Dask DataFrame"):
+        write_array(lab, "copy", pd.DataFrame({"id": [1]}))
+    assert not is_pinned(lab, array_name)
+
+
+def test_scheduler_keeps_the_pin_while_it_can_recompute(lab, array_name, scheduler_client):
+    write_thirds(lab, array_name, EVENTS)
+    frame = read_array(lab, array_name, columns=["event_id"])
+    lab.write(array_name, {"id": [1]}, mode="replace")
+    [original] = [pin.pin_id for pin in lab.list_outbound() if pin.array == array_name]
+
+    frame = frame.persist()
+    gc.collect()
+    wait_until(lambda: original not in [pin.pin_id for pin in lab.list_outbound()])
+
+    assert is_pinned(lab, array_name)
+    assert frame["event_id"].sum().compute() == sum(range(len(EVENTS)))
+
+
+def test_tasks_prefer_their_hosts(lab, array_name, cluster, scheduler_client, monkeypatch):
+    write_thirds(lab, array_name, EVENTS)
+    frame = read_array(lab, array_name)
+    hosts = [each.hosts[0] for each in lab.list_partitions(array_name)]
+    # The workers are on none of these hosts, so the tasks also show that they can run elsewhere.
+    plugin = cluster.scheduler.plugins["shardwire-locality"]
+    monkeypatch.setattr(plugin, "list_worker_hosts", lambda scheduler: set(hosts))
+
+    persisted = (frame["channel"] + 1).persist()
+    distributed.wait(persisted)
+
+    states = [cluster.scheduler.tasks[key] for key in persisted.__dask_keys__()]
+    assert [each.host_restrictions for each in states] == [{host} for host in hosts]
+    assert len(set(hosts)) == 3
+
+
+def test_workers_write_one_version(lab, array_name, scheduler_client):
+    write_thirds(lab, array_name, EVENTS)
+    copy_name = f"{array_name}_copy"
+
+    write_array(lab, copy_name, read_array(lab, array_name))
+    write_array(lab, copy_name, read_array(lab, array_name, where="event_id < 5"), mode="append")
+
+    assert lab.read(copy_name).read_all().to_pylist() == [
+        *EVENTS.to_pylist(),
+        *EVENTS[:5].to_pylist(),
+    ]
+    with pytest.raises(shardwire.ArrayExistsError):
+        write_array(lab, copy_name, read_array(lab, array_name))
+
+
+def test_repeated_tasks_write_each_row_once(lab, array_name, monkeypatch):
+    stage_shard = shardwire.Client.stage_shard
+
+    def stage_twice(*arguments):
+        results = [stage_shard(*arguments) for _ in range(2)]
+        return results[results[0].index % 2]
+
+    monkeypatch.setattr(shardwire.Client, "stage_shard", stage_twice)
+    write_array(lab, array_name, dd.from_dict({"id": range(1_000)}, npartitions=5))
+
+    assert lab.read(array_name).read_all()["id"].to_pylist() == list(range(1_000))
+
+
+def test_failed_partition_changes_nothing(lab, array_name):
+    def check_partition(partition):
+        if 900 in partition["id"].to_numpy():
+            raise ValueError("bad partition")
+        return partition
+
+    lab.write(array_name, {"id": [1]})
+    frame = dd.from_dict({"id": range(1_000)}, npartitions=5).map_partitions(check_partition)
+
+    with pytest.raises(ValueError, match="bad partition"):
+        write_array(lab, array_name, frame, mode="replace")
+    assert lab.describe(array_name).row_count == 1
+
+
+def test_partitions_with_other_dtypes_are_converted_exactly(lab, array_name):
+    table = pa.table(
+        {
+            "count": [1, None, 3],
+            "flag": [True, None, False],
+            "price": pa.array([None, Decimal("1.50"), Decimal("1000.25")], pa.decimal128(9, 2)),
+            "data": [None, None, b"\xff"],
+            "level": pa.array(["a", "b", "c"]).dictionary_encode(),
+        }
+    )
+    write_thirds(lab, array_name, table)
+
+    write_array(lab, array_name, read_array(lab, array_name), mode="replace")
+
+    assert lab.read(array_name).read_all().to_pylist() == table.to_pylist()
+    assert lab.describe(array_name).schema.field("count").type == pa.int64()
+
+
+@pytest.mark.parametrize("value", [0.5, 2.0**60])
+def test_inexact_conversion_is_refused(lab, array_name, value):
+    frame = dd.from_map(lambda each: pd.DataFrame({"id": np.array([each])}), [1, value])
+
+    with pytest.raises(shardwire.InvalidRequestError, match="'id' has type double, expected int64"):
+        write_array(lab, array_name, frame)
