@@ -25,6 +25,7 @@ def run_python(*arguments):
         "README.md",
         "docs/tutorial.md",
         "docs/api.md",
+        "docs/engines.md",
         "docs/refresh.md",
         "docs/changes.md",
         "docs/versions.md",

@@ -126,7 +126,8 @@ def test_tasks_prefer_their_hosts(lab, array_name, cluster, scheduler_client, mo
     persisted = (frame["channel"] + 1).persist()
     distributed.wait(persisted)
 
-    states = [cluster.scheduler.tasks[key] for key in persisted.__dask_keys__()]
+    keys = sorted(future.key for future in distributed.futures_of(persisted))
+    states = [cluster.scheduler.tasks[key] for key in keys]
     assert [each.host_restrictions for each in states] == [{host} for host in hosts]
     assert len(set(hosts)) == 3
 

@@ -174,8 +174,8 @@ def test_process_exits_cleanly_during_a_scan(platform, lab, array_name):
     lab.write(array_name, (generate_events(0, start, 20_000) for start in range(0, 10**6, 20_000)))
     script = f"""if True:
         import shardwire
-        dataset = shardwire.connect({str(platform.get_profile_path("lab"))!r}).dataset({array_name!r})
-        reader = dataset.scanner().to_reader()
+        client = shardwire.connect({str(platform.get_profile_path("lab"))!r})
+        reader = client.dataset({array_name!r}).scanner().to_reader()
         reader.read_next_batch()
     """
 
