@@ -8,7 +8,7 @@ import shardwire
 ROOT = Path(shardwire.__file__).parent
 # Top-level modules that are not listed form the base, below all of these.
 LAYERS = [
-    *("planning", "schema", "encoding", "expressions"),
+    *("planning", "schema", "encoding", "expressions", "reordering"),
     *("store", "bulk", "rpc", "catalog", "cluster", "security"),
     *("manifest", "scan", "arrays", "maintenance"),
     *("transfer", "query", "backup", "management", "monitoring"),

@@ -1,5 +1,6 @@
 """Column blocks: the stored form of Arrow arrays, and its compression for the wire."""
 
+from shardwire.encoding import sort_keys, summaries
 from shardwire.encoding.arrow import encode_batch, encode_column
 from shardwire.encoding.filtering.program import run_program
 from shardwire.encoding.gather import gather_chunk, gather_extent
@@ -101,6 +102,8 @@ __all__ = [
     "measure_selections",
     "run_program",
     "select_all_rows",
+    "sort_keys",
+    "summaries",
     "validate_blocks",
     "validate_chunk",
     "verify_blocks",

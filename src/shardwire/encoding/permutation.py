@@ -1,0 +1,497 @@
+"""The kernels that move the rows of any number of extents to new positions, in new extents.
+
+One column at a time, its packed fields are scattered to an array in the new order, whose elements
+are as narrow as their range allows, and are then packed again. Strings keep their prefixes and
+suffixes, and floats their exponent, so that the result's size follows from the headers.
+"""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from shardwire.encoding.bitmaps import count_bitmap_words, write_set_bits
+from shardwire.encoding.bits import (
+    HASH_MULTIPLIER,
+    INT64_MAX,
+    INT64_MIN,
+    add_wrapping,
+    allocate_words,
+    copy_elements,
+    fill_elements,
+    get_range_width,
+    make_mask,
+    shift_right,
+    signed,
+    unsigned,
+    view_bytes,
+    view_words,
+)
+from shardwire.encoding.floats import EXCEPTION_MARKER, choose_float_format, unscale_floats
+from shardwire.encoding.jit import (
+    Bytes,
+    Indices,
+    Words,
+    Words2D,
+    Words3D,
+    borrow_as,
+    expanded_subroutine,
+    kernel,
+    subroutine,
+)
+from shardwire.encoding.layout import (
+    EXCEPTION_BASE,
+    EXCEPTIONS,
+    EXPONENT,
+    FLAGS,
+    FLOAT,
+    HEADER_WORDS,
+    KEEPS_DICTIONARY,
+    KIND,
+    MAX_LIMB_COUNT,
+    NULL_COUNT,
+    PREFIX_OFFSETS,
+    PREFIX_TEXT,
+    ROW_COUNT,
+    SCALED_FLOAT,
+    STRING,
+    SUFFIX_OFFSETS,
+    SUFFIX_TEXT,
+    TEXT_BYTES,
+    UNSIGNED,
+    VALUE_BITS,
+    VALUES,
+    count_limbs,
+    get_stream,
+    write_header,
+)
+from shardwire.encoding.nulls import get_validity
+from shardwire.encoding.numbers import build_number_block, read_exceptions
+from shardwire.encoding.packing import TILE_SIZE
+from shardwire.encoding.prefixes import intern_spans
+from shardwire.encoding.streams import (
+    BASE,
+    COUNT,
+    STEP,
+    STREAM_HEADER_WORDS,
+    WIDTH,
+    clear_padding,
+    get_data,
+    read_stream,
+    read_tile_start,
+    read_tiles,
+)
+from shardwire.encoding.strings import (
+    MAX_KEPT_DICTIONARY_BYTES,
+    build_string_block,
+    concatenate_spans,
+    copy_spans,
+)
+from shardwire.encoding.tables import (
+    ENTRY_WORDS,
+    OFFSET,
+    SIZE,
+    BlockTable,
+    copy_verified_blocks,
+    get_block,
+    write_checksums,
+)
+from shardwire.limits import check_limit
+
+# Returns the memory for adjacent blocks, given their sizes by extent and column.
+Allocator = Callable[[Words2D], Bytes]
+
+# The formats of numbers, apart from the exponents of scaled floats.
+_VERBATIM, _NO_VALUES, _MIXED_FLOATS = -1, -2, -3
+_EXCEPTION_CACHE_BITS = 10
+# A suffix is one word: its address in the table's memory, then its length.
+_LENGTH_BITS = 31
+_MAX_INPUT_BYTES = 1 << 64 - _LENGTH_BITS
+# Collects the low bit of each of eight bytes in the highest byte.
+_BIT_COLLECTOR = 0x0102040810204080
+
+
+class _Workspace(NamedTuple):
+    # Input extent e has the rows from input_bounds[e] to input_bounds[e + 1], and likewise output.
+    input_bounds: Words
+    output_bounds: Words
+    row_positions: Indices
+    # For a column with nulls, the positions of its other rows, and each position's validity.
+    value_positions: Indices
+    is_valid: Bytes
+    # A run of one word per row for each limb, or for the codes and the suffixes.
+    fields: Words
+    # The same for the rows of one output extent, and a run for the suffix offsets.
+    values: Words
+    bitmap: Words
+    tile: Words
+
+
+@subroutine
+def get_number_format(block: Words) -> int:
+    return int(block[EXPONENT]) if block[KIND] == SCALED_FLOAT else _VERBATIM
+
+
+@subroutine
+def bound_values(block: Words, limb: int) -> tuple[int, int]:
+    """Return bounds on a stream's values, from the headers. They are reversed if it is empty."""
+    stream, value_bits = get_stream(block, VALUES + limb), min(block[VALUE_BITS], 64)
+    if stream[COUNT] == 0:
+        return INT64_MAX, INT64_MIN
+    low = 0 if block[KIND] == UNSIGNED and value_bits < 64 else -1 << value_bits - 1
+    high = signed(unsigned(low) + unsigned(make_mask(value_bits)))
+    reach = abs(float(stream[BASE])) + abs(float(stream[STEP])) * stream[COUNT]
+    if reach + 2.0 ** stream[WIDTH] < 0.99 * 2.0**63:
+        trend = stream[STEP] * (stream[COUNT] - 1)
+        low = max(low, stream[BASE] + min(trend, 0))
+        high = min(high, stream[BASE] + max(trend, 0) + make_mask(stream[WIDTH]))
+    return low, high
+
+
+@subroutine
+def _locate_values(table: BlockTable, column: int, workspace: _Workspace) -> tuple[Indices, Bytes]:
+    """Return the position of each value, and the positions' validity or nothing if all have one."""
+    null_count = count = 0
+    for extent in range(len(table.entries)):
+        null_count += get_block(table, extent, column)[NULL_COUNT]
+    positions, is_valid = workspace.value_positions, workspace.is_valid
+    if null_count == 0:
+        return workspace.row_positions, is_valid[:0]
+    for extent in range(len(table.entries)):
+        block = get_block(table, extent, column)
+        rows = workspace.row_positions[workspace.input_bounds[extent] :][: block[ROW_COUNT]]
+        bitmap, has_bitmap = get_validity(block), 0 < block[NULL_COUNT] < len(rows)
+        for start in range(0, len(rows), 64):
+            word = bitmap[start >> 6] if has_bitmap else -int(block[NULL_COUNT] == 0)
+            for row in range(start, min(start + 64, len(rows))):
+                position = rows[unsigned(row)]
+                positions[unsigned(count)], is_valid[unsigned(position)] = position, word & 1
+                count += word & 1
+                word >>= 1
+    return positions[:count], is_valid
+
+
+@subroutine
+def _scatter_elements(values: Words, positions: Indices, fields: Any) -> None:
+    for index in range(len(values)):
+        fields[np.uint32(positions[index])] = values[index]
+
+
+@subroutine
+def _scatter_values(values: Words, positions: Indices, width: int, fields: Words) -> None:
+    """Store at least the low width bits of each value."""
+    if width <= 16:
+        _scatter_elements(values, positions, borrow_as(fields, np.uint16))
+    elif width <= 32:
+        _scatter_elements(values, positions, borrow_as(fields, np.uint32))
+    else:
+        _scatter_elements(values, positions, fields)
+
+
+@subroutine
+def _collect_elements(fields: Any, is_valid: Bytes, low: int, mask: int, values: Words) -> None:
+    count = 0
+    for index in range(len(is_valid)):
+        values[unsigned(count)] = (signed(fields[index]) - low & mask) + low
+        count += signed(is_valid[index])
+    for index in range(0 if len(is_valid) else len(fields)):
+        values[index] = (signed(fields[index]) - low & mask) + low
+
+
+@subroutine
+def _collect_values(
+    fields: Words, start: int, stop: int, is_valid: Bytes, low: int, width: int, values: Words
+) -> None:
+    """Invert _scatter_values for the valid positions from start to stop. No value is below low."""
+    is_valid = is_valid[start:stop]
+    if width <= 16:
+        _collect_elements(borrow_as(fields, np.uint16)[start:stop], is_valid, low, 0xFFFF, values)
+    elif width <= 32:
+        narrowed = borrow_as(fields, np.uint32)[start:stop]
+        _collect_elements(narrowed, is_valid, low, 0xFFFFFFFF, values)
+    else:
+        _collect_elements(fields[start:stop], is_valid, 0, -1, values)
+
+
+@subroutine
+def _start_header(block: Words, start: int, stop: int, is_valid: Bytes, bitmap: Words) -> Words:
+    """Return the header of an output block of the type of block, and fill its validity bitmap."""
+    header, null_count = allocate_words(HEADER_WORDS), 0
+    flags, words = is_valid[start:stop], borrow_as(is_valid[start:], np.int64)
+    bits = borrow_as(bitmap, np.uint8)
+    for index in range(len(flags)):
+        null_count += 1 - signed(flags[index])
+    for index in range((len(flags) + 7) >> 3):
+        bits[index] = shift_right(signed(unsigned(words[index]) * unsigned(_BIT_COLLECTOR)), 56)
+    kind = FLOAT if block[KIND] == SCALED_FLOAT else block[KIND]
+    write_header(header, kind, block[VALUE_BITS], stop - start, null_count)
+    return header
+
+
+@expanded_subroutine
+def _find_common_format(table: BlockTable, column: int) -> tuple[int, int]:
+    """Return the format of the blocks that have values, and the number of their exceptions."""
+    common_format, exception_count = _NO_VALUES, 0
+    for extent in range(len(table.entries)):
+        block = get_block(table, extent, column)
+        if block[NULL_COUNT] < block[ROW_COUNT]:
+            block_format = get_number_format(block)
+            is_common = (common_format == _NO_VALUES) | (common_format == block_format)
+            common_format = block_format if is_common else _MIXED_FLOATS
+            exception_count += get_stream(block, EXCEPTIONS)[COUNT] if block_format >= 0 else 0
+    return common_format, exception_count if common_format >= 0 else 0
+
+
+@expanded_subroutine
+def _mark_exceptions(
+    values: Words, base: int, united: Words, exceptions: Words, cache: Words
+) -> int:
+    """Prepare values for build_number_block, where base + k is united[k]. Counts exceptions."""
+    count = 0
+    for index in range(len(values) if len(united) else 0):
+        if values[index] >= base:
+            bits = united[values[index] - base]
+            slot = shift_right(bits * HASH_MULTIPLIER, 64 - _EXCEPTION_CACHE_BITS)
+            if unsigned(cache[slot]) >= unsigned(count) or exceptions[cache[slot]] != bits:
+                cache[slot], exceptions[count] = count, bits
+                count += 1
+            values[index] = EXCEPTION_MARKER + cache[slot]
+    return count
+
+
+@kernel
+def _permute_numbers(
+    table: BlockTable, column: int, workspace: _Workspace, output: Words, size: int, sizes: Words
+) -> Words:
+    """Write the column's blocks after size words of output, or of a longer copy of it."""
+    positions, is_valid = _locate_values(table, column, workspace)
+    number_format, exception_count = _find_common_format(table, column)
+    first, united_exceptions = get_block(table, 0, column), allocate_words(exception_count)
+    limb_count, row_count = count_limbs(first[VALUE_BITS]), len(workspace.row_positions)
+    limb_words, exception_base = allocate_words(3 * MAX_LIMB_COUNT), 0
+    fill_elements(limb_words, 0)
+    lows, widths, steps = limb_words, limb_words[MAX_LIMB_COUNT:], limb_words[-MAX_LIMB_COUNT:]
+    for limb in range(limb_count):
+        low, high, done = INT64_MAX, INT64_MIN, 0
+        for extent in range(len(table.entries)):
+            block_low, block_high = bound_values(get_block(table, extent, column), limb)
+            low, high = min(low, block_low), max(high, block_high)
+        width = get_range_width(low, high + exception_count)
+        width = 64 if number_format == _MIXED_FLOATS else width
+        lows[limb], widths[limb], fields = low, width, workspace.fields[limb * row_count :]
+        exception_base, exception_count = add_wrapping(high, 1), 0
+        for extent in range(len(table.entries)):
+            block = get_block(table, extent, column)
+            stream, exceptions = get_stream(block, VALUES + limb), read_exceptions(block)
+            block_base = block[EXCEPTION_BASE]
+            shift = exception_base + exception_count - block_base
+            if number_format >= 0:
+                copy_elements(exceptions, united_exceptions[exception_count:])
+                exception_count += len(exceptions)
+            for start in range(0, stream[COUNT], TILE_SIZE):
+                values = read_tiles(stream, start, workspace.tile[:TILE_SIZE])
+                if number_format == _MIXED_FLOATS and block[KIND] == SCALED_FLOAT:
+                    unscale_floats(block, values, exceptions)
+                elif len(exceptions):
+                    for index in range(len(values)):
+                        values[index] += shift if values[index] >= block_base else 0
+                _scatter_values(values, positions[done:], width, fields)
+                done += len(values)
+
+    for extent in range(len(sizes)):
+        start, stop = workspace.output_bounds[extent], workspace.output_bounds[extent + 1]
+        header = _start_header(first, start, stop, is_valid, workspace.bitmap)
+        values, exceptions, run_size = workspace.values, steps[:0], stop - start
+        for limb in range(limb_count):
+            fields, target = workspace.fields[limb * row_count :], values[limb * run_size :]
+            _collect_values(fields, start, stop, is_valid, lows[limb], widths[limb], target)
+        value_count = run_size - header[NULL_COUNT]
+        if number_format == _MIXED_FLOATS and value_count:
+            values, exceptions = choose_float_format(header, values[:value_count])
+        elif number_format >= 0:
+            header[KIND], header[EXPONENT] = SCALED_FLOAT, number_format
+            scaled, exceptions = values[:value_count], values[run_size:]
+            count = _mark_exceptions(
+                scaled, exception_base, united_exceptions, exceptions, workspace.tile
+            )
+            exceptions = exceptions[:count]
+        output, end = build_number_block(
+            output, size, header, workspace.bitmap, values, run_size, steps, exceptions
+        )
+        sizes[extent], size = 8 * (end - size), end
+    return output
+
+
+@subroutine
+def _locate_text(table: BlockTable, stream: Words) -> int:
+    offset: int = signed(stream.ctypes.data) - signed(table.memory.ctypes.data)
+    return offset + 8 * STREAM_HEADER_WORDS
+
+
+@expanded_subroutine
+def _unite_dictionaries(table: BlockTable, column: int) -> tuple[Words, Words, Words]:
+    """Return the code of each block's entries in turn, and the span in table of each code."""
+    count = 0
+    for extent in range(len(table.entries)):
+        count += get_stream(get_block(table, extent, column), PREFIX_OFFSETS)[COUNT] - 1
+    codes, starts, lengths = allocate_words(count), allocate_words(count), allocate_words(count)
+    count = 0
+    for extent in range(len(table.entries)):
+        block = get_block(table, extent, column)
+        offsets = read_stream(get_stream(block, PREFIX_OFFSETS))
+        address = _locate_text(table, get_stream(block, PREFIX_TEXT))
+        for entry in range(len(offsets) - 1):
+            codes[count], starts[count] = count, address + offsets[entry]
+            lengths[count] = offsets[entry + 1] - offsets[entry]
+            count += 1
+    if len(table.entries) > 1:
+        starts, lengths = intern_spans(table.memory, starts, lengths, count, codes)
+    return codes, starts, lengths
+
+
+@expanded_subroutine
+def _scatter_suffixes(
+    table: BlockTable, block: Words, positions: Indices, fields: Words, tile: Words
+) -> None:
+    stream = get_stream(block, SUFFIX_OFFSETS)
+    address, count = _locate_text(table, get_stream(block, SUFFIX_TEXT)), stream[COUNT] - 1
+    for start in range(0, count, TILE_SIZE):
+        read_tiles(stream, start, tile[:TILE_SIZE])
+        tile[TILE_SIZE] = read_tile_start(stream, start + TILE_SIZE)
+        spans = tile[: min(count - start, TILE_SIZE)]
+        for index in range(len(spans)):
+            tile[index] = address + tile[index] << _LENGTH_BITS | tile[index + 1] - tile[index]
+        _scatter_values(spans, positions[start:], 64, fields)
+
+
+@expanded_subroutine
+def _prune_dictionary(
+    codes: Words, lengths: Words, keeps_all: bool, new_codes: Words, scratch: Words
+) -> tuple[Indices, int]:
+    """Renumber codes. Returns the old codes of the entries that remain, and the prefixes' bytes."""
+    is_used, prefix_bytes = allocate_words(count_bitmap_words(len(lengths) + 1)), 0
+    fill_elements(is_used, 0)
+    for code in range(len(lengths) if keeps_all else 0):
+        is_used[code >> 6] |= 1 << (code & 63)
+    for index in range(len(codes)):
+        code = codes[index]
+        prefix_bytes += lengths[unsigned(code)]
+        # A test is faster than a store, which the next load of the word would wait for.
+        if not is_used[unsigned(code >> 6)] >> (code & 63) & 1:
+            is_used[unsigned(code >> 6)] |= 1 << (code & 63)
+    used = np.empty(len(lengths) if keeps_all else min(len(lengths), len(codes)), np.int32)
+    used = used[: write_set_bits(is_used, used, scratch)]
+    if len(used) < len(lengths):
+        for index in range(len(used)):
+            new_codes[unsigned(used[index])] = index
+        for index in range(len(codes)):
+            codes[index] = new_codes[unsigned(codes[index])]
+    return used, prefix_bytes
+
+
+@kernel
+def _permute_strings(
+    table: BlockTable, column: int, workspace: _Workspace, output: Words, size: int, sizes: Words
+) -> Words:
+    """Like _permute_numbers."""
+    positions, is_valid = _locate_values(table, column, workspace)
+    united_codes, entry_starts, entry_lengths = _unite_dictionaries(table, column)
+    flags, has_suffixes, dictionary_bytes = KEEPS_DICTIONARY, False, 0
+    for entry in range(len(entry_lengths)):
+        dictionary_bytes += entry_lengths[entry]
+    for extent in range(len(table.entries)):
+        block = get_block(table, extent, column)
+        flags &= block[FLAGS] if dictionary_bytes <= MAX_KEPT_DICTIONARY_BYTES else 0
+        has_suffixes |= get_stream(block, SUFFIX_TEXT)[COUNT] > 0
+    width, tile = get_range_width(0, len(entry_lengths)), workspace.tile
+    suffix_fields = workspace.fields[len(workspace.row_positions) :]
+    for extent in range(len(table.entries)):
+        block = get_block(table, extent, column)
+        stream = get_stream(block, VALUES)
+        for start in range(0, stream[COUNT], TILE_SIZE):
+            codes = read_tiles(stream, start, tile[:TILE_SIZE])
+            for index in range(len(codes) if len(table.entries) > 1 else 0):
+                codes[index] = united_codes[unsigned(codes[index])]
+            _scatter_values(codes, positions[start:], width, workspace.fields)
+        if has_suffixes:
+            _scatter_suffixes(table, block, positions, suffix_fields, tile)
+        positions = positions[stream[COUNT] :]
+        united_codes = united_codes[get_stream(block, PREFIX_OFFSETS)[COUNT] - 1 :]
+
+    new_codes = allocate_words(len(entry_lengths))
+    for extent in range(len(sizes)):
+        start, stop = workspace.output_bounds[extent], workspace.output_bounds[extent + 1]
+        header = _start_header(get_block(table, 0, column), start, stop, is_valid, workspace.bitmap)
+        count, values = stop - start - header[NULL_COUNT], workspace.values
+        _collect_values(workspace.fields, start, stop, is_valid, 0, width, values)
+        codes, values = values[:count], values[count:]
+        used, prefix_bytes = _prune_dictionary(codes, entry_lengths, flags != 0, new_codes, tile)
+        starts, lengths = allocate_words(len(used)), allocate_words(len(used))
+        for index in range(len(used)):
+            starts[index], lengths[index] = entry_starts[used[index]], entry_lengths[used[index]]
+        prefix_offsets, prefix_text = concatenate_spans(table.memory, starts, lengths)
+        if has_suffixes:
+            _collect_values(suffix_fields, start, stop, is_valid, 0, 64, values)
+        starts = values[: count if has_suffixes else 0]
+        offsets = values[len(starts) : 2 * len(starts) + 1]
+        offsets[0] = suffix_bytes = 0
+        for index in range(len(starts)):
+            suffix_bytes += starts[index] & make_mask(_LENGTH_BITS)
+            starts[index] = shift_right(starts[index], _LENGTH_BITS)
+            offsets[index + 1] = suffix_bytes
+        header[FLAGS], header[TEXT_BYTES] = flags, prefix_bytes + suffix_bytes
+        output, end = build_string_block(
+            output, size, header, workspace.bitmap, codes, prefix_offsets, prefix_text, offsets, 0
+        )
+        stream = get_stream(output[size:], SUFFIX_TEXT)
+        copy_spans(table.memory, starts, offsets, get_data(stream))
+        clear_padding(stream)
+        sizes[extent], size = 8 * (end - size), end
+    return output
+
+
+def read_headers(table: BlockTable) -> Words3D:
+    """Return the blocks' headers, indexed by extent, column and field."""
+    first_words = table.entries[..., OFFSET, None] >> 3
+    return view_words(table.memory)[first_words + np.arange(HEADER_WORDS)]
+
+
+def permute_rows(
+    table: BlockTable, positions: Indices, output_bounds: Words, allocate: Allocator | None = None
+) -> BlockTable:
+    """Return extents in which row r of all extents of table is at positions[r].
+
+    table is a private copy, and positions a permutation. Extent e has the positions from
+    output_bounds[e] to output_bounds[e + 1]. The blocks have checksums and fill the result's
+    memory.
+    """
+    check_limit("byte count of the rows to reorder at once", len(table.memory), _MAX_INPUT_BYTES)
+    row_counts = read_headers(BlockTable(table.memory, table.entries[:, :1]))[:, 0, ROW_COUNT]
+    headers = read_headers(BlockTable(table.memory, table.entries[:1]))[0]
+    row_count, max_row_count = len(positions), int(np.diff(output_bounds).max())
+    if not row_count == row_counts.sum() == output_bounds[-1]:
+        raise ValueError(f"{len(positions)=} and {output_bounds[-1]=} must be the row count")
+    run_count = max(count_limbs(int(headers[:, VALUE_BITS].max())), 2)
+    workspace = _Workspace(
+        input_bounds=np.append(0, row_counts.cumsum()),
+        output_bounds=output_bounds,
+        row_positions=positions,
+        value_positions=np.empty(row_count + 1, np.int32),
+        is_valid=np.zeros(row_count + 8, np.uint8),
+        fields=np.empty(run_count * row_count, np.int64),
+        values=np.empty((run_count + 1) * max_row_count + 1, np.int64),
+        bitmap=np.empty(count_bitmap_words(max_row_count) + 1, np.int64),
+        tile=np.empty(TILE_SIZE + 1, np.int64),
+    )
+    sizes = np.empty((len(headers), len(output_bounds) - 1), np.int64)
+    output, size = np.empty(len(table.memory) // 5, np.int64), 0
+    for column, kind in enumerate(headers[:, KIND].tolist()):
+        permute = _permute_strings if kind == STRING else _permute_numbers
+        output = permute(table, column, workspace, output, size, sizes[column])
+        size += int(sizes[column].sum()) >> 3
+    entries = np.empty((*sizes.T.shape, ENTRY_WORDS), np.int64)
+    entries[..., SIZE] = sizes.T
+    entries[..., OFFSET] = (sizes.cumsum().reshape(sizes.shape) - sizes).T
+    by_column = BlockTable(view_bytes(output), entries)
+    write_checksums(by_column)
+    return copy_verified_blocks(by_column, allocate(entries[..., SIZE]) if allocate else None)

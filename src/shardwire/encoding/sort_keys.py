@@ -1,0 +1,143 @@
+"""The kernels of normalized keys, and of the row positions that keys and partitions give.
+
+A row's normalized key is a string of bits whose order is that of the rows. Word w of row r is at
+keys[w * row_count + r], and its highest bit comes first.
+"""
+
+import numpy as np
+
+from shardwire.encoding.bits import (
+    allocate_words,
+    borrow_unaligned,
+    fill_elements,
+    make_mask,
+    shift_right,
+    signed,
+    subtract_wrapping,
+    unsigned,
+)
+from shardwire.encoding.jit import Bytes, Indices, Words, kernel, subroutine
+
+_SEARCH_BATCH_SIZE = 256
+
+
+@subroutine
+def _swap_bytes(word: int) -> int:
+    # LLVM compiles this idiom to one instruction.
+    word = (word & 0x00FF00FF00FF00FF) << 8 | shift_right(word, 8) & 0x00FF00FF00FF00FF
+    word = (word & 0x0000FFFF0000FFFF) << 16 | shift_right(word, 16) & 0x0000FFFF0000FFFF
+    return word << 32 | shift_right(word, 32)
+
+
+@kernel
+def read_string_words(text: Bytes, offsets: Words, start: int, words: Words) -> None:
+    """Write bytes start to start + 8 of each string as a big-endian word, padded with zeros."""
+    source = borrow_unaligned(text)
+    for row in range(len(words)):
+        length = min(max(offsets[row + 1] - offsets[row] - start, 0), 8)
+        address, word = min(offsets[row] + start, offsets[row + 1]), 0
+        if address + 8 <= len(text):
+            word = source[unsigned(address)] & make_mask(8 * length)
+        else:
+            for index in range(length):
+                word |= signed(text[address + index]) << 8 * index
+        words[row] = _swap_bytes(word)
+
+
+@kernel
+def append_key_bits(
+    keys: Words, position: int, values: Words, base: int, shift: int, width: int, flip: int
+) -> None:
+    """Add width bits of (values - base) >> shift, XOR flip, at bit position of each key."""
+    first, used = keys[(position >> 6) * len(values) :], position & 63
+    for row in range(len(values)):
+        field = (subtract_wrapping(values[row], base) >> shift ^ flip) << 64 - width
+        first[row] |= shift_right(field, used)
+    second = first[len(values) :]
+    for row in range(len(values) if used + width > 64 else 0):
+        field = (subtract_wrapping(values[row], base) >> shift ^ flip) << 64 - width
+        second[row] |= field << 64 - used
+
+
+@kernel
+def pack_key_bits(
+    keys: Words,
+    row_count: int,
+    position: int,
+    width: int,
+    rows: Indices,
+    index_bits: int,
+    packed: Words,
+) -> None:
+    """Append to packed[i] width bits from bit position of the key of rows[i], and then i."""
+    first, used = keys[(position >> 6) * row_count :], position & 63
+    second = first[row_count:] if used + width > 64 else first
+    for index in range(len(rows)):
+        row = np.uint32(rows[index])
+        bits = first[row] << used | shift_right(shift_right(second[row], 1), 63 - used)
+        prefix = packed[index] << width | shift_right(bits, 64 - width)
+        packed[index] = prefix << index_bits | index
+
+
+@kernel
+def assign_sorted_positions(
+    packed: Words, index_bits: int, rows: Indices, slots: Indices, positions: Indices, ties: Indices
+) -> int:
+    """Give the row of sorted packed[i] the position slots[i]. Return the number of tied rows.
+
+    Those rows go to ties, their positions to slots, and the numbers of their groups to packed.
+    """
+    count, group, follows_tie = 0, -1, False
+    for index in range(len(packed)):
+        row, slot = rows[unsigned(packed[index] & make_mask(index_bits))], slots[index]
+        positions[np.uint32(row)] = slot
+        is_last = index + 1 == len(packed)
+        precedes_tie = not is_last and (packed[index] ^ packed[index + 1]) >> index_bits == 0
+        group += precedes_tie & (not follows_tie)
+        target = unsigned(count)
+        ties[target], slots[target], packed[target] = row, slot, group
+        count += precedes_tie | follows_tie
+        follows_tie = precedes_tie
+    return count
+
+
+@kernel
+def search_boundaries(keys: Words, boundary_count: int, ranges: Indices) -> None:
+    """Add to ranges how many boundaries are not above each row. keys has both, in that order."""
+    stride, counts = boundary_count + len(ranges), allocate_words(_SEARCH_BATCH_SIZE)
+    for first in range(0, len(ranges), _SEARCH_BATCH_SIZE):
+        batch, remaining = ranges[first : first + _SEARCH_BATCH_SIZE], boundary_count
+        fill_elements(counts, 0)
+        # The searches of a batch advance together, so that their loads overlap.
+        while remaining:
+            half = (remaining + 1) >> 1
+            for index in range(len(batch)):
+                row, probe = boundary_count + first + index, counts[index] + half - 1
+                while keys[unsigned(row)] == keys[unsigned(probe)] and row + stride < len(keys):
+                    row, probe = row + stride, probe + stride
+                is_above = unsigned(keys[unsigned(row)]) >= unsigned(keys[unsigned(probe)])
+                counts[index] += half * is_above
+            remaining -= half
+        for index in range(len(batch)):
+            batch[index] += counts[index]
+
+
+@kernel
+def reduce_hashes(hashes: Words, partition_count: int, partitions: Indices) -> None:
+    for row in range(len(hashes)):
+        partitions[row] = unsigned(hashes[row]) % unsigned(partition_count)
+
+
+@kernel
+def count_bucket_rows(buckets: Indices, row_counts: Words) -> None:
+    for row in range(len(buckets)):
+        row_counts[np.uint32(buckets[row])] += 1
+
+
+@kernel
+def assign_bucket_positions(buckets: Indices, starts: Words) -> None:
+    """Replace each row's bucket with its position, and advance starts to the stops."""
+    for row in range(len(buckets)):
+        bucket = np.uint32(buckets[row])
+        buckets[row] = starts[bucket]
+        starts[bucket] += 1

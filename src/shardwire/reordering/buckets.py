@@ -1,0 +1,123 @@
+"""Buckets: consecutive ranges of a RowOrder, each within one partition.
+
+A boundary is a partition, sort keys and a rank, and is the lowest possible row of a bucket. The
+rank cuts runs of equal keys. A partition's first bucket needs no boundary.
+"""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec import Struct
+
+from shardwire.encoding.jit import Indices, Words
+from shardwire.encoding.sort_keys import reduce_hashes, search_boundaries
+from shardwire.expressions.hashing import hash_columns
+from shardwire.limits import MAX_MESSAGE_BYTES
+from shardwire.reordering.keys import Column, Keys, build_keys, normalize_array, sort_keys
+from shardwire.reordering.order import RowOrder
+from shardwire.zstd import compress_frame, decompress_frame
+
+# Boundaries are stored in the catalog. Their strings have the first of these lengths that fits.
+_STRING_LIMITS = (1 << 16, 1 << 12, 256, 32, 0)
+_BASE_BYTES, _BYTES_PER_BOUNDARY = 16 << 10, 256
+
+
+class Buckets(Struct, frozen=True, array_like=True):
+    # A compressed Arrow stream. Empty if each partition is one bucket.
+    boundaries: bytes
+    # Each bucket's partition.
+    partitions: tuple[int, ...]
+
+
+def choose_buckets(
+    keys: pa.Table, ranks: Words, schema: pa.Schema, order: RowOrder, samples_per_bucket: float
+) -> tuple[Buckets, Words]:
+    """Cut each partition into buckets with equal shares of a sample. Also returns those shares.
+
+    `keys` has the columns `order.key_indices` of the sampled rows, and `ranks` their ranks.
+    """
+    columns = {
+        index: [pa.concat_arrays([normalize_array(chunk) for chunk in column.chunks or [empty]])]
+        for index, column in zip(order.key_indices, keys.columns, strict=True)
+        for empty in [pa.nulls(0, schema.field(index).type)]
+    }
+    partitions = _hash_rows(columns, len(ranks), order)
+    sample_counts = np.bincount(partitions, minlength=order.partition_count)
+    bucket_counts = np.maximum(np.ceil(sample_counts / samples_per_bucket), 1).astype(np.int64)
+    bucket_partitions = np.arange(order.partition_count).repeat(bucket_counts)
+    # The index of each bucket within its partition.
+    indices = np.arange(len(bucket_partitions))
+    indices -= (bucket_counts.cumsum() - bucket_counts)[bucket_partitions]
+    cuts = (sample_counts.cumsum() - sample_counts)[bucket_partitions]
+    cuts += indices * sample_counts[bucket_partitions] // bucket_counts[bucket_partitions]
+    boundaries = b""
+    if indices.any():
+        rows = _list_order_columns(columns, partitions, ranks, order)
+        arrays = _take_sorted(list(map(pa.concat_arrays, rows)), order, cuts[indices > 0])
+        boundaries = _encode_boundaries(arrays, order)
+    buckets = Buckets(boundaries, tuple(bucket_partitions.tolist()))
+    assigned = assign_buckets(columns, ranks, order, buckets)
+    return buckets, np.bincount(assigned, minlength=len(bucket_partitions))
+
+
+def assign_buckets(
+    columns: Mapping[int, Column], ranks: Words, order: RowOrder, buckets: Buckets
+) -> Indices:
+    """Return each row's bucket. Without boundaries, only the partition key's columns are used."""
+    indices = _hash_rows(columns, len(ranks), order)
+    if buckets.boundaries and len(ranks):
+        stream = decompress_frame(buckets.boundaries, MAX_MESSAGE_BYTES)
+        boundaries = pa.ipc.open_stream(stream).read_next_batch()
+        rows = _list_order_columns(columns, indices, ranks, order)
+        both = [[first, *rest] for first, rest in zip(boundaries.columns, rows, strict=True)]
+        search_boundaries(_build_order_keys(both, order).words, len(boundaries), indices)
+    return indices
+
+
+def _hash_rows(columns: Mapping[int, Column], row_count: int, order: RowOrder) -> Indices:
+    partitions, start = np.zeros(row_count, np.int32), 0
+    for chunks in zip(*(columns[index] for index in order.partition_indices), strict=True):
+        hashes = hash_columns(chunks, len(chunks[0])).to_numpy().view(np.int64)
+        reduce_hashes(hashes, order.partition_count, partitions[start:])
+        start += len(hashes)
+    return partitions
+
+
+def _list_order_columns(
+    columns: Mapping[int, Column], partitions: Indices, ranks: Words, order: RowOrder
+) -> list[Column]:
+    sorted_columns = (columns[key.column_index] for key in order.sort_keys)
+    return [[pa.array(partitions)], *sorted_columns, [pa.array(ranks)]]
+
+
+def _build_order_keys(columns: Sequence[Column], order: RowOrder) -> Keys:
+    directions = [False, *(key.is_descending for key in order.sort_keys), False]
+    return build_keys(zip(columns, directions, strict=True), sum(map(len, columns[0])))
+
+
+def _take_sorted(arrays: list[pa.Array], order: RowOrder, positions: Words) -> list[pa.Array]:
+    rows = sort_keys(_build_order_keys([[array] for array in arrays], order)).argsort()
+    return [array.take(rows[positions]) for array in arrays]
+
+
+def _encode_boundaries(arrays: list[pa.Array], order: RowOrder) -> bytes:
+    """Truncating strings can make buckets uneven, but any sorted boundaries are correct."""
+    count = len(arrays[0])
+    max_bytes = _BASE_BYTES + _BYTES_PER_BOUNDARY * count
+    for limit in _STRING_LIMITS:
+        truncated = [
+            pc.binary_slice(array, 0, limit) if array.type == pa.large_binary() else array
+            for array in arrays
+        ]
+        batch = pa.record_batch(
+            _take_sorted(truncated, order, np.arange(count)), list(map(str, range(len(arrays))))
+        )
+        sink = pa.BufferOutputStream()
+        with pa.ipc.new_stream(sink, batch.schema) as writer:
+            writer.write_batch(batch)
+        data = compress_frame(stream := sink.getvalue())
+        if stream.size <= MAX_MESSAGE_BYTES and len(data) <= max_bytes:
+            break
+    return data

@@ -1,0 +1,111 @@
+"""The two steps of a repartitioning: rows are split by bucket, and then each bucket is sorted.
+
+Both read verified copies of their input, and raise CorruptBlockError.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from shardwire.encoding import BlockTable, copy_verified_blocks, list_blocks
+from shardwire.encoding.arrow import decode_blocks, has_dictionary
+from shardwire.encoding.jit import Indices, Words
+from shardwire.encoding.layout import ROW_COUNT, TEXT_BYTES, VALUE_BITS
+from shardwire.encoding.measure import MAX_MERGED_ROWS
+from shardwire.encoding.permutation import Allocator, permute_rows, read_headers
+from shardwire.encoding.sort_keys import assign_bucket_positions, count_bucket_rows
+from shardwire.reordering import keys
+from shardwire.reordering.buckets import Buckets, assign_buckets
+from shardwire.reordering.order import RowOrder, SortKey
+from shardwire.schema import has_string_blocks
+
+MAX_EXTENT_LOGICAL_BYTES = 64 << 20
+_DICTIONARY_TYPE = pa.dictionary(pa.int32(), pa.large_binary())
+_WORKING_BYTES_PER_ROW, _WORKING_COPY_COUNT = 96, 4
+
+
+class Extents(NamedTuple):
+    # Adjacent blocks with checksums.
+    table: BlockTable
+    row_counts: Words
+    # Each extent's bucket, in ascending order. All zero from sort_rows.
+    buckets: Words
+
+
+def split_rows(
+    table: BlockTable,
+    schema: pa.Schema,
+    order: RowOrder,
+    buckets: Buckets,
+    first_rank: int,
+    allocate: Allocator | None = None,
+) -> Extents:
+    """Return an extent for each bucket that has rows, or several if it has too many for one.
+
+    Rows keep their order. They have consecutive ranks from `first_rank`.
+    """
+    table = copy_verified_blocks(table)
+    ranks = np.arange(first_rank, first_rank + _count_rows(table))
+    indices = order.key_indices if buckets.boundaries else order.partition_indices
+    positions = assign_buckets(_decode_columns(table, schema, indices), ranks, order, buckets)
+    count_bucket_rows(positions, row_counts := np.zeros(len(buckets.partitions), np.int64))
+    assign_bucket_positions(positions, row_counts.cumsum() - row_counts)
+    return _build_extents(table, positions, row_counts, allocate)
+
+
+def sort_rows(
+    table: BlockTable,
+    schema: pa.Schema,
+    sort_keys: Sequence[SortKey],
+    allocate: Allocator | None = None,
+) -> Extents:
+    """Sort stably into extents of equal row counts, which do not depend on those of `table`."""
+    table = copy_verified_blocks(table)
+    columns = _decode_columns(table, schema, (key.column_index for key in sort_keys))
+    directed = ((columns.pop(key.column_index), key.is_descending) for key in sort_keys)
+    positions = keys.sort_keys(keys.build_keys(directed, _count_rows(table)))
+    return _build_extents(table, positions, np.array([len(positions)]), allocate)
+
+
+def estimate_working_bytes(row_count: int, stored_bytes: int) -> int:
+    """Return the private memory of split_rows or sort_rows, unless the keys are long strings."""
+    return _WORKING_BYTES_PER_ROW * row_count + _WORKING_COPY_COUNT * stored_bytes
+
+
+def _count_rows(table: BlockTable) -> int:
+    return int(read_headers(BlockTable(table.memory, table.entries[:, :1]))[..., ROW_COUNT].sum())
+
+
+def _decode_columns(
+    table: BlockTable, schema: pa.Schema, indices: Iterable[int]
+) -> dict[int, keys.Column]:
+    columns: dict[int, keys.Column] = {}
+    for index in indices:
+        data_type = schema.field(index).type
+        blocks = list_blocks(BlockTable(table.memory, table.entries[None, :, index]), 0)
+        types = [data_type] * len(blocks)
+        if has_string_blocks(data_type):
+            types = [_DICTIONARY_TYPE if has_dictionary(b) else pa.large_binary() for b in blocks]
+        columns[index] = decode_blocks(blocks, types)
+    return columns
+
+
+def _build_extents(
+    table: BlockTable, positions: Indices, bucket_rows: Words, allocate: Allocator | None
+) -> Extents:
+    if not len(positions):
+        nothing = np.empty(0, np.int64)
+        return Extents(BlockTable(table.memory[:0], table.entries[:0]), nothing, nothing)
+    headers = read_headers(table)
+    row_bytes = headers[0, :, VALUE_BITS].sum() / 8 + headers[..., TEXT_BYTES].sum() / len(
+        positions
+    )
+    max_row_count = min(MAX_MERGED_ROWS, int(MAX_EXTENT_LOGICAL_BYTES // row_bytes) or 1)
+    extent_counts = -(-bucket_rows // max_row_count)
+    buckets = np.arange(len(bucket_rows)).repeat(extent_counts)
+    indices = np.arange(len(buckets)) - (extent_counts.cumsum() - extent_counts)[buckets]
+    row_counts = (bucket_rows[buckets] + indices) // extent_counts[buckets]
+    output = permute_rows(table, positions, np.append(0, row_counts.cumsum()), allocate)
+    return Extents(output, row_counts, buckets)
