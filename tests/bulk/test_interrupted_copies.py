@@ -11,9 +11,8 @@ from shardwire.maintenance.copying import Copier
 from shardwire.maintenance.messages import Copy
 from shardwire.rpc.data_client import OpenCall
 from shardwire.scan import receiving
-from shardwire.scan.chunk_reader import Chunk
+from shardwire.scan.chunk_reader import Chunk, ChunkSample, Report
 from shardwire.scan.chunks import ChunkHeader, StreamHeader
-from shardwire.scan.tuning import ChunkSample
 
 
 @pytest.mark.parametrize(
@@ -33,9 +32,8 @@ def test_interrupted_stream_is_repeated(
     def receive_chunks(function, stream, request, sender, recipient, is_link_bound):
         if error := next(remaining_errors, None):
             raise error
-        recipient.allocate([[8]])
-        sample = ChunkSample(stored_bytes=8, wire_bytes=8, sender_seconds=0.0)
-        return [Chunk(MagicMock(), ChunkHeader(), sample)]
+        recipient.send_report(Report(demand=(0, 8)))
+        return Report([Chunk(MagicMock(), ChunkHeader(), ChunkSample(), is_private=False)], 8)
 
     def open_call(*arguments, **options):
         return nullcontext(

@@ -1,9 +1,11 @@
 """A stream's chunks arrive exactly, whichever effort each of their parts has."""
 
 import itertools
+import math
 import os
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import numpy as np
 import pyarrow as pa
@@ -11,37 +13,42 @@ import pytest
 
 from shardwire.encoding import (
     MAX_EFFORT,
+    BlockTable,
     build_table,
     decode_batch,
     encode_batch,
     list_blocks,
-    select_all_rows,
     write_checksums,
 )
 from shardwire.errors import CorruptDataError, EvaluationError
-from shardwire.rpc.streams import Stream
+from shardwire.rpc.streams import Stream, StreamWriter
 from shardwire.sample_data import generate_events
 from shardwire.scan import chunk_writer
 from shardwire.scan.chunk_reader import Recipient, receive_chunks
-from shardwire.scan.chunk_writer import Pieces, SourceRows
 from shardwire.scan.chunks import ChunkOptions, ChunkRequest, Compression
+from shardwire.scan.claims import ChunkClaims
 from shardwire.scan.effort import adjust_effort
-from shardwire.scan.messages import RowRange
+from shardwire.scan.leases import ExtentLease, LeasedBlocks
+from shardwire.scan.messages import ExtentBatch, RowRange
 
 ROW_COUNT = 150_000
 BATCHES = [generate_events(1, index * ROW_COUNT, ROW_COUNT) for index in range(3)]
 
 
-def transfer_extents(table, compression, range_counts, bounds=(0, ROW_COUNT), compute=None):
+def lease_extents(table):
+    count, schema = len(BATCHES), BATCHES[0].schema
+    extents = ExtentBatch([""] * count, [ROW_COUNT] * count, [0] * count)
+    no_blocks = BlockTable(table.memory, np.zeros((count, 1, 3), np.int64))
+    blocks = LeasedBlocks(extents, table, no_blocks, no_blocks)
+    return ExtentLease(blocks, None, None, tuple(range(len(schema))), b"")
+
+
+def transfer_extents(
+    table, compression, range_counts, bounds=(0, ROW_COUNT), claims=None, lease_seconds=60
+):
     ranges = tuple(RowRange(f"extent{index}", b"", *bounds) for index in range(len(BATCHES)))
     request = ChunkRequest(b"", ranges, ChunkOptions(compression), range_counts=range_counts)
-    rows, key = select_all_rows([ROW_COUNT] * len(ranges)), os.urandom(32)
-    arguments = (
-        request,
-        Pieces(table, rows, np.array([bounds] * len(ranges))),
-        SourceRows(rows, rows),
-        compute,
-    )
+    arguments, key, reports = (request, lease_extents(table), lease_seconds), os.urandom(32), []
     with (
         socket.create_server(("127.0.0.1", 0)) as listener,
         socket.create_connection(listener.getsockname()) as sender,
@@ -50,12 +57,25 @@ def transfer_extents(table, compression, range_counts, bounds=(0, ROW_COUNT), co
     ):
         future = pool.submit(chunk_writer.send_rows, Stream(sender, key, 60), *arguments)
         future.add_done_callback(lambda _: sender.shutdown(socket.SHUT_WR))
-        recipient = Recipient(*[lambda _: None] * 3)
+        recipient = Recipient(reports.append, [math.inf] * len(ranges), claims)
         try:
-            return receive_chunks(Stream(receiver, key, 60), request, "node 0", recipient)
+            last = receive_chunks(Stream(receiver, key, 60), request, "node 0", recipient)
+            future.result()
+            # Neither end has left a byte that the connection's next call would read.
+            receiver.shutdown(socket.SHUT_WR)
+            assert sender.recv(1) == receiver.recv(1) == b""
+            return [chunk for report in (*reports, last) for chunk in report.chunks]
         finally:
             receiver.close()
             future.result()
+
+
+def decode_chunks(chunks):
+    return pa.Table.from_batches(
+        decode_batch(list_blocks(chunk.table, extent), BATCHES[0].schema)
+        for chunk in chunks
+        for extent in range(len(chunk.table.entries))
+    )
 
 
 @pytest.fixture
@@ -74,13 +94,8 @@ def test_parts_with_different_efforts(table, monkeypatch, range_counts, bounds):
 
     chunks = transfer_extents(table, Compression(1, is_adaptive=True), range_counts, bounds)
 
-    actual = [
-        decode_batch(list_blocks(chunk.table, extent), BATCHES[0].schema)
-        for chunk in chunks
-        for extent in range(len(chunk.table.entries))
-    ]
     expected = [batch[slice(*bounds)] for batch in BATCHES]
-    assert pa.Table.from_batches(actual).equals(pa.Table.from_batches(expected))
+    assert decode_chunks(chunks).equals(pa.Table.from_batches(expected))
     assert len(chunks) == max(1, len(range_counts))
     assert all(chunk.sample.part_count > 1 for chunk in chunks)
 
@@ -92,17 +107,43 @@ def test_corrupt_block_of_a_later_chunk_ends_the_stream(table, effort):
         transfer_extents(table, Compression(effort, is_adaptive=True), (1, 1, 1))
 
 
-def test_columns_are_computed_for_one_chunk_at_a_time(table):
+@pytest.mark.parametrize(("share", "expected_indices"), [(0, [0, 1, 2]), (0.5, [0, 2]), (1, [0])])
+def test_stream_skips_the_chunks_that_were_taken_back(table, share, expected_indices):
+    with closing(ChunkClaims(3)) as claims:
+        taken_indices = claims.take_back(share)
+        chunks = transfer_extents(table, Compression(), (1, 1, 1), claims=claims)
+        assert claims.take_back() == []
+
+    assert [chunk.index for chunk in chunks] == expected_indices
+    assert sorted(taken_indices + expected_indices) == [0, 1, 2]
+    assert decode_chunks(chunks) == pa.Table.from_batches(BATCHES[i] for i in expected_indices)
+
+
+def test_expired_lease_ends_the_stream_after_its_first_chunk(table):
+    chunks = transfer_extents(table, Compression(), (1, 1, 1), lease_seconds=0)
+    assert decode_chunks(chunks) == pa.Table.from_batches(BATCHES[:1])
+
+
+def test_changed_index_fails_the_checksum(table, monkeypatch):
+    monkeypatch.setattr(StreamWriter, "receive_index", lambda writer: 2)
+    with pytest.raises((CorruptDataError, ConnectionError)) as raised:
+        transfer_extents(table, Compression(), (1, 1, 1))
+    # The sender may notice the closed connection too.
+    assert "failed its checksum" in f"{raised.value}{raised.value.__context__}"
+
+
+def test_columns_are_computed_for_one_chunk_at_a_time(table, monkeypatch):
     extent_counts = []
 
-    def compute_columns(pieces):
-        extent_counts.append(len(pieces.table.entries))
+    def project_pieces(lease, selections, ranges):
+        extent_counts.append(len(lease.table.entries))
         if len(extent_counts) == 2:
             raise EvaluationError("overflow")
-        return pieces
+        return lease.table, selections, ranges
 
+    monkeypatch.setattr(ExtentLease, "project_pieces", project_pieces)
     with pytest.raises(EvaluationError, match="overflow"):
-        transfer_extents(table, Compression(), (2, 1), compute=compute_columns)
+        transfer_extents(table, Compression(), (2, 1))
     assert extent_counts == [2, 1]
 
 

@@ -9,7 +9,13 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from shardwire.encoding.tables import list_blocks, verify_blocks
+from shardwire.encoding.tables import (
+    BlockTable,
+    build_entries,
+    list_blocks,
+    verify_blocks,
+    write_checksums,
+)
 from shardwire.errors import (
     CorruptDataError,
     DataUnavailableError,
@@ -388,3 +394,25 @@ def test_verified_block_is_unaffected_by_later_corruption(store_directory):
             block = stored.get_block(0)
             invert_byte(store_directory / "segment", 100)
             assert np.array_equal(block, expected)
+
+
+def test_unsealed_parts_of_an_allocation_return_to_the_reservation(tmp_path):
+    [content] = generate_blocks(0, [5000])
+    with open_store(tmp_path) as store:
+        store.reserve("intent", 2 * MIB)
+        with store.allocate("intent", [MIB]) as region:
+            for index in range(3):
+                table = BlockTable(region.table.memory[:5000], build_entries(np.array([[5000]])))
+                table.memory[:] = content
+                write_checksums(table)
+                part = region.split_off(table)
+                if index != 1:
+                    store.seal_extents(part, {f"extent{index}": b""})
+            with pytest.raises(ValueError, match="is not the start"):
+                region.split_off(table)
+
+        assert store.get_usage() == Usage(16384, 2 * MIB - 16384, BUDGET_BYTES)
+        assert store.get_held_bytes("intent") == 16384
+        store.put("other", "filler", generate_blocks(1, [MIB - 32768, 8192]))
+        for object_id in ("extent0", "extent2"):
+            assert_object_equals(store, object_id, [content])

@@ -1,4 +1,5 @@
 import random
+import struct
 
 import pytest
 from msgspec.structs import replace
@@ -172,3 +173,32 @@ def test_splits_repeat_at_most_a_32nd_of_a_piece(fixed_bytes, expected_count):
     fetches = list(iter(lambda: scheduler.start_fetch(0, 10**6), None))
     assert len(fetches) == expected_count
     assert (len(fetches) - 1) * fixed_bytes <= piece.stored_bytes / 32
+
+
+def start_request(scheduler, stream_count, chunk_bytes=1 << 20):
+    first = scheduler.start_fetch(0, chunk_bytes, stream_count)
+    return first and [first, *scheduler.extend_request(first, chunk_bytes, stream_count, 1 << 40)]
+
+
+def test_each_stream_gets_an_equal_share_in_one_request():
+    pieces = [build_piece(index, 100_000, (0,)) for index in range(126)]
+    scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)
+    requests = list(iter(lambda: start_request(scheduler, 16), None))
+    assert list(map(len, requests)) == [8] * 15 + [6]
+    assert not scheduler.pending_bytes
+
+
+def test_discarded_chunks_of_a_request_go_to_the_next_one():
+    pieces = [build_piece(index, 100_000, (0,)) for index in range(8)]
+    scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)
+    fetches = start_request(scheduler, 1)
+    for fetch in reversed(fetches[1:4]):
+        scheduler.discard_fetch(fetch)
+    assert [fetch.tasks for fetch in start_request(scheduler, 1)] == [f.tasks for f in fetches[1:4]]
+
+
+def test_a_sparse_slice_is_divided_among_the_streams():
+    tag = struct.pack("<qq", 0, 500_000)
+    pieces = [Piece(RowRange(str(index), tag, 0, 1), 20, 5000, (0,)) for index in range(64)]
+    scheduler = ChunkScheduler(build_tasks(0, pieces, []), [], 0)
+    assert len(list(iter(lambda: start_request(scheduler, 8), None))) == 8

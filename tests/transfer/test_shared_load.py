@@ -77,7 +77,7 @@ def test_wait_for_a_thread_counts_only_until_the_last_response():
             results.append(is_queued)
 
     pool, results = FetchPool(1), []
-    running, queued = (RecordingJob(pool.get_tuner("mother")) for _ in range(2))
+    running, queued = (RecordingJob(pool.get_link("mother")) for _ in range(2))
     pool._add_steps(running, pool._thread_count)
     pool._jobs[queued] = None
     for _ in range(2):

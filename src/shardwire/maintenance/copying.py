@@ -18,11 +18,10 @@ from shardwire.maintenance.messages import (
 from shardwire.manifest.storage import fetch_blocks
 from shardwire.rpc.data_client import CallHandle
 from shardwire.rpc.endpoint import Access, Endpoint
-from shardwire.scan.chunks import ChunkOptions, Compression, ObjectRequest
+from shardwire.scan.chunks import ObjectRequest
 from shardwire.scan.fetch_pool import FetchJob, FetchPool, Step
 from shardwire.scan.holders import try_holders
-from shardwire.scan.receiving import FETCH_TIMEOUT_SECONDS, fetch_chunks
-from shardwire.store.lazy_allocation import LazyAllocation
+from shardwire.scan.receiving import FETCH_TIMEOUT_SECONDS, Landing, fetch_chunks
 from shardwire.store.sharing import Sharing
 
 # The result omits the objects that share no block.
@@ -97,7 +96,7 @@ class _CopyJob(FetchJob):
         intent_id: str,
         is_cancelled: Callable[[], bool],
     ) -> None:
-        super().__init__(pool.get_tuner(context.config.cluster))
+        super().__init__(pool.get_link(context.config.cluster))
         self.outcome: Future[dict[str, str]] = Future()
         self._context = context
         self._pool = pool
@@ -161,14 +160,13 @@ class _CopyJob(FetchJob):
 
     def _fetch_whole(self, copy: Copy, source: int) -> None:
         # The wire codecs apply only to column blocks.
-        compression = Compression() if copy.is_manifest else self.tuner.start_request()
         try:
-            self._store_object(copy, source, compression)
+            self._store_object(copy, source, is_compressed=not copy.is_manifest)
         except CorruptDataError:
-            if compression == Compression():
+            if copy.is_manifest:
                 raise
             # The retry bypasses the wire codecs, so that a defect in them costs only time.
-            self._store_object(copy, source, Compression())
+            self._store_object(copy, source, is_compressed=False)
 
     def _may_use_headroom(self) -> bool:
         if self._intent_id != RESTORE_INTENT:
@@ -177,25 +175,24 @@ class _CopyJob(FetchJob):
         # Deletes keep the rest of the headroom.
         return usage.free_bytes > -usage.headroom_bytes // 4
 
-    def _store_object(self, copy: Copy, source: int, compression: Compression) -> None:
-        context, object_id, window_bytes = self._context, copy.object_id, self.tuner.window_bytes
-        with LazyAllocation(context.store, self._intent_id, self._may_use_headroom()) as target:
+    def _store_object(self, copy: Copy, source: int, is_compressed: bool) -> None:
+        context, object_id, plan = self._context, copy.object_id, self.link.plan
+        uses_headroom = self._may_use_headroom()
+        with Landing(context.store, self._intent_id, uses_headroom=uses_headroom) as landing:
             [chunk] = fetch_chunks(
                 context.rpc,
                 context.directory.get_address(source),
-                ObjectRequest(
-                    object_id, ChunkOptions(compression, is_link_bound=bool(window_bytes))
-                ),
-                allocate=target.allocate_table,
-                handle=CallHandle(window_bytes),
-                clock=self.tuner.clock,
+                ObjectRequest((object_id,), plan.build_options(is_compressed)),
+                handle=CallHandle(plan.window_bytes),
+                link=self.link,
+                landing=landing,
                 bulk=None if copy.is_manifest else context.bulk,
             )
+            assert chunk.allocation is not None
             context.store.seal_extents(
-                target.allocation,
+                chunk.allocation,
                 {object_id: b""},
                 retag=self._intent_id != RESTORE_INTENT,
                 exclusions=chunk.header.content.exclusions,
             )
-        self.tuner.record_chunk(chunk.sample)
         context.traffic.record_received(context.config.cluster, chunk.sample.wire_bytes)

@@ -16,6 +16,7 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from types import TracebackType
 from typing import Self, TypeVar
 
@@ -26,6 +27,7 @@ from msgspec import msgpack
 from shardwire.checksum import compute_checksum
 from shardwire.errors import NodeUnreachableError
 from shardwire.limits import MAX_MESSAGE_BYTES
+from shardwire.rpc.blocking import transfer_all
 from shardwire.rpc.buffers import Buffer, merge_buffers
 from shardwire.rpc.payload import TAG_BYTES, PayloadReader, build_nonce, send_payload
 from shardwire.rpc.protocol import decode_msgpack
@@ -85,6 +87,10 @@ class StreamWriter:
                 arguments = stream.socket, views, stream.key, stream.timeout
                 send_payload(*arguments, is_reply=True, record_index=self._record_index)
             self._send_time = time.monotonic()
+
+    def receive_index(self) -> int:
+        """Wait for the reader's `send_index`."""
+        return _receive_bytes(self._stream, 1)[0]
 
     def send_heartbeat(self) -> None:
         """Never waits, because one thread serves all writers."""
@@ -162,12 +168,17 @@ class StreamReader:
         arguments = stream.key, self._on_progress, stream.timeout, self._record_index
         PayloadReader(stream.socket, len(output), *arguments).read_into(output)
 
+    def send_index(self, index: int) -> None:
+        """Send one byte, which is not authenticated. The writer must read it before it ends."""
+        send = partial(socket.socket.send, self._stream.socket)
+        transfer_all(send, memoryview(bytes([index])), self._stream.timeout)
+
     def _receive_content(self) -> bytes:
         self._record_index += 1
-        size, repeated_size = _PREFIX.unpack(self._receive_bytes(_PREFIX.size))
+        size, repeated_size = _PREFIX.unpack(_receive_bytes(self._stream, _PREFIX.size))
         if size != repeated_size or size > MAX_MESSAGE_BYTES:
             raise ConnectionError(f"record {self._record_index} has an invalid size")
-        content, key = self._receive_bytes(size + TAG_BYTES), self._stream.key
+        content, key = _receive_bytes(self._stream, size + TAG_BYTES), self._stream.key
         with suppress(InvalidTag):
             if key:
                 return AESGCM(key).decrypt(_build_nonce(self._record_index), content, None)
@@ -175,7 +186,8 @@ class StreamReader:
                 return bytes(content[:size])
         raise ConnectionError(f"record {self._record_index} failed authentication")
 
-    def _receive_bytes(self, size: int) -> bytearray:
-        stream, content = self._stream, bytearray(size)
-        PayloadReader(stream.socket, size, b"", lambda _: None, stream.timeout).read_into(content)
-        return content
+
+def _receive_bytes(stream: Stream, size: int) -> bytearray:
+    content = bytearray(size)
+    PayloadReader(stream.socket, size, b"", lambda _: None, stream.timeout).read_into(content)
+    return content

@@ -1,4 +1,4 @@
-"""Bounds a sender's concurrent chunks, and shares them among destinations."""
+"""Bounds a sender's concurrent streams, and shares them among destinations."""
 
 import math
 import socket
@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from shardwire.errors import OverloadedError
 from shardwire.locks import create_short_lock
-from shardwire.rpc.sockets import is_waiting_for_receiver
+from shardwire.rpc.sockets import abort_socket, is_waiting_for_receiver
 from shardwire.rpc.streams import MAX_SILENCE_SECONDS
 
 # A payload that has been in its socket for this long may be waiting for its receiver.
@@ -83,6 +83,13 @@ class FairGate:
             with self._lock:
                 self._active.remove(slot)
                 self._admit_waiters()
+
+    def abort_slots(self, ticket_id: str) -> None:
+        """Break the connections of the ticket's replies."""
+        with self._lock:
+            for slot in (*self._active, *self._waiting):
+                if slot.ticket_id == ticket_id:
+                    abort_socket(slot.stream)
 
     def record_payload(self, slot: Slot, byte_count: int) -> None:
         """Record that the slot's reply has been sent."""

@@ -1,7 +1,11 @@
-"""Receives a stream's chunks into leased memory, and verifies them. Any process can do that."""
+"""Receives a stream's chunks into leased memory, and verifies them. Any process can do that.
+
+The reader calls the worker only to report: at intervals, and when it needs more memory. It places
+consecutive chunks in one region of the store, each at the next page boundary.
+"""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import nullcontext
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -9,15 +13,8 @@ from typing import NamedTuple
 import numpy as np
 
 from shardwire.encoding import decompress_chunk, validate_chunk
-from shardwire.encoding.jit import Words, Words2D
-from shardwire.encoding.tables import (
-    CHECKSUM,
-    OFFSET,
-    SIZE,
-    BlockTable,
-    build_entries,
-    write_checksums,
-)
+from shardwire.encoding.jit import Bytes, Words, Words2D
+from shardwire.encoding.tables import CHECKSUM, OFFSET, SIZE, BlockTable, write_checksums
 from shardwire.errors import CorruptDataError, ShardwireError, VersionMismatchError
 from shardwire.limits import MAX_BUFFERED_PAYLOAD_BYTES
 from shardwire.manifest.bounds import measure_bounds
@@ -25,6 +22,7 @@ from shardwire.rpc.buffers import borrow_buffer
 from shardwire.rpc.streams import Stream, StreamReader
 from shardwire.scan.chunks import (
     MIN_COMPRESSED_BYTES,
+    MIN_TIMED_BYTES,
     ChunkHeader,
     ChunkRequest,
     ObjectRequest,
@@ -32,14 +30,28 @@ from shardwire.scan.chunks import (
     compute_chunk_checksum,
     list_parts,
 )
+from shardwire.scan.claims import ChunkClaims
 from shardwire.scan.pieces import count_rows
-from shardwire.scan.tuning import ChunkSample
+from shardwire.store.objects import Allocation, compute_layout
+from shardwire.store.ranges import round_up
+from shardwire.store.segment import PAGE_BYTES
 
-# Returns memory in the store, or None for private memory.
-Allocate = Callable[[Words2D], BlockTable | None]
+# This bounds how long a verified chunk stays unsealed while the stream moves.
+_REPORT_INTERVAL_SECONDS = 0.04
 
-# A report may be a call to another process.
-_PROGRESS_INTERVAL_SECONDS = 0.04
+
+@dataclass(slots=True, kw_only=True)
+class ChunkSample:
+    """The size of one chunk and the wall time of its stages."""
+
+    part_count: int = 0
+    # That of the last large part.
+    effort: int = 0
+    wire_bytes: int = 0
+    # Both include waits for a core.
+    sender_seconds: float = 0.0
+    receiver_seconds: float = 0.0
+    link_seconds: float = 0.0
 
 
 @dataclass(slots=True)
@@ -52,73 +64,140 @@ class Chunk:
     # For each extent, from verified copies of its blocks. Empty for an object.
     logical_bytes: list[int] = field(default_factory=list)
     bounds: list[bytes] = field(default_factory=list)
+    # Among the request's chunks.
+    index: int = 0
+    is_private: bool = True
+    # The worker sets it, unless the chunk is private.
+    allocation: Allocation | None = None
+
+
+@dataclass(slots=True)
+class Report:
+    """What has arrived since the last report. An empty one is a heartbeat."""
+
+    chunks: list[Chunk] = field(default_factory=list)
+    byte_count: int = 0
+    # The part of them that measures the link, and the time for which the reader waited for it.
+    timed_bytes: int = 0
+    timed_seconds: float = 0.0
+    # The index and the size of a chunk that the current region cannot hold.
+    demand: tuple[int, int] | None = None
 
 
 class Recipient(NamedTuple):
-    """The calls from the reading process to the one that has made the request."""
+    """The process that has made the request."""
 
-    # Each chunk's payload arrives between these two. The second gets the time.
-    allocate: Allocate
-    end_payload: Callable[[float], None]
-    # Gets the bytes since its last call, or 0 after a heartbeat.
-    record_bytes: Callable[[int], None]
-
-
-class _ProgressThrottle:
-    def __init__(self, record_bytes: Callable[[int], None]) -> None:
-        self._record_bytes = record_bytes
-        self._report_time = time.monotonic()
-        self.unreported_bytes = 0
-
-    def add_bytes(self, byte_count: int) -> None:
-        self.unreported_bytes += byte_count
-        if (now := time.monotonic()) - self._report_time >= _PROGRESS_INTERVAL_SECONDS:
-            self._record_bytes(self.unreported_bytes)
-            self._report_time, self.unreported_bytes = now, 0
-
-
-def allocate_table(block_sizes: Words2D) -> BlockTable:
-    return BlockTable(np.empty(block_sizes.sum(), np.uint8), build_entries(block_sizes))
+    # Answers a demand with the next region, as a table's memory.
+    send_report: Callable[[Report], BlockTable | None]
+    # For each chunk, the size below which it stays in private memory.
+    min_stored_bytes: Sequence[float]
+    # Without them, the reader asks for every chunk.
+    claims: ChunkClaims | None = None
 
 
 def receive_chunks(
-    stream: Stream,
-    request: ChunkRequest | ObjectRequest,
-    sender: str,
-    recipient: Recipient,
-) -> list[Chunk]:
-    """After a success, the last bytes may not have been passed to `record_bytes`."""
-    progress = _ProgressThrottle(recipient.record_bytes)
-    reader = StreamReader(stream, progress.add_bytes)
-    requests = request.list_chunk_requests() if isinstance(request, ChunkRequest) else [request]
-    try:
-        return [_receive_chunk(reader, each, sender, recipient) for each in requests]
-    except (OSError, ShardwireError):
-        if progress.unreported_bytes:
-            recipient.record_bytes(progress.unreported_bytes)
-        raise
+    stream: Stream, request: ChunkRequest | ObjectRequest, sender: str, recipient: Recipient
+) -> Report:
+    """Return the last report. Before a failure, it is sent like the others."""
+    return _ChunkReader(stream, sender, recipient).receive_chunks(request.list_chunk_requests())
 
 
-def _receive_chunk(
-    reader: StreamReader, request: ChunkRequest | ObjectRequest, sender: str, recipient: Recipient
-) -> Chunk:
-    part = _receive_part_header(reader, sender)
-    if (header := part.chunk) is None:
-        raise CorruptDataError(f"{sender} sent a chunk without a header")
-    start_time, block_sizes = time.monotonic(), _parse_block_sizes(header, sender)
-    table = recipient.allocate(block_sizes) or allocate_table(block_sizes)
-    sample = ChunkSample(stored_bytes=len(table.memory), sender_seconds=part.compute_seconds)
-    first, *others = list_parts(block_sizes, header.content, request.options.compression)
-    blocks = _locate_part(table, first, is_whole=not others)
-    for indices in others:
-        _receive_part(reader, part, blocks, sample, lambda: None)
-        part, blocks = _receive_part_header(reader, sender), _locate_part(table, indices)
-        sample.sender_seconds += part.compute_seconds
-    _receive_part(reader, part, blocks, sample, lambda: recipient.end_payload(time.monotonic()))
-    chunk = Chunk(table, header, sample)
-    _verify_chunk(request, chunk, sender)
-    sample.receiver_seconds = time.monotonic() - start_time - sample.receive_seconds
-    return chunk
+class _ChunkReader:
+    def __init__(self, stream: Stream, sender: str, recipient: Recipient) -> None:
+        self._reader = StreamReader(stream, self._record_bytes)
+        self._sender = sender
+        self._recipient = recipient
+        self._report, self._report_time = Report(), time.monotonic()
+        # The unused part of the region.
+        self._region: Bytes | None = None
+        # Inside a timed payload, when bytes last arrived.
+        self._arrival_time: float | None = None
+
+    def receive_chunks(self, requests: Sequence[ChunkRequest | ObjectRequest]) -> Report:
+        index, claims = 0, self._recipient.claims
+        try:
+            part = _receive_part_header(self._reader, self._sender)
+            while index < len(requests) - 1:
+                next_index = claims.claim_index() if claims else index + 1
+                self._reader.send_index(next_index)
+                self._receive_chunk(requests[index], index, part)
+                part, index = _receive_part_header(self._reader, self._sender), next_index
+                if part.is_end:
+                    return self._report
+                if not index:
+                    raise CorruptDataError(f"{self._sender} sent a chunk that was not requested")
+            self._receive_chunk(requests[index], index, part)
+            return self._report
+        except (OSError, ShardwireError):
+            if self._report.byte_count or self._report.chunks:
+                self._send_report()
+            raise
+
+    def _receive_chunk(
+        self, request: ChunkRequest | ObjectRequest, index: int, part: PartHeader
+    ) -> None:
+        if (header := part.chunk) is None:
+            raise CorruptDataError(f"{self._sender} sent a chunk without a header")
+        start_time, block_sizes = time.monotonic(), _parse_block_sizes(header, self._sender)
+        entries, size = compute_layout(block_sizes)
+        is_private = size < self._recipient.min_stored_bytes[index]
+        memory = np.empty(size, np.uint8) if is_private else self._take_memory(index, size)
+        table, sample = BlockTable(memory, entries), ChunkSample()
+        parts = list_parts(block_sizes, header.content, request.options.compression)
+        for number, indices in enumerate(parts):
+            if number:
+                wait_start_time = time.monotonic()
+                part = _receive_part_header(self._reader, self._sender)
+                start_time += time.monotonic() - wait_start_time
+            blocks = table if len(parts) == 1 else _locate_part(table, indices)
+            self._receive_part(part, blocks, sample, is_timed=size >= MIN_TIMED_BYTES)
+        chunk = Chunk(table, header, sample, index=index, is_private=is_private)
+        _verify_chunk(request, chunk, self._sender)
+        sample.receiver_seconds = time.monotonic() - start_time - sample.link_seconds
+        self._report.chunks.append(chunk)
+
+    def _take_memory(self, index: int, size: int) -> Bytes:
+        if self._region is None or size > len(self._region):
+            self._report.demand = index, size
+            region = self._send_report()
+            assert region is not None
+            self._region = region.memory
+        memory, self._region = self._region[:size], self._region[round_up(size, PAGE_BYTES) :]
+        return memory
+
+    def _receive_part(
+        self, header: PartHeader, blocks: BlockTable, sample: ChunkSample, is_timed: bool
+    ) -> None:
+        if not header.effort and header.payload_size != len(blocks.memory):
+            raise CorruptDataError("a received payload does not match its blocks")
+        landing = nullcontext(blocks.memory.data)
+        with borrow_buffer(header.payload_size) if header.effort else landing as buffer:
+            start_time, start_cpu_seconds = time.monotonic(), time.thread_time()
+            self._arrival_time = start_time if is_timed else None
+            self._reader.receive_payload(buffer)
+            self._arrival_time, cpu_seconds = None, time.thread_time() - start_cpu_seconds
+            sample.link_seconds += max(0.0, time.monotonic() - start_time - cpu_seconds)
+            sample.sender_seconds += header.compute_seconds
+            sample.wire_bytes += header.payload_size
+            if not sample.part_count or len(blocks.memory) >= MIN_COMPRESSED_BYTES:
+                sample.effort = header.effort
+            sample.part_count += 1
+            if header.effort:
+                decompress_chunk(buffer, blocks)
+
+    def _record_bytes(self, byte_count: int) -> None:
+        report, now = self._report, time.monotonic()
+        report.byte_count += byte_count
+        if self._arrival_time is not None:
+            report.timed_bytes += byte_count
+            report.timed_seconds += now - self._arrival_time
+            self._arrival_time = now
+        if now - self._report_time >= _REPORT_INTERVAL_SECONDS:
+            self._send_report()
+
+    def _send_report(self) -> BlockTable | None:
+        report, self._report, self._report_time = self._report, Report(), time.monotonic()
+        return self._recipient.send_report(report)
 
 
 def _receive_part_header(reader: StreamReader, sender: str) -> PartHeader:
@@ -130,39 +209,11 @@ def _receive_part_header(reader: StreamReader, sender: str) -> PartHeader:
     return header
 
 
-def _locate_part(
-    table: BlockTable, part: tuple[slice, slice], is_whole: bool = False
-) -> BlockTable:
-    if is_whole:
-        return table
+def _locate_part(table: BlockTable, part: tuple[slice, slice]) -> BlockTable:
     entries = table.entries[part].copy()
     start, stop = entries[0, 0, OFFSET], entries[0, -1, OFFSET] + entries[0, -1, SIZE]
     entries[..., OFFSET] -= start
     return BlockTable(table.memory[start:stop], entries)
-
-
-def _receive_part(
-    reader: StreamReader,
-    header: PartHeader,
-    blocks: BlockTable,
-    sample: ChunkSample,
-    end_payload: Callable[[], None],
-) -> None:
-    if not header.effort and header.payload_size != len(blocks.memory):
-        raise CorruptDataError("a received payload does not match its blocks")
-    landing = nullcontext(blocks.memory.data)
-    with borrow_buffer(header.payload_size) if header.effort else landing as buffer:
-        start_time, start_cpu_seconds = time.monotonic(), time.thread_time()
-        reader.receive_payload(buffer)
-        sample.receive_seconds += time.monotonic() - start_time
-        sample.receive_cpu_seconds += time.thread_time() - start_cpu_seconds
-        sample.wire_bytes += header.payload_size
-        if not sample.part_count or len(blocks.memory) >= MIN_COMPRESSED_BYTES:
-            sample.effort = header.effort
-        sample.part_count += 1
-        end_payload()
-        if header.effort:
-            decompress_chunk(buffer, blocks)
 
 
 def _parse_block_sizes(header: ChunkHeader, sender: str) -> Words2D:

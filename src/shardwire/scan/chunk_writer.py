@@ -3,8 +3,7 @@
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
-from functools import partial
-from itertools import accumulate, pairwise
+from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
@@ -24,7 +23,7 @@ from shardwire.encoding.gather import estimate_gathered_bytes
 from shardwire.encoding.intervals import compact_selections
 from shardwire.encoding.jit import Bytes, Words2D
 from shardwire.encoding.tables import ALL_ROWS, OFFSET, SIZE, BlockTable, Selections, verify_blocks
-from shardwire.errors import ShardwireError
+from shardwire.errors import CorruptDataError, ShardwireError
 from shardwire.limits import check_limit
 from shardwire.rpc.buffers import borrow_buffer
 from shardwire.rpc.protocol import describe_error
@@ -43,6 +42,7 @@ from shardwire.scan.chunks import (
     list_parts,
 )
 from shardwire.scan.effort import adjust_effort
+from shardwire.scan.leases import ExtentLease
 from shardwire.scan.spans import describe_spans
 from shardwire.scan.tickets import read_tags
 from shardwire.store.objects import list_block_runs
@@ -53,88 +53,95 @@ _MIN_UNMERGED_BYTES = 256 << 10
 _MAX_UNMERGED_BYTES = MAX_CHUNK_LOGICAL_BYTES // MAX_CHUNK_RANGE_COUNT
 
 _Request = ChunkRequest | ObjectRequest
-# Returns verified blocks, which stay valid until the stack closes.
-_LoadBlocks = Callable[[ExitStack], tuple[BlockTable, ChunkContent]]
 
 
-class Pieces(NamedTuple):
-    """The arguments of gather_chunk, with one extent for each range of a request."""
+class _Blocks(NamedTuple):
+    """A verified chunk."""
 
     table: BlockTable
-    selections: Selections
-    bounds: Words2D
+    content: ChunkContent
+    # Whether the table may be in the store, where it can still change.
+    is_stored: bool = False
 
 
-_ComputeColumns = Callable[[Pieces], Pieces]
-
-
-class SourceRows(NamedTuple):
-    """The selected and the live rows of the stored extents, from which spans are described."""
-
-    selections: Selections
-    live_rows: Selections
+# Takes a chunk's index. The result stays valid until the stack closes.
+_LoadBlocks = Callable[[int, ExitStack], _Blocks]
 
 
 class SendResult(NamedTuple):
     wire_bytes: int
-    # The error that the last record reported.
-    error: ShardwireError | None
+    # The objects of a chunk that failed verification.
+    suspect_ids: Sequence[str] = ()
 
 
 def send_rows(
-    stream: Stream,
-    request: ChunkRequest,
-    pieces: Pieces,
-    rows: SourceRows,
-    compute: _ComputeColumns | None = None,
+    stream: Stream, request: ChunkRequest, lease: ExtentLease, lease_seconds: float
 ) -> SendResult:
-    """`compute` gets one chunk's pieces at a time, so memory does not grow with the chunk count."""
+    """`lease` has an extent for each range. Only one chunk at a time is in private memory."""
     requests = request.list_chunk_requests()
-    offsets = accumulate((len(each.ranges) for each in requests), initial=0)
-    chunks = [
-        (each, partial(_load_rows, each, pieces, rows, compute, slice(*bounds)))
-        for each, bounds in zip(requests, pairwise(offsets), strict=True)
-    ]
-    return _ChunkWriter(stream, request, pieces.table.memory).send_chunks(chunks)
+    offsets = list(accumulate((len(each.ranges) for each in requests), initial=0))
+
+    def load_rows(index: int, resources: ExitStack) -> _Blocks:
+        extents = lease.take_extents(slice(*offsets[index : index + 2]))
+        return _load_rows(requests[index], extents, resources)
+
+    return _ChunkWriter(stream, requests).send_chunks(load_rows, lease_seconds)
 
 
-def send_object(
-    stream: Stream, request: ObjectRequest, table: BlockTable, exclusions: tuple[bytes, ...]
+def send_objects(
+    stream: Stream,
+    request: ObjectRequest,
+    objects: Sequence[tuple[BlockTable, tuple[bytes, ...]]],
+    lease_seconds: float,
 ) -> SendResult:
-    def load_object(resources: ExitStack) -> tuple[BlockTable, ChunkContent]:
+    """`objects` has the blocks and the exclusions of each."""
+
+    def load_object(index: int, resources: ExitStack) -> _Blocks:
+        table, exclusions = objects[index]
         is_discarded = table.entries[0, :, OFFSET] < 0
         content = ChunkContent((), tuple(np.flatnonzero(is_discarded).tolist()), exclusions)
         verify_blocks(BlockTable(table.memory, table.entries.compress(~is_discarded, axis=1)))
-        return table, content
+        return _Blocks(table, content, is_stored=True)
 
-    return _ChunkWriter(stream, request, table.memory).send_chunks([(request, load_object)])
+    writer = _ChunkWriter(stream, request.list_chunk_requests())
+    return writer.send_chunks(load_object, lease_seconds)
 
 
 class _ChunkWriter:
-    def __init__(self, stream: Stream, request: _Request, shared_memory: Bytes) -> None:
+    def __init__(self, stream: Stream, requests: Sequence[_Request]) -> None:
         self._stream = stream
         self._writer = StreamWriter(stream)
-        self._compression = request.options.compression
+        self._requests = requests
+        self._compression = requests[0].options.compression
         self._effort = min(max(self._compression.effort, 0), MAX_EFFORT)
-        self._shared_memory = shared_memory
         self._wire_bytes = 0
         self._start_time = time.monotonic()
 
-    def send_chunks(self, chunks: Sequence[tuple[_Request, _LoadBlocks]]) -> SendResult:
-        with self._writer:
+    def send_chunks(self, load_blocks: _LoadBlocks, lease_seconds: float) -> SendResult:
+        index, end_time = 0, self._start_time + lease_seconds
+        with self._writer as writer:
             try:
-                for index, (request, load_blocks) in enumerate(chunks, 1):
+                while True:
+                    is_last = index == len(self._requests) - 1
                     with ExitStack() as resources:
-                        self._send_chunk(request, *load_blocks(resources), index == len(chunks))
+                        blocks = load_blocks(index, resources)
+                        self._send_chunk(self._requests[index], blocks, is_last)
+                    if is_last:
+                        break
+                    index, previous_index = writer.receive_index(), index
+                    self._start_time = time.monotonic()
+                    is_requested = previous_index < index < len(self._requests)
+                    if not is_requested or self._start_time >= end_time:
+                        writer.send_record(PartHeader(is_end=True), is_last=True)
+                        break
             except ShardwireError as error:
-                header = PartHeader(error=describe_error("fetch", error))
-                self._writer.send_record(header, is_last=True)
-                return SendResult(self._wire_bytes, error)
-        return SendResult(self._wire_bytes, None)
+                writer.send_record(PartHeader(error=describe_error("fetch", error)), is_last=True)
+                if isinstance(error, CorruptDataError):
+                    return SendResult(self._wire_bytes, self._requests[index].list_object_ids())
+        return SendResult(self._wire_bytes)
 
-    def _send_chunk(
-        self, request: _Request, table: BlockTable, content: ChunkContent, is_last: bool
-    ) -> None:
+    def _send_chunk(self, request: _Request, blocks: _Blocks, is_last: bool) -> None:
+        table, content, is_stored = blocks
         block_sizes = table.entries[..., SIZE]
         chunk: ChunkHeader | None = ChunkHeader(
             content=content,
@@ -149,7 +156,7 @@ class _ChunkWriter:
                 self._effort = adjust_effort(self._effort, byte_count, backlog_seconds)
             is_compressible = byte_count >= MIN_COMPRESSED_BYTES and not content.discarded_indices
             effort = self._effort * is_compressible
-            payload = self._encode_part(BlockTable(table.memory, table.entries[part]), effort)
+            payload = _encode_part(BlockTable(table.memory, table.entries[part]), effort, is_stored)
             header = PartHeader(
                 chunk=chunk,
                 effort=effort,
@@ -160,53 +167,46 @@ class _ChunkWriter:
             self._wire_bytes += header.payload_size
             self._start_time, chunk = time.monotonic(), None
 
-    def _encode_part(self, part: BlockTable, effort: int) -> list[memoryview]:
-        """The receiver detects a later change of stored blocks by their checksums."""
-        if not effort:
-            return list_block_runs(part)
-        with ExitStack() as resources:
-            if part.memory is self._shared_memory:
-                part = _copy_blocks(part, resources)
-            return [compress_chunk(part, effort)]
+
+def _encode_part(part: BlockTable, effort: int, is_stored: bool) -> list[memoryview]:
+    """The receiver detects a later change of stored blocks by their checksums."""
+    if not effort:
+        return list_block_runs(part)
+    with ExitStack() as resources:
+        return [compress_chunk(_copy_blocks(part, resources) if is_stored else part, effort)]
 
 
-def _take_extents(selections: Selections, extents: slice) -> Selections:
-    return Selections(selections.words, selections.offsets[extents], selections.row_counts[extents])
-
-
-def _load_rows(
-    request: ChunkRequest,
-    pieces: Pieces,
-    rows: SourceRows,
-    compute: _ComputeColumns | None,
-    extents: slice,
-    resources: ExitStack,
-) -> tuple[BlockTable, ChunkContent]:
-    table = BlockTable(pieces.table.memory, pieces.table.entries[extents])
-    pieces = Pieces(table, _take_extents(pieces.selections, extents), pieces.bounds[extents])
-    chunk, content = _gather_rows(compute(pieces) if compute else pieces, request, resources)
+def _load_rows(request: ChunkRequest, lease: ExtentLease, resources: ExitStack) -> _Blocks:
+    selections = lease.select_ranges(request.ranges)
+    bounds = np.array([(rows.start, rows.stop) for rows in request.ranges], np.int64)
+    blocks = _gather_rows(*lease.project_pieces(selections, bounds), request, resources)
     if not request.run_starts:
-        return chunk, content
+        return blocks
     # Lineage counts only the live rows.
-    selections = compact_selections(*(_take_extents(each, extents) for each in rows))
-    spans = describe_spans(request, selections, int(chunk.entries[..., SIZE].sum()))
-    return chunk, replace(content, spans=spans)
+    selections = compact_selections(selections, lease.load_live_rows())
+    spans = describe_spans(request, selections, int(blocks.table.entries[..., SIZE].sum()))
+    return blocks._replace(content=replace(blocks.content, spans=spans))
 
 
 def _gather_rows(
-    pieces: Pieces, request: ChunkRequest, resources: ExitStack
-) -> tuple[BlockTable, ChunkContent]:
-    (table, selections, bounds), ranges = pieces, request.ranges
+    table: BlockTable,
+    selections: Selections,
+    bounds: Words2D,
+    request: ChunkRequest,
+    resources: ExitStack,
+) -> _Blocks:
+    ranges = request.ranges
     row_counts = [rows.stop - rows.start for rows in ranges]
     is_whole = row_counts == selections.row_counts.tolist()
     if is_whole and (selections.offsets == ALL_ROWS).all():
         mean_bytes = table.entries[..., SIZE].sum() // len(ranges)
         if len(ranges) == 1 or _MIN_UNMERGED_BYTES <= mean_bytes <= _MAX_UNMERGED_BYTES:
             verify_blocks(table)
-            return table, ChunkContent(tuple(row_counts))
+            return _Blocks(table, ChunkContent(tuple(row_counts)), is_stored=True)
     if len(ranges) == 1:
         buffer = _borrow_bytes(estimate_gathered_bytes(table, selections, bounds), resources)
-        return gather_chunk(table, selections, bounds, buffer)[0], ChunkContent(tuple(row_counts))
+        chunk, _ = gather_chunk(table, selections, bounds, buffer)
+        return _Blocks(chunk, ChunkContent(tuple(row_counts)))
     sizes = read_tags(ranges)["sizes"].copy()
     # The count added a page to each piece. A merged extent has at least two, and needs one.
     sizes[:, STORED_BYTES] -= PAGE_BYTES // 2
@@ -222,7 +222,7 @@ def _gather_rows(
         sizes[:, STORED_BYTES],
         merges_pieces=request.options.merges_pieces,
     )
-    return chunk, ChunkContent(tuple(chunk_row_counts.tolist()))
+    return _Blocks(chunk, ChunkContent(tuple(chunk_row_counts.tolist())))
 
 
 def _borrow_bytes(byte_count: int, resources: ExitStack) -> Bytes:

@@ -1,10 +1,23 @@
-"""Chunks: the form in which pulls, reads and copies move blocks between processes."""
+"""Chunks: the form in which pulls, reads and copies move blocks between processes.
+
+A request names up to MAX_STREAM_CHUNK_COUNT chunks, and the sender's worker leases their blocks
+once. The two bulk processes then work through them without either worker:
+
+- The sender starts with chunk 0.
+- When a chunk's header arrives, the receiver answers with one byte: the higher index of the next
+  chunk, or 0 for none. It may skip chunks, which another stream then fetches. The request's last
+  chunk needs no answer, and ends the stream.
+- The sender may end the stream instead of starting a further chunk. It does so once its lease has
+  expired, so that admission, caps and grants apply again.
+- A chunk's checksum covers its part of the request, so a changed index is detected.
+"""
 
 import math
 from itertools import accumulate, pairwise
+from typing import Annotated
 
 import msgspec
-from msgspec import Struct
+from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from shardwire.checksum import compute_checksum
@@ -15,7 +28,12 @@ from shardwire.rpc.protocol import ErrorMessage
 from shardwire.scan.messages import RowRange
 
 MAX_CHUNK_RANGE_COUNT = 64
-MAX_STREAM_CHUNK_COUNT = 8
+MAX_STREAM_CHUNK_COUNT = 64
+MAX_STREAM_RANGE_COUNT = 512
+# Small pieces are requested together up to this size.
+COALESCED_BYTES = 8 << 20
+# Fixed costs dominate a smaller chunk, and a rate limiter passes it as one burst.
+MIN_TIMED_BYTES = 160 << 10
 # Applies to chunks of several ranges. A single range is bounded by its extent.
 MAX_CHUNK_LOGICAL_BYTES = 256 << 20
 # Compression would only delay a smaller part.
@@ -37,6 +55,8 @@ class ChunkOptions(Struct, frozen=True, array_like=True):
     merges_pieces: bool = True
     # Whether the receiver bounds the TCP window, because the link is slow.
     is_link_bound: bool = False
+    # The chunks are sized for an unlimited rate, so a sender that has a cap reports it and defers.
+    assumes_no_cap: bool = False
 
 
 class ChunkRequest(Struct, frozen=True):
@@ -63,13 +83,16 @@ class ChunkRequest(Struct, frozen=True):
 
 
 class ObjectRequest(Struct, frozen=True):
-    """Asks for a stored object, unchanged."""
+    """Asks for stored objects, unchanged. Each is one chunk."""
 
-    object_id: str
+    object_ids: Annotated[tuple[str, ...], Meta(min_length=1, max_length=MAX_STREAM_CHUNK_COUNT)]
     options: ChunkOptions = ChunkOptions()
 
+    def list_chunk_requests(self) -> list["ObjectRequest"]:
+        return [ObjectRequest((object_id,), self.options) for object_id in self.object_ids]
+
     def list_object_ids(self) -> list[str]:
-        return [self.object_id]
+        return list(self.object_ids)
 
 
 class ChunkSpan(Struct, frozen=True, array_like=True, gc=False):
@@ -106,7 +129,6 @@ class StreamHeader(Struct, frozen=True, kw_only=True):
     # Whether the cap caused the deferral.
     is_throttled: bool = False
     queue_seconds: float = 0.0
-    compute_seconds: float = 0.0
     throttle_seconds: float = 0.0
 
 
@@ -120,7 +142,8 @@ class ChunkHeader(Struct, frozen=True, kw_only=True):
 class PartHeader(Struct, frozen=True, kw_only=True):
     """Describes a record's payload: adjacent blocks as stored, or compressed if `effort` is set."""
 
-    # If set, the stream ends here.
+    # If either is set, the stream ends here.
+    is_end: bool = False
     error: ErrorMessage | None = None
     # Set for a chunk's first part.
     chunk: ChunkHeader | None = None

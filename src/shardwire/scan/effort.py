@@ -8,8 +8,20 @@ from shardwire.encoding import MAX_EFFORT
 
 # By effort, the time to compress a stored byte of typical columns.
 _SECONDS_PER_BYTE = (0.0, 1.5e-9, 2e-9, 4e-9, 5e-9)
+_GATHER_SECONDS_PER_BYTE = 1.3e-9
+# By effort, the share of the stored bytes that is sent.
+_WIRE_SHARES = (1.0, 0.68, 0.64, 0.59, 0.54)
 # The effort stays while the backlog is within this factor of the time to compress.
 _TOLERANCE = 2
+
+
+def choose_effort(bytes_per_second: float, core_count: int) -> int:
+    """Return the effort that moves the most rows, if the link's rate is known."""
+    rates = [
+        min(bytes_per_second / share, core_count / (_GATHER_SECONDS_PER_BYTE + seconds))
+        for share, seconds in zip(_WIRE_SHARES, _SECONDS_PER_BYTE, strict=True)
+    ]
+    return rates.index(max(rates))
 
 
 def adjust_effort(effort: int, byte_count: int, backlog_seconds: float) -> int:

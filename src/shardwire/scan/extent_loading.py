@@ -25,7 +25,7 @@ def load_extent_blocks(
 
     def fetch_blocks(node: int) -> list[Block]:
         address = context.directory.get_address(node)
-        [chunk] = fetch_chunks(context.rpc, address, ObjectRequest(extent.id))
+        [chunk] = fetch_chunks(context.rpc, address, ObjectRequest((extent.id,)))
         return list_blocks(chunk.table, 0)
 
     suspects = {node for node in extent.holders if not is_responsive(context, node)}

@@ -6,10 +6,10 @@ import time
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 from shardwire.locks import create_short_lock
-from shardwire.scan.tuning import LinkTuner, compute_max_streams
-from shardwire.threads import create_bulk_pool
+from shardwire.scan.link import Link, compute_max_streams
 
 _TICK_SECONDS = 0.05
 _UNSCALED_JOB_COUNT = 3
@@ -21,9 +21,9 @@ Step = Callable[[], None]
 class FetchJob(ABC):
     """A source of steps. The pool calls these methods with its lock held."""
 
-    def __init__(self, tuner: LinkTuner) -> None:
-        self.tuner = tuner
-        # The running requests that count toward the tuner's stream limit.
+    def __init__(self, link: Link) -> None:
+        self.link = link
+        # The running requests that count toward the link's stream limit.
         self.stream_count = 0
 
     @abstractmethod
@@ -42,22 +42,22 @@ class FetchPool:
         self._core_count = core_count
         # The second term is for hedged requests, which keep their threads and allocations.
         self._thread_count = compute_max_streams(core_count) + compute_max_streams(core_count, 0)
-        self._executor = create_bulk_pool(self._thread_count)
+        self._executor = ThreadPoolExecutor(self._thread_count, "fetch")
         # In the order of their last steps.
         self._jobs: dict[FetchJob, None] = {}
-        self._step_counts: Counter[FetchJob | LinkTuner] = Counter()
+        self._step_counts: Counter[FetchJob | Link] = Counter()
         self._running_count = 0
-        self._tuners: dict[str, LinkTuner] = {}
-        # The tuners of the clusters that have responded since the last tick.
-        self._responsive_tuners: set[LinkTuner] = set()
+        self._links: dict[str, Link] = {}
+        # The links of the clusters that have responded since the last tick.
+        self._responsive_links: set[Link] = set()
         self._has_timer_thread = False
 
     def record_response(self, job: FetchJob) -> None:
         """Record that the cluster of `job` has sent a reply, a heartbeat or bytes."""
-        self._responsive_tuners.add(job.tuner)
+        self._responsive_links.add(job.link)
 
-    def get_tuner(self, cluster: str) -> LinkTuner:
-        return self._tuners.setdefault(cluster, LinkTuner(self._core_count))
+    def get_link(self, cluster: str) -> Link:
+        return self._links.get(cluster) or self._links.setdefault(cluster, Link(self._core_count))
 
     def scale_delay(self, seconds: float) -> float:
         """Lengthen a job's delay at random, so that many deferred jobs do not flood a sender."""
@@ -66,8 +66,8 @@ class FetchPool:
 
     def add_job(self, job: FetchJob) -> None:
         with self.lock:
-            if all(other.tuner is not job.tuner for other in self._jobs):
-                job.tuner.start_probe()
+            if all(other.link is not job.link for other in self._jobs):
+                job.link.forget_round_trip()
             self._jobs[job] = None
             self.start_steps()
             if not self._has_timer_thread:
@@ -97,12 +97,12 @@ class FetchPool:
         """Give a thread to the cluster, and then the job, that has the fewest."""
         if self._running_count >= self._thread_count:
             return None
-        counts, stream_counts = self._step_counts, dict.fromkeys(self._tuners.copy().values(), 0)
+        counts, stream_counts = self._step_counts, dict.fromkeys(self._links.copy().values(), 0)
         for job in self._jobs:
-            stream_counts[job.tuner] += job.stream_count
-        for job in sorted(self._jobs, key=lambda job: (counts[job.tuner], counts[job])):
+            stream_counts[job.link] += job.stream_count
+        for job in sorted(self._jobs, key=lambda job: (counts[job.link], counts[job])):
             # Every job gets one stream at once, so a small pull never waits for a bulk one.
-            has_free_stream = stream_counts[job.tuner] < job.tuner.stream_limit
+            has_free_stream = stream_counts[job.link] < job.link.plan.stream_count
             if step := job.start_step(has_free_stream or not job.stream_count):
                 self._jobs[job] = self._jobs.pop(job)
                 self._add_steps(job, 1)
@@ -111,7 +111,7 @@ class FetchPool:
 
     def _add_steps(self, job: FetchJob, count: int) -> None:
         self._running_count += count
-        for key in (job, job.tuner):
+        for key in (job, job.link):
             self._step_counts[key] += count
             if not self._step_counts[key]:
                 del self._step_counts[key]
@@ -123,7 +123,7 @@ class FetchPool:
                 if not self._jobs:
                     # An idle node keeps no threads.
                     self._executor.shutdown(wait=False)
-                    self._executor = create_bulk_pool(self._thread_count)
+                    self._executor = ThreadPoolExecutor(self._thread_count, "fetch")
                     self._has_timer_thread = False
                     return
                 self._check_timers()
@@ -132,7 +132,7 @@ class FetchPool:
     def _check_timers(self) -> None:
         """A wait for a thread counts only up to the cluster's last response, if it has requests."""
         is_full, counts = self._running_count >= self._thread_count, self._step_counts
-        responsive_tuners, self._responsive_tuners = self._responsive_tuners, set()
+        responsive_links, self._responsive_links = self._responsive_links, set()
         for job in self._jobs:
-            is_responsive = job.tuner in responsive_tuners or not counts[job.tuner]
+            is_responsive = job.link in responsive_links or not counts[job.link]
             job.check_timers(is_full and not counts[job] and is_responsive)

@@ -104,7 +104,8 @@ class GroupSizer:
                 chunks += [remote[rows] for rows in ranges]
                 continue
             bounds = np.array([(rows.start, rows.stop) for rows in ranges], np.int64)
-            with self._selection.open_rows(ranges) as (table, selections):
+            with self._selection.lease_ranges(ranges) as lease:
+                table, selections = lease.table, lease.select_ranges(ranges)
                 projected = self._selection.projection.project_pieces(table, selections, bounds)
                 chunks.append(gather_chunk(*projected, merges_pieces=False))
         table, _ = merge_group(chunks)

@@ -15,6 +15,11 @@ def get_piece_row_count(piece: Piece) -> int:
     return piece.rows.stop - piece.rows.start
 
 
+def get_source_row_count(piece: Piece) -> int:
+    """Return the rows that a sender reads for the piece: `row_count` of tickets.TAG_DTYPE."""
+    return int.from_bytes(piece.rows.tag[8:16], "little")
+
+
 def count_rows(ranges: Sequence[RowRange]) -> int:
     return sum([rows.stop - rows.start for rows in ranges])
 

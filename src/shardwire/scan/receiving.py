@@ -1,32 +1,82 @@
 """Requests chunks for pulls, reads and copies, and lends the connection to a bulk process."""
 
+import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
 from typing import TYPE_CHECKING, Any
 
 from shardwire.bulk.channel import Callback
-from shardwire.encoding.jit import Words2D
 from shardwire.encoding.tables import BlockTable
 from shardwire.model import NodeAddress
 from shardwire.rpc.data_client import CallHandle, DataClient
 from shardwire.rpc.endpoint import Endpoint
 from shardwire.rpc.sockets import get_round_trip_seconds
 from shardwire.scan.admission import SenderBusyError
-from shardwire.scan.chunk_reader import Allocate, Chunk, Recipient, receive_chunks
+from shardwire.scan.chunk_reader import Chunk, Recipient, Report, receive_chunks
 from shardwire.scan.chunks import (
     FETCH_CHUNK,
     FETCH_OBJECT,
+    MIN_TIMED_BYTES,
     ChunkRequest,
     ObjectRequest,
     StreamHeader,
 )
-from shardwire.scan.tuning import LinkClock
+from shardwire.scan.claims import ChunkClaims
+from shardwire.scan.link import Link
+from shardwire.store.ranges import round_up
+from shardwire.store.segment import PAGE_BYTES
 
 if TYPE_CHECKING:
     from shardwire.bulk.pool import BulkPool
+    from shardwire.store import BlockStore
+    from shardwire.store.objects import Allocation
 
 # Senders send heartbeats, so a longer silence indicates a fault.
 FETCH_TIMEOUT_SECONDS = 5.0
+_MAX_REGION_BYTES = 32 << 20
+# Another stream may take over the chunks of a region, and needs memory for them too.
+_REGIONS_PER_FREE_MEMORY = 256
+
+
+class Landing(ExitStack):
+    """The store's memory for one stream. A chunk must be sealed before the next report."""
+
+    def __init__(
+        self,
+        store: "BlockStore",
+        intent_id: str,
+        expected_sizes: Sequence[int] = (0,),
+        min_stored_bytes: Sequence[float] | None = None,
+        uses_headroom: bool = False,
+    ) -> None:
+        """Both sequences have a value for each chunk. See Recipient for the second."""
+        super().__init__()
+        self.min_stored_bytes = min_stored_bytes or [0] * len(expected_sizes)
+        self._store = store
+        self._intent_id = intent_id
+        self._expected_sizes = expected_sizes
+        self._uses_headroom = uses_headroom
+        self._region: Allocation | None = None
+
+    def allocate_region(self, index: int, size: int) -> BlockTable:
+        """Free the rest of the last region. The new one starts with chunk `index`, of `size`."""
+        self.close()
+        size = round_up(size, PAGE_BYTES)
+        if following_sizes := self._expected_sizes[index + 1 :]:
+            free_bytes = self._store.get_usage().free_bytes
+            max_bytes = min(_MAX_REGION_BYTES, free_bytes // _REGIONS_PER_FREE_MEMORY)
+            for expected_bytes in following_sizes:
+                if size + expected_bytes > max_bytes:
+                    break
+                size += round_up(expected_bytes, PAGE_BYTES)
+        allocation = self._store.allocate(self._intent_id, [size], self._uses_headroom)
+        self._region = self.enter_context(allocation)
+        return self._region.table
+
+    def assign_allocation(self, chunk: Chunk) -> None:
+        assert self._region is not None
+        chunk.allocation = self._region.split_off(chunk.table)
 
 
 def fetch_chunks(
@@ -35,70 +85,65 @@ def fetch_chunks(
     request: ChunkRequest | ObjectRequest,
     *,
     timeout: float = FETCH_TIMEOUT_SECONDS,
-    allocate: Allocate = lambda block_sizes: None,
     handle: CallHandle | None = None,
-    clock: LinkClock | None = None,
+    link: Link | None = None,
+    landing: Landing | None = None,
+    claims: ChunkClaims | None = None,
     record_header: Callable[[StreamHeader], None] = lambda header: None,
+    consume_chunks: Callable[[list[Chunk]], None] | None = None,
     bulk: "BulkPool | None" = None,
 ) -> list[Chunk]:
-    """Receive each chunk into the table that `allocate` returns, and verify what landed there."""
+    """Return the verified chunks, unless `consume_chunks` gets them as they arrive.
+
+    Without a `landing`, they are in private memory. The first one always arrives, but the sender
+    may omit others.
+    """
     sender = f"node {address.node} of cluster {address.cluster!r}"
     endpoint: Endpoint[Any, StreamHeader] = (
         FETCH_CHUNK if isinstance(request, ChunkRequest) else FETCH_OBJECT
     )
-    handle, landing = handle or CallHandle(), _Landing(allocate, clock or LinkClock())
+    handle, chunks = handle or CallHandle(), list[Chunk]()
+
+    def process_report(report: Report) -> BlockTable | None:
+        if report.byte_count or not (report.chunks or report.demand):
+            handle.record_bytes(report.byte_count)
+        if link is not None:
+            _update_link(link, report, request.options.compression.is_adaptive)
+        for chunk in report.chunks:
+            if landing is not None and not chunk.is_private:
+                landing.assign_allocation(chunk)
+        if report.chunks:
+            (consume_chunks or chunks.extend)(report.chunks)
+        return landing.allocate_region(*report.demand) if landing and report.demand else None
+
     with client.open_call(address, endpoint, request, timeout=timeout, handle=handle) as call:
         record_header(header := call.response)
         if header.retry_seconds is not None:
             cause = "at the bandwidth cap" if header.is_throttled else "busy with other requests"
             raise SenderBusyError(f"{sender} is {cause}", header.retry_seconds)
         with call.open_stream() as stream:
-            recipient = Recipient(
-                Callback(landing.allocate_table),
-                Callback(landing.end_payload),
-                Callback(handle.record_bytes),
-            )
+            if link is not None:
+                link.record_sender(header.core_count, get_round_trip_seconds(stream.socket))
+            if landing is None:
+                min_sizes: Sequence[float] = [math.inf] * len(request.list_chunk_requests())
+            else:
+                min_sizes = landing.min_stored_bytes
+            recipient = Recipient(Callback(process_report), min_sizes, claims)
             arguments = stream, request, sender, recipient
-            try:
-                if bulk is None:
-                    chunks = receive_chunks(*arguments)
-                else:
-                    is_link_bound = request.options.is_link_bound
-                    chunks = bulk.run(receive_chunks, *arguments, is_link_bound=is_link_bound)
-            finally:
-                landing.end_payload(time.monotonic())
-            round_trip_seconds = get_round_trip_seconds(stream.socket)
-    handle.received_bytes = sum(chunk.sample.wire_bytes for chunk in chunks)
-    for chunk, table, share in zip(chunks, landing.tables, landing.link_shares, strict=True):
-        if table is not None:
-            # Another process has set the checksums in its own copy of the entries.
-            table.entries[:], chunk.table = chunk.table.entries, table
-        sample = chunk.sample
-        sample.round_trip_seconds, sample.sender_core_count = round_trip_seconds, header.core_count
-        sample.link_seconds = share * sample.receive_seconds
-        sample.queue_seconds = header.queue_seconds / len(chunks)
-        sample.sender_seconds += header.compute_seconds / len(chunks)
+            if bulk is None:
+                report = receive_chunks(*arguments)
+            else:
+                is_link_bound = request.options.is_link_bound
+                report = bulk.run(receive_chunks, *arguments, is_link_bound=is_link_bound)
+    if report.byte_count or report.chunks:
+        process_report(report)
     return chunks
 
 
-class _Landing:
-    """Each chunk's table, and the share of the link that its payload had."""
-
-    def __init__(self, allocate: Allocate, clock: LinkClock) -> None:
-        self.tables: list[BlockTable | None] = []
-        self.link_shares: list[float] = []
-        self._allocate = allocate
-        self._clock = clock
-        # By the monotonic clock and by the link's, while a payload arrives.
-        self._start_times: tuple[float, float] | None = None
-
-    def allocate_table(self, block_sizes: Words2D) -> BlockTable | None:
-        self.tables.append(self._allocate(block_sizes))
-        self._start_times = (now := time.monotonic()), self._clock.add_payloads(1, now)
-        return self.tables[-1]
-
-    def end_payload(self, end_time: float) -> None:
-        if self._start_times is not None:
-            (start_time, start_link_seconds), self._start_times = self._start_times, None
-            link_seconds = self._clock.add_payloads(-1, end_time) - start_link_seconds
-            self.link_shares.append(min(1.0, link_seconds / max(end_time - start_time, 1e-9)))
+def _update_link(link: Link, report: Report, is_adaptive: bool) -> None:
+    if report.timed_bytes and report.timed_seconds:
+        link.record_payload(report.timed_bytes, report.timed_seconds, time.monotonic())
+    if report.chunks and report.chunks[-1].sample.wire_bytes < MIN_TIMED_BYTES:
+        link.record_untimed_chunk()
+    elif report.chunks and is_adaptive:
+        link.record_effort(report.chunks[-1].sample.effort)

@@ -29,7 +29,6 @@ from shardwire.encoding.jit import Words, Words2D
 from shardwire.encoding.measure import compute_merge_allowance
 from shardwire.errors import DataUnavailableError
 from shardwire.expressions import Filter
-from shardwire.manifest.deletions import load_live_rows
 from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.bitmap_cache import BitmapCache
 from shardwire.scan.keys import load_filter
@@ -159,16 +158,6 @@ class Selection:
             except DataUnavailableError:
                 runs.append(size)
         return np.array(runs)
-
-    @contextmanager
-    def open_rows(
-        self, ranges: Sequence[RowRange], run_task: RunTask = operator.call
-    ) -> Iterator[tuple[BlockTable, Selections]]:
-        with self.lease_ranges(ranges, run_task) as lease:
-            yield lease.table, lease.select_ranges(ranges)
-
-    def load_live_rows(self, extent_ids: Sequence[str], row_counts: Words) -> Selections:
-        return load_live_rows(self._store, extent_ids, self._column_count, row_counts)
 
 
 def _get_filter(shared: SharedFilter | None) -> Filter | None:

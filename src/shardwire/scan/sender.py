@@ -2,26 +2,21 @@
 
 import time
 from collections.abc import Callable
-from concurrent.futures import wait
 from functools import partial
 from typing import TypeVar
 
-import numpy as np
 from msgspec.structs import replace
 
-from shardwire.bulk.channel import Callback
-from shardwire.bulk.pool import MIN_BULK_BYTES
 from shardwire.context import WorkerContext
-from shardwire.encoding import SELECTED_ROWS, SIZE, STORED_BYTES, BlockTable
-from shardwire.errors import CorruptDataError
+from shardwire.encoding import SELECTED_ROWS, SIZE, STORED_BYTES
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller
 from shardwire.rpc.protocol import describe_error
-from shardwire.rpc.streams import MAX_SILENCE_SECONDS, Stream
+from shardwire.rpc.streams import Stream
 from shardwire.scan import chunk_writer
 from shardwire.scan.admission import FairGate, SenderBusyError, Slot
 from shardwire.scan.bandwidth import BandwidthLimiter, ThrottledError
-from shardwire.scan.chunk_writer import Pieces, SendResult, SourceRows
+from shardwire.scan.chunk_writer import SendResult
 from shardwire.scan.chunks import ChunkRequest, ObjectRequest, StreamHeader
 from shardwire.scan.scheduler import REPAIR_TENANT, Job
 from shardwire.scan.selection import Selection
@@ -29,6 +24,9 @@ from shardwire.scan.tickets import read_tags
 from shardwire.traffic import CLIENTS_PEER
 
 Result = TypeVar("Result")
+
+# A stream starts no chunk after this time. Its next request is authorized and admitted again.
+_LEASE_SECONDS = 0.25
 
 
 class Sender:
@@ -51,40 +49,48 @@ class Sender:
             return replace(self._build_deferral(error), is_throttled=True, bytes_per_second=rate)
         except SenderBusyError as error:
             return replace(self._build_deferral(error), bytes_per_second=rate)
-        start_time, run_task = time.monotonic(), partial(_run_task, selection.job, call)
-        extent_ids = request.list_object_ids()
-        table, selections = call.resources.enter_context(
-            selection.open_rows(request.ranges, run_task)
+        lease = call.resources.enter_context(
+            selection.lease_ranges(request.ranges, partial(_run_task, selection.job, call))
         )
-        bounds = np.array([(rows.start, rows.stop) for rows in request.ranges], np.int64)
-        pieces = Pieces(table, selections, bounds)
-        rows = SourceRows(selections, selection.load_live_rows(extent_ids, selections.row_counts))
-        send = partial(chunk_writer.send_rows, request=request, pieces=pieces, rows=rows)
-        if selection.has_computed_columns:
-            send = partial(send, compute=Callback(partial(_compute_columns, selection, call)))
-        call.send_records = partial(self._send_records, slot, call, request, send, table)
-        header = replace(header, compute_seconds=time.monotonic() - start_time)
+        # A cap is charged for the first chunk only.
+        seconds = _LEASE_SECONDS if rate is None else 0.0
+        send = partial(chunk_writer.send_rows, request=request, lease=lease, lease_seconds=seconds)
+        read_bytes = int(lease.table.entries[..., SIZE].sum())
+        call.send_records = partial(self._send_records, slot, call, request, send, read_bytes)
         if (delay_seconds := send_time - time.monotonic()) > 0:
             time.sleep(delay_seconds)
         return replace(header, bytes_per_second=rate, throttle_seconds=max(0.0, delay_seconds))
 
-    def send_object(self, request: ObjectRequest, call: DataCall) -> StreamHeader:
+    def send_objects(self, request: ObjectRequest, call: DataCall) -> StreamHeader:
         slot = Slot(REPAIR_TENANT, REPAIR_TENANT, call.stream)
         try:
             header = self._admit_request(slot, request, call)
         except SenderBusyError as error:
             return self._build_deferral(error)
-        stored = call.resources.enter_context(self._context.store.open(request.object_id))
-        table, exclusions = stored.get_table(), stored.record.exclusions
-        send = partial(
-            chunk_writer.send_object, request=request, table=table, exclusions=exclusions
+        opened = map(
+            call.resources.enter_context, map(self._context.store.open, request.object_ids)
         )
-        call.send_records = partial(self._send_records, slot, call, request, send, table)
+        objects = [(stored.get_table(), stored.record.exclusions) for stored in opened]
+        send = partial(
+            chunk_writer.send_objects,
+            request=request,
+            objects=objects,
+            lease_seconds=_LEASE_SECONDS,
+        )
+        read_bytes = sum(int(table.entries[..., SIZE].sum()) for table, _ in objects)
+        call.send_records = partial(self._send_records, slot, call, request, send, read_bytes)
         return header
+
+    def abort_streams(self, ticket_id: str) -> None:
+        """Send no further byte for a revoked ticket."""
+        self._gate.abort_slots(ticket_id)
 
     def _charge_cap(self, slot: Slot, request: ChunkRequest, rate: float, call: DataCall) -> float:
         """Return when the reply may start. The call's end corrects the estimate of its size."""
-        expected_bytes, destination = _estimate_stored_bytes(request), slot.destination
+        if request.options.assumes_no_cap:
+            raise ThrottledError(f"{slot.destination!r} has a cap")
+        expected_bytes = _estimate_stored_bytes(request.list_chunk_requests()[0])
+        destination = slot.destination
         slot.byte_count = expected_bytes
         send_time = self._limiter.schedule_payload(
             destination, expected_bytes / rate, time.monotonic()
@@ -114,18 +120,17 @@ class Sender:
         call: DataCall,
         request: ChunkRequest | ObjectRequest,
         send: Callable[[Stream], SendResult],
-        table: BlockTable,
+        read_bytes: int,
         stream: Stream,
     ) -> None:
         context, slot.send_time = self._context, time.monotonic()
-        if table.entries[..., SIZE].sum() < MIN_BULK_BYTES:
+        if (bulk := context.bulk.select_for(read_bytes)) is None:
             result = send(stream)
         else:
-            result = context.bulk.run(send, stream, is_link_bound=request.options.is_link_bound)
+            result = bulk.run(send, stream, is_link_bound=request.options.is_link_bound)
         self._gate.record_payload(slot, result.wire_bytes)
         context.traffic.record_sent(self._get_peer(call.caller), result.wire_bytes)
-        if isinstance(result.error, CorruptDataError):
-            context.store.report_corruption(request.list_object_ids())
+        context.store.report_corruption(result.suspect_ids)
 
     def _get_peer(self, caller: Caller) -> str:
         if caller.kind is Access.USER:
@@ -137,18 +142,12 @@ class Sender:
 
 
 def _run_task(job: Job, call: DataCall, function: Callable[[], Result]) -> Result:
-    """Run work whose cost the user's expressions decide on the scheduler."""
-    future = job.submit_task(function, call.is_abandoned)
-    while not wait([future], MAX_SILENCE_SECONDS).done:
-        call.send_heartbeat()
-    return future.result()
+    """Give work whose cost the user's expressions decide a turn on the scheduler.
 
-
-def _compute_columns(selection: Selection, call: DataCall, pieces: Pieces) -> Pieces:
-    """Runs inside the stream, whose writer sends the heartbeats and reports a ShardwireError."""
-    project = partial(selection.projection.project_pieces, *pieces)
+    This runs inside the stream, whose writer sends the heartbeats and reports a ShardwireError.
+    """
     try:
-        return Pieces(*selection.job.submit_task(project, call.is_abandoned).result())
+        return job.submit_task(function, call.is_abandoned).result()
     except Exception as error:
         raise describe_error("fetch", error).to_exception() from None
 

@@ -18,6 +18,7 @@ from shardwire.scan.chunks import (
     FETCH_OBJECT,
     MAX_CHUNK_RANGE_COUNT,
     MAX_STREAM_CHUNK_COUNT,
+    MAX_STREAM_RANGE_COUNT,
     ChunkRequest,
     StreamHeader,
 )
@@ -121,6 +122,7 @@ class ScanService:
         selection = self._get_selection(request.ticket, call.caller)
         counts = request.range_counts or (len(request.ranges),)
         check_limit("chunk count of a request", len(counts), MAX_STREAM_CHUNK_COUNT)
+        check_limit("range count of a request", len(request.ranges), MAX_STREAM_RANGE_COUNT)
         is_tiling = sum(counts) == len(request.ranges)
         if not (is_tiling and min(counts) >= 1 and max(counts) <= MAX_CHUNK_RANGE_COUNT):
             raise InvalidRequestError(
@@ -134,6 +136,7 @@ class ScanService:
         with self._lock:
             self._revoked_tickets[request.ticket_id] = True
         self._context.scheduler.cancel_job(request.ticket_id)
+        self.sender.abort_streams(request.ticket_id)
         return Empty()
 
     def _get_selection(self, signed_ticket: bytes, caller: Caller) -> Selection:
@@ -166,7 +169,7 @@ def register_worker(context: WorkerContext) -> None:
     context.server.register_async(LOCATE_SPANS, service.locate_spans)
     context.server.register_async(DIGEST_INTERVALS, service.digest_extents)
     context.server.register_stream(FETCH_CHUNK, service.send_chunk)
-    context.server.register_stream(FETCH_OBJECT, service.sender.send_object)
+    context.server.register_stream(FETCH_OBJECT, service.sender.send_objects)
     context.server.register(messages.REVOKE_TICKET, service.revoke_ticket)
     context.server.register(
         PROBE_WORKER,

@@ -212,19 +212,24 @@ class BlockStore:
             drawn_bytes = self._budget.allocate_bytes(intent_id, size, uses_headroom)
             self._add_held_bytes(intent_id, size)
         allocation = Allocation(intent_id, BlockTable(memory[:0], entries), ())
+        write_ranges: tuple[Range, ...] = ()
         try:
             start = self._arena.allocate(size) if size else 0
-            allocation.ranges = ((start, start + size),) if size else ()
+            allocation.ranges = write_ranges = ((start, start + size),) if size else ()
             allocation.table = BlockTable(memory[start : start + byte_count], entries)
             yield allocation
         finally:
-            self._arena.finish_write(allocation.ranges)
-            if not allocation.is_sealed:
-                self._arena.free(allocation.ranges)
+            self._arena.finish_write(write_ranges)
+            parts = [*allocation.parts, allocation]
+            free_bytes = size - sum(part.count_bytes() for part in parts if part.is_sealed)
+            if free_bytes:
+                self._arena.free([r for part in parts if not part.is_sealed for r in part.ranges])
                 with self._lock:
-                    self._budget.release_bytes(size)
-                    self._add_held_bytes(intent_id, -size)
-                    self._budget.restore_reservation(intent_id, drawn_bytes)
+                    self._budget.release_bytes(free_bytes)
+                    self._add_held_bytes(intent_id, -free_bytes)
+                    # The sealed parts keep their share of the reservation.
+                    restored_bytes = max(0, drawn_bytes - (size - free_bytes))
+                    self._budget.restore_reservation(intent_id, restored_bytes)
 
     def seal(
         self,

@@ -18,5 +18,7 @@ class LazyAllocation(ExitStack):
         self._allocate = partial(store.allocate, intent_id, uses_headroom=uses_headroom)
 
     def allocate_table(self, block_sizes: ArrayLike) -> BlockTable:
+        """Free the result of an earlier call, unless it was sealed."""
+        self.close()
         self.allocation = self.enter_context(self._allocate(block_sizes))
         return self.allocation.table

@@ -4,7 +4,7 @@ import hashlib
 import logging
 import struct
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from msgspec import Struct
@@ -149,6 +149,23 @@ class Allocation:
     table: BlockTable
     ranges: tuple[Range, ...]
     is_sealed: bool = False
+    parts: list["Allocation"] = field(default_factory=list)
+
+    def count_bytes(self) -> int:
+        return sum(stop - start for start, stop in self.ranges)
+
+    def split_off(self, table: BlockTable) -> "Allocation":
+        """Return the first pages, which hold `table`. Unless sealed, they end with this one."""
+        part = Allocation(self.intent_id, table, ())
+        if size := round_up(len(table.memory), PAGE_BYTES):
+            [(start, stop)] = self.ranges
+            if table.memory.ctypes.data != self.table.memory.ctypes.data or start + size > stop:
+                raise ValueError(f"a table of {size} bytes is not the start of [{start}, {stop})")
+            part.ranges = ((start, start + size),)
+            self.ranges = ((start + size, stop),) if start + size < stop else ()
+            self.table = BlockTable(self.table.memory[size:], self.table.entries[:0])
+        self.parts.append(part)
+        return part
 
     @property
     def blocks(self) -> list[Block]:

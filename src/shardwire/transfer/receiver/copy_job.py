@@ -7,16 +7,16 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import accumulate
 
-from shardwire.errors import CorruptDataError
+from shardwire.errors import CorruptDataError, NodeUnreachableError
 from shardwire.rpc.data_client import CallHandle
 from shardwire.scan.admission import SenderBusyError
-from shardwire.scan.chunks import ChunkOptions, Compression, ObjectRequest
+from shardwire.scan.chunk_reader import Chunk
+from shardwire.scan.chunks import MAX_STREAM_CHUNK_COUNT, ObjectRequest
 from shardwire.scan.fetch_pool import FetchJob, Step
-from shardwire.scan.receiving import fetch_chunks
-from shardwire.store.lazy_allocation import LazyAllocation
+from shardwire.scan.receiving import Landing, fetch_chunks
 from shardwire.transfer.receiver.assembly import fetch_extents
 from shardwire.transfer.receiver.ledger import LedgerEntry, build_copy_entry
-from shardwire.transfer.receiver.messages import MAX_POLL_SECONDS, VerifiedStripe
+from shardwire.transfer.receiver.messages import VerifiedStripe
 from shardwire.transfer.receiver.reception import Reception
 from shardwire.transfer.receiver.scheduler import RETRY_SECONDS
 
@@ -33,6 +33,8 @@ class _StripeCopy:
     # The open requests, and their peers.
     handles: dict[CallHandle, int] = field(default_factory=dict)
     is_compressed: bool = True
+    # Then each extent is requested alone, because each peer may lack a different one.
+    has_failed: bool = False
 
     def has_step(self) -> bool:
         return bool(not self.handles if self.entries is None else self.entries)
@@ -42,7 +44,7 @@ class CopyJob(FetchJob):
     """The pool's lock guards all mutable state."""
 
     def __init__(self, reception: Reception) -> None:
-        super().__init__(reception.pool.get_tuner(reception.context.config.cluster))
+        super().__init__(reception.pool.get_link(reception.context.config.cluster))
         self.is_running = False
         self._reception = reception
         self._copies: dict[int, _StripeCopy] = {}
@@ -50,8 +52,7 @@ class CopyJob(FetchJob):
         self._started_counts: Counter[int] = Counter()
         self._retry_times: dict[int, float] = {}
         self._seen_bytes: dict[CallHandle, int] = {}
-        # Until the first extent has measured the link, the tuner's effort may waste bytes.
-        self._probe_end_time = 0.0
+        self._sealed_bytes: Counter[CallHandle] = Counter()
 
     def set_stripes(self, sources: Iterable[VerifiedStripe]) -> None:
         """Copy those of `sources` that the ledger lacks. Seal no more extents of other stripes."""
@@ -72,8 +73,7 @@ class CopyJob(FetchJob):
                     for handle in self._copies.pop(start).handles:
                         handle.abort()
             self._copies = {s: _StripeCopy(each) for s, each in missing.items()} | self._copies
-            if missing and not self.is_running:
-                self.is_running, self._probe_end_time = True, time.monotonic() + MAX_POLL_SECONDS
+            self.is_running |= bool(missing)
         if missing:
             pool.add_job(self)
 
@@ -85,12 +85,10 @@ class CopyJob(FetchJob):
             self._reception.pool.remove_job(self)
             self._reception.report_job_end()
             return None
-        peer_count = min(_PEERS_PER_STREAM * self.tuner.stream_limit + 1, _MAX_PEER_COUNT)
-
-        def may_add_peer(copy: _StripeCopy) -> bool:
-            is_tuned = copy.entries is None or now >= self._probe_end_time
-            return is_tuned and self.stream_count < peer_count
-
+        plan = self.link.plan
+        may_add_peer = self.stream_count < min(
+            _PEERS_PER_STREAM * plan.stream_count + 1, _MAX_PEER_COUNT
+        )
         own_node = self._reception.context.config.node
         copy, node = min(
             (
@@ -98,7 +96,8 @@ class CopyJob(FetchJob):
                 for copy in ready
                 for node in copy.source.nodes
                 if now >= self._retry_times.get(node, now)
-                and (has_free_stream or (not counts[node] and may_add_peer(copy)))
+                and (has_free_stream or (not counts[node] and may_add_peer))
+                and counts[node] < plan.sender_stream_count
             ),
             # Each receiver begins with its successor in the ring.
             key=lambda c: (counts[c[1]], self._started_counts[c[1]], c[1] < own_node, c[1]),
@@ -106,13 +105,26 @@ class CopyJob(FetchJob):
         )
         if copy is None:
             return None
-        handle = CallHandle(self.tuner.window_bytes)
+        handle = CallHandle(plan.window_bytes)
         copy.handles[handle] = node
         self.stream_count += 1
         counts[node] += 1
         self._started_counts[node] += 1
-        entry = copy.entries.popleft() if copy.entries else None
-        return partial(self._run_request, copy, node, entry, handle)
+        return partial(self._run_request, copy, node, self._take_entries(copy), handle)
+
+    def _take_entries(self, copy: _StripeCopy) -> dict[int, LedgerEntry]:
+        """Return the extents of one request by their index in it, or none to list them."""
+        if not copy.entries:
+            return {}
+        plan, entries = self.link.plan, [copy.entries.popleft()]
+        # Requests shrink toward the end, so that all streams finish together.
+        share = sum(len(each.entries or ()) for each in self._copies.values()) // plan.stream_count
+        count = 1 if copy.has_failed else min(share, MAX_STREAM_CHUNK_COUNT)
+        byte_count = entries[0].stored_bytes
+        while copy.entries and len(entries) < count and byte_count < plan.request_bytes:
+            entries.append(copy.entries.popleft())
+            byte_count += entries[-1].stored_bytes
+        return dict(enumerate(entries))
 
     def check_timers(self, is_queued: bool) -> None:
         if is_queued:
@@ -120,7 +132,7 @@ class CopyJob(FetchJob):
         byte_count = 0
         for copy in self._copies.values():
             for handle, node in copy.handles.items():
-                byte_count += handle.received_bytes
+                byte_count += handle.received_bytes - self._sealed_bytes[handle]
                 if handle.received_bytes > self._seen_bytes.get(handle, 0):
                     self._seen_bytes[handle] = handle.received_bytes
                     self._reception.serving_nodes.add(node)
@@ -128,19 +140,22 @@ class CopyJob(FetchJob):
         self._reception.record_unsealed_bytes(self, byte_count)
 
     def _run_request(
-        self, copy: _StripeCopy, node: int, entry: LedgerEntry | None, handle: CallHandle
+        self, copy: _StripeCopy, node: int, entries: dict[int, LedgerEntry], handle: CallHandle
     ) -> None:
         reception, error = self._reception, None
         try:
-            if entry is None:
-                self._list_extents(copy, node)
+            if entries:
+                self._copy_extents(copy, node, entries, handle)
             else:
-                self._copy_extent(copy, node, entry, handle)
+                self._list_extents(copy, node)
         except Exception as raised:
             error = raised
         with reception.pool.lock:
             del copy.handles[handle]
             self._seen_bytes.pop(handle, None)
+            del self._sealed_bytes[handle]
+            if copy.entries is not None:
+                copy.entries.extend(entries.values())
             self.stream_count -= 1
             self._request_counts[node] -= 1
             if error is None:
@@ -148,14 +163,13 @@ class CopyJob(FetchJob):
                 reception.pool.record_response(self)
             if error is None or not self._is_current(copy):
                 return
-            if entry is not None and copy.entries is not None:
-                copy.entries.append(entry)
             if isinstance(error, SenderBusyError):
                 self._retry_times[node] = time.monotonic() + error.retry_seconds
                 return reception.record_wait(time.monotonic())
             self._retry_times[node] = time.monotonic() + RETRY_SECONDS
             # The retry bypasses the wire codecs, so that a defect in them costs only time.
             copy.is_compressed &= not isinstance(error, CorruptDataError)
+            copy.has_failed |= not isinstance(error, NodeUnreachableError)
             reception.record_fault(error, f"the copy of slice row {copy.source.stripe.start}: ")
 
     def _is_current(self, copy: _StripeCopy) -> bool:
@@ -171,27 +185,34 @@ class CopyJob(FetchJob):
                 held_ids = reception.ledger.retain_extents(start, {e.id for e in extents})
                 copy.entries = deque(e for e in entries if e.extent_id not in held_ids)
 
-    def _copy_extent(
-        self, copy: _StripeCopy, node: int, entry: LedgerEntry, handle: CallHandle
+    def _copy_extents(
+        self, copy: _StripeCopy, node: int, entries: dict[int, LedgerEntry], handle: CallHandle
     ) -> None:
+        """Remove from `entries` those that arrive."""
         reception, context = self._reception, self._reception.context
-        compression = self.tuner.start_request() if copy.is_compressed else Compression()
-        options = ChunkOptions(compression, is_link_bound=bool(handle.receive_window_bytes))
-        with LazyAllocation(context.store, reception.intent_id) as target:
-            [chunk] = fetch_chunks(
+
+        def seal_chunks(chunks: list[Chunk]) -> None:
+            wire_bytes = sum(chunk.sample.wire_bytes for chunk in chunks)
+            context.traffic.record_received(context.config.cluster, wire_bytes)
+            with reception.ledger.lock:
+                for chunk in chunks:
+                    if self._is_current(copy) and chunk.allocation:
+                        reception.ledger.seal_chunks([chunk.allocation], [[entries[chunk.index]]])
+                    del entries[chunk.index]
+            with reception.pool.lock:
+                self._sealed_bytes[handle] += wire_bytes
+                reception.record_seal()
+
+        sizes = [entry.stored_bytes for entry in entries.values()]
+        options = self.link.plan.build_options(copy.is_compressed)
+        with Landing(context.store, reception.intent_id, sizes) as landing:
+            fetch_chunks(
                 context.rpc,
                 context.directory.get_address(node),
-                ObjectRequest(entry.extent_id, options),
-                allocate=target.allocate_table,
+                ObjectRequest(tuple(entry.extent_id for entry in entries.values()), options),
                 handle=handle,
-                clock=self.tuner.clock,
-                bulk=context.bulk.select_for(entry.stored_bytes),
+                link=self.link,
+                landing=landing,
+                consume_chunks=seal_chunks,
+                bulk=context.bulk.select_for(sum(sizes)),
             )
-            with reception.ledger.lock:
-                if self._is_current(copy):
-                    reception.ledger.seal_chunks([target.allocation], [[entry]])
-        self.tuner.record_chunk(chunk.sample)
-        context.traffic.record_received(context.config.cluster, chunk.sample.wire_bytes)
-        with reception.pool.lock:
-            reception.record_seal()
-            self._probe_end_time = 0.0

@@ -5,6 +5,7 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import chain, zip_longest
 
+from shardwire.bulk.pool import BulkPool
 from shardwire.manifest.provenance import Span
 from shardwire.scan.chunk_reader import Chunk
 from shardwire.scan.groups import list_groups
@@ -21,10 +22,10 @@ class Group:
     # By their first slice row.
     chunks: dict[int, tuple[Chunk, list[Span]]] = field(default_factory=dict)
 
-    def merge_chunks(self, target: LazyAllocation) -> tuple[Chunk, list[Span]]:
+    def merge_chunks(self, target: LazyAllocation, bulk: BulkPool) -> tuple[Chunk, list[Span]]:
         """Write the group's extents to `target`, and describe them as one chunk."""
         chunks, spans = zip(*(self.chunks[start] for start in sorted(self.chunks)), strict=True)
-        return merge_chunks(chunks, target), list(chain.from_iterable(spans))
+        return merge_chunks(chunks, target, bulk), list(chain.from_iterable(spans))
 
 
 def build_groups(
@@ -70,6 +71,11 @@ class GroupScheduler(ChunkScheduler):
                     queue.tasks.append(task)
         return super().start_fetch(now, chunk_bytes, stream_count)
 
+    def extend_request(
+        self, first: Fetch, chunk_bytes: int, stream_count: int, max_bytes: int
+    ) -> list[Fetch]:
+        return []
+
     def add_chunk(self, fetch: Fetch, chunk: Chunk, spans: list[Span]) -> Group | None:
         """Complete `fetch`, and return its group if that lacks no other chunk."""
         self.complete_fetch(fetch)
@@ -84,9 +90,6 @@ class GroupScheduler(ChunkScheduler):
         group.chunks.clear()
         self.remaining_row_count -= group.tasks[-1].stop - group.tasks[0].start
         self._open_count -= 1
-
-    def _limit_chunk_count(self, chunk_count: int) -> int:
-        return 1
 
     def _split_task(self, task: Task, chunk_bytes: int) -> None:
         """Keep the piece whole, because a cut would change the size of its group."""

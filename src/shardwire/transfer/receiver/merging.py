@@ -1,30 +1,35 @@
-"""Merges small chunks into full extents. It does no I/O, and the caller serializes its calls.
+"""Merges small chunks into full extents. The caller serializes its calls.
 
 A sender merges the pieces of one chunk. A chunk stays small if its filter is very sparse, or if
 consecutive pieces have different holders, as in an array that was built by appends.
 """
 
-from collections.abc import Sequence
-from copy import copy
+import operator
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
 
 import numpy as np
-from msgspec.structs import replace
 
+from shardwire.bulk.channel import Callback
+from shardwire.bulk.pool import BulkPool
 from shardwire.encoding import validate_chunk
 from shardwire.encoding.jit import Words, Words2D
 from shardwire.encoding.measure import MAX_MERGED_ROWS
-from shardwire.encoding.tables import CHECKSUM, SIZE
+from shardwire.encoding.tables import CHECKSUM, SIZE, BlockTable
 from shardwire.errors import CorruptDataError
 from shardwire.manifest.bounds import measure_bounds
 from shardwire.manifest.provenance import Span
-from shardwire.scan.chunk_reader import Chunk
-from shardwire.scan.chunks import MAX_CHUNK_LOGICAL_BYTES, ChunkContent
-from shardwire.scan.groups import merge_group
+from shardwire.scan.chunk_reader import Chunk, ChunkSample
+from shardwire.scan.chunks import (
+    COALESCED_BYTES,
+    MAX_CHUNK_LOGICAL_BYTES,
+    ChunkContent,
+    ChunkHeader,
+)
+from shardwire.scan.groups import Extents, merge_group
 from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import count_rows
-from shardwire.scan.tuning import COALESCED_BYTES
 from shardwire.store.lazy_allocation import LazyAllocation
 from shardwire.store.segment import PAGE_BYTES
 
@@ -35,27 +40,38 @@ _BUFFERED_CHUNK_COUNT = 8
 
 
 def merge_chunks(
-    chunks: Sequence[Chunk], target: LazyAllocation, max_bytes: Words | None = None
+    chunks: Sequence[Chunk], target: LazyAllocation, bulk: BulkPool, max_bytes: Words | None = None
 ) -> Chunk:
     """Write the rows of consecutive chunks to `target`, and describe them as one chunk."""
     extents = [(chunk.table, chunk.header.content.row_counts) for chunk in chunks]
+    pool = bulk.select_for(sum(len(chunk.table.memory) for chunk in chunks))
+    run = operator.call if pool is None else pool.run_repeatable
+    merged: Chunk = run(_write_extents, extents, Callback(target.allocate_table), max_bytes)
+    # Another process has set the checksums in its own copy of the entries.
+    target.allocation.table.entries[:] = merged.table.entries
+    merged.sample.wire_bytes = sum(chunk.sample.wire_bytes for chunk in chunks)
+    return merged
+
+
+def _write_extents(
+    extents: Sequence[Extents], allocate: Callable[[Words2D], BlockTable], max_bytes: Words | None
+) -> Chunk:
     merged, row_counts = merge_group(extents, max_bytes)
-    table = target.allocate_table(merged.entries[..., SIZE])
+    table = allocate(merged.entries[..., SIZE])
     table.memory[:] = merged.memory
     logical_bytes, headers = validate_chunk(table, row_counts)
     if (table.entries[..., CHECKSUM] != merged.entries[..., CHECKSUM]).any():
         raise CorruptDataError("a merged block failed its checksum")
-    header = replace(chunks[0].header, content=ChunkContent(tuple(row_counts.tolist())))
-    sample = copy(chunks[0].sample)
-    sample.wire_bytes = sum(chunk.sample.wire_bytes for chunk in chunks)
-    return Chunk(table, header, sample, logical_bytes.tolist(), measure_bounds(headers))
+    header = ChunkHeader(content=ChunkContent(tuple(row_counts.tolist())))
+    return Chunk(table, header, ChunkSample(), logical_bytes.tolist(), measure_bounds(headers))
 
 
-def is_small(block_sizes: Words2D, pieces: Sequence[Piece], chunk_bytes: int) -> bool:
-    """Return whether a chunk should wait in private memory. `chunk_bytes` is the tuner's."""
-    sizes = int(block_sizes.sum()), sum(piece.logical_bytes for piece in pieces)
+def compute_min_stored_bytes(pieces: Sequence[Piece], chunk_bytes: int) -> float:
+    """Return the size below which a chunk should wait in private memory, to be merged."""
     row_count = count_rows([piece.rows for piece in pieces])
-    return _measure_share(row_count, *sizes, chunk_bytes) < _SMALL_SHARE
+    logical_bytes = sum([piece.logical_bytes for piece in pieces])
+    is_small = _measure_share(row_count, 0, logical_bytes, chunk_bytes) < _SMALL_SHARE
+    return is_small * _SMALL_SHARE * min(chunk_bytes, COALESCED_BYTES)
 
 
 def _measure_share(
@@ -80,7 +96,7 @@ class ChunkRun:
     # Each with its spans and the reserved bytes of its pieces.
     chunks: list[tuple[Chunk, list[Span], int]] = field(default_factory=list)
 
-    def merge_chunks(self, target: LazyAllocation) -> tuple[Chunk, list[Span]]:
+    def merge_chunks(self, target: LazyAllocation, bulk: BulkPool) -> tuple[Chunk, list[Span]]:
         """Write extents to `target` that need no more than the pieces' reservation."""
         chunks, spans, reserved_sizes = zip(*self.chunks, strict=True)
         max_sizes = []
@@ -89,7 +105,7 @@ class ChunkRun:
             # A merged extent has at least two of these, and needs one page.
             spare_bytes = reserved_bytes - sizes.sum() - len(sizes) * PAGE_BYTES // 2
             max_sizes.append(sizes + max(spare_bytes, 0) // len(sizes))
-        merged = merge_chunks(chunks, target, np.concatenate(max_sizes))
+        merged = merge_chunks(chunks, target, bulk, np.concatenate(max_sizes))
         return merged, list(chain.from_iterable(spans))
 
     def append_run(self, other: "ChunkRun") -> None:

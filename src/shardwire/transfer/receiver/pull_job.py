@@ -5,13 +5,13 @@ import math
 import time
 from collections import Counter, deque
 from collections.abc import Collection, Iterator, Sequence
-from contextlib import ExitStack
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import accumulate, pairwise
+from operator import itemgetter
 
-from shardwire.encoding.jit import Words2D
-from shardwire.encoding.tables import BlockTable
+from msgspec.structs import replace
+
 from shardwire.errors import (
     CorruptDataError,
     DataUnavailableError,
@@ -23,15 +23,16 @@ from shardwire.manifest.provenance import Span
 from shardwire.rpc.data_client import CallHandle
 from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.chunk_reader import Chunk
-from shardwire.scan.chunks import ChunkOptions, ChunkRequest, Compression, StreamHeader
+from shardwire.scan.chunks import ChunkRequest, StreamHeader
+from shardwire.scan.claims import ChunkClaims
 from shardwire.scan.fetch import list_pieces
 from shardwire.scan.fetch_pool import FetchJob, Step
+from shardwire.scan.link import MAX_CHUNK_SECONDS, StreamPlan, plan_streams
 from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count, select_pieces, slice_pieces
-from shardwire.scan.receiving import fetch_chunks
+from shardwire.scan.receiving import Landing, fetch_chunks
 from shardwire.scan.spans import list_run_starts, resolve_spans
 from shardwire.store.lazy_allocation import LazyAllocation
-from shardwire.store.objects import Allocation
 from shardwire.store.ranges import Range
 from shardwire.transfer.receiver.damaged_shards import (
     ListPieces,
@@ -41,7 +42,7 @@ from shardwire.transfer.receiver.damaged_shards import (
 from shardwire.transfer.receiver.groups import Group, GroupScheduler, build_groups
 from shardwire.transfer.receiver.hedging import Activity, HedgePolicy
 from shardwire.transfer.receiver.ledger import build_entries
-from shardwire.transfer.receiver.merging import ChunkMerger, ChunkRun, is_small
+from shardwire.transfer.receiver.merging import ChunkMerger, ChunkRun, compute_min_stored_bytes
 from shardwire.transfer.receiver.messages import SliceSource, SourceAccess, Stripe
 from shardwire.transfer.receiver.reception import Reception
 from shardwire.transfer.receiver.scheduler import (
@@ -57,13 +58,33 @@ from shardwire.transfer.reuse.messages import AdoptRequest
 logger = logging.getLogger(__name__)
 
 
-@dataclass
+@dataclass(eq=False)
 class _Stream:
+    """One open request."""
+
+    first: Fetch
+    # Those that it may still deliver, by their index in the request.
+    fetches: dict[int, Fetch]
     handle: CallHandle
     activity: Activity
-    compression: Compression
+    # Set while the request has further chunks that the worker can take back.
+    claims: ChunkClaims | None = None
+    # The part of the handle's received bytes that the ledger or the merger has.
+    kept_bytes: int = 0
     # A slow request gives up its share of the stream limit.
     is_counted: bool = True
+    is_hedged: bool = False
+
+    @property
+    def unsealed_bytes(self) -> int:
+        return self.handle.received_bytes - self.kept_bytes
+
+    @property
+    def is_obsolete(self) -> bool:
+        return any(fetch.is_obsolete for fetch in self.fetches.values())
+
+    def get_current_fetch(self) -> Fetch:
+        return next(iter(self.fetches.values()), self.first)
 
 
 @dataclass
@@ -81,7 +102,7 @@ class PullJob(FetchJob):
     def __init__(
         self, reception: Reception, source: SourceAccess, stripes: Sequence[Stripe]
     ) -> None:
-        super().__init__(reception.pool.get_tuner(source.cluster))
+        super().__init__(reception.pool.get_link(source.cluster))
         self.source = source
         self.stripes = stripes
         self.is_running = True
@@ -101,7 +122,10 @@ class PullJob(FetchJob):
         self._intact_sources: dict[int, list[SliceSource]] = {}
         self._failure_counts: Counter[int] = Counter()
         self._scheduler: ChunkScheduler | None = None
-        self._streams: dict[Fetch, _Stream] = {}
+        # By Fetch.request_key.
+        self._streams: dict[object, _Stream] = {}
+        # The sum of the bandwidth caps of the senders.
+        self._cap = math.inf
         self._progress = {stripe.start: _StripeProgress() for stripe in stripes}
         self._received_row_count = self._received_bytes = 0
         self._pool.add_job(self)
@@ -126,8 +150,8 @@ class PullJob(FetchJob):
             for stripe in missing:
                 self._scheduler.remove_rows(stripe.start, stripe.stop)
                 self._reception.resent_bytes += self._progress.pop(stripe.start).buffered_wire_bytes
-            for fetch, stream in self._streams.items():
-                if fetch.is_obsolete:
+            for stream in self._streams.values():
+                if stream.is_obsolete:
                     stream.handle.abort()
             self._end_if_received(self._scheduler)
 
@@ -136,38 +160,42 @@ class PullJob(FetchJob):
         for start, progress in self._progress.items():
             if progress.buffered_row_count:
                 yield start, progress.buffered_row_count, progress.buffered_wire_bytes
-        for fetch, stream in self._streams.items():
-            if not fetch.is_obsolete:
-                start, byte_count = fetch.tasks[0].start, stream.handle.received_bytes
+        for stream in self._streams.values():
+            if not (fetch := stream.get_current_fetch()).is_obsolete:
+                start, byte_count = fetch.tasks[0].start, stream.unsealed_bytes
                 row_count = byte_count * self._received_row_count // max(1, self._received_bytes)
                 yield start, min(row_count, fetch.tasks[-1].stop - start), byte_count
 
     def start_step(self, has_free_stream: bool) -> Step | None:
-        now, tuner, reception = time.monotonic(), self.tuner, self._reception
+        now, scheduler, reception = time.monotonic(), self._scheduler, self._reception
         if self._steps and now >= self._retry_time:
             return partial(self._run_step, self._steps.popleft())
-        if self._scheduler is None or not has_free_stream:
+        if scheduler is None or not has_free_stream:
             return None
-        fetch = self._scheduler.start_fetch(now, tuner.chunk_bytes, tuner.stream_limit)
-        if fetch is None:
+        plan = self._plan_streams()
+        stream_count = min(plan.stream_count, plan.sender_stream_count * scheduler.holder_count)
+        if self.stream_count >= stream_count:
             return None
-        compression = tuner.start_request()
-        if any(task.has_failed_verification for task in fetch.tasks):
-            # The retry bypasses the wire codecs, so that a defect in them costs only time.
-            compression = Compression()
-        stream = _Stream(CallHandle(tuner.window_bytes), Activity(now, now), compression)
-        self._streams[fetch] = stream
+        if not scheduler.pending_bytes:
+            self._steal_chunks(scheduler)
+        if (first := scheduler.start_fetch(now, plan.chunk_bytes, stream_count)) is None:
+            return None
+        others = scheduler.extend_request(first, plan.chunk_bytes, stream_count, plan.request_bytes)
+        fetches, handle = [first, *others], CallHandle(plan.window_bytes)
+        stream = _Stream(first, dict(enumerate(fetches)), handle, Activity(now, now))
+        self._streams[first.request_key] = stream
         self.stream_count += 1
         reception.peak_stream_count = max(reception.peak_stream_count, len(self._streams))
-        return partial(self._run_step, partial(self._run_fetch, self._scheduler, fetch, stream))
+        return partial(self._run_step, partial(self._run_stream, scheduler, stream, fetches, plan))
 
     def check_timers(self, is_queued: bool) -> None:
-        now, reception = time.monotonic(), self._reception
+        now, scheduler, reception = time.monotonic(), self._scheduler, self._reception
         if is_queued:
             reception.record_wait(now)
-        if self._scheduler is None:
+        if scheduler is None:
             return
-        for stream in self._streams.values():
+        streams = self._streams.values()
+        for stream in streams:
             handle, activity = stream.handle, stream.activity
             if handle.heartbeat_time > activity.arrival_time:
                 activity.arrival_time = handle.heartbeat_time
@@ -176,17 +204,51 @@ class PullJob(FetchJob):
             if handle.received_bytes > activity.received_bytes:
                 self._pool.record_response(self)
             self._hedge_policy.record_bytes(activity, handle.received_bytes, now)
-        unsealed_bytes = sum(stream.handle.received_bytes for stream in self._streams.values())
-        reception.record_unsealed_bytes(self, unsealed_bytes)
-        for fetch, stream in self._streams.items():
-            if not fetch.is_hedged and self._hedge_policy.should_hedge(stream.activity, now):
-                self._scheduler.hedge_fetch(fetch, now)
-                fault = f"{_describe_fetch(fetch)}: node {fetch.holder} does not respond"
-                reception.record_silence(fault, now)
-                self._release_stream(stream)
+        reception.record_unsealed_bytes(self, sum(stream.unsealed_bytes for stream in streams))
+        for stream in streams:
+            if not stream.is_hedged and self._hedge_policy.should_hedge(stream.activity, now):
+                self._hedge_stream(scheduler, stream, now)
             elif self._hedge_policy.is_lagging(stream.activity, now):
-                self._scheduler.penalize_holder(fetch.holder, now)
+                scheduler.penalize_holder(stream.first.holder, now)
                 self._release_stream(stream)
+            if self._is_oversized(stream):
+                stream.handle.abort()
+
+    def _plan_streams(self) -> StreamPlan:
+        link = self.link
+        is_capped = self._cap < math.inf and link.path.rate is not None
+        return plan_streams(link.path, self._cap) if is_capped else link.plan
+
+    def _is_oversized(self, stream: _Stream) -> bool:
+        """Return whether a request for a fast link would occupy one that has become slow."""
+        if stream.handle.receive_window_bytes or not self.link.plan.window_bytes:
+            return False
+        missing_bytes = stream.get_current_fetch().stored_bytes - stream.unsealed_bytes
+        seconds = missing_bytes / self.link.path.stream_rate
+        return missing_bytes > self.link.plan.chunk_bytes and seconds > 2 * MAX_CHUNK_SECONDS
+
+    def _steal_chunks(self, scheduler: ChunkScheduler) -> None:
+        """Make half of one request's unclaimed chunks pending again, for a free stream."""
+        streams = [(s.claims.max_count, s) for s in self._streams.values() if s.claims]
+        for count, stream in sorted(streams, key=itemgetter(0), reverse=True):
+            if not count or self._take_back_chunks(scheduler, stream, 0.5):
+                return
+
+    def _take_back_chunks(self, scheduler: ChunkScheduler, stream: _Stream, share: float) -> bool:
+        indices = stream.claims.take_back(share) if stream.claims else []
+        for index in reversed(indices):
+            scheduler.discard_fetch(stream.fetches.pop(index))
+        return bool(indices)
+
+    def _hedge_stream(self, scheduler: ChunkScheduler, stream: _Stream, now: float) -> None:
+        stream.is_hedged = True
+        self._take_back_chunks(scheduler, stream, 1)
+        for fetch in reversed(stream.fetches.values()):
+            scheduler.hedge_fetch(fetch, now)
+        fetch = stream.get_current_fetch()
+        fault = f"{_describe_fetch(fetch)}: node {fetch.holder} does not respond"
+        self._reception.record_silence(fault, now)
+        self._release_stream(stream)
 
     def _end_job(self) -> None:
         if self.is_running:
@@ -332,108 +394,161 @@ class PullJob(FetchJob):
                 tasks += added
         self._scheduler = ChunkScheduler(tasks, *options)
 
-    def _run_fetch(self, scheduler: ChunkScheduler, fetch: Fetch, stream: _Stream) -> None:
-        reception = self._reception
+    def _run_stream(
+        self, scheduler: ChunkScheduler, stream: _Stream, fetches: list[Fetch], plan: StreamPlan
+    ) -> None:
+        reception, error = self._reception, None
         try:
-            self._receive_chunk(scheduler, fetch, stream)
-        except Exception as error:
-            with self._pool.lock:
-                reception.resent_bytes += stream.handle.received_bytes
-                if not self.is_running or fetch.is_obsolete:
-                    scheduler.discard_fetch(fetch)
-                elif isinstance(error, EvaluationError):
-                    scheduler.discard_fetch(fetch)
-                    reception.evaluation_error = error
-                    self._end_job()
-                elif isinstance(error, SenderBusyError):
-                    delay_seconds = self._pool.scale_delay(error.retry_seconds)
-                    scheduler.defer_fetch(fetch, time.monotonic() + delay_seconds)
-                    reception.fault = reception.fault or f"{_describe_fetch(fetch)}: {error}"
-                else:
-                    scheduler.fail_fetch(fetch, time.monotonic())
-                    self._record_failed_fetch(scheduler, fetch, stream, error)
+            self._receive_chunks(scheduler, stream, fetches, plan)
+        except Exception as raised:
+            error = raised
         with self._pool.lock:
-            self._release_stream(self._streams.pop(fetch))
-            byte_count, start_time = stream.handle.received_bytes, stream.activity.start_time
-            reception.times.record_request(fetch.holder, byte_count, start_time, time.monotonic())
+            now, start_time = time.monotonic(), stream.activity.start_time
+            byte_count = stream.handle.received_bytes
+            reception.resent_bytes += stream.unsealed_bytes
+            if error is None:
+                self._hedge_policy.record_completion(byte_count, now - start_time)
+            elif stream.fetches and not (stream.handle.is_aborted or stream.is_obsolete):
+                self._record_error(scheduler, stream, error, now)
+            for fetch in reversed(stream.fetches.values()):
+                scheduler.discard_fetch(fetch)
+            self._release_stream(self._streams.pop(stream.first.request_key))
+            reception.times.record_request(stream.first.holder, byte_count, start_time, now)
             self._end_if_received(scheduler)
+        if stream.claims:
+            stream.claims.close()
+
+    def _record_error(
+        self, scheduler: ChunkScheduler, stream: _Stream, error: Exception, now: float
+    ) -> None:
+        """Remove from the stream the fetches that the error may be due to."""
+        reception, fetch = self._reception, stream.fetches.pop(min(stream.fetches))
+        prefix = f"{_describe_fetch(fetch)}: "
+        if isinstance(error, EvaluationError):
+            scheduler.discard_fetch(fetch)
+            reception.evaluation_error = error
+            return self._end_job()
+        if isinstance(error, SenderBusyError):
+            scheduler.defer_fetch(fetch, now + self._pool.scale_delay(error.retry_seconds))
+            reception.fault = reception.fault or f"{prefix}{error}"
+            return
+        scheduler.fail_fetch(fetch, now)
+        if isinstance(error, NodeUnreachableError) and scheduler.has_responsive_holders(fetch, now):
+            # The rows wait for another holder, so this failure is no outage.
+            reception.fault = f"{prefix}{error}"
+        else:
+            reception.record_fault(error, prefix)
+        if isinstance(error, CorruptDataError):
+            extra = {"transfer_id": reception.assignment.transfer_id}
+            logger.warning("a chunk failed verification: %s", reception.fault, extra=extra)
+            for task in fetch.tasks:
+                task.has_failed_verification = True
+        elif type(error) is DataUnavailableError:
+            # The holder refuses the whole request if it lacks any of its extents.
+            while stream.fetches:
+                scheduler.fail_fetch(stream.fetches.popitem()[1], now)
 
     def _end_if_received(self, scheduler: ChunkScheduler) -> None:
         is_buffering = any(each.buffered_row_count for each in self._progress.values())
         if not (scheduler.remaining_row_count or self._streams or is_buffering):
             self._end_job()
 
-    def _receive_chunk(self, scheduler: ChunkScheduler, fetch: Fetch, stream: _Stream) -> None:
-        if fetch.holder not in self._addresses:
-            raise DataUnavailableError(f"node {fetch.holder} has no known address")
+    def _receive_chunks(
+        self, scheduler: ChunkScheduler, stream: _Stream, fetches: list[Fetch], plan: StreamPlan
+    ) -> None:
+        if (address := self._addresses.get(stream.first.holder)) is None:
+            raise DataUnavailableError(f"node {stream.first.holder} has no known address")
         reception, context = self._reception, self._reception.context
-        pieces = [task.piece for task in fetch.tasks]
-        ranges, run_starts = tuple([p.rows for p in pieces]), tuple(map(list_run_starts, pieces))
-        start, counts = fetch.tasks[0].start, fetch.task_counts
-        # Each chunk has its own allocation, so late bytes never touch sealed rows.
-        allocations: list[Allocation] = []
-
-        def allocate_blocks(block_sizes: Words2D) -> BlockTable | None:
-            progress = self._progress.get(reception.ledger.find_stripe(start))
-            is_alone = progress is None or (
-                progress.unfetched_row_count == fetch.tasks[-1].stop - start
-                and not progress.buffered_row_count
-            )
-            may_wait = len(counts) == 1 and not is_alone
-            if self._is_grouped or (
-                may_wait and is_small(block_sizes, pieces, self.tuner.chunk_bytes)
-            ):
-                return None
-            allocation = context.store.allocate(reception.intent_id, block_sizes)
-            allocations.append(resources.enter_context(allocation))
-            return allocations[-1].table
-
-        is_link_bound = bool(stream.handle.receive_window_bytes)
-        options = ChunkOptions(
-            stream.compression, fetch.max_load, not self._is_grouped, is_link_bound
+        tasks = [task for fetch in fetches for task in fetch.tasks]
+        # A retry bypasses the wire codecs, so that a defect in them costs only time.
+        options = plan.build_options(not any(task.has_failed_verification for task in tasks))
+        options = replace(
+            options,
+            max_load=stream.first.max_load,
+            merges_pieces=not self._is_grouped,
+            assumes_no_cap=self._cap == math.inf and self.link.path.rate is not None,
         )
-        with ExitStack() as resources:
-            chunks = fetch_chunks(
+        request = ChunkRequest(
+            self.source.ticket,
+            tuple([task.piece.rows for task in tasks]),
+            options,
+            tuple([list_run_starts(task.piece) for task in tasks]),
+            tuple([len(fetch.tasks) for fetch in fetches]),
+        )
+        sizes = [fetch.stored_bytes for fetch in fetches]
+        min_sizes = [self._compute_min_stored_bytes(fetch, plan) for fetch in fetches]
+        if len(fetches) > 1:
+            stream.claims = ChunkClaims(len(fetches))
+        # Each stream has its own memory, so late bytes never touch sealed rows.
+        with Landing(context.store, reception.intent_id, sizes, min_sizes) as landing:
+            fetch_chunks(
                 context.rpc,
-                self._addresses[fetch.holder],
-                ChunkRequest(self.source.ticket, ranges, options, run_starts, counts),
-                allocate=allocate_blocks,
+                address,
+                request,
                 handle=stream.handle,
-                clock=self.tuner.clock,
-                record_header=partial(self._record_header, scheduler, fetch, stream),
-                bulk=context.bulk.select_for(sum(piece.stored_bytes for piece in pieces)),
+                link=self.link,
+                landing=landing,
+                claims=stream.claims,
+                record_header=partial(self._record_header, scheduler, stream),
+                consume_chunks=partial(self._keep_chunks, scheduler, stream, plan),
+                bulk=context.bulk.select_for(sum(sizes)),
             )
-            entry_lists = []
-            for chunk, (a, b) in zip(chunks, pairwise(accumulate(counts, initial=0)), strict=True):
-                spans = resolve_spans(pieces[a:b], chunk.header.content.spans)
-                self.tuner.record_chunk(chunk.sample)
-                context.traffic.record_received(self.source.cluster, chunk.sample.wire_bytes)
-                if allocations:
-                    entry_lists.append(build_entries(fetch.tasks[a].start, chunk, spans))
-            with reception.ledger.lock:
+
+    def _compute_min_stored_bytes(self, fetch: Fetch, plan: StreamPlan) -> float:
+        if self._is_grouped:
+            return math.inf
+        start, stop = fetch.tasks[0].start, fetch.tasks[-1].stop
+        progress = self._progress.get(self._reception.ledger.find_stripe(start))
+        is_alone = progress is None or (
+            progress.unfetched_row_count == stop - start and not progress.buffered_row_count
+        )
+        pieces = [task.piece for task in fetch.tasks]
+        return 0 if is_alone else compute_min_stored_bytes(pieces, plan.chunk_bytes)
+
+    def _keep_chunks(
+        self, scheduler: ChunkScheduler, stream: _Stream, plan: StreamPlan, chunks: list[Chunk]
+    ) -> None:
+        """Seal each chunk, or keep it for a merge."""
+        reception, ledger = self._reception, self._reception.ledger
+        wire_bytes = sum([chunk.sample.wire_bytes for chunk in chunks])
+        reception.context.traffic.record_received(self.source.cluster, wire_bytes)
+        for chunk in chunks:
+            fetch = stream.fetches[chunk.index]
+            spans = resolve_spans([task.piece for task in fetch.tasks], chunk.header.content.spans)
+            entries = build_entries(fetch.tasks[0].start, chunk, spans) if chunk.allocation else []
+            with ledger.lock:
                 self._require_needed(fetch)
-                reception.ledger.seal_chunks(allocations, entry_lists)
+                if chunk.allocation:
+                    ledger.seal_chunks([chunk.allocation], [entries])
                 with self._pool.lock:
-                    self._complete_fetch(scheduler, fetch, chunk, None if allocations else spans)
-                    self._record_chunks(chunks, fetch, stream)
+                    del stream.fetches[chunk.index]
+                    self._complete_fetch(scheduler, fetch, chunk, spans, plan.chunk_bytes)
+                    self._record_chunk(chunk, fetch, stream)
+                    if self._steps:
+                        self._pool.start_steps()
 
     def _complete_fetch(
-        self, scheduler: ChunkScheduler, fetch: Fetch, chunk: Chunk, spans: list[Span] | None
+        self,
+        scheduler: ChunkScheduler,
+        fetch: Fetch,
+        chunk: Chunk,
+        spans: list[Span],
+        chunk_bytes: int,
     ) -> None:
-        """`spans` is set for a single chunk that is not sealed. Queue the merges that are due."""
+        """Queue the merges that are due."""
         start, row_count = fetch.tasks[0].start, fetch.tasks[-1].stop - fetch.tasks[0].start
         progress = self._progress[self._reception.ledger.find_stripe(start)]
         progress.unfetched_row_count -= row_count
-        if spans is not None:
+        if chunk.is_private:
             progress.buffered_row_count += row_count
             progress.buffered_wire_bytes += chunk.sample.wire_bytes
         merges: list[Group | ChunkRun] = []
         if isinstance(scheduler, GroupScheduler):
-            merges += filter(None, [scheduler.add_chunk(fetch, chunk, spans or [])])
+            merges += filter(None, [scheduler.add_chunk(fetch, chunk, spans)])
         else:
             scheduler.complete_fetch(fetch)
-            if spans is not None:
-                pieces, chunk_bytes = [task.piece for task in fetch.tasks], self.tuner.chunk_bytes
+            if chunk.is_private:
+                pieces = [task.piece for task in fetch.tasks]
                 merges += progress.merger.add_chunk(start, pieces, chunk, spans, chunk_bytes)
             merges += [] if progress.unfetched_row_count else progress.merger.pop_runs()
         self._steps += [partial(self._seal_merge, scheduler, each) for each in merges]
@@ -446,7 +561,7 @@ class PullJob(FetchJob):
         reception = self._reception
         start = merge.tasks[0].start if isinstance(merge, Group) else merge.start
         with LazyAllocation(reception.context.store, reception.intent_id) as target:
-            chunk, spans = merge.merge_chunks(target)
+            chunk, spans = merge.merge_chunks(target, reception.context.bulk)
             entries = build_entries(start, chunk, spans)
             with reception.ledger.lock:
                 progress = self._progress.get(reception.ledger.find_stripe(start))
@@ -461,17 +576,18 @@ class PullJob(FetchJob):
                     self._end_if_received(scheduler)
 
     def _record_header(
-        self, scheduler: ChunkScheduler, fetch: Fetch, stream: _Stream, header: StreamHeader
+        self, scheduler: ChunkScheduler, stream: _Stream, header: StreamHeader
     ) -> None:
-        max_bytes_per_second = header.bytes_per_second or math.inf
-        self.tuner.max_bytes_per_second = max_bytes_per_second * len(self.source.sources)
+        self._cap = (header.bytes_per_second or math.inf) * len(self.source.sources)
         with self._pool.lock:
             now, limit_seconds = time.monotonic(), self._reception.times.limit_seconds
             self._pool.record_response(self)
-            scheduler.record_load(fetch, header.load, now)
+            scheduler.record_load(stream.first, header.load, now)
             if header.throttle_seconds:
                 limit_seconds["cap"] += header.throttle_seconds
-            if header.retry_seconds is not None:
+            if header.retry_seconds is None:
+                limit_seconds["queue"] += header.queue_seconds
+            else:
                 seconds = now - stream.activity.start_time + header.retry_seconds
                 limit_seconds["cap" if header.is_throttled else "queue"] += seconds
                 self._reception.record_deferral(now)
@@ -480,39 +596,19 @@ class PullJob(FetchJob):
         self.stream_count -= stream.is_counted
         stream.is_counted = False
 
-    def _record_chunks(self, chunks: Sequence[Chunk], fetch: Fetch, stream: _Stream) -> None:
-        reception, wire_bytes = self._reception, stream.handle.received_bytes
+    def _record_chunk(self, chunk: Chunk, fetch: Fetch, stream: _Stream) -> None:
+        reception, sample = self._reception, chunk.sample
         reception.record_seal()
-        reception.sender_bytes[fetch.holder] += wire_bytes
+        stream.kept_bytes += sample.wire_bytes
+        reception.sender_bytes[fetch.holder] += sample.wire_bytes
         self._received_row_count += fetch.tasks[-1].stop - fetch.tasks[0].start
-        self._received_bytes += wire_bytes
+        self._received_bytes += sample.wire_bytes
         seconds = reception.times.limit_seconds
-        for sample in (chunk.sample for chunk in chunks):
-            seconds["queue"] += sample.queue_seconds
-            seconds["sender_cpu"] += sample.sender_seconds
-            seconds["link"] += max(0.0, sample.receive_seconds - sample.receive_cpu_seconds)
-            seconds["receiver_cpu"] += sample.receiver_seconds + sample.receive_cpu_seconds
-        duration = time.monotonic() - stream.activity.start_time
-        self._hedge_policy.record_completion(wire_bytes, duration)
+        seconds["sender_cpu"] += sample.sender_seconds
+        seconds["link"] += sample.link_seconds
+        seconds["receiver_cpu"] += sample.receiver_seconds
         for duplicate in {other for task in fetch.tasks for other in task.fetches}:
-            self._streams[duplicate].handle.abort()
-
-    def _record_failed_fetch(
-        self, scheduler: ChunkScheduler, fetch: Fetch, stream: _Stream, error: Exception
-    ) -> None:
-        reception, prefix, now = self._reception, f"{_describe_fetch(fetch)}: ", time.monotonic()
-        if isinstance(error, NodeUnreachableError) and scheduler.has_responsive_holders(fetch, now):
-            # The rows wait for another holder, so this failure is no outage.
-            reception.fault = f"{prefix}{error}"
-        else:
-            reception.record_fault(error, prefix)
-        if isinstance(error, CorruptDataError):
-            extra = {"transfer_id": reception.assignment.transfer_id}
-            logger.warning("a chunk failed verification: %s", reception.fault, extra=extra)
-            for task in fetch.tasks:
-                task.has_failed_verification = True
-        elif stream.handle.received_bytes:
-            self.tuner.record_interruption()
+            self._streams[duplicate.request_key].handle.abort()
 
 
 def _clip_ranges(ranges: Sequence[Range], start: int, stop: int) -> list[Range]:

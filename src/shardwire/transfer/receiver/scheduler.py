@@ -1,24 +1,28 @@
 """Decides which rows a receiver requests next, and from which holder. It does no I/O.
 
 Every holder of an extent yields the same rows, so failover, hedging and resume are one
-operation: a task becomes pending again and another holder takes it.
+operation: a task becomes pending again and another holder takes it. So is work stealing.
+
+A fetch is one chunk. A request begins with one fetch, and is extended to an equal share of the
+remaining rows, so that a pull on a fast link needs about one request for each stream.
 """
 
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import chain, pairwise
+from itertools import pairwise
 from operator import itemgetter
 
 from shardwire.scan.chunks import (
+    COALESCED_BYTES,
     MAX_CHUNK_LOGICAL_BYTES,
     MAX_CHUNK_RANGE_COUNT,
     MAX_STREAM_CHUNK_COUNT,
+    MAX_STREAM_RANGE_COUNT,
 )
 from shardwire.scan.messages import Piece
-from shardwire.scan.pieces import get_piece_row_count
-from shardwire.scan.tuning import COALESCED_BYTES
+from shardwire.scan.pieces import get_piece_row_count, get_source_row_count
 
 RETRY_SECONDS = 0.2
 _SUSPICION_SECONDS = 10.0
@@ -29,16 +33,16 @@ _LOAD_HALF_LIFE_SECONDS = 0.5
 _SLOW_HOLDER_LOAD = 32
 # A request waits at a holder unless that costs this many times as much as the next best one.
 _LOAD_TOLERANCE = 2
-# Of this many requests, one is in a kernel.
-_STREAMS_PER_CORE = 3
 # A run of second copies needs a request and often a handshake of its own, and cuts the owner's
 # chunks. That costs as much as sending this many bytes, or fewer if the owners are the bottleneck.
 _RUN_COST_BYTES = COALESCED_BYTES
 _SENDER_BOUND_RUN_COST_BYTES = 128 << 10
 # In that case, several receivers share each owner.
 _SENDER_BOUND_OWNER_COST = 4.0
-# This fills an extent. A larger request has several chunks, which share its cost to the workers.
-_MAX_CHUNK_BYTES = 16 << 20
+# A chunk shrinks to its stream's share, but to no less than one of these: the stored bytes, or the
+# rows that its sender reads. A very sparse slice thus uses all cores too.
+_MIN_CHUNK_BYTES = COALESCED_BYTES // 3
+_MIN_SOURCE_ROW_COUNT = 1 << 20
 # A split repeats a piece's fixed bytes. A reservation has 1/32 more than the pieces need for that.
 _SPLIT_BYTES_PER_FIXED_BYTE = 32
 
@@ -67,15 +71,19 @@ class Task:
 
 @dataclass(eq=False)
 class Fetch:
-    """One request: consecutive tasks from one holder."""
+    """One chunk: consecutive tasks from one holder."""
 
     holder: int
     tasks: list[Task]
     # Above this load, another holder is the better choice.
     max_load: float
-    # The number of tasks in each chunk.
-    task_counts: tuple[int, ...]
+    # The same for all fetches of one request.
+    request_key: object = field(default_factory=object)
     is_hedged: bool = False
+
+    @property
+    def stored_bytes(self) -> int:
+        return sum([task.piece.stored_bytes for task in self.tasks])
 
     @property
     def is_obsolete(self) -> bool:
@@ -86,7 +94,8 @@ class Fetch:
 @dataclass
 class _Holder:
     node: int
-    fetch_count: int = 0
+    # The number of fetches of each open request.
+    requests: Counter[object] = field(default_factory=Counter)
     suspect_until: float = -math.inf
     retry_time: float = -math.inf
     # The holder's requests from other parts, when it last replied.
@@ -96,7 +105,7 @@ class _Holder:
     def estimate_load(self, now: float, typical_load: float = 0.0) -> int:
         """An old report decays to typical_load, so that a holder that has become idle is asked."""
         weight = _get_report_weight(now - self.report_time)
-        return self.fetch_count + round(weight * self.reported_load + (1 - weight) * typical_load)
+        return len(self.requests) + round(weight * self.reported_load + (1 - weight) * typical_load)
 
 
 def _get_report_weight(age_seconds: float) -> float:
@@ -166,7 +175,8 @@ class ChunkScheduler:
     ) -> None:
         """is_sender_bound says that the owners' links alone cannot fill the receivers' links."""
         self.remaining_row_count = sum(task.stop - task.start for task in tasks)
-        self._pending_bytes = 0
+        self._remaining_bytes = sum(task.piece.stored_bytes for task in tasks)
+        self.pending_bytes = 0
         self._tasks = list(tasks)
         # The mean of recent reports from senders of second copies, and the last one's time.
         self._typical_load, self._typical_load_time = 0.0, now
@@ -191,6 +201,7 @@ class ChunkScheduler:
                 queue.contended_cost += runs_per_byte * _SENDER_BOUND_RUN_COST_BYTES
             elif is_sender_bound and is_scattered:
                 queue.cost = queue.contended_cost = _SENDER_BOUND_OWNER_COST
+        self.holder_count = len(self._holders)
         for node in self._holders.keys() & suspects:
             self._holders[node].suspect_until = now + _SUSPICION_SECONDS
 
@@ -210,26 +221,39 @@ class ChunkScheduler:
             if other_tier == tier and other.holder is not queue.holder:
                 max_load = min(max_load, _LOAD_TOLERANCE * other_cost / load_factor)
         first = (queue.tasks or queue.duplicates).popleft()
-        if not first.fetches:
-            self._split_task(first, chunk_bytes)
-        # The last chunks shrink, so that all streams finish together.
-        share_bytes = _STREAMS_PER_CORE * self._pending_bytes // stream_count
-        full_bytes = min(max(stream_count << 20, COALESCED_BYTES), _MAX_CHUNK_BYTES)
-        max_bytes = min(chunk_bytes, max(share_bytes, full_bytes // 3), full_bytes)
-        node = queue.holder.node
-        chunk_count = round(min(chunk_bytes, self._pending_bytes / stream_count) / max_bytes)
-        chunks = _list_chunks(first, node, max_bytes, self._limit_chunk_count(chunk_count))
-        fetch = Fetch(node, list(chain.from_iterable(chunks)), max_load, tuple(map(len, chunks)))
-        queue.holder.fetch_count += 1
-        for task in fetch.tasks:
-            task.fetches.append(fetch)
-            self._add_backlog(task, -1)
-        return fetch
+        fetch = Fetch(queue.holder.node, [], max_load)
+        return self._take_tasks(fetch, first, chunk_bytes, self._remaining_bytes / stream_count)
+
+    def extend_request(
+        self, first: Fetch, chunk_bytes: int, stream_count: int, max_bytes: int
+    ) -> list[Fetch]:
+        """Return the further fetches of the request that `first` begins."""
+        fetches, node, range_count = [first], first.holder, len(first.tasks)
+        if first.tasks[0].has_failed or len(first.tasks[0].fetches) > 1:
+            return []
+        free_bytes = min(self._remaining_bytes / stream_count, max_bytes) - first.stored_bytes
+        while (
+            free_bytes > 0
+            and len(fetches) < MAX_STREAM_CHUNK_COUNT
+            and range_count <= MAX_STREAM_RANGE_COUNT - MAX_CHUNK_RANGE_COUNT
+        ):
+            task = fetches[-1].tasks[-1].successor
+            if task is None or not _can_take(task, node):
+                # Short runs of second copies would cut the owners' chunks.
+                queue = self._queues.get((node, True))
+                task = queue.peek_task() if queue else None
+            if task is None or task.has_failed or task.fetches:
+                break
+            fetch = Fetch(node, [], first.max_load, first.request_key)
+            fetches.append(self._take_tasks(fetch, task, chunk_bytes, free_bytes))
+            free_bytes -= fetch.stored_bytes
+            range_count += len(fetch.tasks)
+        return fetches[1:]
 
     def record_load(self, fetch: Fetch, load: int, now: float) -> None:
         """Record the number of other requests that the holder had when it replied."""
         holder = self._holders[fetch.holder]
-        holder.reported_load, holder.report_time = max(0, load + 1 - holder.fetch_count), now
+        holder.reported_load, holder.report_time = max(0, load + 1 - len(holder.requests)), now
         if fetch.holder != fetch.tasks[0].piece.holders[0]:
             self._typical_load = (self._typical_load + holder.reported_load) / 2
             self._typical_load_time = now
@@ -281,15 +305,28 @@ class ChunkScheduler:
         """Forget a fetch that has ended, without blaming its holder."""
         self._release_tasks(fetch)
         holder = self._holders[fetch.holder]
-        holder.fetch_count -= 1
+        holder.requests[fetch.request_key] -= 1
+        if not holder.requests[fetch.request_key]:
+            del holder.requests[fetch.request_key]
         for task in fetch.tasks:
             task.fetches.remove(fetch)
             if not task.is_sealed:
                 # At the back, so that an extent which this holder lacks cannot block the others.
                 self._queues[holder.node, holder.node == task.piece.holders[0]].tasks.append(task)
 
-    def _limit_chunk_count(self, chunk_count: int) -> int:
-        return min(chunk_count, MAX_STREAM_CHUNK_COUNT)
+    def _take_tasks(self, fetch: Fetch, first: Task, chunk_bytes: int, share_bytes: float) -> Fetch:
+        if not first.fetches:
+            self._split_task(first, chunk_bytes)
+        source_share = get_source_row_count(first.piece) / _MIN_SOURCE_ROW_COUNT
+        min_bytes = first.piece.stored_bytes / source_share if source_share else math.inf
+        share_bytes = max(share_bytes, min(min_bytes, _MIN_CHUNK_BYTES))
+        max_bytes = min(chunk_bytes, COALESCED_BYTES)
+        fetch.tasks = _coalesce_tasks(first, fetch.holder, max_bytes, share_bytes)
+        self._holders[fetch.holder].requests[fetch.request_key] += 1
+        for task in fetch.tasks:
+            task.fetches.append(fetch)
+            self._add_backlog(task, -1)
+        return fetch
 
     def _finish_tasks(self, tasks: Iterable[Task]) -> None:
         for task in tasks:
@@ -297,6 +334,7 @@ class ChunkScheduler:
                 self._add_backlog(task, -1)
             task.is_sealed = True
             self.remaining_row_count -= task.stop - task.start
+            self._remaining_bytes -= task.piece.stored_bytes
 
     def _release_tasks(self, fetch: Fetch) -> None:
         if fetch.is_hedged:
@@ -314,7 +352,7 @@ class ChunkScheduler:
         for (_, is_owner), queue in self._queues.items():
             holder = queue.holder
             is_suspect = now < holder.suspect_until
-            if now < holder.retry_time or (is_suspect and holder.fetch_count):
+            if now < holder.retry_time or (is_suspect and holder.requests):
                 continue
             if task := queue.peek_task():
                 # Rounding leaves the choice among similar costs to the backlog.
@@ -335,7 +373,7 @@ class ChunkScheduler:
             queue.tasks.appendleft(task)
 
     def _add_backlog(self, task: Task, sign: int) -> None:
-        self._pending_bytes += sign * task.piece.stored_bytes
+        self.pending_bytes += sign * task.piece.stored_bytes
         for queue in self._list_queues(task):
             queue.backlog_bytes += sign * task.piece.stored_bytes
 
@@ -365,26 +403,12 @@ def _can_take(task: Task, node: int) -> bool:
     )
 
 
-def _list_chunks(first: Task, node: int, chunk_bytes: int, max_count: int) -> list[list[Task]]:
-    """Add further chunks while they are full. A small one is requested alone, to be merged."""
-    chunks = [_coalesce_tasks(first, node, chunk_bytes)]
-    while len(chunks) < max_count and not (first.has_failed or first.fetches):
-        task = chunks[-1][-1].successor
-        if task is None or task.has_failed or task.fetches or not _can_take(task, node):
-            break
-        tasks = _coalesce_tasks(task, node, chunk_bytes)
-        sizes = (sum(each.piece.stored_bytes for each in chunk) for chunk in (chunks[-1], tasks))
-        if min(sizes) < chunk_bytes // 3:
-            break
-        chunks.append(tasks)
-    return chunks
-
-
-def _coalesce_tasks(first: Task, node: int, chunk_bytes: int) -> list[Task]:
+def _coalesce_tasks(first: Task, node: int, chunk_bytes: int, share_bytes: float) -> list[Task]:
+    """Stay below chunk_bytes, and stop once share_bytes is reached."""
     tasks = [first]
     stored_bytes, logical_bytes = first.piece.stored_bytes, first.piece.logical_bytes
     while len(tasks) < MAX_CHUNK_RANGE_COUNT and (task := tasks[-1].successor):
-        if first.has_failed or task.has_failed:
+        if first.has_failed or task.has_failed or stored_bytes >= share_bytes:
             break
         stored_bytes += task.piece.stored_bytes
         logical_bytes += task.piece.logical_bytes

@@ -1,0 +1,110 @@
+import math
+
+import pytest
+
+from shardwire.encoding import MAX_EFFORT
+from shardwire.scan.link import Link, Path, plan_streams
+
+
+def receive_payloads(link, rate, start_time, seconds, stream_count=1):
+    """Each stream reports its share of the link every 0.1 s. Return the end time."""
+    for step in range(1, round(seconds * 10) + 1):
+        for _ in range(stream_count):
+            link.record_payload(int(rate / 10 / stream_count), 0.1, start_time + step / 10)
+    return start_time + seconds
+
+
+def test_unknown_link_gets_one_small_compressed_chunk():
+    plan = Link(64).plan
+    assert (plan.stream_count, plan.request_bytes, plan.compression.effort) == (1, 0, MAX_EFFORT)
+    assert plan.chunk_bytes < 1 << 20
+    assert plan.window_bytes < 64 << 10
+
+
+def test_one_fast_chunk_opens_a_stream_for_each_core():
+    link = Link(16)
+    link.record_payload(300_000, 0.0003, 1)
+    assert link.plan.stream_count >= link.plan.sender_stream_count >= 16
+    assert link.plan.window_bytes is None
+    assert link.plan.compression.is_adaptive
+
+
+@pytest.mark.parametrize("stream_count", [1, 3, 40])
+@pytest.mark.parametrize(("old_rate", "new_rate"), [(2e9, 6e6), (6e6, 2e9), (6e6, 3e5)])
+def test_estimate_follows_a_changed_link(old_rate, new_rate, stream_count):
+    link = Link(2)
+    end_time = receive_payloads(link, old_rate, 0, 1)
+    receive_payloads(link, new_rate, end_time + 100, 1, stream_count)
+    assert 0.6 * new_rate < link.path.rate < 1.5 * new_rate
+
+
+def test_paused_sender_does_not_make_the_link_slow():
+    link = Link(2)
+    end_time = receive_payloads(link, 1e9, 0, 3)
+    link.record_payload(100, 2.5, end_time)
+    assert link.path.rate > 5e8
+
+
+def test_bytes_from_a_socket_buffer_do_not_make_the_link_fast():
+    link = Link(2)
+    end_time = receive_payloads(link, 6e6, 0, 0.9)
+    link.record_payload(400_000, 0.0001, end_time)
+    assert link.plan.window_bytes is not None
+
+
+def test_small_chunks_add_streams_until_the_link_is_measured():
+    link = Link(2)
+    for _ in range(100):
+        link.record_untimed_chunk()
+    assert link.plan.stream_count == 8
+    receive_payloads(link, 6e6, 0, 1)
+    link.record_untimed_chunk()
+    assert link.plan.stream_count == 3
+
+
+def test_streams_grow_with_the_cores_that_the_link_needs():
+    assert plan_streams(Path(64, rate=3e9)).stream_count > 64
+    assert plan_streams(Path(2, rate=3e9)).stream_count <= 8
+    assert plan_streams(Path(64, rate=6e6)).stream_count <= 3
+
+
+def test_window_covers_the_round_trip_without_filling_queues():
+    path = Path(2, rate=25e6, stream_rate=12e6)
+    assert plan_streams(path).window_bytes < 25e6 * 0.01
+    assert plan_streams(path._replace(round_trip_seconds=0.04)).window_bytes > 25e6 * 0.04
+
+
+def test_long_path_gets_more_streams_only_if_it_is_fast():
+    fast, slow = (plan_streams(Path(2, rate=rate, round_trip_seconds=0.04)) for rate in (1e9, 6e6))
+    assert slow.stream_count <= 3 < 24 <= min(fast.stream_count, fast.sender_stream_count)
+
+
+def test_congested_sender_is_not_mistaken_for_a_distant_one():
+    link = Link(2)
+    for seconds in (0.0001, 0.04):
+        link.record_sender(2, seconds)
+    receive_payloads(link, 1e6, 0, 1)
+    assert link.plan.window_bytes < 20_000
+
+    link.forget_round_trip()
+    link.record_sender(2, 0.04)
+    assert link.plan.window_bytes > 100_000
+
+
+def test_slow_link_has_few_unsealed_bytes():
+    plan = plan_streams(Path(2, rate=1.25e6))
+    assert plan.stream_count * plan.chunk_bytes <= 2 * 1.25e6
+    assert not plan.request_bytes
+
+
+@pytest.mark.parametrize(
+    ("rate", "cap", "expected"),
+    [(1e9, math.inf, (0, True)), (6e6, math.inf, (4, False)), (2e9, 1e8, (4, False))],
+)
+def test_senders_adapt_only_on_a_fast_link_without_a_cap(rate, cap, expected):
+    compression = plan_streams(Path(2, rate=rate), cap).compression
+    assert (compression.effort, compression.is_adaptive) == expected
+
+
+def test_high_cap_does_not_make_the_cores_the_limit():
+    assert plan_streams(Path(2, rate=3e9), 2e9).compression.effort == 0
