@@ -82,6 +82,14 @@ class Shard(Struct, frozen=True, array_like=True):
         return hash((self.node, self.manifest_id))
 
 
+class Ordering(Struct, frozen=True, array_like=True):
+    """The field IDs by which a version is partitioned and sorted. See shardwire.arrays.ordering."""
+
+    partition_by: tuple[str, ...] = ()
+    # Each with whether it is descending.
+    sort_by: tuple[tuple[str, bool], ...] = ()
+
+
 class Version(Struct, frozen=True, kw_only=True):
     """One immutable state of an array. Repair changes `shards` but never the rows."""
 
@@ -95,7 +103,8 @@ class Version(Struct, frozen=True, kw_only=True):
     # The transfer whose pinned source snapshot still serves as the second copy.
     pending_transfer: str | None = None
     # The row count of each shard that a pending transfer published. If it then loses a receiver,
-    # it splits that shard over other nodes. Empty for versions whose shards cannot split.
+    # it splits that shard over other nodes. Empty for versions whose shards cannot split. A
+    # partitioned version keeps it up to date, because those shards are its partitions.
     published_row_counts: tuple[int, ...] = ()
     # The encoded PullRecord of the pull that created the array. Local changes keep it.
     pull: bytes = b""
@@ -103,6 +112,7 @@ class Version(Struct, frozen=True, kw_only=True):
     key_digest: str | None = None
     # The result of records.get_namespace before the first rename. Empty if there was none.
     namespace: str = ""
+    ordering: Ordering = Ordering()
 
     def list_published_shards(self) -> list[slice]:
         """Return the slice of `shards` behind each shard index that users see."""

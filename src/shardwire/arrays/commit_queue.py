@@ -27,11 +27,12 @@ from shardwire.arrays.commit import (
 )
 from shardwire.arrays.commit_claims import CommitClaims
 from shardwire.arrays.messages import MutationRequest, Receipt
+from shardwire.arrays.ordering import apply_change
 from shardwire.arrays.range_index import release_range_indexes
 from shardwire.context import ControlContext
 from shardwire.errors import ConflictError, InvalidRequestError
 from shardwire.futures import await_shielded
-from shardwire.model import Shard, Version, generate_id
+from shardwire.model import Ordering, Shard, Version, generate_id
 
 # Each change adds two writes to a transaction that can have 120.
 MAX_GROUP_SIZE = 48
@@ -54,6 +55,8 @@ class Change(NamedTuple):
     keeps_row_indices: bool = False
     # For an upsert, which is the only request of its change.
     inserted_row_count: int = 0
+    # The argument of ordering.apply_change, which matters only if rows are affected.
+    assigned_indices: frozenset[int] | None = None
 
 
 BuildChange = Callable[[Version, Sequence[Mutation]], Awaitable[Change]]
@@ -227,7 +230,7 @@ async def _build_successor(
     for entry in group:
         is_alone = entry.is_isolated or entry.request.if_version is not None
         batches[entry if is_alone else entry.build_change].append(entry)
-    shards, schema, row_counts = base.shards, base.schema, dict[str, int]()
+    current, row_counts = base, dict[str, int]()
     inserted_row_counts = {}
     for batch in batches.values():
         requests = [entry.request for entry in batch]
@@ -238,9 +241,8 @@ async def _build_successor(
             check_version(base.array, base, requests[0].if_version)
             if base.pending_transfer is not None:
                 raise CommitConflictError
-            current = replace(base, shards=shards, schema=schema)
             change = await batch[0].build_change(current, requests)
-            changed_schema = change.schema or schema
+            changed_schema = change.schema or current.schema
             if any(change.row_counts) and not change.keeps_row_indices:
                 changed_schema = release_range_indexes(current, changed_schema)
         except Exception as error:
@@ -248,14 +250,18 @@ async def _build_successor(
             if not row_counts:
                 _fail_batch(batch, error)
             break
-        shards, counts, schema = change.shards, change.row_counts, changed_schema
+        counts = change.row_counts
+        assigned = change.assigned_indices if any(counts) else ()
+        current = apply_change(current, change.shards, changed_schema, assigned)
         if change.member_revision is not None:
             member_revision = min(member_revision, change.member_revision)
         inserted_row_counts[requests[0].intent_id] = change.inserted_row_count
         row_counts.update(zip((request.intent_id for request in requests), counts, strict=True))
-    version = derive_version(base, shards, any(row_counts.values()))
-    if schema != base.schema:
-        version = replace(version, id=generate_id(), schema=schema)
+    version = derive_version(base, current.shards, any(row_counts.values()))
+    if current.schema != base.schema:
+        version = replace(version, id=generate_id(), schema=current.schema)
+    if version is not base and base.ordering != Ordering():
+        version = replace(current, id=version.id)
     return Successor(version, row_counts, member_revision, base.shards, inserted_row_counts)
 
 

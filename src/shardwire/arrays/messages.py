@@ -249,6 +249,8 @@ class ReadPlan(Struct, frozen=True, kw_only=True):
     shards: tuple[SignedShard, ...]
     # The shards whose bounds prove that the filter selects none of their rows.
     excluded_indices: frozenset[int]
+    # How many of `shards` each partition has. Empty unless they are a whole partitioned version.
+    partition_shard_counts: tuple[int, ...] = ()
     members: list[Member]
 
 

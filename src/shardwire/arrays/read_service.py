@@ -17,6 +17,7 @@ from shardwire.context import ControlContext
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions import compile_filter
 from shardwire.expressions.projection import resolve_projection
+from shardwire.manifest.partition_pruning import list_excluded_partitions
 from shardwire.manifest.pruning import list_excluded_shards
 from shardwire.model import Version
 from shardwire.rpc.endpoint import Caller, Empty
@@ -80,7 +81,7 @@ class ReadService:
         holders = {
             node
             for shard in version.shards[selected]
-            for node in shard.manifest_holders + shard.extent_holders
+            for node in (shard.node, *shard.manifest_holders, *shard.extent_holders)
         }
         start_row = sum(shard.row_count for shard in version.shards[: selected.start])
         row_count = sum(shard.row_count for shard in version.shards[selected])
@@ -91,15 +92,20 @@ class ReadService:
             subset,
             range(start_row, start_row + row_count),
         )
+        excluded = list_excluded_shards(version.shards[selected], row_filter, subset, start_row)
+        partition_indices = list_excluded_partitions(version, row_filter)
+        indices = enumerate(range(len(version.shards))[selected])
+        excluded |= {position for position, index in indices if index in partition_indices}
+        is_partitioned = request.shard_index is None and version.ordering.partition_by
+        slices = version.list_published_shards() if is_partitioned else []
         return messages.ReadPlan(
             version_id=version.id,
             ticket=context.signer.sign(ticket),
             schema=labeled_schema,
             start_row=start_row,
             shards=shards,
-            excluded_indices=list_excluded_shards(
-                version.shards[selected], row_filter, subset, start_row
-            ),
+            excluded_indices=excluded,
+            partition_shard_counts=tuple(each.stop - each.start for each in slices),
             members=[m for m in context.membership.list_members() if m.node in holders],
         )
 

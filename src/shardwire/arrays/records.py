@@ -175,7 +175,7 @@ async def list_versions(catalog: Catalog, includes_retired: bool = True) -> list
 def build_publish(state: ArrayState, version: Version) -> Transaction:
     """Make `version` current and retire its predecessor, if the array still has `state`."""
     version_key = get_version_key(version.array, version.id)
-    if version.pending_transfer:
+    if version.pending_transfer and not version.published_row_counts:
         version = replace(version, published_row_counts=tuple(s.row_count for s in version.shards))
     # Another node's parts are written again, so that recovery does not need that node's log.
     is_own = state.version is not None and state.version.id in _proposed_ids

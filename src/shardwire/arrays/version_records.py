@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from shardwire.catalog import Catalog, Entry, decode_record, encode_record
 from shardwire.catalog.serialization import encode_compressed_record
 from shardwire.errors import CorruptDataError
-from shardwire.model import Shard, Version
+from shardwire.model import Ordering, Shard, Version
 
 PART_PREFIX = "version-parts/"
 
@@ -63,6 +63,7 @@ class _Record(Struct, frozen=True, omit_defaults=True):
     pull: bytes = b""
     key_digest: str | None = None
     namespace: str = ""
+    ordering: Ordering = Ordering()
     parts: PartKeys | None = None
     # (index, start, stop) inserts base[start:stop] at that index of the version's shards.
     base_runs: tuple[tuple[int, int, int], ...] = ()
@@ -121,6 +122,7 @@ def encode_version(key: str, version: Version, existing: PartKeys | None) -> dic
         version.published_row_counts,
         key_digest=version.key_digest,
         namespace=version.namespace,
+        ordering=version.ordering,
     )
     schema_key = add_part(_Part(schema=version.schema, pull=version.pull))
     if existing is not None and existing.shards in _parts:
@@ -210,6 +212,7 @@ async def decode_version(catalog: Catalog, entry: Entry) -> Version | None:
         pull=pull,
         key_digest=record.key_digest,
         namespace=record.namespace,
+        ordering=record.ordering,
     )
 
 

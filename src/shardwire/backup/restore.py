@@ -142,11 +142,15 @@ async def _load_version(
     moves = messages.HolderMoves()
     if keeps_layout:
         moves = await plan_holder_moves(context, array, target.attempt_id, saved, nodes, replicas)
-    planned: Sequence[_PlannedShard] = (
-        [(shard.node, (ShardSection(shard, 0, shard.row_count),)) for shard in saved]
-        if keeps_layout
-        else divide_shards(saved, nodes)
-    )
+    keeps_shards = keeps_layout or bool(record.version.ordering.partition_by)
+    owners = [shard.node for shard in saved]
+    if keeps_shards and not keeps_layout:
+        # The owner follows from the partition's index, so colocated arrays stay colocated.
+        for index, indices in enumerate(record.version.list_published_shards()):
+            owners[indices] = [nodes[index % len(nodes)]] * len(owners[indices])
+    whole_sections = [(ShardSection(shard, 0, shard.row_count),) for shard in saved]
+    planned: Sequence[_PlannedShard] = list(zip(owners, whole_sections, strict=True))
+    planned = planned if keeps_shards else divide_shards(saved, nodes)
 
     async def load_shard(plan: _PlannedShard) -> StagedShard:
         owner = plan[0] if context.membership.get_member(plan[0]) else nodes[0]
@@ -172,7 +176,7 @@ async def _load_version(
         pull=copy_pull(record.version, version_id),
         replicas=replicas,
         pending_transfer=None,
-        published_row_counts=record.version.published_row_counts if keeps_layout else (),
+        published_row_counts=record.version.published_row_counts if keeps_shards else (),
     )
     try:
         ticket = build_node_ticket(context, version, intent_id)

@@ -87,6 +87,8 @@ def describe_array(arguments: argparse.Namespace) -> None:
         "logical_bytes": description.logical_bytes,
         "stored_bytes": description.stored_bytes,
         "replicas": description.replicas,
+        "partition_by": description.partition_by,
+        "sort_by": description.sort_by,
         "schema": [
             {"name": field.name, "type": str(field.type), "nullable": field.nullable}
             for field in description.schema

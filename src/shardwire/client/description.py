@@ -18,8 +18,8 @@ from shardwire.display import (
     format_bytes,
     format_losses,
 )
-from shardwire.model import get_original_id
-from shardwire.schema import deserialize_schema
+from shardwire.model import Ordering, get_original_id
+from shardwire.schema import deserialize_schema, get_field_id
 from shardwire.transfer.reuse.messages import PullRecord
 
 
@@ -70,6 +70,10 @@ class ArrayDescription(Displayable):
     unavailable_ranges: list[range]
     # None unless the array was pulled.
     source: SourceDescription | None
+    # Each is None unless a pull has arranged the rows so, and no change has undone that.
+    partition_by: list[str] | None = None
+    # A name is ascending, and (name, "descending") is not.
+    sort_by: list[str | tuple[str, str]] | None = None
 
     def list_sections(self) -> list[Section]:
         lines = [
@@ -82,6 +86,13 @@ class ArrayDescription(Displayable):
                 f"Pulled from {source.array} on {source.cluster} "
                 f"at {source.pulled_at:%Y-%m-%d %H:%M:%S} UTC"
             )
+        if self.partition_by:
+            lines.append(
+                f"Partitioned by {', '.join(self.partition_by)} into {len(self.shards):,} shards"
+            )
+        if self.sort_by:
+            keys = (key if isinstance(key, str) else " ".join(key) for key in self.sort_by)
+            lines.append(f"Sorted by {', '.join(keys)}")
         counts = (sum(map(len, each)) for each in (self.lost_ranges, self.unavailable_ranges))
         lines += format_losses(*counts).splitlines()[1:]
         shards = [
@@ -115,9 +126,15 @@ def _describe_source(pull: PullRecord) -> SourceDescription:
 
 def describe_version(version: DescribedVersion) -> ArrayDescription:
     offsets = [0, *accumulate(shard.row_count for shard in version.shards)]
+    schema, ordering = deserialize_schema(version.schema), version.ordering
+    names = {get_field_id(field): field.name for field in schema if ordering != Ordering()}
+    sort_by: list[str | tuple[str, str]] = [
+        (names[field_id], "descending") if is_descending else names[field_id]
+        for field_id, is_descending in ordering.sort_by
+    ]
     return ArrayDescription(
         name=version.array,
-        schema=hide_dictionaries(deserialize_schema(version.schema)),
+        schema=hide_dictionaries(schema),
         version=get_original_id(version.id),
         row_count=offsets[-1],
         logical_bytes=sum(shard.logical_bytes for shard in version.shards),
@@ -136,4 +153,6 @@ def describe_version(version: DescribedVersion) -> ArrayDescription:
         lost_ranges=list(starmap(range, version.lost_ranges)),
         unavailable_ranges=list(starmap(range, version.unavailable_ranges)),
         source=_describe_source(decode_record(version.pull, PullRecord)) if version.pull else None,
+        partition_by=[names[field_id] for field_id in ordering.partition_by] or None,
+        sort_by=sort_by or None,
     )

@@ -1,5 +1,6 @@
 """Divides a version into row ranges that one node stores, so that tasks can run beside them."""
 
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import accumulate, groupby, pairwise
@@ -10,7 +11,7 @@ from shardwire.client.parallel import map_parallel
 from shardwire.client.session import Session
 from shardwire.cluster.members import Member
 from shardwire.scan.fetch import list_pieces
-from shardwire.scan.messages import Piece, SignedShard
+from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count
 
 _LISTING_THREAD_COUNT = 8
@@ -20,7 +21,8 @@ _LISTING_THREAD_COUNT = 8
 class Partition:
     rows: range
     logical_bytes: int
-    # The nodes that store all of `rows`, and their hosts. A read asks the first.
+    # The nodes that store all of `rows`, and their hosts. A read asks the first. If the rows of a
+    # partitioned array's partition are scattered, this is the node that has most of them.
     nodes: list[int]
     hosts: list[str]
 
@@ -33,14 +35,40 @@ def list_partitions(
     addresses = {node: member.address for node, member in members.items()}
     suspects = {node for node, member in members.items() if not member.is_alive}
 
-    def divide_shard(task: tuple[SignedShard, int]) -> list[Partition]:
-        pieces = list_pieces(session.data, addresses, plan.ticket, task[0], suspects=suspects)
-        return list(divide_pieces(pieces, task[1], members, target_bytes))
+    def divide_shards(indices: tuple[int, int]) -> list[Partition]:
+        shards, start_row = plan.shards[slice(*indices)], start_rows[indices[0]]
+        pieces = [
+            piece
+            for shard in shards
+            for piece in list_pieces(session.data, addresses, plan.ticket, shard, suspects=suspects)
+        ]
+        if plan.partition_shard_counts:
+            return [join_pieces(pieces, start_row, members, shards[0].shard.node)]
+        return list(divide_pieces(pieces, start_row, members, target_bytes))
 
-    start_rows = accumulate((signed.shard.row_count for signed in plan.shards), initial=0)
-    tasks = zip(plan.shards, start_rows, strict=False)
-    parts = map_parallel(divide_shard, tasks, _LISTING_THREAD_COUNT)
+    start_rows = list(accumulate((signed.shard.row_count for signed in plan.shards), initial=0))
+    offsets = accumulate(plan.partition_shard_counts or [1] * len(plan.shards), initial=0)
+    parts = map_parallel(divide_shards, pairwise(offsets), _LISTING_THREAD_COUNT)
     return [partition for part in parts for partition in part]
+
+
+def join_pieces(
+    pieces: Sequence[Piece], start_row: int, members: Mapping[int, Member], owner: int
+) -> Partition:
+    """Describe one partition of a partitioned array. An empty one is on its owner."""
+    row_counts = Counter({owner: 0})
+    for piece in pieces:
+        row_counts.update(dict.fromkeys(piece.holders, get_piece_row_count(piece)))
+    known = [node for node, _ in row_counts.most_common() if node in members]
+    ranked = [node for node in known if members[node].is_alive] or known
+    row_count = sum(map(get_piece_row_count, pieces))
+    nodes = [node for node in ranked if row_counts[node] == row_count] or ranked[:1]
+    return Partition(
+        range(start_row, start_row + row_count),
+        sum(piece.logical_bytes for piece in pieces),
+        nodes,
+        list(dict.fromkeys(members[node].address.host for node in nodes)),
+    )
 
 
 def divide_pieces(

@@ -19,6 +19,8 @@ BOUND_DTYPE = np.dtype([("column", "<u2"), ("flags", "u1"), ("minimum", "<i8"), 
 SIGNED_RANGE, UNSIGNED_RANGE, FLOAT_RANGE, NO_NAN, NO_NULL, ONLY_NULL = (1 << i for i in range(6))
 # For a column of NaN and null, which has no other flag. Compaction rewrites extents without flags.
 MEASURED = 1 << 6
+# See shardwire.manifest.key_bounds.
+SORT_KEY = 1 << 7
 RANGE_DTYPES = {SIGNED_RANGE: "i8", UNSIGNED_RANGE: "u8", FLOAT_RANGE: "f8"}
 
 MAX_EXTENT_COLUMN_COUNT = 32
@@ -96,6 +98,7 @@ def update_bounds(bounds: bytes, blocks: Mapping[int, Block]) -> bytes:
             records[position] = np.frombuffer(
                 _encode_bounds({column: blocks[column]}), BOUND_DTYPE
             )[0]
+            records["flags"][position] |= flags & SORT_KEY
     return records.tobytes()
 
 

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from shardwire.manifest import pages
 from shardwire.manifest.bounds import BOUND_DTYPE, BoundRecords, merge_bounds
+from shardwire.manifest.key_bounds import Prefixes, select_string_bounds
 from shardwire.manifest.pages import MAX_PAGE_EXTENT_COUNT, NO_HOLDER, Page, build_pages
 from shardwire.model import Extent, Lineage, Shard
 
@@ -113,6 +114,11 @@ class Manifest(Sequence[Extent]):
         # NumPy concatenates structured arrays field by field, which is far slower.
         data = b"".join([page.get_bounds(column).tobytes() for page in self.pages])
         return np.frombuffer(data, BOUND_DTYPE)
+
+    def get_string_bounds(self, column: int) -> tuple[Prefixes, Prefixes]:
+        parts = [select_string_bounds(page.bounds, column) for page in self.pages]
+        lows, highs = map(np.concatenate, zip(*parts, strict=True))
+        return lows, highs
 
     def replace_extents(self, replacements: Mapping[int, Sequence[Extent]]) -> "Manifest":
         """Return a manifest in which any number of extents replace each given index."""

@@ -143,6 +143,7 @@ class MutationChange:
             shards=await assemble_shards(self._context, ticket, change.shards, [inserted]),
             row_counts=[change.row_counts[0] + inserted.row_count],
             keeps_row_indices=False,
+            assigned_indices=None,
             inserted_row_count=inserted.row_count,
         )
 

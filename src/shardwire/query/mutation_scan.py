@@ -13,7 +13,7 @@ from shardwire.arrays.commit_queue import Change
 from shardwire.arrays.mutations import build_node_ticket
 from shardwire.context import ControlContext
 from shardwire.limits import MAX_QUERY_LENGTH
-from shardwire.model import Shard, Version
+from shardwire.model import Ordering, Shard, Version
 from shardwire.query import messages
 from shardwire.query.dispatch import run_parser, scan_version
 from shardwire.query.extent_plan import ExtentPlan
@@ -58,7 +58,9 @@ async def match_appended_columns(
     request = messages.MutateRequest(
         append.array, append.intent_id, mutation, messages.MAX_TIMEOUT_SECONDS
     )
-    staged = replace(current, schema=append.ticket.schema, shards=append.shards)
+    staged = replace(
+        current, schema=append.ticket.schema, shards=append.shards, ordering=Ordering()
+    )
     change = await scan_for_change(context, staged, [request])
     return replace(append, shards=change.shards, block_schema=current.schema)
 
@@ -100,6 +102,9 @@ async def scan_mutation(
     schema = _serialize_next_schema(plan) if response.row_count or mutation.columns else None
     row_counts = response.step_row_counts or [response.row_count] * len(requests)
     change = Change(shards, row_counts, member_revision, schema, mutation.assignments is not None)
+    # A change of columns keeps their values.
+    assigned = frozenset[int]() if mutation.columns else plan.assigned_indices
+    change = change._replace(assigned_indices=assigned)
     return ScanResult(change, verified[-1] if response.inserted else None)
 
 

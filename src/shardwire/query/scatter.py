@@ -14,6 +14,7 @@ from shardwire.errors import (
     StatementTimeoutError,
 )
 from shardwire.expressions import Filter
+from shardwire.manifest.partition_pruning import list_excluded_partitions
 from shardwire.manifest.pruning import list_excluded_shards
 from shardwire.model import Version, generate_id
 from shardwire.query.messages import CANCEL_SCAN, CancelScanRequest, ShardAssignment
@@ -33,6 +34,7 @@ class Scatter:
         shards = version.shards
         start_rows = accumulate((shard.row_count for shard in shards), initial=0)
         excluded_indices = list_excluded_shards(shards, row_filter)
+        excluded_indices |= list_excluded_partitions(version, row_filter)
         # The shards that may have a matching row, by index in the version.
         self.assignments = {
             index: ShardAssignment(self.scan_id, version.array, shard, start_row)

@@ -13,6 +13,7 @@ from shardwire.arrays.layout import MAX_EXTENT_BYTES, MAX_EXTENT_ROWS
 from shardwire.catalog import decode_record
 from shardwire.maintenance.compaction.messages import RewrittenRun
 from shardwire.manifest import bounds
+from shardwire.manifest.key_bounds import inherit_key_bounds
 from shardwire.manifest.table import Manifest
 from shardwire.model import Extent, Shard, Version, get_original_id
 from shardwire.schema import deserialize_schema
@@ -193,6 +194,8 @@ def apply_rewrites(manifest: Manifest, rewrites: Sequence[RewrittenRun]) -> Mani
             if extent.id == ids[start]:
                 # Repair may have changed its holders.
                 extent = replace(manifest[start], bounds=extent.bounds)
+            sources = [each.bounds for each in manifest[start:stop]]
+            extent = replace(extent, bounds=inherit_key_bounds(extent.bounds, sources))
             replacements |= dict.fromkeys(range(start, stop), ())
             replacements[start] = [extent]
     return manifest.replace_extents(replacements) if replacements else manifest

@@ -230,4 +230,4 @@ async def _build_deletion(
 
     shards = await map_concurrently(remove_losses, version.shards, MAX_CONCURRENT_SHARDS)
     row_counts = [sum(shard.row_count for shard in each) for each in (version.shards, shards)]
-    return Change(tuple(shards), [row_counts[0] - row_counts[1]])
+    return Change(tuple(shards), [row_counts[0] - row_counts[1]], assigned_indices=frozenset())
