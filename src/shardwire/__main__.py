@@ -27,8 +27,9 @@ def run_process() -> NoReturn:
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
     from shardwire.cli.main import main
 
-    # OpenBLAS starts one thread per core on import.
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # OpenBLAS starts one thread per core on import. The command of `run` would inherit this.
+    if sys.argv[1:2] != ["run"]:
+        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     if sys.argv[1:2] in (["load"], ["export"]):
         sys.meta_path.insert(0, _UnusedModuleFinder())
         gc.set_threshold(_COLLECTION_THRESHOLD)

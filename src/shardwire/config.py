@@ -64,6 +64,8 @@ class PeerConfig(Struct, frozen=True, kw_only=True):
     initial_read_grants: tuple[str, ...] = ()
     # Grants belong to this ID, so another cluster with the same name does not inherit them.
     id: str = ""
+    # In a job cluster, the token that replaces this node's certificate in calls to the peer.
+    token_file: str | None = None
 
     def __post_init__(self) -> None:
         validate_name("cluster", self.cluster)
@@ -126,6 +128,10 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
         if cluster == self.cluster:
             return [self.address]
         return [parse_address(cluster, address) for address in self.get_peer(cluster).addresses]
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
 def parse_address(cluster: str, address: str) -> NodeAddress:

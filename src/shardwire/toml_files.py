@@ -34,6 +34,8 @@ def save_toml(path: str | Path, document: Struct) -> None:
 def _remove_nulls(value: Any) -> Any:
     if isinstance(value, dict):
         return {key: _remove_nulls(item) for key, item in value.items() if item is not None}
+    if isinstance(value, list | tuple):
+        return list(map(_remove_nulls, value))
     return value
 
 

@@ -13,7 +13,7 @@ LAYERS = [
     *("manifest", "scan", "arrays", "maintenance"),
     *("transfer", "query", "backup", "management", "monitoring"),
     *("node", "client", "dask", "polars"),
-    *("files", "flight_gateway", "local", "cli", "__init__", "__main__"),
+    *("files", "flight_gateway", "local", "jobs", "cli", "__init__", "__main__"),
 ]
 # A write replaces the copies that were lost while it was staged.
 EXCEPTIONS = {("arrays/assembly.py", "maintenance")}

@@ -95,7 +95,7 @@ class NodeCaller:
         return self._data.call(self._address, endpoint, request, timeout=TIMEOUT)[0]
 
     def get_page(self, path):
-        address, token = self._address, self._credentials.token
+        address, token = self._address, self._credentials.get_token(self._address.cluster)
         with closing(http.client.HTTPConnection(address.host, address.control_port)) as connection:
             connection.sock = open_tls_socket(address, address.control_port, self._credentials)
             headers = {"Authorization": f"Bearer {token}"} if token else {}

@@ -167,6 +167,8 @@ AUTHORIZED = [
     "query.select",
     "read_audit_log",
     "revoke_access",
+    "revoke_credential",
+    "release_job",
     "revoke_token",
     "source.describe",
     # Fuzzing runs these last, because they can change the array.
@@ -204,7 +206,7 @@ ANY_USER = [
     "source.list",
 ]
 # A cluster can release its own pins after it has lost its grant.
-ANY_PEER = ["arrays.list", "list_queue", "unpin_snapshot"]
+ANY_PEER = ["arrays.list", "authenticate", "list_queue", "unpin_snapshot"]
 ALL_NAMES = list(dict.fromkeys(NODE_ONLY + AUTHORIZED + ANY_USER + ANY_PEER))
 
 
@@ -258,6 +260,7 @@ def create_resources(mother, admin, array):
             "sql": sql,
             "schema": schema,
             "token_hash": "0" * 64,
+            "credential_id": "1-" + "0" * 16,
             "digest": "0" * 64 if endpoint.name.startswith("keys.") else b"digest",
             "version_id": read.version_id,
             "intent_id": write.intent.intent_id,

@@ -84,6 +84,8 @@ class Pin(Struct, frozen=True):
     slot_ttl: float = DEFAULT_SLOT_TTL_SECONDS
     # Set for a running query that pinned its version when collection may already have pruned it.
     may_lack_blocks: bool = False
+    # Each job of the holder's team has its own transfer IDs.
+    job_id: str = ""
 
     @property
     def retained_columns(self) -> ColumnSpecs | None:

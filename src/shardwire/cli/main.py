@@ -30,6 +30,7 @@ COMMAND_MODULES = (
     "backups",
     "cluster",
     "security",
+    "jobs",
 )
 
 EXIT_FAILURE = 1

@@ -60,6 +60,16 @@ class AdminCommands:
         request = _build_grant_request(permission, pattern, user, cluster)
         self._session.control.call(messages.REVOKE_ACCESS, request, is_mutation=True)
 
+    def revoke_credential(self, cluster: str, credential_id: str) -> None:
+        """Refuse the jobs that use one credential of the team `cluster`, also running ones."""
+        request = build_message(
+            messages.RevokeCredentialRequest,
+            request_id=generate_id(),
+            cluster=cluster,
+            credential_id=credential_id,
+        )
+        self._session.control.call(messages.REVOKE_CREDENTIAL, request, is_mutation=True)
+
     def list_principals(self) -> list[PrincipalInfo]:
         """Return all users and trusted clusters to a cluster admin, otherwise only the caller."""
         return self._session.control.call(messages.LIST_PRINCIPALS, Empty()).principals

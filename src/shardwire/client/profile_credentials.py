@@ -18,6 +18,9 @@ class ProfileCredentials:
         self._path = path
         self._modification_time = 0
 
+    def get_token(self, cluster: str) -> str | None:
+        return self.token
+
     def get_client_context(self, cluster: str) -> ssl.SSLContext:
         # The file may be half written, or absent on the host to which the client was pickled.
         with suppress(OSError, ShardwireError):

@@ -37,12 +37,12 @@ class CleanupProcess:
         )
 
     def register_session(self, session_id: int) -> None:
-        """Kill every process in the session `session_id`."""
-        self._register("session", str(session_id))
+        """Kill every process in the session, unless a new process has the leader's ID."""
+        self._register("session", _identify_process(session_id))
 
     def register_process(self, pid: int) -> None:
         """Kill the process, unless `pid` has been reused."""
-        self._register("process", f"{pid} {_read_start_time(pid)}")
+        self._register("process", _identify_process(pid))
 
     def register_namespace_prefix(self, prefix: str) -> None:
         """Delete every network namespace whose name starts with `prefix`."""
@@ -54,7 +54,8 @@ class CleanupProcess:
 
     def close(self) -> None:
         """Remove all registered resources and wait until they are gone."""
-        self._process.communicate(_END_OF_INPUT)
+        if self._process.returncode is None:
+            self._process.communicate(_END_OF_INPUT)
 
     def _register(self, kind: str, value: str) -> None:
         assert self._process.stdin is not None
@@ -86,13 +87,20 @@ def _read_stat_fields(pid: int) -> list[bytes]:
     return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
 
 
-def _read_start_time(pid: int) -> int:
-    return int(_read_stat_fields(pid)[19])
+def _identify_process(pid: int) -> str:
+    """Return the ID and the start time, or only the ID if the process has exited."""
+    try:
+        return f"{pid} {int(_read_stat_fields(pid)[19])}"
+    except OSError:
+        return str(pid)
 
 
 def _kill_processes(sessions: list[str], processes: list[str]) -> None:
+    leaders = {int(leader.split()[0]): leader for leader in sessions}
+    session_ids = {pid for pid in leaders if _identify_process(pid) in (leaders[pid], str(pid))}
+
     def is_registered(pid: int) -> bool:
-        return str(os.getsid(pid)) in sessions or f"{pid} {_read_start_time(pid)}" in processes
+        return os.getsid(pid) in session_ids or _identify_process(pid) in processes
 
     deadline = time.monotonic() + _EXIT_TIMEOUT_SECONDS
     while time.monotonic() < deadline:

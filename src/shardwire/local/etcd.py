@@ -50,6 +50,14 @@ def find_etcd() -> Path | None:
     return None if executable is None else Path(executable)
 
 
+def require_etcd() -> Path:
+    if (executable := find_etcd()) is None:
+        raise InvalidRequestError(
+            "etcd is not on PATH: install it, or run scripts/install-etcd.sh in a checkout"
+        )
+    return executable
+
+
 class EtcdMember:
     def __init__(self, command: list[str], directory: Path, endpoint: str, spawn: Spawn) -> None:
         self.endpoint = endpoint
@@ -99,11 +107,7 @@ class EtcdCluster:
         node_count: int = 1,
     ) -> None:
         """The members listen on `host`, inside the network namespace `namespace` if given."""
-        executable = find_etcd()
-        if executable is None:
-            raise InvalidRequestError(
-                "etcd is not on PATH: install it, or run scripts/install-etcd.sh in a checkout"
-            )
+        executable = require_etcd()
         directory = Path(directory).absolute()
         authority = ClusterAuthority.create("etcd", directory / "credentials")
         # The JSON gateway connects to its own member through the loopback address.

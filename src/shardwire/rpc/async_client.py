@@ -4,14 +4,14 @@ import asyncio
 import ssl
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from http import HTTPStatus
 
 from shardwire.errors import NodeUnreachableError, PermissionDeniedError, VersionMismatchError
 from shardwire.model import NodeAddress
 from shardwire.rpc import frames, http, protocol
 from shardwire.rpc.credentials import create_tls_context, get_server_name
-from shardwire.rpc.endpoint import Endpoint, Request, Response
+from shardwire.rpc.endpoint import Empty, Endpoint, Request, Response
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.rpc.resolver import resolve_host_async
 from shardwire.rpc.sockets import set_socket_options
@@ -48,6 +48,8 @@ class AsyncClient:
         deadline = asyncio.get_running_loop().time() + timeout
         path = protocol.get_endpoint_path(endpoint.name)
         headers = {protocol.TIMEOUT_HEADER: f"{timeout:.3f}"}
+        if token := self._credentials.get_token(address.cluster):
+            headers["Authorization"] = f"Bearer {token}"
         content = http.encode_request(path, protocol.encode_json(request), headers)
         try:
             status, body = await self._call_port(
@@ -141,6 +143,14 @@ class AsyncClient:
         # The socket is None if the node has already closed the connection.
         if (tcp_socket := writer.get_extra_info("socket")) is not None:
             set_socket_options(tcp_socket)
+        address, port, _ = target
+        if port == address.data_port and (token := self._credentials.get_token(address.cluster)):
+            with ExitStack() as on_failure:
+                on_failure.callback(writer.close)
+                message = protocol.TokenMessage(token)
+                writer.write(frames.encode_frame(protocol.AUTHENTICATE.name, message))
+                frames.decode_response(await _read_frame(reader), Empty)
+                on_failure.pop_all()
         return Stream(reader, writer)
 
 

@@ -127,8 +127,8 @@ class ControlClient:
         self._idle = ConnectionPool[ControlConnection](ControlConnection.close)
         self._pools: dict[tuple[NodeAddress, int], ControlPool] = {}
         self._headers = {"Content-Type": "application/json", protocol.HEARTBEAT_HEADER: "1"}
-        if credentials.token:
-            self._headers["Authorization"] = f"Bearer {credentials.token}"
+        if token := credentials.get_token(self._address.cluster):
+            self._headers["Authorization"] = f"Bearer {token}"
 
     def set_addresses(self, addresses: Sequence[NodeAddress]) -> None:
         """Replace the nodes to fail over to."""

@@ -313,7 +313,8 @@ class ControlServer:
 
     async def _authenticate(self, request: web.BaseRequest, needs_catalog: bool) -> Caller:
         if token := _get_token(request):
-            return await self._authenticate_token(token, needs_catalog=needs_catalog)
+            job = self._credentials.identify_job(token)
+            return job or await self._authenticate_token(token, needs_catalog=needs_catalog)
         session = request.get_extra_info("ssl_object")
         if session is not None and (certificate := session.getpeercert(binary_form=True)):
             try:

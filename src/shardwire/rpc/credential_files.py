@@ -17,6 +17,7 @@ class CertificateFiles(Struct, frozen=True):
     bundles: dict[str, str]
     certificate: str
     key: str
+    job_tokens: dict[str, str]
 
     def __repr__(self) -> str:
         return f"CertificateFiles(clusters={list(self.bundles)})"
@@ -54,4 +55,5 @@ def read_certificate_files(config: NodeConfig) -> CertificateFiles:
         key = read_credential(paths.key_file, "latin-1")
     except InvalidRequestError as error:
         raise _build_key_pair_error(config, error) from None
-    return CertificateFiles(bundles, certificate, key)
+    tokens = {p.cluster: read_credential(p.token_file) for p in config.peers if p.token_file}
+    return CertificateFiles(bundles, certificate, key, tokens)

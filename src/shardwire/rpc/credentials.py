@@ -1,5 +1,6 @@
 """What a caller needs to verify a node and to authenticate to it."""
 
+import os
 import ssl
 from dataclasses import dataclass, field
 from functools import lru_cache
@@ -11,6 +12,8 @@ from shardwire.errors import InvalidRequestError
 
 # ssl.OP_ENABLE_KTLS, which Python 3.11 lacks.
 OP_ENABLE_KTLS = 1 << 3
+# The Unix time of a job credential's expiry, and a random part.
+CREDENTIAL_ID_PATTERN = r"\A[0-9]{1,11}-[0-9a-f]{16}\Z"
 
 
 class Credentials(Protocol):
@@ -20,10 +23,9 @@ class Credentials(Protocol):
     def cluster(self) -> str: ...
 
     @property
-    def token(self) -> str | None: ...
-
-    @property
     def tls(self) -> bool: ...
+
+    def get_token(self, cluster: str) -> str | None: ...
 
     def get_client_context(self, cluster: str) -> ssl.SSLContext: ...
 
@@ -40,6 +42,9 @@ class ClientCredentials:
     def __post_init__(self) -> None:
         if self.token and not (self.token.isascii() and self.token.isprintable()):
             raise InvalidRequestError("token must contain only printable ASCII characters")
+
+    def get_token(self, cluster: str) -> str | None:
+        return self.token
 
     def get_client_context(self, cluster: str) -> ssl.SSLContext:
         return _get_user_context(self.ca_certificate)
@@ -87,3 +92,12 @@ def read_credential(path: str | Path, encoding: str = "ascii") -> str:
         return Path(path).read_text(encoding=encoding).strip()
     except (OSError, UnicodeDecodeError) as error:
         raise InvalidRequestError(f"cannot read credential file {path}: {error}") from None
+
+
+def generate_credential_id(expiry_time: float) -> str:
+    """The ID has the expiry, so that a source knows for how long to remember a revocation."""
+    return f"{int(expiry_time)}-{os.urandom(8).hex()}"
+
+
+def get_credential_expiry(credential_id: str) -> int:
+    return int(credential_id.partition("-")[0])

@@ -222,7 +222,7 @@ class DataClient:
         connection.stream.connect((address.host, address.data_port))
         connection.perform_handshake()
         self._min_timeout.record_latency(time.monotonic() - start_time)
-        if token := self._credentials.token:
+        if token := self._credentials.get_token(address.cluster):
             connection.send_frame(AUTHENTICATE.name, TokenMessage(token))
             decode_response(connection.receive_frame(), Empty)
 

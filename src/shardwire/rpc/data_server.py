@@ -194,7 +194,8 @@ class DataServer:
             # A reload may have removed the certificate's CA since the last request.
             self._credentials.identify_node(certificate)
         if connection.token is not None:
-            self._assign_caller(connection, self._authenticate_token(connection.token))
+            job = self._credentials.identify_job(connection.token)
+            self._assign_caller(connection, job or self._authenticate_token(connection.token))
         if connection.caller is None:
             raise PermissionDeniedError("the connection has neither a token nor a node certificate")
         return connection.caller

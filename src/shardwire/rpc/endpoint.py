@@ -18,6 +18,11 @@ class Access(Flag):
     PEER = auto()  # A node of a trusted cluster.
 
 
+class JobIdentity(Struct, frozen=True):
+    id: str
+    credential_id: str
+
+
 @dataclass(frozen=True)
 class Caller:
     """An authenticated caller. `name` is the user name, or the cluster name for a node."""
@@ -26,6 +31,13 @@ class Caller:
     name: str
     # Distinguishes a user from a dropped one of the same name. Both share connection limits.
     user_id: str = field(default="", compare=False)
+    # Set for a node of a job cluster. `name` is its team, whose grants and limits it shares.
+    job: JobIdentity | None = field(default=None, compare=False)
+
+    @property
+    def scope(self) -> str:
+        """The prefix of the IDs of what this caller owns. A team's includes those of its jobs."""
+        return f"{self.name}/" if self.job is None else f"{self.name}/job-{self.job.id}/"
 
 
 @dataclass(frozen=True)

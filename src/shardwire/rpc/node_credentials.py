@@ -3,7 +3,7 @@
 import ssl
 from contextlib import suppress
 from datetime import UTC, datetime
-from functools import lru_cache
+from functools import lru_cache, partial
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
@@ -17,12 +17,11 @@ from shardwire.rpc.credentials import (
     get_server_name,
 )
 from shardwire.rpc.endpoint import Access, Caller
+from shardwire.rpc.job_tokens import JOB_TOKEN_PREFIX, check_expiry, verify_job_token
 
 
 class NodeCredentials:
     """Thread-safe. Ask for a context for each new connection, since `load_files` replaces them."""
-
-    token = None
 
     def __init__(self, config: NodeConfig, files: CertificateFiles | None = None) -> None:
         self.tls = config.tls
@@ -53,6 +52,18 @@ class NodeCredentials:
         """
         return self._certificates.identify_node(der_certificate)
 
+    def get_token(self, cluster: str) -> str | None:
+        return self._certificates.job_tokens.get(cluster)
+
+    def identify_job(self, token: str) -> Caller | None:
+        """Return None for a user's token. Like a certificate, this needs no catalog."""
+        if not token.startswith(JOB_TOKEN_PREFIX):
+            return None
+        caller = self._certificates.verify_job_token(token)
+        assert caller.job is not None
+        check_expiry(caller.job.credential_id)
+        return caller
+
     def get_issuer(self) -> str:
         """Return the name of the CA that signed this node's certificate."""
         return self._certificates.issuer
@@ -66,17 +77,16 @@ class _Certificates:
     """The contents of a node's credential files at one time."""
 
     def __init__(self, config: NodeConfig, files: CertificateFiles) -> None:
-        def create_context(protocol: int, ca_certificates: str) -> ssl.SSLContext:
-            context = create_tls_context(protocol, ca_certificates)
-            files.load_key_pair(context, config)
-            return context
-
-        bundles = files.bundles
+        bundles, self.job_tokens = files.bundles, files.job_tokens
         self.client_contexts = {
-            cluster: create_context(ssl.PROTOCOL_TLS_CLIENT, bundle)
+            cluster: create_tls_context(ssl.PROTOCOL_TLS_CLIENT, bundle)
             for cluster, bundle in bundles.items()
         }
-        self.server_context = create_context(ssl.PROTOCOL_TLS_SERVER, "\n".join(bundles.values()))
+        for cluster in bundles.keys() - self.job_tokens.keys():
+            files.load_key_pair(self.client_contexts[cluster], config)
+        all_bundles = "\n".join(bundles.values())
+        self.server_context = create_tls_context(ssl.PROTOCOL_TLS_SERVER, all_bundles)
+        files.load_key_pair(self.server_context, config)
         # Users present a token instead of a certificate.
         self.server_context.verify_mode = ssl.CERT_OPTIONAL
         # No client resumes sessions, so tickets would only add CPU time to each handshake.
@@ -90,6 +100,9 @@ class _Certificates:
         self.issuer = self._certificate.issuer.rfc4514_string()
         self._cluster = config.cluster
         self.identify_node = lru_cache(maxsize=4096)(self._identify_node)
+        self.verify_job_token = lru_cache(maxsize=4096)(
+            partial(verify_job_token, cluster=config.cluster, authorities=self.authorities)
+        )
 
     def check_own_certificate(self, node: int) -> None:
         """Raise InvalidRequestError unless the other nodes would accept it from `node`."""

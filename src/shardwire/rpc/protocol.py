@@ -88,7 +88,7 @@ class AddressList(Struct, frozen=True):
 
 
 # A user's first call on a data connection.
-AUTHENTICATE = Endpoint("authenticate", TokenMessage, Empty, Access.USER)
+AUTHENTICATE = Endpoint("authenticate", TokenMessage, Empty, Access.USER | Access.PEER)
 # Returns a sample of the live members, for a client to fail over to.
 LIST_ADDRESSES = Endpoint("list_addresses", Empty, AddressList, Access.USER)
 

@@ -149,6 +149,8 @@ class ScanService:
                 self._selections[signed_ticket] = selection
         if caller.kind is not Access.NODE and caller.name != selection.ticket.holder:
             raise PermissionDeniedError(f"the scan ticket was not issued to {caller.name!r}")
+        if caller.job and not selection.ticket.id.partition("/")[2].startswith(caller.scope):
+            raise PermissionDeniedError("the scan ticket was issued to another job or cluster")
         if selection.ticket.id in self._revoked_tickets:
             raise PermissionDeniedError("the source's operator cancelled this transfer")
         self._context.authorizer.recheck_read_grant(caller, selection.ticket.array)

@@ -52,7 +52,7 @@ class AuditLog:
             action=action,
             # A denied request can carry any string as the name.
             array=array and array[: MAX_NAME_LENGTH + 1],
-            details=details,
+            details=details | ({"job": caller.job} if caller.job else {}),
         )
         line = msgspec.json.encode(event, enc_hook=str) + b"\n"
         try:

@@ -86,7 +86,9 @@ class Authorizer:
             return user.id == caller.user_id and user.allows(permission, array)
         await self._load_principal(key)
         # A cached lookup may belong to the cluster that had this name before a reload.
-        return self.registry.get_last_known(*key).allows(permission, array)
+        cluster = self.registry.get_last_known(*key)
+        cluster.check_job(caller.job)
+        return cluster.allows(permission, array)
 
     async def require(self, caller: Caller, permission: Permission, array: str) -> None:
         """Raise PermissionDeniedError without a grant. The array "*" means the whole cluster."""

@@ -1,6 +1,7 @@
 """Control-port handlers for users, tokens, grants and the audit log."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -73,6 +74,24 @@ class PrincipalService:
         )
         return Empty()
 
+    async def revoke_credential(
+        self, request: messages.RevokeCredentialRequest, caller: Caller
+    ) -> Empty:
+        cluster, credential_id = request.cluster, request.credential_id
+        if not caller.job or (caller.name, caller.job.credential_id) != (cluster, credential_id):
+            await self._authorizer.require(caller, "admin", ALL_ARRAYS)
+        await self._registry.check_exists("cluster", cluster, request.request_id)
+        await self._registry.update_principal(
+            "cluster",
+            cluster,
+            request.request_id,
+            lambda principal: principal.revoke_credential(credential_id, time.time()),
+            self._audit.build_event(
+                caller, "revoke_credential", None, cluster=cluster, credential_id=credential_id
+            ),
+        )
+        return Empty()
+
     async def change_grants(
         self,
         action: str,
@@ -117,11 +136,15 @@ class PrincipalService:
     async def verify_read_grant(self, request: messages.ReadGrantRequest, caller: Caller) -> Empty:
         cluster, array = request.cluster, request.array
         if not request.use_replica:
-            await self._authorizer.require(Caller(Access.PEER, cluster), "read", array)
-        elif self._registry.get_last_known("cluster", cluster).allows("read", array):
-            self._context.start_task(self._refresh_replica(cluster))
-        else:
+            await self._authorizer.require(
+                Caller(Access.PEER, cluster, job=request.job), "read", array
+            )
+            return Empty()
+        principal = self._registry.get_last_known("cluster", cluster)
+        principal.check_job(request.job)
+        if not principal.allows("read", array):
             raise build_denial("cluster", cluster, "read", array)
+        self._context.start_task(self._refresh_replica(cluster))
         return Empty()
 
     async def _refresh_replica(self, cluster: str) -> None:
@@ -196,6 +219,7 @@ def register_control(context: ControlContext) -> None:
     register(messages.DROP_USER, service.drop_user)
     register(messages.CREATE_TOKEN, service.create_token)
     register(messages.REVOKE_TOKEN, service.revoke_token)
+    register(messages.REVOKE_CREDENTIAL, service.revoke_credential)
     register(messages.GRANT_ACCESS, partial(service.change_grants, "grant", Principal.add_grant))
     register(
         messages.REVOKE_ACCESS, partial(service.change_grants, "revoke", Principal.remove_grant)

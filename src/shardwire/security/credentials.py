@@ -92,11 +92,11 @@ class ClusterAuthority:
         """Issue a certificate with a new key and the names of `certificate`."""
         (name,) = certificate.subject
         hosts = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
-        return self._issue_certificate(str(name.value), [str(host.value) for host in hosts])
+        return self.issue_certificate(str(name.value), [str(host.value) for host in hosts])
 
     def issue_node_credentials(self, node: int) -> CredentialsConfig:
         """Issue a certificate that names the node ID, so that the node can change hosts."""
-        files = self._issue_certificate(
+        files = self.issue_certificate(
             f"node-{node}", [get_server_name(node), get_server_name(ANY_NODE)]
         )
         return CredentialsConfig(
@@ -109,12 +109,15 @@ class ClusterAuthority:
 
     def issue_etcd_certificate(self, member_index: int, hosts: Sequence[str]) -> CertificateFiles:
         """Issue a certificate for the client and peer ports of one etcd member."""
-        return self._issue_certificate(f"etcd-{member_index}", hosts)
+        return self.issue_certificate(f"etcd-{member_index}", hosts)
+
+    def sign_message(self, message: bytes) -> bytes:
+        return self._key.sign(message, ec.ECDSA(hashes.SHA256()))
 
     def get_admin_credentials(self, *, tls: bool = True) -> ClientCredentials:
         return ClientCredentials(self.cluster, self.ca_certificate, self.admin_token, tls)
 
-    def _issue_certificate(self, name: str, hosts: Sequence[str]) -> CertificateFiles:
+    def issue_certificate(self, name: str, hosts: Sequence[str]) -> CertificateFiles:
         key = ec.generate_private_key(ec.SECP256R1())
         usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
         issuer_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())

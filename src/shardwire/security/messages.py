@@ -5,7 +5,8 @@ from typing import Annotated, Any
 
 from msgspec import Meta, Struct
 
-from shardwire.rpc.endpoint import Access, Empty, Endpoint
+from shardwire.rpc.credentials import CREDENTIAL_ID_PATTERN
+from shardwire.rpc.endpoint import Access, Empty, Endpoint, JobIdentity
 from shardwire.rpc.protocol import TokenMessage
 from shardwire.security.principals import Grant, Principal, PrincipalKind
 
@@ -30,6 +31,12 @@ class RevokeTokenRequest(Struct, frozen=True):
     token_id: str
 
 
+class RevokeCredentialRequest(Struct, frozen=True):
+    request_id: RequestId
+    cluster: str
+    credential_id: Annotated[str, Meta(pattern=CREDENTIAL_ID_PATTERN)]
+
+
 class DropUserRequest(Struct, frozen=True):
     request_id: RequestId
     user: str
@@ -47,6 +54,7 @@ class ReadGrantRequest(Struct, frozen=True):
     array: str
     # Answer from the node's replica of the grants, without waiting for the catalog.
     use_replica: bool = False
+    job: JobIdentity | None = None
 
 
 class PrincipalInfo(Struct, frozen=True):
@@ -106,6 +114,9 @@ CREATE_USER = Endpoint("create_user", TokenRequest, Empty, Access.USER)
 DROP_USER = Endpoint("drop_user", DropUserRequest, Empty, Access.USER)
 CREATE_TOKEN = Endpoint("create_token", TokenRequest, Empty, Access.USER)
 REVOKE_TOKEN = Endpoint("revoke_token", RevokeTokenRequest, Empty, Access.USER)
+REVOKE_CREDENTIAL = Endpoint(
+    "revoke_credential", RevokeCredentialRequest, Empty, Access.USER | Access.PEER
+)
 GRANT_ACCESS = Endpoint("grant_access", GrantRequest, Empty, Access.USER)
 REVOKE_ACCESS = Endpoint("revoke_access", GrantRequest, Empty, Access.USER)
 LIST_PRINCIPALS = Endpoint("list_principals", Empty, PrincipalList, Access.USER)

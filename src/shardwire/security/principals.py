@@ -7,6 +7,8 @@ from msgspec.structs import replace
 
 from shardwire import limits
 from shardwire.errors import InvalidRequestError, PermissionDeniedError
+from shardwire.rpc.credentials import get_credential_expiry
+from shardwire.rpc.endpoint import JobIdentity
 from shardwire.security.tokens import ADMIN_USER, get_token_id
 
 # Each permission includes the ones before it.
@@ -62,6 +64,8 @@ class Principal(Struct, frozen=True):
     request_ids: tuple[str, ...] = ()
     # Differs from that of every earlier user or cluster with this name.
     id: str = ""
+    # The job credentials of a cluster that were revoked before their expiry.
+    revoked_credential_ids: tuple[str, ...] = ()
 
     def allows(self, permission: Permission, target: str) -> bool:
         return any(grant.allows(permission, target) for grant in self.grants)
@@ -86,6 +90,15 @@ class Principal(Struct, frozen=True):
         return self._update(
             token_hashes=tuple(item for item in self.token_hashes if get_token_id(item) != token_id)
         )
+
+    def revoke_credential(self, credential_id: str, now: float) -> Self:
+        ids = dict.fromkeys((*self.revoked_credential_ids, credential_id))
+        unexpired = (each for each in ids if get_credential_expiry(each) > now)
+        return self._update(revoked_credential_ids=tuple(unexpired))
+
+    def check_job(self, job: JobIdentity | None) -> None:
+        if job is not None and job.credential_id in self.revoked_credential_ids:
+            raise PermissionDeniedError(f"job credential {job.credential_id} was revoked")
 
     def add_grant(self, grant: Grant) -> Self:
         if self.kind == "cluster" and grant.permission != "read":

@@ -20,7 +20,9 @@ from msgspec.structs import replace
 from shardwire.config import (
     ALL_CORES,
     CatalogConfig,
+    CredentialsConfig,
     NodeConfig,
+    format_address,
     parse_address,
     save_config,
 )
@@ -96,8 +98,9 @@ def initialize_cluster(
         catalog = CatalogConfig(sqlite_path="../catalog.sqlite")
     for node, address in enumerate(addresses):
         _write_node_files(layout, authority, catalog, node, address, directory / f"node-{node}")
+    peer_urls = _list_etcd_urls(layout, port_offset=1)
     for index in range(len(etcd_urls)):
-        _write_etcd_files(layout, authority, index, directory / f"etcd-{index}")
+        write_etcd_files(authority, etcd_urls, peer_urls, index, directory / f"etcd-{index}")
     description = ClusterDescription(layout.cluster, addresses, authority.ca_certificate)
     save_toml(directory / DESCRIPTION_FILE, description)
     return description, authority
@@ -239,7 +242,7 @@ def _assign_ports(hosts: Sequence[str], first_port: int) -> tuple[str, ...]:
                 f"{host=} is not a host name or an IP address. Expand a range such as node[01-24] "
                 "first: scontrol show hostnames RANGE | paste -sd,"
             )
-        addresses.append(f"[{host}]:{port}" if ":" in host else f"{host}:{port}")
+        addresses.append(format_address(host, port))
     return tuple(addresses)
 
 
@@ -253,6 +256,16 @@ def copy_certificate_files(source: object, directory: Path) -> None:
         write_private_file(directory / name, read_credential(getattr(source, field)))
 
 
+def write_node_credentials(
+    authority: ClusterAuthority, node: int, directory: Path
+) -> CredentialsConfig:
+    """The result's paths are relative to `directory`."""
+    credentials = authority.issue_node_credentials(node)
+    copy_certificate_files(credentials, directory)
+    write_private_file(directory / "cluster.secret", read_credential(credentials.secret_file))
+    return replace(credentials, secret_file="cluster.secret", **CERTIFICATE_FILES)
+
+
 def _write_node_files(
     layout: ClusterLayout,
     authority: ClusterAuthority,
@@ -261,9 +274,6 @@ def _write_node_files(
     address: str,
     directory: Path,
 ) -> None:
-    credentials = authority.issue_node_credentials(node)
-    copy_certificate_files(credentials, directory)
-    write_private_file(directory / "cluster.secret", read_credential(credentials.secret_file))
     seed = parse_address(layout.cluster, address)
     config = NodeConfig(
         cluster=layout.cluster,
@@ -281,19 +291,22 @@ def _write_node_files(
         backup_directory=layout.backup_directory,
         tls=layout.tls,
         catalog=catalog,
-        credentials=replace(credentials, secret_file="cluster.secret", **CERTIFICATE_FILES),
+        credentials=write_node_credentials(authority, node, directory),
     )
     save_config(config, directory / "node.toml")
 
 
-def _write_etcd_files(
-    layout: ClusterLayout, authority: ClusterAuthority, index: int, directory: Path
+def write_etcd_files(
+    authority: ClusterAuthority,
+    client_urls: Sequence[str],
+    peer_urls: Sequence[str],
+    index: int,
+    directory: Path,
 ) -> None:
-    host = layout.etcd_hosts[index]
+    client_url = client_urls[index]
+    host = parse_address(authority.cluster, client_url.removeprefix("https://")).host
     # Tools on the host, and the member itself, connect through the loopback address.
     copy_certificate_files(authority.issue_etcd_certificate(index, [host, "127.0.0.1"]), directory)
-    client_url = _list_etcd_urls(layout, port_offset=0)[index]
-    peer_urls = _list_etcd_urls(layout, port_offset=1)
     security = {
         "client-cert-auth": True,
         "trusted-ca-file": CERTIFICATE_FILES["ca_file"],
@@ -308,7 +321,7 @@ def _write_etcd_files(
         "listen-peer-urls": _get_listen_url(peer_urls[index], host),
         "initial-advertise-peer-urls": peer_urls[index],
         "initial-cluster": ",".join(f"etcd-{i}={url}" for i, url in enumerate(peer_urls)),
-        "initial-cluster-token": layout.cluster,
+        "initial-cluster-token": authority.cluster,
         **_REQUIRED_ETCD_OPTIONS,
         # An election then normally ends within one catalog request's timeout.
         "heartbeat-interval": 50,

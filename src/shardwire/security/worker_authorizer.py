@@ -6,6 +6,7 @@ from collections.abc import MutableMapping
 from concurrent.futures import Future
 
 from cachetools import LRUCache, TTLCache
+from msgspec.structs import replace
 
 from shardwire.config import NodeConfig
 from shardwire.errors import DataUnavailableError, PermissionDeniedError
@@ -15,6 +16,7 @@ from shardwire.rpc.endpoint import Access, Caller
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.rpc.protocol import TokenMessage
 from shardwire.security import messages
+from shardwire.security.messages import ReadGrantRequest
 from shardwire.security.principals import Permission, Principal, build_denial
 from shardwire.security.tokens import hash_token
 
@@ -37,8 +39,8 @@ class WorkerAuthorizer:
         # The latest record of each user, with the time at which its request started.
         self._users: dict[str, tuple[Principal, float]] = {}
         self._lock = create_short_lock()
-        # By cluster and array: when to renew the grant, and when it expires. None after a denial.
-        self._grant_expiry_times: MutableMapping[tuple[str, str], tuple[float, float] | None] = (
+        # When to renew each grant, and when it expires. None after a denial.
+        self._grant_expiry_times: MutableMapping[ReadGrantRequest, tuple[float, float] | None] = (
             LRUCache(_MAX_TRACKED_GRANT_COUNT)
         )
 
@@ -70,7 +72,7 @@ class WorkerAuthorizer:
     def recheck_read_grant(self, caller: Caller, array: str) -> None:
         """Raise PermissionDeniedError if the holder of a valid ticket has lost its grant."""
         if caller.kind is Access.PEER:
-            self._check_peer_grant(caller.name, array)
+            self._check_peer_grant(ReadGrantRequest(caller.name, array, job=caller.job))
         elif caller.kind is Access.USER:
             self.require_user_grant(caller, "read", array)
 
@@ -80,36 +82,36 @@ class WorkerAuthorizer:
         if user.id != caller.user_id or not user.allows(permission, array):
             raise build_denial("user", caller.name, permission, array)
 
-    def _check_peer_grant(self, cluster: str, array: str) -> None:
+    def _check_peer_grant(self, request: ReadGrantRequest) -> None:
         """Wait for the catalog only after a denial, so that transfers outlast its outages."""
-        key, now = (cluster, array), time.monotonic()
+        now = time.monotonic()
         with self._lock:
-            times = self._grant_expiry_times.get(key, (-math.inf, -math.inf))
+            times = self._grant_expiry_times.get(request, (-math.inf, -math.inf))
             if times is not None and now < times[1]:
                 if now < times[0]:
                     return
                 # During a scan, one request renews the grant while the others continue.
-                self._grant_expiry_times[key] = now + _GRANT_CHECK_TIMEOUT_SECONDS, times[1]
+                self._grant_expiry_times[request] = now + _GRANT_CHECK_TIMEOUT_SECONDS, times[1]
         is_valid = times is not None and now < times[1]
         timeout = _GRANT_CHECK_TIMEOUT_SECONDS if is_valid else _TOKEN_CHECK_TIMEOUT_SECONDS
         try:
-            is_denied = times is None or self._is_denied_by_replica(cluster, array, timeout)
+            is_denied = times is None or self._is_denied_by_replica(request, timeout)
         except DataUnavailableError:
             if is_valid:
                 return
             raise
         if is_denied:
             with self._lock:
-                self._grant_expiry_times[key] = None
-            self._control.call(messages.VERIFY_READ_GRANT, messages.ReadGrantRequest(*key))
+                self._grant_expiry_times[request] = None
+            self._control.call(messages.VERIFY_READ_GRANT, request)
         with self._lock:
-            self._grant_expiry_times[key] = (
+            self._grant_expiry_times[request] = (
                 now + _GRANT_CHECK_INTERVAL_SECONDS,
                 now + _MAX_GRANT_AGE_SECONDS,
             )
 
-    def _is_denied_by_replica(self, cluster: str, array: str, timeout: float) -> bool:
-        request = messages.ReadGrantRequest(cluster, array, use_replica=True)
+    def _is_denied_by_replica(self, request: ReadGrantRequest, timeout: float) -> bool:
+        request = replace(request, use_replica=True)
         try:
             self._control.call(messages.VERIFY_READ_GRANT, request, timeout=timeout)
         except PermissionDeniedError:

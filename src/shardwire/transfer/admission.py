@@ -11,6 +11,7 @@ from shardwire.catalog import Catalog, decode_record
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
 from shardwire.catalog.serialization import encode_compressed_record
 from shardwire.errors import PinReleasedError
+from shardwire.rpc.endpoint import Caller
 from shardwire.transfer.shared_call import SharedCall
 
 # Each admission rewrites its destination's key, so two cannot take the same slot.
@@ -23,6 +24,10 @@ COMPILING_FILTER = "the source is still compiling the filter"
 
 def get_pin_prefix(cluster: str) -> str:
     return f"transfer/{cluster}/"
+
+
+def get_caller_prefix(caller: Caller) -> str:
+    return f"transfer/{caller.scope}"
 
 
 async def admit_pin(catalog: Catalog, pin: Pin, max_transfers: int | None) -> int:
@@ -108,8 +113,10 @@ def _compute_positions(pins: Collection[Pin], max_transfers: int | None) -> dict
     if max_transfers is None:
         return {}
     # A committed transfer needs no slot, and a retry takes that of its earlier attempt.
-    running_ids = {pin.transfer_id for pin in pins if pin.phase in ("sending", "committing")}
-    queue = sorted((p.arrival_revision, p.id, p.transfer_id) for p in pins if p.phase == "queued")
+    running_ids = {(p.job_id, p.transfer_id) for p in pins if p.phase in ("sending", "committing")}
+    queue = sorted(
+        (p.arrival_revision, p.id, (p.job_id, p.transfer_id)) for p in pins if p.phase == "queued"
+    )
     queued_ids = list(dict.fromkeys(transfer_id for _, _, transfer_id in queue))
     free_slot_count = max(0, max_transfers - len(running_ids))
     positions = {each: index + 1 for index, each in enumerate(queued_ids[free_slot_count:])}

@@ -87,7 +87,7 @@ class KeyStagingService:
 
 
 def _get_pin_id(request: StageKeysRequest, caller: Caller) -> str:
-    return f"keys/{caller.kind.name}/{caller.name}/{request.upload_id}"
+    return f"keys/{caller.kind.name}/{caller.scope}{request.upload_id}"
 
 
 def register_control(context: ControlContext) -> None:

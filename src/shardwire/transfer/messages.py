@@ -19,6 +19,8 @@ Milestone = Literal["accepted", "finished", "replicated"]
 MIN_STALL_SECONDS = 1.0
 Rate = Annotated[float, Meta(ge=0, le=1 << 62)]
 Count = Annotated[int, Meta(ge=0, le=1 << 62)]
+# A job's cluster never returns from a long silence, so its pins expire within a minute.
+MAX_JOB_PIN_TTL_SECONDS = 50.0
 FINAL_STATES = ("committed", "failed", "cancelled")
 # Replaces a long filter that was evicted, or lost in a forced recovery. It is no valid filter.
 OMITTED_FILTER = "<the filter and columns are not in the catalog record>"
@@ -326,6 +328,7 @@ class DestinationLimits(Struct, frozen=True):
 _DESTINATIONS = Access.PEER | Access.NODE
 PIN_SNAPSHOT = Endpoint("pin_snapshot", PinRequest, Snapshot, _DESTINATIONS)
 UNPIN_SNAPSHOT = Endpoint("unpin_snapshot", UnpinRequest, Empty, _DESTINATIONS)
+RELEASE_JOB = Endpoint("release_job", Empty, Empty, Access.PEER)
 LIST_QUEUE = Endpoint("list_queue", Empty, QueuePositions, _DESTINATIONS)
 LIST_OUTBOUND = Endpoint("list_outbound", Empty, OutboundList, Access.USER)
 CANCEL_OUTBOUND = Endpoint("cancel_outbound", PinReference, Empty, Access.USER)

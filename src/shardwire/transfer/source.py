@@ -53,7 +53,7 @@ from shardwire.transfer import messages
 from shardwire.transfer.admission import (
     COMPILING_FILTER,
     admit_pin,
-    get_pin_prefix,
+    get_caller_prefix,
     load_queue_positions,
 )
 from shardwire.transfer.messages import DestinationLimits, PinRequest, Snapshot
@@ -85,9 +85,9 @@ def _compiles_inline(pin: Pin) -> bool:
 
 
 def _get_pin_id(caller: Caller, pin_key: str) -> str:
-    """The prefix keeps a cluster from renewing or releasing another cluster's pin."""
+    """The prefix keeps a cluster or job from renewing or releasing the pin of another."""
     check_limit("pin_key length", len(pin_key), _MAX_PIN_KEY_LENGTH)
-    return get_pin_prefix(caller.name) + pin_key
+    return get_caller_prefix(caller) + pin_key
 
 
 def _build_pin(request: PinRequest, caller: Caller) -> Pin:
@@ -100,7 +100,7 @@ def _build_pin(request: PinRequest, caller: Caller) -> Pin:
         id=_get_pin_id(caller, request.pin_key),
         array=request.array,
         version_id=request.version_id or "",
-        ttl=request.ttl,
+        ttl=min(request.ttl, messages.MAX_JOB_PIN_TTL_SECONDS) if caller.job else request.ttl,
         holder=caller.name,
         transfer_id=request.transfer_id,
         columns=request.columns,
@@ -113,6 +113,7 @@ def _build_pin(request: PinRequest, caller: Caller) -> Pin:
         bytes_per_second=request.bytes_per_second,
         report_time=time.time(),
         slot_ttl=request.slot_ttl,
+        job_id=caller.job.id if caller.job else "",
     )
 
 
@@ -141,9 +142,10 @@ class SourceService:
 
     async def list_queue(self, request: Empty, caller: Caller) -> messages.QueuePositions:
         positions = await self._get_queue(caller.name).fetch_result()
-        prefix = get_pin_prefix(caller.name)
+        prefix = get_caller_prefix(caller)
+        own_ids = (pin_id for pin_id in positions if pin_id.startswith(prefix))
         return messages.QueuePositions(
-            {pin_id.removeprefix(prefix): position for pin_id, position in positions.items()}
+            {key.removeprefix(prefix): positions[key] for key in own_ids}
         )
 
     async def pin_snapshot(self, request: PinRequest, caller: Caller) -> Snapshot:
@@ -218,6 +220,17 @@ class SourceService:
                 bytes_per_second=request.bytes_per_second,
             )
         await context.catalog.commit(release)
+        return Empty()
+
+    async def release_job(self, request: Empty, caller: Caller) -> Empty:
+        if caller.job is None:
+            raise PermissionDeniedError(f"cluster {caller.name!r} is not a job")
+        prefix = PIN_PREFIX + get_caller_prefix(caller)
+        for entry in await self._context.catalog.list_prefix(prefix):
+            pin = decode_record(entry.value, Pin)
+            pin_key = entry.key.removeprefix(prefix)
+            release = messages.UnpinRequest(pin_key, pin.wire_bytes, pin.bytes_per_second)
+            await self.unpin_snapshot(release, caller)
         return Empty()
 
     async def list_outbound(self, request: Empty, caller: Caller) -> messages.OutboundList:
@@ -410,6 +423,7 @@ def register_source(context: ControlContext) -> None:
     service = SourceService(context)
     context.server.register(messages.PIN_SNAPSHOT, service.pin_snapshot)
     context.server.register(messages.UNPIN_SNAPSHOT, service.unpin_snapshot)
+    context.server.register(messages.RELEASE_JOB, service.release_job)
     context.server.register(messages.LIST_QUEUE, service.list_queue)
     context.server.register(messages.LIST_OUTBOUND, service.list_outbound)
     context.server.register(messages.CANCEL_OUTBOUND, service.cancel_outbound)

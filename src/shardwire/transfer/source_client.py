@@ -24,6 +24,7 @@ from shardwire.rpc.endpoint import Empty, Endpoint, Request, Response
 from shardwire.rpc.suspects import Suspects
 from shardwire.transfer.messages import (
     LIST_QUEUE,
+    MAX_JOB_PIN_TTL_SECONDS,
     PIN_SNAPSHOT,
     UNPIN_SNAPSHOT,
     PinRequest,
@@ -59,6 +60,11 @@ class SourceClient:
         self.queue_length = 0
         # The duration of the fastest call, which is an upper bound on the round trip.
         self.min_call_seconds = math.inf
+
+    def limit_renewal_interval(self, seconds: float) -> float:
+        """The source limits the time to live of a job's pins."""
+        is_job = any(p.token_file for p in self._context.config.peers if p.cluster == self._cluster)
+        return min(seconds, MAX_JOB_PIN_TTL_SECONDS / 2) if is_job else seconds
 
     def get_outage_seconds(self) -> float:
         """Return for how long the calls of all pulls have failed."""

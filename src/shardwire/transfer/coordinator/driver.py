@@ -178,7 +178,7 @@ class Coordinator:
         seconds = min(position * _PIN_SECONDS_PER_POSITION, self.record.stall_timeout / 2)
         request = replace(command.request, ttl=command.request.ttl + seconds)
         snapshot = await self._executor.execute_command(replace(command, request=request))
-        self._pin_extension_seconds = seconds
+        self._pin_extension_seconds = self._source.limit_renewal_interval(seconds)
         return snapshot
 
     async def _execute_timed_command(self, command: events.Command) -> object:
@@ -212,7 +212,7 @@ class Coordinator:
         # A call that fails may still have shortened the time to live.
         self._queued_renewal_time = -math.inf
         snapshot = await self._executor.execute_command(replace(command, request=request))
-        self._queued_renewal_time = start_time + seconds
+        self._queued_renewal_time = start_time + self._source.limit_renewal_interval(seconds)
         return snapshot
 
     async def _execute_command(self, command: events.Command) -> None:
