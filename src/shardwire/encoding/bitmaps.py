@@ -15,7 +15,15 @@ from shardwire.encoding.bits import (
     subtract_wrapping,
     unsigned,
 )
-from shardwire.encoding.jit import Indices, Words, borrow_as, inline_subroutine, kernel, subroutine
+from shardwire.encoding.jit import (
+    Indices,
+    Words,
+    borrow_as,
+    cached_subroutine,
+    inline_subroutine,
+    kernel,
+    subroutine,
+)
 
 # For each byte, the positions of its set bits as eight 16-bit fields.
 _BIT_POSITIONS = (
@@ -51,7 +59,7 @@ def build_bitmap(indices: Indices, row_count: int) -> Words:
     return bitmap
 
 
-@subroutine
+@cached_subroutine
 def write_set_bits(bitmap: Words, indices: Indices, scratch: Words) -> int:
     """Write the positions of the set bits to indices, and return their count."""
     fields, total = borrow_as(scratch, np.uint16), 0
@@ -151,7 +159,7 @@ def _expand_word(word: int, mask: int) -> int:
     return _split_halves(_split_halves(result, mask, 1), mask, 0)
 
 
-@subroutine
+@cached_subroutine
 def compact_bits(source: Words, mask: Words, target: Words, position: int, scratch: Words) -> int:
     """Write the bits of source that mask selects at bit position of target, and return the end.
 

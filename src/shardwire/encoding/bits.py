@@ -26,6 +26,7 @@ INT64_MAX = 2**63 - 1
 MAX_PACKED_WIDTH = 56
 # copy_span reads and writes up to this many bytes past the end of a span.
 PADDING_BYTES = 32
+LINE_WORDS = 8
 # 2**64 divided by the golden ratio, as an int64.
 HASH_MULTIPLIER = 0x9E3779B97F4A7C15 - 2**64
 # A sequential read of this many words takes about as long as one cache miss among many.
@@ -48,8 +49,14 @@ def reserve_words(buffer: Words, size: int, count: int) -> Words:
 
 
 @inline_subroutine
-def split_words(buffer: Words, count: int) -> tuple[Words, Words]:
+def split_words(buffer: Any, count: int) -> tuple[Any, Any]:
     return buffer[:count], buffer[count:]
+
+
+@subroutine
+def align_words(buffer: Words) -> Words:
+    """Skip fewer than LINE_WORDS words, so that no vector access spans two cache lines."""
+    return buffer[-(signed(buffer.ctypes.data) >> 3) & (LINE_WORDS - 1) :]
 
 
 @subroutine
@@ -99,19 +106,22 @@ def copy_padded(data: Bytes) -> Bytes:
     return padded
 
 
+@inline_subroutine
+def copy_step(source: Words, start: int, target: Words, position: int) -> None:
+    """Copy PADDING_BYTES between unaligned views."""
+    first, second = source[unsigned(start)], source[unsigned(start + 8)]
+    third, fourth = source[unsigned(start + 16)], source[unsigned(start + 24)]
+    target[unsigned(position)], target[unsigned(position + 8)] = first, second
+    target[unsigned(position + 16)], target[unsigned(position + 24)] = third, fourth
+
+
 @subroutine
 def copy_span(source: Words, start: int, target: Words, position: int, length: int) -> None:
     """Copy length bytes between unaligned views, in steps of PADDING_BYTES."""
-    stop = start + length
-    while True:
-        first, second = source[unsigned(start)], source[unsigned(start + 8)]
-        third, fourth = source[unsigned(start + 16)], source[unsigned(start + 24)]
-        target[unsigned(position)], target[unsigned(position + 8)] = first, second
-        target[unsigned(position + 16)], target[unsigned(position + 24)] = third, fourth
-        start += PADDING_BYTES
-        position += PADDING_BYTES
-        if start >= stop:
-            break
+    # The first step is separate, so that a short span skips the checks of the vectorized loop.
+    copy_step(source, start, target, position)
+    for offset in range(PADDING_BYTES, length, PADDING_BYTES):
+        copy_step(source, start + offset, target, position + offset)
 
 
 @inline_subroutine

@@ -42,6 +42,20 @@ def _renumber_codes(codes: Words, new_codes: Words) -> None:
         codes[index] = new_codes[unsigned(codes[index])]
 
 
+@subroutine
+def _mark_entries(codes: Words, lengths: Words, is_used: Words) -> int:
+    """Set is_used of each code to 1, and return the total length of their entries."""
+    if len(lengths) == 1 and len(codes):
+        is_used[0] = 1
+        return int(lengths[0] * len(codes))
+    total = 0
+    for index in range(len(codes)):
+        code = unsigned(codes[index])
+        total += lengths[code]
+        is_used[code] = 1
+    return total
+
+
 @expanded_subroutine
 def merge_dictionaries(
     table: BlockTable, column: int, bounds: Words, codes: Words
@@ -67,11 +81,7 @@ def merge_dictionaries(
         starts = read_stream(get_stream(block, PREFIX_OFFSETS))
         lengths, new_codes = measure_spans(starts), allocate_words(len(starts))
         fill_elements(new_codes, 1 if flags else 0)
-        run_bytes = 0
-        for index in range(len(run_codes)):
-            code = unsigned(run_codes[index])
-            run_bytes += lengths[code]
-            new_codes[code] = 1
+        run_bytes = _mark_entries(run_codes, lengths, new_codes)
         used, used_count = lengths, 0
         for entry in range(len(lengths)):
             used[unsigned(used_count)] = entry

@@ -17,7 +17,7 @@ from shardwire.encoding.bits import (
     take_sample,
     unsigned,
 )
-from shardwire.encoding.jit import Words, expanded_subroutine, subroutine
+from shardwire.encoding.jit import Words, cached_subroutine, expanded_subroutine, subroutine
 from shardwire.encoding.layout import (
     EXCEPTION_BASE,
     EXPONENT,
@@ -117,7 +117,7 @@ def _choose_exponent(floats: Words, value_bits: int) -> int:
     return best_exponent
 
 
-@subroutine
+@cached_subroutine
 def choose_float_format(header: Words, floats: Words) -> tuple[Words, Words]:
     """Set the kind and the exponent in header. Returns the values to store, and the exceptions."""
     exponent = _choose_exponent(floats, header[VALUE_BITS])

@@ -13,7 +13,9 @@ import numpy as np
 from shardwire.encoding.bitmaps import compact_bits, count_bitmap_words, write_set_bits
 from shardwire.encoding.bits import (
     INT64_MAX,
+    LINE_WORDS,
     PADDING_BYTES,
+    align_words,
     allocate_words,
     copy_elements,
     fill_elements,
@@ -75,7 +77,7 @@ from shardwire.encoding.measure import (
 )
 from shardwire.encoding.nulls import get_validity, locate_values
 from shardwire.encoding.numbers import build_number_block, read_exceptions
-from shardwire.encoding.packing import SCRATCH_WORDS
+from shardwire.encoding.packing import SCRATCH_WORDS, unpack_values
 from shardwire.encoding.pieces import (
     copy_selection,
     find_row,
@@ -83,13 +85,17 @@ from shardwire.encoding.pieces import (
     resolve_ranges,
     scale_step,
 )
+from shardwire.encoding.selected_fields import plan_tiles
 from shardwire.encoding.streams import (
+    BASE,
     COUNT,
     STEP,
     STREAM_HEADER_WORDS,
+    WIDTH,
     clear_padding,
     count_stream_words,
     get_data,
+    take_dense_values,
     take_values,
 )
 from shardwire.encoding.strings import build_string_block, copy_spans
@@ -98,6 +104,7 @@ from shardwire.encoding.suffixes import (
     is_safe_head,
     measure_head,
     stream_suffixes,
+    take_spans,
 )
 from shardwire.encoding.tables import (
     CHECKSUM,
@@ -116,6 +123,8 @@ from shardwire.encoding.tables import (
 _CACHE_BYTES = 512 << 10
 # Below one selected row in this many, locating each row is faster than compacting bitmaps.
 _MAX_COMPACTED_STRIDE = 16
+# take_spans needs one more word than a tile.
+_SCRATCH_WORDS = SCRATCH_WORDS + LINE_WORDS
 _NO_LIMITS = np.empty(0, np.int64)
 
 
@@ -123,6 +132,8 @@ class _Group(NamedTuple):
     first_extent: int
     # Piece p selects rows[row_bounds[p] : row_bounds[p + 1]] of its extent.
     rows: Indices
+    # The output of plan_tiles for each piece's rows, at the same positions.
+    plans: Indices
     row_bounds: Words
     # Zero for several pieces.
     stride: float
@@ -142,7 +153,7 @@ class _Column(NamedTuple):
 
 class _Scratch(NamedTuple):
     indices: Indices
-    next_indices: Words
+    plan: Indices
     row_bitmap: Words
     value_bitmap: Words
     words: Words
@@ -154,26 +165,6 @@ def _get_spans(column: _Column, piece: int) -> tuple[Words, Words]:
     run_size, bounds = len(column.values) // MAX_LIMB_COUNT, column.value_bounds
     starts, offsets = column.values[run_size:], column.values[2 * run_size :]
     return starts[bounds[piece] : bounds[piece + 1]], offsets[bounds[piece] : bounds[piece + 1] + 1]
-
-
-@expanded_subroutine
-def _take_suffixes(
-    block: Words, indices: Indices, spans: tuple[Words, Words], scratch: _Scratch
-) -> None:
-    """Fill spans, whose first offset is set."""
-    starts, offsets = spans
-    stream, position = get_stream(block, SUFFIX_OFFSETS), offsets[0]
-    if not get_stream(block, SUFFIX_TEXT)[COUNT]:
-        fill_elements(offsets, position)
-        return
-    take_values(stream, indices, starts, scratch.words)
-    next_indices = borrow_as(scratch.next_indices, np.int32)[: len(indices)]
-    for slot in range(len(indices)):
-        next_indices[slot] = indices[slot] + 1
-    take_values(stream, next_indices, offsets[1:], scratch.words)
-    for slot in range(len(indices)):
-        position += offsets[slot + 1] - starts[slot]
-        offsets[slot + 1] = position
 
 
 @subroutine
@@ -197,31 +188,40 @@ def _take_piece(
     """Append a piece's validity and values to column."""
     row_start, start = group.row_bounds[piece], column.value_bounds[piece]
     indices = rows = group.rows[row_start : group.row_bounds[piece + 1]]
-    has_values = block[NULL_COUNT] < block[ROW_COUNT]
+    plan, bitmap, spare = group.plans[row_start:], scratch.row_bitmap[:0], scratch.value_bitmap
+    is_boolean = block[VALUE_BITS] == 1
+    is_dense = len(rows) > 0 and rows[-1] < _MAX_COMPACTED_STRIDE * len(rows)
+    if is_dense & (block[NULL_COUNT] < block[ROW_COUNT]) & (block[NULL_COUNT] + is_boolean > 0):
+        extent = group.first_extent + piece
+        bitmap = copy_selection(selections, extent, rows[0], rows[-1], scratch.row_bitmap)
     if block[NULL_COUNT] and len(rows):
-        if has_values and rows[-1] < _MAX_COMPACTED_STRIDE * len(rows):
-            extent, validity = group.first_extent + piece, get_validity(block)
-            bitmap = copy_selection(selections, extent, rows[0], rows[-1], scratch.row_bitmap)
+        if len(bitmap):
+            validity = get_validity(block)[: len(bitmap)]
             end = compact_bits(validity, bitmap, column.validity, row_start, scratch.words)
             column.validity[end >> 6] |= -1 << (end & 63)
-            end = compact_bits(
-                bitmap, validity[: len(bitmap)], scratch.value_bitmap, 0, scratch.words
-            )
-            bitmap = scratch.value_bitmap[: count_bitmap_words(end)]
+            end = compact_bits(bitmap, validity, spare, 0, scratch.words)
+            bitmap, spare = spare[: count_bitmap_words(end)], scratch.row_bitmap
             count = write_set_bits(bitmap, scratch.indices, scratch.words)
         else:
             count = locate_values(
                 block, rows, column.validity, row_start, scratch.indices, scratch.row_bitmap
             )
-        indices = scratch.indices[:count]
+        indices, plan = scratch.indices[:count], scratch.plan
+        plan_tiles(indices, plan)
     column.value_bounds[piece + 1] = start + len(indices)
     run_size = len(group.rows) + 1
     for limb in range(count_limbs(block[VALUE_BITS])):
-        stream = get_stream(block, VALUES + limb)
-        take_values(stream, indices, column.values[limb * run_size + start :], scratch.words)
+        stream, values = get_stream(block, VALUES + limb), column.values[limb * run_size + start :]
+        if is_boolean & (len(bitmap) > 0) & (stream[WIDTH] == 1) & (stream[STEP] == 0):
+            compact_bits(stream[STREAM_HEADER_WORDS:], bitmap, spare, 0, scratch.words)
+            unpack_values(borrow_as(spare, np.uint8), 1, stream[BASE], 0, values[: len(indices)])
+        else:
+            done = take_dense_values(stream, indices, plan, values, scratch.words)
+            take_values(stream, indices[done:], values[done:], scratch.words)
         column.steps[limb] = scale_step(stream[STEP], group.stride) if group.stride else 0
     if block[KIND] == STRING:
-        _take_suffixes(block, indices, _get_spans(column, piece), scratch)
+        starts, offsets = _get_spans(column, piece)
+        take_spans(block, indices, starts, offsets, scratch.words)
         column.steps[1] = get_stream(block, SUFFIX_OFFSETS)[STEP]
 
 
@@ -353,20 +353,22 @@ def _gather_group(
     Returns output, the size, and the index of a corrupt block or -1.
     """
     table, buffer, piece_count = borrow_argument(table), borrow_array(buffer), len(ranges)
-    words, buffer = split_words(buffer, SCRATCH_WORDS)
+    row_count = 0
+    for piece in range(piece_count):
+        row_count += ranges[piece, 1] - ranges[piece, 0]
+    words, buffer = split_words(align_words(buffer), _SCRATCH_WORDS)
+    values, buffer = split_words(buffer, MAX_LIMB_COUNT * (row_count + 1))
     row_bounds, buffer = split_words(buffer, piece_count + 1)
     value_bounds, buffer = split_words(buffer, piece_count + 1)
     row_bounds[0] = value_bounds[0] = 0
     for piece in range(piece_count):
         row_bounds[piece + 1] = row_bounds[piece] + ranges[piece, 1] - ranges[piece, 0]
-    row_count = row_bounds[-1]
     header, buffer = split_words(buffer, HEADER_WORDS)
     steps, buffer = split_words(buffer, MAX_LIMB_COUNT)
-    values, buffer = split_words(buffer, MAX_LIMB_COUNT * (row_count + 1))
-    index_words, buffer = split_words(buffer, row_count + 1)
+    index_words, buffer = split_words(buffer, 2 * row_count)
     validity, buffer = split_words(buffer, count_bitmap_words(row_count + 1))
     row_bitmap, value_bitmap = split_words(buffer, len(buffer) // 2)
-    indices = index_words.view(np.int32)
+    indices, plans = split_words(borrow_as(index_words, np.int32), 2 * row_count)
     for piece in range(piece_count):
         extent, start, stop = first_extent + piece, ranges[piece, 0], ranges[piece, 1]
         if start < stop:
@@ -375,13 +377,13 @@ def _gather_group(
                 find_row(selections, extent, stop - 1),
             )
             bitmap = copy_selection(selections, extent, first, last, row_bitmap)
-            write_set_bits(bitmap, indices[row_bounds[piece] :], words)
+            rows = indices[row_bounds[piece] : row_bounds[piece + 1]]
+            write_set_bits(bitmap, rows, words)
+            plan_tiles(rows, plans[row_bounds[piece] :])
     stride = measure_stride(selections, first_extent) if piece_count == 1 else 0.0
-    group = _Group(first_extent, indices[:row_count], row_bounds, stride)
+    group = _Group(first_extent, indices[:row_count], plans, row_bounds, stride)
     column = _Column(header, validity, value_bounds, values, steps)
-    scratch = _Scratch(
-        indices[row_count:], values[3 * (row_count + 1) :], row_bitmap, value_bitmap, words
-    )
+    scratch = _Scratch(indices[row_count:], plans[row_count:], row_bitmap, value_bitmap, words)
 
     text = allocate_words(max_size - size if max_size < INT64_MAX else 0)
     copy_words = allocate_words(_CACHE_BYTES >> 3 if verifies else 0)
@@ -541,8 +543,10 @@ def _gather_pieces(
         if is_single and verifies and row_count == selections.row_counts[first]:
             output, end, corrupt_index = _copy_extent(table, first, output, size, entries)
         else:
-            fixed_words = SCRATCH_WORDS + HEADER_WORDS + 2 * (stop - first + bitmap_words)
-            buffer = reserve_words(buffer, 0, fixed_words + (MAX_LIMB_COUNT + 2) * (row_count + 3))
+            fixed_words = (
+                _SCRATCH_WORDS + LINE_WORDS + HEADER_WORDS + 2 * (stop - first + bitmap_words)
+            )
+            buffer = reserve_words(buffer, 0, fixed_words + (MAX_LIMB_COUNT + 3) * (row_count + 3))
             output, end, corrupt_index = _gather_group(
                 table,
                 selections,

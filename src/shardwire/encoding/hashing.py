@@ -16,6 +16,7 @@ from shardwire.encoding.jit import (
     Words,
     borrow_array,
     borrow_as,
+    cached_subroutine,
     expanded_subroutine,
     inline_subroutine,
     subroutine,
@@ -188,7 +189,7 @@ def start_hash() -> Words:
     return state
 
 
-@subroutine
+@cached_subroutine
 def advance_hash(state: Words, words: Words, copy: Words) -> None:
     """Hash a multiple of ROUND_WORDS words, and write them to copy unless that is empty.
 
@@ -215,7 +216,7 @@ def hash_bytes(data: Bytes) -> int:
     return finish_hash(start_hash(), data, data[:0])
 
 
-@subroutine
+@cached_subroutine
 def finish_hash(state: Words, original: Bytes, copy: Bytes) -> int:
     """Like advance_hash, for the last bytes. Return the digest.
 

@@ -23,13 +23,12 @@ from itertools import islice
 from pathlib import Path
 from typing import IO, Annotated, Any, TypeVar, cast
 
-import llvmlite.binding  # type: ignore[import-untyped]
 import numba
 import numpy as np
 import numpy.typing as npt
 from numba.core.codegen import get_host_cpu_features
+from numba.core.registry import cpu_target
 from numba.extending import register_jitable
-from numba.typed import List
 
 from shardwire.checksum import compute_checksum
 from shardwire.host_limits import count_cores
@@ -60,7 +59,7 @@ _NUMBA_TYPES = {
     BufferList: numba.types.ListType(_BYTES_TYPE),
     _BufferGroup: numba.types.UniTuple(_BYTES_TYPE, _GROUP_SIZE),
 }
-_MAX_COMPILER_COUNT = 6
+_MAX_COMPILER_COUNT = 8
 # How long to wait for another process that loads or compiles a kernel. It may have been stopped.
 _LOAD_TIMEOUT_SECONDS = 1.0
 _COMPILE_TIMEOUT_SECONDS = 120.0
@@ -109,14 +108,24 @@ def _read_source(module_name: str) -> str:
     return Path(inspect.getfile(sys.modules[module_name])).read_text("utf-8")
 
 
-@functools.cache
-def _describe_target() -> str:
-    """Return the compiler and the processor. Hosts of several types may share one cache."""
-    name = numba.config.CPU_NAME or llvmlite.binding.get_host_cpu_name()
-    features = numba.config.CPU_FEATURES
-    if features is None:
-        features = get_host_cpu_features()
-    return f"{sys.version} {numba.__version__} {name} {features}"
+def _prefer_wide_vectors() -> None:
+    """Make Numba use 512-bit vectors, unless it is in use already or has been configured.
+
+    LLVM avoids them on all Intel processors, but they slow only those that precede AVX512-VBMI2.
+    """
+    features = get_host_cpu_features()
+    is_configured = numba.config.CPU_NAME is not None or numba.config.CPU_FEATURES is not None
+    if "+avx512vbmi2" in features and not is_configured:
+        numba.config.CPU_FEATURES = f"{features},-prefer-256-bit"
+
+
+_prefer_wide_vectors()
+# This import fixes Numba's target.
+from numba.typed import List  # noqa: E402
+
+# Hosts of several types may share one cache.
+_, _CPU_NAME, _CPU_FEATURES = cpu_target.target_context.codegen().magic_tuple()
+_TARGET = f"{sys.version} {numba.__version__} {_CPU_NAME} {_CPU_FEATURES}"
 
 
 @functools.cache
@@ -128,7 +137,7 @@ def _name_cache_directory(module_name: str) -> str:
     detects.
     """
     path = Path(inspect.getfile(sys.modules[module_name]))
-    sources, pending = {"": f"{path!r}{path.stat().st_mtime}{_describe_target()}"}, [module_name]
+    sources, pending = {"": f"{path!r}{path.stat().st_mtime}{_TARGET}"}, [module_name]
     while pending:
         name = pending.pop()
         if name in sources or name not in sys.modules:
@@ -140,19 +149,24 @@ def _name_cache_directory(module_name: str) -> str:
 
 
 class _Kernel:
-    def __init__(self, function: Callable[..., Any], releases_gil: bool) -> None:
+    def __init__(self, function: Callable[..., Any], **options: Any) -> None:
         functools.update_wrapper(self, function)
         self._function = function
-        self._releases_gil = releases_gil
+        self._options = _OPTIONS | options
         # Computed on import, because an upgrade may replace the sources before the first call.
         self._directory_name = _name_cache_directory(function.__module__)
         self._entry_point: Any = None
-        _KERNELS.append(self)
 
     def __call__(self, *arguments: Any) -> Any:
         if self._entry_point is None:
             self.load(fcntl.LOCK_EX)
         return self._entry_point(*arguments)
+
+    @property
+    def _numba_type_(self) -> Any:
+        """Numba reads this when it compiles a caller."""
+        self.load(fcntl.LOCK_EX)
+        return numba.typeof(self._dispatcher)
 
     def list_cache_files(self) -> list[Path]:
         directory = _find_cache_root() / self._directory_name
@@ -167,7 +181,7 @@ class _Kernel:
             lock_path = directory / f"{self._function.__name__}.lock"
             timeout = _LOAD_TIMEOUT_SECONDS if self.list_cache_files() else _COMPILE_TIMEOUT_SECONDS
             stack.enter_context(_lock_file(lock_path, lock_operation, timeout))
-            decorate = functools.partial(numba.njit, nogil=self._releases_gil, **_OPTIONS)
+            decorate = functools.partial(numba.njit, **self._options)
             is_cached = os.access(directory, os.W_OK)
             default_directory, numba.config.CACHE_DIR = numba.config.CACHE_DIR, str(directory)
             try:
@@ -176,6 +190,7 @@ class _Kernel:
                 numba.config.CACHE_DIR = default_directory
             # The entry point skips type dispatch, so read-only arrays share the one compilation.
             self._entry_point = self._compile_entry_point()
+            self._dispatcher.disable_compile()
 
     def _compile_entry_point(self) -> Any:
         parameters = inspect.signature(self._function).parameters.values()
@@ -219,6 +234,7 @@ def _acquire_file_lock(file: IO[str], timeout: float) -> None:
 
 
 _KERNELS: list[_Kernel] = []
+_CACHED_SUBROUTINES: list[_Kernel] = []
 # A fork waits for a load, because the child would inherit Numba's locks without their holder.
 _LOAD_LOCK = threading.RLock()
 os.register_at_fork(
@@ -232,12 +248,14 @@ np.empty(_LARGEST_REUSED_BYTES, np.uint8)
 
 def kernel(function: _Function) -> _Function:
     """Compile function for its annotated types. 1-D arrays must be contiguous."""
-    return cast(_Function, _Kernel(function, releases_gil=True))
+    _KERNELS.append(_Kernel(function, nogil=True))
+    return cast(_Function, _KERNELS[-1])
 
 
 def short_kernel(function: _Function) -> _Function:
     """Like kernel, for a function that takes less time than reacquiring the GIL."""
-    return cast(_Function, _Kernel(function, releases_gil=False))
+    _KERNELS.append(_Kernel(function, nogil=False))
+    return cast(_Function, _KERNELS[-1])
 
 
 def subroutine(function: _Function, **options: Any) -> _Function:
@@ -246,6 +264,15 @@ def subroutine(function: _Function, **options: Any) -> _Function:
     njit would compile it again for each constant argument.
     """
     return cast(_Function, register_jitable(**_SUBROUTINE_OPTIONS | options)(function))
+
+
+def cached_subroutine(function: _Function) -> _Function:
+    """Like subroutine, for a large function, which is compiled for its annotated types.
+
+    One process compiles it for all callers, in parallel with their other subroutines.
+    """
+    _CACHED_SUBROUTINES.append(_Kernel(function, nogil=True))
+    return cast(_Function, _CACHED_SUBROUTINES[-1])
 
 
 def expanded_subroutine(function: _Function) -> _Function:
@@ -282,12 +309,17 @@ def borrow_array(array: _Array) -> _Array:
     return view
 
 
+def _is_cache_cold() -> bool:
+    return not all(entry.list_cache_files() for entry in _KERNELS)
+
+
 def _load_kernels(lock_operation: int = fcntl.LOCK_EX | fcntl.LOCK_NB) -> None:
     thresholds = gc.get_threshold()
     gc.set_threshold(_COLLECTION_THRESHOLD)
     try:
         # The kernels that are defined last take longest to compile.
-        for entry in reversed(_KERNELS):
+        subroutines = _CACHED_SUBROUTINES if _is_cache_cold() else []
+        for entry in (*subroutines, *reversed(_KERNELS)):
             with suppress(BlockingIOError):
                 entry.load(lock_operation)
     finally:
@@ -296,18 +328,19 @@ def _load_kernels(lock_operation: int = fcntl.LOCK_EX | fcntl.LOCK_NB) -> None:
 
 def warm_up() -> None:
     """Load every kernel. If the cache is cold, several processes each compile different ones."""
-    is_cold = not all(entry.list_cache_files() for entry in _KERNELS)
     process_count = min(count_cores(), _MAX_COMPILER_COUNT)
     modules = ", ".join({entry.__module__: None for entry in _KERNELS})
     command = [sys.executable, "-P", "-c", f"import {modules}; {__name__}._load_kernels()"]
+    environment = os.environ | {"NUMBA_CPU_FEATURES": _CPU_FEATURES}
     with ExitStack() as stack:
         # Without the lock or the subprocesses, this process compiles whatever is left.
         with suppress(OSError):
-            if is_cold:
+            if _is_cache_cold():
                 lock_path = _find_cache_root() / "spawn.lock"
                 stack.enter_context(_lock_file(lock_path, fcntl.LOCK_EX | fcntl.LOCK_NB))
                 for _ in range(process_count - 1):
-                    stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+                    process = subprocess.Popen(command, stderr=subprocess.DEVNULL, env=environment)
+                    stack.enter_context(process)
         _load_kernels()
         _load_kernels(fcntl.LOCK_EX)
 

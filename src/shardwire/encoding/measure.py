@@ -81,9 +81,8 @@ from shardwire.encoding.streams import (
     STREAM_HEADER_WORDS,
     WIDTH,
     count_stream_words,
+    read_bounds,
     read_stream,
-    read_tile_start,
-    read_tiles,
     take_values,
 )
 from shardwire.encoding.tables import (
@@ -237,9 +236,7 @@ def _measure_suffixes(
         words = bitmap[start >> 6 : (start + TILE_SIZE) >> 6]
         if not count_bitmap_bits(words):
             continue
-        read_tiles(stream, start, offsets[:TILE_SIZE])
-        if start + TILE_SIZE < stream[COUNT]:
-            offsets[TILE_SIZE] = read_tile_start(stream, start + TILE_SIZE)
+        read_bounds(stream, start, offsets)
         for index in range(len(words)):
             word = words[index]
             if word:

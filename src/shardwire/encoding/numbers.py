@@ -12,7 +12,7 @@ from shardwire.encoding.floats import (
     unscale_floats,
     write_float_statistics,
 )
-from shardwire.encoding.jit import Bytes, Words, expanded_subroutine, subroutine
+from shardwire.encoding.jit import Bytes, Words, cached_subroutine, expanded_subroutine, subroutine
 from shardwire.encoding.layout import (
     EXCEPTION_BASE,
     EXCEPTIONS,
@@ -48,7 +48,7 @@ from shardwire.encoding.streams import (
 )
 
 
-@subroutine
+@cached_subroutine
 def build_number_block(
     output: Words,
     start: int,

@@ -24,6 +24,7 @@ from shardwire.encoding.jit import (
     Bytes,
     Indices,
     Words,
+    cached_subroutine,
     expanded_subroutine,
     inline_subroutine,
     subroutine,
@@ -95,7 +96,7 @@ def _find_slots(
     output[_BATCH_SIZE] = combined
 
 
-@subroutine
+@cached_subroutine
 def intern_spans(
     text: Bytes, starts: Words, lengths: Words, max_count: int, codes: Words
 ) -> tuple[Words, Words]:

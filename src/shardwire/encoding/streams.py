@@ -17,8 +17,17 @@ from shardwire.encoding.bits import (
     reserve_words,
     view_bytes,
 )
-from shardwire.encoding.jit import Bytes, Indices, Words, borrow_as, inline_subroutine, subroutine
-from shardwire.encoding.packing import pack_values, unpack_selected, unpack_values
+from shardwire.encoding.jit import (
+    Bytes,
+    Indices,
+    Words,
+    borrow_as,
+    cached_subroutine,
+    inline_subroutine,
+    subroutine,
+)
+from shardwire.encoding.packing import TILE_SIZE, pack_values, unpack_values
+from shardwire.encoding.selected_fields import unpack_dense, unpack_selected
 
 COUNT, WIDTH, BASE, STEP = range(4)
 STREAM_HEADER_WORDS = 4
@@ -76,7 +85,7 @@ def create_stream(output: Words, size: int, count: int, width: int) -> tuple[Wor
     return output, stream
 
 
-@subroutine
+@cached_subroutine
 def append_stream(
     output: Words, size: int, values: Words, known_step: int
 ) -> tuple[Words, int, int, int]:
@@ -118,7 +127,7 @@ def read_stream(stream: Words) -> Words:
     return read_tiles(stream, 0, allocate_words(read_shape(stream)[0]))
 
 
-@subroutine
+@cached_subroutine
 def read_tiles(stream: Words, start: int, buffer: Words) -> Words:
     """Return the values from index start that fit in buffer, which can stay in the cache.
 
@@ -142,10 +151,28 @@ def read_tile_start(stream: Words, start: int) -> int:
     return int(field + stream[BASE] + stream[STEP] * start)
 
 
-@subroutine
+@cached_subroutine
 def take_values(stream: Words, indices: Indices, values: Words, scratch: Words) -> None:
     """Set values[i] to the stream's value at indices[i]. indices are sorted."""
     count, width = read_shape(stream)
     if len(indices) and indices[-1] < count:
         base, step = stream[BASE], stream[STEP]
         unpack_selected(_borrow_data(stream), count, width, base, step, indices, values, scratch)
+
+
+@cached_subroutine
+def take_dense_values(
+    stream: Words, indices: Indices, plan: Indices, values: Words, scratch: Words
+) -> int:
+    """Like take_values with a plan from plan_tiles, for the first indices. Return their number."""
+    count, width = read_shape(stream)
+    data, base, step = _borrow_data(stream), stream[BASE], stream[STEP]
+    return unpack_dense(data, count, width, base, step, indices, plan, values, scratch)
+
+
+@subroutine
+def read_bounds(stream: Words, start: int, buffer: Words) -> None:
+    """Write a tile of offsets from index start to buffer, and then the offset that ends it."""
+    read_tiles(stream, start, buffer[:TILE_SIZE])
+    if start + TILE_SIZE < stream[COUNT]:
+        buffer[TILE_SIZE] = read_tile_start(stream, start + TILE_SIZE)

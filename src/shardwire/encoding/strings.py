@@ -13,6 +13,7 @@ from shardwire.encoding.bits import (
     copy_elements,
     copy_padded,
     copy_span,
+    copy_step,
     unsigned,
     view_bytes,
     view_unaligned,
@@ -21,6 +22,7 @@ from shardwire.encoding.bits import (
 from shardwire.encoding.jit import (
     Bytes,
     Words,
+    cached_subroutine,
     expanded_subroutine,
     kernel,
     short_kernel,
@@ -61,7 +63,8 @@ from shardwire.encoding.streams import (
 MAX_KEPT_DICTIONARY_BYTES = 128 * 1024
 # Decoding copies this much of every prefix if any is long, which beats a branch on its length.
 DECODE_PADDING_BYTES = 2 * PADDING_BYTES
-_BATCH_SIZE = 256
+# Spans of this mean length rarely need a second step of copy_span.
+_MAX_SHORT_SPAN_BYTES = 16
 # Sorted dictionaries compress better, and are often equal between extents, which makes merging
 # them free. Large ones are rarely equal and take long to sort.
 _MAX_SORTED_ENTRY_COUNT = 8192
@@ -82,10 +85,17 @@ def accumulate_lengths(lengths: Words) -> Words:
 def copy_spans(text: Bytes, starts: Words, offsets: Words, output: Bytes) -> None:
     """Copy the span at starts[i] of text to [offsets[i], offsets[i + 1]) of output."""
     source, target = borrow_unaligned(text), borrow_unaligned(output)
+    stops = offsets[1:]
+    if offsets[len(starts)] - offsets[0] < _MAX_SHORT_SPAN_BYTES * len(starts):
+        for index in range(len(starts)):
+            copy_span(source, starts[index], target, offsets[index], stops[index] - offsets[index])
+        return
     for index in range(len(starts)):
-        copy_span(
-            source, starts[index], target, offsets[index], offsets[index + 1] - offsets[index]
-        )
+        start, position, length = starts[index], offsets[index], stops[index] - offsets[index]
+        # A second step that copies nothing is faster than a mispredicted branch on the length.
+        copy_step(source, start, target, position)
+        skipped = min(length, PADDING_BYTES)
+        copy_span(source, start + skipped, target, position + skipped, length - skipped)
 
 
 @subroutine
@@ -118,7 +128,7 @@ def sum_prefix_lengths(codes: Words, prefix_lengths: Words) -> int:
     return total
 
 
-@subroutine
+@cached_subroutine
 def build_string_block(
     output: Words,
     start: int,

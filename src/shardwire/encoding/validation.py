@@ -17,6 +17,7 @@ from shardwire.encoding.hashing import finish_hash, start_hash
 from shardwire.encoding.jit import (
     Words,
     Words3D,
+    cached_subroutine,
     expanded_subroutine,
     kernel,
     subroutine,
@@ -182,7 +183,7 @@ def _are_valid_codes(stream: Words, prefix_lengths: Words, prefix_bytes: int) ->
     return total == prefix_bytes
 
 
-@subroutine
+@cached_subroutine
 def find_structural_defect(block: Words, row_count: int) -> int:
     """Return zero if the headers of the block and of its streams agree. Reads no values."""
     if (

@@ -14,7 +14,7 @@ from shardwire.encoding.bits import (
 )
 from shardwire.encoding.filtering.bitmaps import get_tile_bitmap, keep_bounded_values
 from shardwire.encoding.floats import unscale_floats
-from shardwire.encoding.jit import Words, subroutine
+from shardwire.encoding.jit import Words, cached_subroutine, subroutine
 from shardwire.encoding.layout import (
     EXCEPTION_BASE,
     FLAGS,
@@ -108,7 +108,7 @@ def _saturate_limbs(block: Words, start: int, tile: Words) -> None:
         tile[index] = ordinals[index]
 
 
-@subroutine
+@cached_subroutine
 def keep_values_in_ranges(block: Words, ranges: Words, bitmap: Words, tile: Words) -> None:
     minimum, maximum = _get_bounds(block)
     ranges, kind, value_bits = _skip_lower_ranges(ranges, minimum), block[KIND], block[VALUE_BITS]

@@ -25,7 +25,7 @@ from shardwire.encoding.filtering.patterns import (
     is_accepting,
 )
 from shardwire.encoding.filtering.string_sets import find_strings
-from shardwire.encoding.jit import Words, subroutine
+from shardwire.encoding.jit import Words, cached_subroutine, subroutine
 from shardwire.encoding.layout import (
     PREFIX_OFFSETS,
     PREFIX_TEXT,
@@ -83,7 +83,7 @@ def _read_candidates(
     return positions[:count]
 
 
-@subroutine
+@cached_subroutine
 def keep_accepted_strings(block: Words, automaton: Words, bitmap: Words, codes: Words) -> None:
     prefix_offsets = read_stream(get_stream(block, PREFIX_OFFSETS))
     prefixes, suffix_stream = (
@@ -115,7 +115,7 @@ def keep_accepted_strings(block: Words, automaton: Words, bitmap: Words, codes: 
                 bitmap[unsigned((first + position) >> 6)] ^= is_rejected << (position & 63)
 
 
-@subroutine
+@cached_subroutine
 def keep_member_strings(
     block: Words, members: Words, bitmap: Words, codes: Words, member_indices: Words
 ) -> None:

@@ -26,7 +26,7 @@ from shardwire.encoding.bits import (
     unsigned,
     view_unaligned,
 )
-from shardwire.encoding.jit import Bytes, Words, subroutine
+from shardwire.encoding.jit import Bytes, Words, cached_subroutine, subroutine
 from shardwire.encoding.packing import append_bits, load_bits, pack_values, unpack_values
 from shardwire.encoding.wire.entropy import (
     read_symbols,
@@ -210,7 +210,7 @@ def write_values(
     return (bit_position + 7) >> 3
 
 
-@subroutine
+@cached_subroutine
 def read_values(payload: Bytes, position: int, values: Words) -> int:
     """Invert write_values."""
     is_delta, position = read_bounded(payload, position, 0, min(len(values), 1))
