@@ -478,7 +478,6 @@ def test_geometry_metadata_follows_its_column(mother, array_name):
     assert metadata[b"k"] == b"v"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CT2")
 def test_batches_of_an_added_vector_column_are_bounded(lab, array_name):
     lab.write(array_name, build_rows(400_000))
     lab.add_columns(array_name, [pa.field("vector", pa.list_(pa.float32(), 768))])

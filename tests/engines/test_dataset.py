@@ -147,6 +147,18 @@ def test_version_is_pinned_until_the_dataset_is_closed(lab, array_name):
         dataset.to_table()
 
 
+def test_running_scan_keeps_the_pin_of_a_closed_dataset(lab, array_name):
+    lab.write(array_name, EVENTS)
+    with lab.dataset(array_name):
+        reader = lab.read(array_name)
+        assert list_pinned_arrays(lab).count(array_name) == 1
+    lab.drop(array_name)
+
+    assert array_name in list_pinned_arrays(lab)
+    assert reader.read_all() == EVENTS
+    assert array_name not in list_pinned_arrays(lab)
+
+
 @pytest.mark.parametrize("open_array", [shardwire.Client.dataset, shardwire.polars.scan_array])
 def test_garbage_collection_releases_the_pin(lab, array_name, open_array):
     lab.write(array_name, {"id": [1, 2]})

@@ -11,7 +11,7 @@ from shardwire.client.thread_pool import Task, ThreadPool
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
-_MAX_PENDING_BYTES = 128 << 20
+MAX_PENDING_BYTES = 128 << 20
 
 
 def map_parallel(
@@ -19,7 +19,7 @@ def map_parallel(
     items: Iterable[Item],
     thread_count: int,
     measure_item: Callable[[Item], float] = lambda item: 0,
-    max_bytes: int = _MAX_PENDING_BYTES,
+    max_bytes: int = MAX_PENDING_BYTES,
 ) -> Generator[Result, None, None]:
     """Like `map`, with at most `thread_count + 1` items started but not yet yielded.
 

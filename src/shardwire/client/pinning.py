@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import copy
+import os
 import sys
 import threading
 import time
@@ -30,30 +32,68 @@ from shardwire.model import generate_id
 # A pickled object's pin outlives it by this much, so that the receiver can take its own.
 _HANDOVER_SECONDS = 5.0
 
+# By session, array and version ID.
+_object_pins = weakref.WeakValueDictionary[tuple[Session, str, str], "ReadPin"]()
+# The unpickled versions, by identity.
+_copies = weakref.WeakValueDictionary[str, "PinnedVersion"]()
+os.register_at_fork(after_in_child=_object_pins.clear)
+os.register_at_fork(after_in_child=_copies.clear)
+
 
 class ReadPin:
+    """One holder's share of a pin. The last holder to release its share releases the pin."""
+
     def __init__(self, session: Session, request: ReadPinRequest) -> None:
         self._session = session
         self._request = request
         self._stop_renewal: Callable[[], bool] = lambda: False
-        self.handover_deadline = 0.0
+        self._holders: set[object] = set()
+        self._holder = object()
+        # A list, because all shares see it.
+        self._handover_deadline = [0.0]
+
+    @property
+    def is_held(self) -> bool:
+        return self._holder in self._holders
 
     def acquire(self) -> None:
         self._stop_renewal = self._session.hold_record(self._request)
+        self._holders.add(self._holder)
         self._session.control.call(messages.PIN_READ, self._request)
 
+    def create_share(self) -> ReadPin:
+        share = copy.copy(self)
+        share._holder = object()
+        self._holders.add(share._holder)
+        return share
+
+    def start_handover(self) -> None:
+        self._handover_deadline[0] = time.monotonic() + _HANDOVER_SECONDS
+
     def release(self) -> None:
-        if self._stop_renewal():
+        if self._drop_share():
             self._session.close_read(self._request)
 
     def release_in_background(self) -> None:
         """For finalizers, which can run while their thread holds a connection pool's lock."""
-        if self._stop_renewal():
+        if self._drop_share():
             # Without renewals, the pin lasts longer than the handover.
-            delay_seconds = max(0.0, self.handover_deadline - time.monotonic())
+            delay_seconds = max(0.0, self._handover_deadline[0] - time.monotonic())
             timer = threading.Timer(delay_seconds, self._session.close_read, [self._request])
             timer.name, timer.daemon = "shardwire-unpin", True
             timer.start()
+
+    def _drop_share(self) -> bool:
+        self._holders.discard(self._holder)
+        return not self._holders and self._stop_renewal()
+
+
+def create_read_pin(session: Session, request: ReadPinRequest) -> ReadPin:
+    """Share the pin of a PinnedVersion, which saves two catalog transactions, if there is one."""
+    pin = _object_pins.get((session, request.array, request.version_id))
+    if pin is not None and pin.is_held and request.keys is None:
+        return pin.create_share()
+    return ReadPin(session, request)
 
 
 def _acquire_pin(session: Session, name: str, version_id: str) -> ReadPin:
@@ -119,7 +159,7 @@ class PinnedVersion:
         return pinned
 
     def _set_pin(self, pin: ReadPin) -> None:
-        self._pin = pin
+        self._pin = _object_pins[self.client._session, self._record.array, self._record.id] = pin
         weakref.finalize(self, pin.release_in_background).atexit = False
         if self._is_closed:
             pin.release()
@@ -148,7 +188,7 @@ class PinnedVersion:
 
     def __reduce__(self) -> tuple[Callable[..., PinnedVersion], tuple[object, ...]]:
         if self._pin is not None:
-            self._pin.handover_deadline = time.monotonic() + _HANDOVER_SECONDS
+            self._pin.start_handover()
         return _unpickle_version, (self.client, self._record, self.identity)
 
     def __dask_tokenize__(self) -> str:
@@ -157,9 +197,6 @@ class PinnedVersion:
 
 def _get_bit_width(field: pa.Field) -> int:
     return int(field.type.bit_width) if pa.types.is_primitive(field.type) else sys.maxsize
-
-
-_copies = weakref.WeakValueDictionary[str, PinnedVersion]()
 
 
 def _unpickle_version(client: Client, record: DescribedVersion, identity: str) -> PinnedVersion:

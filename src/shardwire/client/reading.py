@@ -6,18 +6,18 @@ import time
 import weakref
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import suppress
+from functools import cache
 from itertools import accumulate
 
 import pyarrow as pa
 from msgspec.structs import replace
 
 from shardwire.arrays import messages
-from shardwire.arrays.layout import MAX_EXTENT_ROWS
 from shardwire.arrays.messages import OpenReadRequest, ReadPinRequest, ReadPlan
 from shardwire.client.batch_reader import ClosingReader
 from shardwire.client.dictionaries import DictionaryRestorer, hide_dictionaries
-from shardwire.client.parallel import Item, Result, map_parallel
-from shardwire.client.pinning import ReadPin
+from shardwire.client.parallel import MAX_PENDING_BYTES, Item, Result, map_parallel
+from shardwire.client.pinning import ReadPin, create_read_pin
 from shardwire.client.session import Session
 from shardwire.encoding import decode_batches
 from shardwire.encoding.tables import list_blocks
@@ -28,6 +28,7 @@ from shardwire.errors import (
     InvalidRequestError,
 )
 from shardwire.foreign_metadata import remove_stale_metadata
+from shardwire.host_limits import count_cores
 from shardwire.model import generate_id
 from shardwire.scan.chunks import MAX_CHUNK_RANGE_COUNT, ChunkRequest
 from shardwire.scan.fetch import get_count_timeout, list_pieces
@@ -42,13 +43,18 @@ _FETCH_THREAD_COUNT = 12
 _COUNT_THREAD_COUNT = 8
 # Concurrent reads divide these. Hundreds of threads would only contend for the GIL.
 _PROCESS_THREAD_COUNT = 64
-_CHUNK_BYTES = 2 << 20
+_MIN_CHUNK_BYTES = 2 << 20
+_MIN_CHUNK_PIECE_COUNT = 16
+_MAX_CHUNK_ROW_COUNT = 1 << 21
+_MIN_PENDING_CHUNK_COUNT = 6
+_MAX_SPLIT_BYTES = 16 << 20
 # A read up to this size completes inside `open_reader`. Its first attempt takes no pin.
 EAGER_READ_BYTES = 4 << 20
 # Without progress, a read fails after this many attempts. Their delays sum to 3 to 5 s.
 _MAX_ATTEMPT_COUNT = 6
 _RETRY_DELAY_SECONDS = 0.05
 
+_count_cores = cache(count_cores)
 _running_scans: set[object] = set()
 os.register_at_fork(after_in_child=_running_scans.clear)
 
@@ -76,24 +82,33 @@ def _start_reader(
     session: Session, request: OpenReadRequest, plan: ReadPlan, is_retry: bool
 ) -> ClosingReader:
     scan = _Scan(session, replace(request, version_id=plan.version_id), plan)
-    pin = ReadPin(
+    pin = create_read_pin(
         session, ReadPinRequest(request.array, plan.version_id, generate_id(), request.subset.keys)
     )
     batches: Iterator[pa.RecordBatch] = scan.iterate_batches()
     try:
-        is_eager = sum(signed.shard.logical_bytes for signed in plan.shards) <= EAGER_READ_BYTES
-        if is_retry or not is_eager:
+        is_eager = _measure_plan(plan, scan.row_bytes) <= EAGER_READ_BYTES
+        if needs_pin := not pin.is_held and (is_retry or not is_eager):
             pin.acquire()
         if is_eager:
             batches = iter(list(batches))
             pin.release()
-        else:
+        elif needs_pin:
             session.lease.renew()
     except BaseException:
         pin.release()
         raise
     stream = _BatchStream(batches, pin)
     return ClosingReader(scan.schema, stream, stream.close)
+
+
+def _measure_plan(plan: ReadPlan, row_bytes: int) -> int:
+    """Estimate the Arrow size of the shards that may have selected rows."""
+    return sum(
+        max(signed.shard.logical_bytes, row_bytes * signed.shard.row_count)
+        for index, signed in enumerate(plan.shards)
+        if index not in plan.excluded_indices
+    )
 
 
 class _BatchStream(Iterator[pa.RecordBatch]):
@@ -131,6 +146,8 @@ class _Scan:
         schema = deserialize_schema(plan.schema)
         schema = remove_stale_metadata(schema)
         self.schema = hide_dictionaries(schema)
+        # A null vector has its full size in Arrow, although it has almost no logical bytes.
+        self.row_bytes = sum(map(get_fixed_size, self.schema.types))
         self._restorer = DictionaryRestorer(schema)
         self._failure_count = 0
         # The shard that is being read, and how many of its selected rows were yielded.
@@ -208,7 +225,7 @@ class _Scan:
             for (index, _), shard_pieces in zip(
                 starts, self._limit_pieces(piece_lists), strict=False
             )
-            for pieces in _coalesce_pieces(shard_pieces)
+            for pieces in _coalesce_pieces(shard_pieces, len(starts))
         )
         results = _map_in_threads(
             self._fetch_chunk, chunks, min(share, _FETCH_THREAD_COUNT), _measure_chunk
@@ -249,14 +266,7 @@ class _Scan:
                 raise CorruptDataError(f"its manifest lists {row_count} rows")
         except DataUnavailableError as error:
             raise self._build_shard_error(shard_index, error) from error
-        # A null vector has its full size in Arrow, although it has almost no logical bytes.
-        row_bytes = sum(map(get_fixed_size, self.schema.types))
-        return [
-            replace(
-                each, logical_bytes=max(each.logical_bytes, row_bytes * get_piece_row_count(each))
-            )
-            for each in pieces
-        ]
+        return [part for piece in pieces for part in _split_piece(piece, self.row_bytes)]
 
     def _fetch_chunk(self, chunk: tuple[int, list[Piece]]) -> tuple[int, list[pa.RecordBatch]]:
         shard_index, pieces = chunk
@@ -318,15 +328,37 @@ def _list_start_rows(plan: ReadPlan) -> list[int]:
     return list(accumulate(row_counts, initial=plan.start_row))
 
 
-def _coalesce_pieces(pieces: Iterable[Piece]) -> Iterator[list[Piece]]:
-    """Group consecutive small pieces that have the same first holder."""
+def _split_piece(piece: Piece, row_bytes: int) -> list[Piece]:
+    """Bound the Arrow size of an extent whose vectors are null, and make it the piece's size."""
+    row_count = get_piece_row_count(piece)
+    if row_bytes * row_count <= piece.logical_bytes:
+        return [piece]
+    piece = replace(piece, logical_bytes=row_bytes * row_count)
+    step = max(1, _MAX_SPLIT_BYTES // row_bytes)
+    starts = range(0, row_count, step)
+    return [piece.slice_rows(start, min(start + step, row_count)) for start in starts]
+
+
+def _coalesce_pieces(pieces: Sequence[Piece], shard_count: int) -> Iterator[list[Piece]]:
+    """Group consecutive pieces that have the same first holder.
+
+    A request costs about 4 ms of CPU, so chunks are as large as possible while all cores are busy.
+    """
+    parallel_count = min(2 * _count_cores(), _FETCH_THREAD_COUNT)
+    share = shard_count / parallel_count
+    target_bytes = min(
+        max(share * sum(piece.logical_bytes for piece in pieces), _MIN_CHUNK_BYTES),
+        MAX_PENDING_BYTES / max(parallel_count, _MIN_PENDING_CHUNK_COUNT),
+    )
+    # A sender's work follows the extents that it reads, however few rows they contribute.
+    max_count = min(max(share * len(pieces), _MIN_CHUNK_PIECE_COUNT), MAX_CHUNK_RANGE_COUNT)
     chunk: list[Piece] = []
     logical_bytes = row_count = 0
     for piece in pieces:
         if chunk and (
-            logical_bytes + piece.logical_bytes > _CHUNK_BYTES
-            or row_count + get_piece_row_count(piece) > MAX_EXTENT_ROWS
-            or len(chunk) == MAX_CHUNK_RANGE_COUNT
+            logical_bytes + piece.logical_bytes / 2 > target_bytes
+            or len(chunk) >= max_count
+            or row_count + get_piece_row_count(piece) > _MAX_CHUNK_ROW_COUNT
             or piece.holders[0] != chunk[0].holders[0]
         ):
             yield chunk
