@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, partial
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
@@ -14,7 +14,6 @@ from shardwire.arrays.messages import MAX_STAGED_SHARD_COUNT, WriteMode
 from shardwire.client.client import Client
 from shardwire.client.pinning import PinnedVersion
 from shardwire.client.sources import convert_data
-from shardwire.client.staged_write import ShardResult, WriteHandle
 from shardwire.errors import InvalidRequestError
 from shardwire.extras import require_extra
 
@@ -25,6 +24,10 @@ with require_extra("dask"):
     import pandas as pd
     from dask.dataframe.utils import clear_known_categories
     from dask.task_spec import Task
+
+# Readers need no kernels.
+if TYPE_CHECKING:
+    from shardwire.client.staged_write import ShardResult, WriteHandle
 
 _CASTABLE_KINDS = (
     lambda data_type: pa.types.is_integer(data_type) or pa.types.is_floating(data_type),
@@ -234,8 +237,8 @@ def _convert_frame(frame: pd.DataFrame) -> pa.Table:
 
 
 def _stage_partition(
-    client: Client, handle: WriteHandle, schema: pa.Schema, index: int, partition: pd.DataFrame
-) -> ShardResult:
+    client: Client, handle: "WriteHandle", schema: pa.Schema, index: int, partition: pd.DataFrame
+) -> "ShardResult":
     """A repeated task stores the shard again. Only the copy that the commit names is kept."""
     table = _convert_frame(partition)
     for position, field in enumerate(table.schema):

@@ -1,9 +1,11 @@
 """Validation and serialization of array schemas."""
 
+from array import array
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable
 from functools import lru_cache, wraps
+from itertools import accumulate
 from typing import Any, TypeVar, cast
 
 import msgspec
@@ -137,7 +139,14 @@ def get_recorded_dictionary(field: pa.Field) -> pa.Array | None:
     if not (text := (field.metadata or {}).get(DICTIONARY_METADATA_KEY)):
         return None
     values = msgspec.msgpack.decode(text.decode().encode("latin-1"), type=list[bytes])
-    return pa.array(values, pa.large_binary())
+    return build_binary_array(values)
+
+
+def build_binary_array(values: list[bytes]) -> pa.Array:
+    """Return a large_binary array. `pyarrow.array` would import pandas, which takes 0.3 s."""
+    offsets = array("q", accumulate(map(len, values), initial=0))
+    buffers = [None, pa.py_buffer(offsets), pa.py_buffer(b"".join(values))]
+    return pa.Array.from_buffers(pa.large_binary(), len(values), buffers)
 
 
 def remove_recorded_dictionary(field: pa.Field) -> pa.Field:

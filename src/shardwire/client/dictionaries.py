@@ -22,9 +22,8 @@ from shardwire.arrays.categories import (
     merge_categories,
     record_categories,
 )
-from shardwire.client.splitting import merge_small_batches
 from shardwire.errors import InvalidRequestError
-from shardwire.schema import hide_field_ids, remove_recorded_dictionary
+from shardwire.schema import build_binary_array, hide_field_ids, remove_recorded_dictionary
 
 
 class DictionaryRecorder:
@@ -48,6 +47,9 @@ class DictionaryRecorder:
 
     def record_batches(self, batches: Iterable[pa.RecordBatch]) -> Iterable[pa.RecordBatch]:
         """Record a list at once, and a stream as the result is read."""
+        # Readers import this module without the kernels.
+        from shardwire.client.splitting import merge_small_batches
+
         recorded = map(self._record_batch, batches)
         # Merging unifies dictionaries, so it must follow the recording.
         return list(recorded) if isinstance(batches, list) else merge_small_batches(recorded)
@@ -174,13 +176,13 @@ def _recode_column(column: pa.Array, values: pa.Array, data_type: pa.DataType) -
 class DictionaryRestorer:
     def __init__(self, schema: pa.Schema) -> None:
         self._dictionaries = {
-            index: pa.array(categories, pa.large_binary())
+            index: build_binary_array(categories)
             for index in list_dictionary_indices(schema)
             if (categories := get_categories(schema[index]))
         }
         # Of each ordered column: the recorded values, and then those that were returned so far.
         self._orders = {
-            index: self._dictionaries.get(index, pa.array([], pa.large_binary()))
+            index: self._dictionaries.get(index, build_binary_array([]))
             for index in list_dictionary_indices(schema)
             if has_order(schema[index])
         }

@@ -15,12 +15,11 @@ from msgspec.structs import replace
 from shardwire.arrays import messages
 from shardwire.arrays.messages import OpenReadRequest, ReadPinRequest, ReadPlan
 from shardwire.client.batch_reader import ClosingReader
+from shardwire.client.chunk_decoding import fetch_batches, has_kernels, import_kernels_if_due
 from shardwire.client.dictionaries import DictionaryRestorer, hide_dictionaries
 from shardwire.client.parallel import MAX_PENDING_BYTES, Item, Result, map_parallel
 from shardwire.client.pinning import ReadPin, create_read_pin
 from shardwire.client.session import Session
-from shardwire.encoding import decode_batches
-from shardwire.encoding.tables import list_blocks
 from shardwire.errors import (
     ArrayNotFoundError,
     CorruptDataError,
@@ -35,7 +34,6 @@ from shardwire.scan.fetch import get_count_timeout, list_pieces
 from shardwire.scan.holders import try_holders
 from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count, select_pieces
-from shardwire.scan.receiving import fetch_chunks
 from shardwire.schema import deserialize_schema, get_fixed_size
 from shardwire.subset import Subset
 
@@ -64,6 +62,7 @@ class _VersionLostError(DataUnavailableError):
 
 
 def open_reader(session: Session, request: OpenReadRequest) -> pa.RecordBatchReader:
+    import_kernels_if_due(is_new_read=True)
     deadline, failed_id = time.monotonic() + session.timeout, None
     while True:
         plan = session.control.call(messages.OPEN_READ, request)
@@ -225,12 +224,13 @@ class _Scan:
             for (index, _), shard_pieces in zip(
                 starts, self._limit_pieces(piece_lists), strict=False
             )
-            for pieces in _coalesce_pieces(shard_pieces, len(starts))
+            for pieces in _coalesce_pieces(self._resize_pieces(shard_pieces), len(starts))
         )
         results = _map_in_threads(
             self._fetch_chunk, chunks, min(share, _FETCH_THREAD_COUNT), _measure_chunk
         )
         for index, batches in results:
+            import_kernels_if_due(is_new_read=False)
             if index != self._shard_index:
                 self._shard_index, self._row_index = index, 0
             for batch in batches:
@@ -266,7 +266,18 @@ class _Scan:
                 raise CorruptDataError(f"its manifest lists {row_count} rows")
         except DataUnavailableError as error:
             raise self._build_shard_error(shard_index, error) from error
-        return [part for piece in pieces for part in _split_piece(piece, self.row_bytes)]
+        return pieces
+
+    def _resize_pieces(self, pieces: Sequence[Piece]) -> list[Piece]:
+        """Split the pieces that are large only in Arrow, or too large for a node to decode."""
+        resized = []
+        for piece in pieces:
+            byte_count = self.row_bytes * get_piece_row_count(piece)
+            if byte_count > piece.logical_bytes:
+                resized += _split_piece(replace(piece, logical_bytes=byte_count))
+            else:
+                resized += [piece] if has_kernels() else _split_piece(piece)
+        return resized
 
     def _fetch_chunk(self, chunk: tuple[int, list[Piece]]) -> tuple[int, list[pa.RecordBatch]]:
         shard_index, pieces = chunk
@@ -287,14 +298,11 @@ class _Scan:
         ]
         timeout = min(get_count_timeout(self._failure_count), self._session.timeout)
 
-        def fetch_batches(node: int) -> list[pa.RecordBatch]:
-            [chunk] = fetch_chunks(self._session.data, addresses[node], request, timeout=timeout)
-            table = chunk.table
-            extents = (list_blocks(table, index) for index in range(len(table.entries)))
-            return [batch for blocks in extents for batch in decode_batches(blocks, self.schema)]
+        def fetch_from(node: int) -> list[pa.RecordBatch]:
+            return fetch_batches(self._session.data, addresses[node], request, self.schema, timeout)
 
         try:
-            return try_holders(holders, suspects, fetch_batches)
+            return try_holders(holders, suspects, fetch_from)
         except DataUnavailableError:
             if len(pieces) == 1:
                 raise
@@ -328,13 +336,9 @@ def _list_start_rows(plan: ReadPlan) -> list[int]:
     return list(accumulate(row_counts, initial=plan.start_row))
 
 
-def _split_piece(piece: Piece, row_bytes: int) -> list[Piece]:
-    """Bound the Arrow size of an extent whose vectors are null, and make it the piece's size."""
+def _split_piece(piece: Piece) -> list[Piece]:
     row_count = get_piece_row_count(piece)
-    if row_bytes * row_count <= piece.logical_bytes:
-        return [piece]
-    piece = replace(piece, logical_bytes=row_bytes * row_count)
-    step = max(1, _MAX_SPLIT_BYTES // row_bytes)
+    step = max(1, _MAX_SPLIT_BYTES * row_count // max(piece.logical_bytes, 1))
     starts = range(0, row_count, step)
     return [piece.slice_rows(start, min(start + step, row_count)) for start in starts]
 

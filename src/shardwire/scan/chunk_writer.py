@@ -3,10 +3,11 @@
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
-from itertools import accumulate
+from itertools import accumulate, chain
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
 from msgspec.structs import replace
 
 from shardwire.encoding import (
@@ -16,14 +17,17 @@ from shardwire.encoding import (
     STORED_BYTES,
     compress_chunk,
     copy_verified_blocks,
+    decode_batches,
     gather_chunk,
+    get_logical_bytes,
+    list_blocks,
     measure_selections,
 )
 from shardwire.encoding.gather import estimate_gathered_bytes
 from shardwire.encoding.intervals import compact_selections
 from shardwire.encoding.jit import Bytes, Words2D
 from shardwire.encoding.tables import ALL_ROWS, OFFSET, SIZE, BlockTable, Selections, verify_blocks
-from shardwire.errors import CorruptDataError, ShardwireError
+from shardwire.errors import CorruptDataError, InvalidRequestError, ShardwireError
 from shardwire.limits import check_limit
 from shardwire.rpc.buffers import borrow_buffer
 from shardwire.rpc.protocol import describe_error
@@ -41,10 +45,12 @@ from shardwire.scan.chunks import (
     compute_chunk_checksum,
     list_parts,
 )
+from shardwire.scan.decoded_chunks import MAX_DECODED_BYTES, send_batches
 from shardwire.scan.effort import adjust_effort
 from shardwire.scan.leases import ExtentLease
 from shardwire.scan.spans import describe_spans
 from shardwire.scan.tickets import read_tags
+from shardwire.schema import deserialize_schema, get_fixed_size
 from shardwire.store.objects import list_block_runs
 from shardwire.store.segment import PAGE_BYTES
 
@@ -85,7 +91,43 @@ def send_rows(
         extents = lease.take_extents(slice(*offsets[index : index + 2]))
         return _load_rows(requests[index], extents, resources)
 
+    if request.arrow_schema is not None:
+        return _send_decoded_rows(stream, requests[0], request.arrow_schema, load_rows)
     return _ChunkWriter(stream, requests).send_chunks(load_rows, lease_seconds)
+
+
+def _send_decoded_rows(
+    stream: Stream, request: ChunkRequest, arrow_schema: bytes, load_rows: _LoadBlocks
+) -> SendResult:
+    with StreamWriter(stream) as writer:
+        try:
+            with ExitStack() as resources:
+                blocks = load_rows(0, resources)
+                batches = _decode_blocks(blocks, deserialize_schema(arrow_schema), resources)
+        except ShardwireError as error:
+            writer.send_record(PartHeader(error=describe_error("fetch", error)), is_last=True)
+            is_corrupt = isinstance(error, CorruptDataError)
+            return SendResult(0, request.list_object_ids() if is_corrupt else ())
+        if batches:
+            return SendResult(send_batches(writer, request, batches))
+        writer.send_record(PartHeader(is_end=True), is_last=True)
+    return SendResult(0)
+
+
+def _decode_blocks(
+    blocks: _Blocks, schema: pa.Schema, resources: ExitStack
+) -> list[pa.RecordBatch]:
+    """Return no batch if the rows are too large."""
+    table = _copy_blocks(blocks.table, resources) if blocks.is_stored else blocks.table
+    extents = [list_blocks(table, index) for index in range(len(table.entries))]
+    byte_count = sum(map(get_fixed_size, schema.types)) * sum(blocks.content.row_counts)
+    if max(byte_count, sum(map(get_logical_bytes, chain(*extents)))) > MAX_DECODED_BYTES:
+        return []
+    try:
+        return [batch for extent in extents for batch in decode_batches(extent, schema)]
+    except (CorruptDataError, ValueError) as error:
+        # The blocks were verified, so they must not be reported as corrupt.
+        raise InvalidRequestError(f"arrow_schema does not match the rows: {error}") from None
 
 
 def send_objects(

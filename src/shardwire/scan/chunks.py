@@ -14,18 +14,21 @@ once. The two bulk processes then work through them without either worker:
 
 import math
 from itertools import accumulate, pairwise
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from shardwire.checksum import compute_checksum
-from shardwire.encoding.jit import Words2D
-from shardwire.encoding.tables import CHECKSUM, BlockTable
 from shardwire.rpc.endpoint import Access, Endpoint
 from shardwire.rpc.protocol import ErrorMessage
 from shardwire.scan.messages import RowRange
+
+# A client imports this module without the kernels.
+if TYPE_CHECKING:
+    from shardwire.encoding.jit import Words2D
+    from shardwire.encoding.tables import BlockTable
 
 MAX_CHUNK_RANGE_COUNT = 64
 MAX_STREAM_CHUNK_COUNT = 64
@@ -69,6 +72,8 @@ class ChunkRequest(Struct, frozen=True):
     run_starts: tuple[tuple[int, ...], ...] = ()
     # The number of ranges in each chunk of the reply. By default there is one chunk.
     range_counts: tuple[int, ...] = ()
+    # If set, the sender decodes the first chunk to these types. See `decoded_chunks`.
+    arrow_schema: bytes | None = None
 
     def list_chunk_requests(self) -> list["ChunkRequest"]:
         if not self.range_counts:
@@ -159,7 +164,7 @@ FETCH_OBJECT = Endpoint("fetch_object", ObjectRequest, StreamHeader, Access.NODE
 
 
 def list_parts(
-    block_sizes: Words2D, content: ChunkContent, compression: Compression
+    block_sizes: "Words2D", content: ChunkContent, compression: Compression
 ) -> list[tuple[slice, slice]]:
     """Return the extents and the columns of each part. Both ends must list the same ones."""
     if not compression.is_adaptive or content.discarded_indices:
@@ -175,8 +180,10 @@ def list_parts(
 
 
 def compute_chunk_checksum(
-    request: ChunkRequest | ObjectRequest, content: ChunkContent, table: BlockTable
+    request: ChunkRequest | ObjectRequest, content: ChunkContent, table: "BlockTable"
 ) -> int:
     """Cover the request and each block in stored form."""
+    from shardwire.encoding.tables import CHECKSUM
+
     block_checksums = table.entries[..., CHECKSUM].tobytes()
     return compute_checksum(msgspec.msgpack.encode((request, content, block_checksums)))

@@ -11,7 +11,7 @@ import numpy as np
 from cachetools import LRUCache
 
 from shardwire.cluster.tasks import discard_task
-from shardwire.encoding import SELECTED_ROWS
+from shardwire.encoding import FIXED_BYTES, SELECTED_ROWS
 from shardwire.encoding.jit import Words2D
 from shardwire.expressions import Filter
 from shardwire.manifest.pruning import select_extents
@@ -31,7 +31,6 @@ from shardwire.scan.messages import (
     SignedShard,
     Size,
 )
-from shardwire.scan.pieces import merge_runs
 from shardwire.scan.selection import SIZE_FIELD_COUNT, Selection
 from shardwire.scan.tickets import get_first_row
 
@@ -186,7 +185,7 @@ class ShardCounter:
             self.selected = SelectedExtents(indices, counted[positions, 1:])
         self._gaps = self._list_gaps(manifest, lost_indices)
         sizes = await self._list_runs(scan, manifest, request.max_run_count)
-        runs, self._batches = merge_runs(sizes, request.max_run_count), []
+        runs, self._batches = _merge_runs(sizes, request.max_run_count), []
         object_count = len(runs) + len(self._gaps)
         self.byte_count = _COUNTER_BYTES + self.selected.byte_count + _OBJECT_BYTES * object_count
         return runs
@@ -231,3 +230,9 @@ class ShardCounter:
         batch = build_batch(manifest, indices, self.first_row)
         run_function = scan.select_runner(batch)
         return await scan.run_task(partial(self._selection.split_runs, batch, sizes, run_function))
+
+
+def _merge_runs(sizes: Words2D, max_run_count: int) -> tuple[Size, ...]:
+    """Merge consecutive rows of measure_selections into at most max_run_count runs."""
+    starts = np.arange(0, len(sizes), max(1, -(-len(sizes) // max_run_count)))
+    return tuple(Size(*run) for run in np.add.reduceat(sizes, starts)[:, :FIXED_BYTES].tolist())

@@ -1,12 +1,8 @@
-"""Pure arithmetic on pieces and run sizes."""
+"""Pure arithmetic on pieces. A client imports this module without the kernels."""
 
 from collections.abc import Callable, Sequence
 from itertools import accumulate
 
-import numpy as np
-
-from shardwire.encoding import FIXED_BYTES
-from shardwire.encoding.jit import Words2D
 from shardwire.planning import intersect_range
 from shardwire.scan.messages import Piece, RowRange, Size
 
@@ -47,9 +43,3 @@ def sum_sizes(sizes: Sequence[Size]) -> Size:
         sum([size.logical_bytes for size in sizes]),
         sum([size.stored_bytes for size in sizes]),
     )
-
-
-def merge_runs(sizes: Words2D, max_run_count: int) -> tuple[Size, ...]:
-    """Merge consecutive rows of measure_selections into at most max_run_count runs."""
-    starts = np.arange(0, len(sizes), max(1, -(-len(sizes) // max_run_count)))
-    return tuple(Size(*run) for run in np.add.reduceat(sizes, starts)[:, :FIXED_BYTES].tolist())
