@@ -15,6 +15,7 @@ from shardwire.transfer.coordinator import (
     holdings,
     replication,
     reservations,
+    shuffling,
     state,
 )
 from shardwire.transfer.records import TransferRecord
@@ -40,6 +41,20 @@ def test_refresh_schedules_have_no_violation():
 def test_schedules_whose_pin_is_no_copy_have_no_violation(is_refresh):
     outcomes = Counter(run_schedule(seed, is_refresh, shares_domains=True) for seed in SEEDS[:400])
     assert outcomes["replicated"] > outcomes["failed"] > 0
+
+
+@pytest.mark.parametrize("shares_domains", [False, True])
+def test_schedules_that_partition_or_sort_have_no_violation(shares_domains):
+    options = {"shares_domains": shares_domains, "is_shuffle": True}
+    outcomes = Counter(run_schedule(seed, **options) for seed in SEEDS[:300])
+    assert outcomes["replicated"] > outcomes["failed"] > 0
+
+
+def test_simulation_detects_staged_rows_that_keep_the_memory_of_copies(monkeypatch):
+    monkeypatch.setattr(shuffling, "_list_surplus_starts", lambda *_: frozenset())
+    with pytest.raises(AssertionError, match="is active after the last fault"):
+        for seed in SEEDS:
+            run_schedule(seed, is_shuffle=True)
 
 
 def test_schedules_with_a_loose_bound_have_no_violation(monkeypatch):

@@ -135,12 +135,12 @@ def check_labels_are_columns(version: Version, action: str) -> None:
             )
 
 
-def release_range_indexes(version: Version, schema: bytes) -> bytes:
+def release_range_indexes(version: Version, schema: bytes, action: str = "this change") -> bytes:
     """Return `schema` for a successor of `version` whose rows have other indices, or refuse it.
 
     A range that is already stale is removed too, because the new row count could match it.
     """
-    check_labels_are_columns(version, "this change")
+    check_labels_are_columns(version, action)
     return _remove_stored_ranges(schema)
 
 

@@ -20,7 +20,10 @@ from shardwire.errors import InsufficientMemoryError, ShardwireError
 from shardwire.model import generate_id
 from shardwire.transfer.messages import TransferStatus
 
-_SLICE_OPTIONS = ("source_cluster", "source_array", "name", "partition", "replicas")
+_SLICE_OPTIONS = (
+    *("source_cluster", "source_array", "name", "partition", "replicas"),
+    *("partition_by", "partition_count", "colocate_with", "sort_by"),
+)
 
 
 def register_commands(commands: Commands) -> None:
@@ -44,6 +47,11 @@ def _add_pull_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("source_array")
     parser.add_argument("--name", help="name of the new array (default: that of the source)")
     add_selection_options(parser)
+    add_order_options(parser)
+    parser.add_argument("--partition-count", type=int, help="default: 4 for each node")
+    parser.add_argument(
+        "--colocate-with", metavar="ARRAY", help="use the partition count and nodes of ARRAY"
+    )
     parser.add_argument(
         "--partition",
         type=_parse_partition,
@@ -53,6 +61,28 @@ def _add_pull_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--replicas", type=int, help="number of copies (default: 2)")
     parser.add_argument("--replace", action="store_true", help="replace an existing array")
     _add_transfer_options(parser, has_dry_run=True)
+
+
+def add_order_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--partition-by",
+        type=lambda text: text.split(","),
+        metavar="COLUMNS",
+        help="comma-separated output columns whose equal values share a partition",
+    )
+    parser.add_argument(
+        "--sort-by",
+        type=lambda text: list(map(_parse_sort_key, text.split(","))),
+        metavar="COLUMNS",
+        help="comma-separated output columns, each as NAME or NAME:descending",
+    )
+
+
+def _parse_sort_key(text: str) -> tuple[str, str]:
+    name, _, suffix = text.rpartition(":")
+    directions = {"asc": "ascending", "desc": "descending"}
+    direction = directions.get(suffix.lower(), suffix.lower())
+    return (name, direction) if name and direction in directions.values() else (text, "ascending")
 
 
 def _add_transfer_options(parser: argparse.ArgumentParser, has_dry_run: bool) -> None:

@@ -19,10 +19,18 @@ class PullPlan(Displayable, messages.PullPlan, frozen=True):
             )
             for each in receivers
         ]
+        largest = ""
+        if self.partition_count:
+            largest = (
+                f"The largest of {self.partition_count:,} partitions has about "
+                f"{self.largest_partition_row_count:,} rows "
+                f"({format_bytes(self.largest_partition_bytes)}). "
+            )
         return [
             Table(["SENDER", "RECEIVER", "START", "STOP"], overlaps),
             Table(["RECEIVER", "ROWS", "REQUIRED", "AVAILABLE"], sizes),
             f"{self.row_count:,} rows, about {format_bytes(self.logical_bytes)} "
-            f"({format_bytes(self.stored_bytes)} stored per copy). "
+            f"({format_bytes(self.stored_bytes)} stored per copy, "
+            f"{format_bytes(self.peak_bytes)} in all at the peak). {largest}"
             f"The slice {'fits' if self.fits else 'does not fit'}.",
         ]

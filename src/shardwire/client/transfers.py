@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -132,6 +132,10 @@ class TransferCommands:
         seed: int = 0,
         limit: int | None = None,
         version: str | None = None,
+        partition_by: Sequence[str] | None = None,
+        partition_count: int | None = None,
+        colocate_with: str | None = None,
+        sort_by: Sequence[str | tuple[str, str]] | None = None,
         partition: str | Sequence[float] = "bytes",
         replicas: int | None = None,
         replace: bool = False,
@@ -144,6 +148,11 @@ class TransferCommands:
         Repeating the call with the same transfer_id joins the transfer, or retries a failed one
         on its original snapshot. Weights in `partition` divide the rows. `read` describes the
         arguments that select the version, columns and rows.
+
+        Rows with equal values in the output columns `partition_by` are in one partition. With
+        `colocate_with`, the partitions have the count and the nodes of that array's. `sort_by`
+        lists columns, or pairs with "ascending" or "descending". It orders each partition, or the
+        whole array.
         """
         subset, stage_keys = build_subset(
             self._session, rows, keys, sample, seed, limit, range_index
@@ -160,6 +169,7 @@ class TransferCommands:
             replace,
             version,
         )
+        spec = _add_order(spec, partition_by, partition_count, colocate_with, sort_by)
         request = _build_request(spec, transfer_id, stall_timeout, deadline)
         return self._start_pull(request, stage_keys)
 
@@ -272,6 +282,10 @@ class TransferCommands:
         seed: int = 0,
         limit: int | None = None,
         version: str | None = None,
+        partition_by: Sequence[str] | None = None,
+        partition_count: int | None = None,
+        colocate_with: str | None = None,
+        sort_by: Sequence[str | tuple[str, str]] | None = None,
         partition: str | Sequence[float] = "bytes",
         replicas: int | None = None,
     ) -> PullPlan:
@@ -291,6 +305,7 @@ class TransferCommands:
             False,
             version,
         )
+        spec = _add_order(spec, partition_by, partition_count, colocate_with, sort_by)
         with stage_keys(
             source_cluster=spec.source_cluster,
             array=spec.source_array,
@@ -390,4 +405,25 @@ def _build_spec(
         replicas=replicas,
         replace=replace,
         version=version,
+    )
+
+
+def _add_order(
+    spec: SliceSpec,
+    partition_by: object,
+    partition_count: object,
+    colocate_with: object,
+    sort_by: object,
+) -> SliceSpec:
+    for name, value in (("partition_by", partition_by), ("sort_by", sort_by)):
+        if isinstance(value, str | Set):
+            raise errors.InvalidRequestError(f"{name} must be a list, not a {type(value).__name__}")
+    if isinstance(sort_by, list | tuple):
+        sort_by = [(key, "ascending") if isinstance(key, str) else key for key in sort_by]
+    return msgspec.structs.replace(
+        spec,
+        partition_by=convert_argument("partition_by", partition_by, tuple[str, ...] | None),
+        partition_count=convert_argument("partition_count", partition_count, int | None),
+        colocate_with=convert_argument("colocate_with", colocate_with, str | None),
+        sort_by=convert_argument("sort_by", sort_by, messages.SortBy | None),
     )

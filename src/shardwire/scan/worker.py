@@ -6,12 +6,13 @@ from collections.abc import Awaitable, MutableMapping
 from cachetools import LRUCache, TTLCache
 
 from shardwire.cluster.calls import PROBE_WORKER, SuspectList
+from shardwire.cluster.jobs import JobTable
 from shardwire.context import WorkerContext
 from shardwire.errors import InvalidRequestError, PermissionDeniedError
 from shardwire.limits import MAX_SHARDS_PER_NODE, check_limit
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
-from shardwire.scan import messages
+from shardwire.scan import messages, sampling
 from shardwire.scan.bitmap_cache import BitmapCache
 from shardwire.scan.chunks import (
     FETCH_CHUNK,
@@ -62,6 +63,9 @@ class ScanService:
             ttl=60,
             getsizeof=lambda counter: _measure_counter(counter, budget_bytes),
         )
+        self._samples = JobTable[sampling.ShardSample](
+            messages.COUNT_POLL_SECONDS, 5 * messages.COUNT_POLL_SECONDS
+        )
         self._revoked_tickets: MutableMapping[str, bool] = LRUCache(4096)
 
     def count_shard(
@@ -85,6 +89,34 @@ class ScanService:
             return LocateResponse([], response.is_progressing)
 
         return locate_after_count()
+
+    def sample_shard(
+        self, request: sampling.SampleRequest, call: DataCall
+    ) -> Awaitable[sampling.SampleResponse]:
+        selection = self._get_selection(request.ticket, call.caller)
+        verify_shard(self._context.signer, selection.ticket.id, request.shard)
+        sampling.check_sample_request(selection, request)
+
+        async def sample_after_count() -> sampling.ShardSample:
+            if (counter := self._get_counter(selection, request.shard)) is None:
+                raise InvalidRequestError("an empty shard has no sample")
+            count = messages.CountRequest(request.ticket, request.shard, 0, 0, request.suspects)
+            while not (await counter.poll_count(count)).is_complete:
+                pass
+            return await sampling.sample_shard(self._engine, selection, counter, request)
+
+        async def poll_sample() -> sampling.SampleResponse:
+            return sampling.SampleResponse(
+                await self._samples.poll_job(request, sample_after_count)
+            )
+
+        return poll_sample()
+
+    def sample_extents(
+        self, request: sampling.SampleExtentsRequest, call: DataCall
+    ) -> Awaitable[sampling.SampleExtentsResponse]:
+        selection = self._get_selection(request.shard_request.ticket, call.caller)
+        return sampling.sample_extents(self._engine, selection, request)
 
     def digest_extents(self, request: DigestRequest, call: DataCall) -> Awaitable[DigestResponse]:
         selection = self._get_selection(request.ticket, call.caller)
@@ -168,6 +200,8 @@ def register_worker(context: WorkerContext) -> None:
     service = ScanService(context)
     context.server.register_async(messages.COUNT_SHARD, service.count_shard)
     context.server.register_async(messages.COUNT_EXTENTS, service.count_extents)
+    context.server.register_async(sampling.SAMPLE_SHARD, service.sample_shard)
+    context.server.register_async(sampling.SAMPLE_EXTENTS, service.sample_extents)
     context.server.register_async(LOCATE_SPANS, service.locate_spans)
     context.server.register_async(DIGEST_INTERVALS, service.digest_extents)
     context.server.register_stream(FETCH_CHUNK, service.send_chunk)

@@ -2,6 +2,8 @@
 
 import asyncio
 import time
+from collections import Counter
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from itertools import accumulate, chain
 
@@ -33,9 +35,13 @@ from shardwire.transfer.messages import (
     UnpinRequest,
     build_pin_request,
 )
-from shardwire.transfer.receiver.messages import GET_CAPACITY
+from shardwire.transfer.receiver.messages import GET_CAPACITY, Part
 from shardwire.transfer.reuse.messages import Reuse
 from shardwire.transfer.reuse.parts import plan_parts
+from shardwire.transfer.reuse.search import ShardRuns
+from shardwire.transfer.shuffle.messages import Partitioning
+from shardwire.transfer.shuffle.planning import Shuffle, ShufflePlanner
+from shardwire.transfer.shuffle.sampling import fetch_sample
 from shardwire.transfer.slice_counter import SliceCounter
 from shardwire.transfer.source_client import SourceClient
 
@@ -57,7 +63,12 @@ async def _fetch_free_bytes(context: ControlContext) -> dict[int, int]:
 
 
 async def compute_plan(
-    context: ControlContext, source: SourceClient, spec: SliceSpec, replicas: int, user: str
+    context: ControlContext,
+    source: SourceClient,
+    spec: SliceSpec,
+    replicas: int,
+    partitioning: Partitioning | None,
+    user: str,
 ) -> PullPlan:
     pin_key = f"dry-run-{generate_id()}"
     request = build_pin_request(
@@ -80,13 +91,18 @@ async def compute_plan(
                 await source.pin_snapshot(renewal)
 
     try:
-        return await run_until_first(_plan_slice(context, snapshot, spec, replicas), renew_pin())
+        planning = _plan_slice(context, snapshot, spec, replicas, partitioning)
+        return await run_until_first(planning, renew_pin())
     finally:
         await source.release_pin(UnpinRequest(pin_key))
 
 
 async def _plan_slice(
-    context: ControlContext, snapshot: Snapshot, spec: SliceSpec, replicas: int
+    context: ControlContext,
+    snapshot: Snapshot,
+    spec: SliceSpec,
+    replicas: int,
+    partitioning: Partitioning | None,
 ) -> PullPlan:
     counter = SliceCounter(context, lambda age_seconds: None)
     shard_runs, free_bytes = await asyncio.gather(
@@ -96,6 +112,12 @@ async def _plan_slice(
     capacities = {
         n: free_bytes[n] for n, m in members.items() if n in free_bytes and is_writable(m)
     }
+    if partitioning is not None:
+        suspects = frozenset(counter.suspects)
+        sample = await fetch_sample(context, snapshot, shard_runs, spec, partitioning, suspects)
+        planner = ShufflePlanner(shard_runs, sample, members, capacities, spec, replicas)
+        shuffle = planner.plan_shuffle(partitioning, capacities)
+        return _describe_shuffle(snapshot, shard_runs, shuffle, free_bytes)
     parts = plan_parts(shard_runs, Reuse(), members, capacities, spec, replicas)
     limits = (capacities, members, replicas, False)
     if (fitting := fit_holders(parts, *limits)) is None:
@@ -103,6 +125,43 @@ async def _plan_slice(
         parts = apply_grouped_sizes(parts, sizes)
         fitting = fit_holders(parts, *limits)
     reservations = compute_reservations(fitting or parts)
+    return _describe_plan(
+        snapshot, shard_runs, parts, reservations, free_bytes, fitting is not None
+    )
+
+
+def _describe_shuffle(
+    snapshot: Snapshot, shard_runs: ShardRuns, shuffle: Shuffle, free_bytes: Mapping[int, int]
+) -> PullPlan:
+    """The schedule is that of the staging, and the receivers' rows are those of the result."""
+    staged, row_counts = [part for part in shuffle.parts if part.is_staged], Counter[int]()
+    for part, row_count in zip(shuffle.parts, shuffle.row_counts, strict=False):
+        row_counts[part.node] += row_count
+    reservations = compute_reservations(shuffle.parts)
+    plan = _describe_plan(snapshot, shard_runs, staged, reservations, free_bytes, shuffle.fits)
+    plan = replace(
+        plan,
+        stored_bytes=int(plan.row_count * shuffle.plan.row_bytes),
+        receivers=tuple(replace(each, row_count=row_counts[each.node]) for each in plan.receivers),
+    )
+    if not shuffle.plan.order.partition_indices:
+        return plan
+    return replace(
+        plan,
+        partition_count=len(shuffle.row_counts),
+        largest_partition_row_count=max(shuffle.row_counts),
+        largest_partition_bytes=shuffle.plan.largest_partition_bytes,
+    )
+
+
+def _describe_plan(
+    snapshot: Snapshot,
+    shard_runs: ShardRuns,
+    parts: Sequence[Part],
+    reservations: Counter[int],
+    free_bytes: Mapping[int, int],
+    fits: bool,
+) -> PullPlan:
     overlaps = compute_overlaps(
         [0, *accumulate(count_shard_rows(shard_runs))],
         [0, *(part.stop for part in parts)],
@@ -113,7 +172,8 @@ async def _plan_slice(
         row_count=total.row_count,
         logical_bytes=total.logical_bytes,
         stored_bytes=min(total.stored_bytes, sum(s.stored_bytes for s in list_stripes(parts))),
-        fits=fitting is not None,
+        fits=fits,
+        peak_bytes=reservations.total(),
         receivers=tuple(
             PlannedReceiver(
                 p.node, p.stop - p.start, reservations[p.node], free_bytes.get(p.node, 0)

@@ -27,8 +27,10 @@ def get_reserved_bytes(stripe: Stripe) -> int:
 def compute_reservations(parts: Sequence[Part]) -> Counter[int]:
     reservations = Counter[int]()
     for stripe in list_stripes(parts):
-        for node in stripe.holders:
+        # The other holders of a staged stripe use the memory of copies that do not exist yet.
+        for node in stripe.holders[:1] if stripe.is_staged else stripe.holders:
             reservations[node] += get_reserved_bytes(stripe)
+    reservations.update({part.node: part.working_bytes for part in parts if part.working_bytes})
     return Counter({node: size + _MANIFEST_BYTES for node, size in reservations.items()})
 
 

@@ -15,6 +15,7 @@ from shardwire.subset import Subset
 
 State = Literal["accepting", "queued", "counting", "streaming", "committed", "failed", "cancelled"]
 Milestone = Literal["accepted", "finished", "replicated"]
+SortBy = tuple[tuple[str, Literal["ascending", "descending"]], ...]
 # A shorter idle period is not a stall.
 MIN_STALL_SECONDS = 1.0
 Rate = Annotated[float, Meta(ge=0, le=1 << 62)]
@@ -40,6 +41,14 @@ class SliceSpec(Struct, frozen=True, kw_only=True):
     replace: bool = False
     # A version or tag of the source array. None is the version that is current at acceptance.
     version: VersionName | None = None
+    partition_by: tuple[str, ...] | None = None
+    partition_count: int | None = None
+    colocate_with: str | None = None
+    sort_by: SortBy | None = None
+
+    @property
+    def is_reordered(self) -> bool:
+        return bool(self.partition_by or self.sort_by)
 
     @property
     def reads_clock(self) -> bool:
@@ -72,6 +81,8 @@ class TransferStatistics(Struct, frozen=True, kw_only=True):
     bottleneck: str | None = None
     # 1 for the next pull that the source will admit. 0 unless the transfer is queued.
     queue_position: int = 0
+    # While a pull that partitions or sorts streams: "staging", then "partitioning" or "sorting".
+    phase: str | None = None
 
 
 class TransferStatus(TransferStatistics, frozen=True, kw_only=True):
@@ -117,7 +128,8 @@ class TransferStatus(TransferStatistics, frozen=True, kw_only=True):
             return f"position {self.queue_position} in the source's max_transfers queue"
         if self.state == "committed" and not self.has_reached("replicated"):
             return f"{self.replication_progress:.0%} replicated"
-        return f"limited by {self.bottleneck}" if self.bottleneck else ""
+        limit = self.bottleneck and f"limited by {self.bottleneck}"
+        return ", ".join(filter(None, [self.phase, limit]))
 
 
 class PullRequest(Struct, frozen=True, kw_only=True):
@@ -197,6 +209,12 @@ class PullPlan(Struct, frozen=True, kw_only=True):
     fits: bool
     receivers: tuple[PlannedReceiver, ...]
     schedule: tuple[PlannedOverlap, ...]
+    # The memory that all nodes reserve together.
+    peak_bytes: int = 0
+    # Zero without partition_by.
+    partition_count: int = 0
+    largest_partition_row_count: int = 0
+    largest_partition_bytes: int = 0
 
 
 PULL = Endpoint("pull", PullRequest, TransferStatus, Access.USER)
@@ -233,6 +251,9 @@ class PinRequest(Struct, frozen=True, kw_only=True):
     slot_ttl: Annotated[float, Meta(gt=0)] = DEFAULT_SLOT_TTL_SECONDS
     # Asks for Snapshot.damaged_shards.
     finds_losses: bool = False
+    # Only for the source's checks, which reject a pull before it has a record or a pin.
+    partition_by: tuple[str, ...] | None = None
+    sort_by: SortBy | None = None
 
 
 def build_pin_request(spec: SliceSpec, statement_time: float, **fields: Any) -> PinRequest:
@@ -244,6 +265,8 @@ def build_pin_request(spec: SliceSpec, statement_time: float, **fields: Any) -> 
         where=where,
         subset=spec.subset,
         version_name=spec.version,
+        partition_by=spec.partition_by,
+        sort_by=spec.sort_by,
         **fields,
     )
 

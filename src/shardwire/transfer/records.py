@@ -30,6 +30,7 @@ from shardwire.transfer.messages import (
     TransferStatus,
 )
 from shardwire.transfer.receiver.messages import Fence, Part, Stripe
+from shardwire.transfer.shuffle.messages import Partitioning, ShufflePlan
 
 RECORD_PREFIX = "transfers/"
 ACTIVE_PREFIX = "active-transfers/"
@@ -95,6 +96,9 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
     parts: tuple[Part, ...] = field(default=(), name="plan")
     # Snapshot.column_digest at the time of the plan.
     column_digest: int = 0
+    # Set for a pull that partitions or sorts: the first at acceptance, the second with `parts`.
+    partitioning: Partitioning | None = None
+    shuffle: ShufflePlan | None = None
     # By start, the digest of each stripe's extents in the published version.
     digests: dict[int, int] = {}
     # Releases up to 0.3.0 had other parts, and a further intent for each round of copies.
@@ -112,6 +116,18 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
     @property
     def fence(self) -> Fence:
         return Fence(self.intent_id, self.epoch)
+
+    @property
+    def output_parts(self) -> tuple[Part, ...]:
+        """The parts that become shards. They precede the others."""
+        if self.shuffle is None:
+            return self.parts
+        return tuple(part for part in self.parts if not part.is_staged)
+
+    @property
+    def is_staging(self) -> bool:
+        """Whether the rows of the output stripes are still unknown."""
+        return self.shuffle is not None and not self.shuffle.offsets
 
     @property
     def is_active(self) -> bool:

@@ -68,6 +68,7 @@ from shardwire.transfer.records import (
 from shardwire.transfer.relay import register_relay
 from shardwire.transfer.request_budget import RequestBudget
 from shardwire.transfer.reuse.search import check_refreshable, decode_pull, hash_spec
+from shardwire.transfer.shuffle.arguments import check_arguments, resolve_partitioning
 from shardwire.transfer.source import register_source
 
 _MAX_WAIT_SECONDS = 1.0
@@ -168,7 +169,8 @@ class TransferService:
         await self._authorize_slice(spec, caller)
         replicas = self._resolve_placement(spec)
         source = self._supervisor.get_source(spec.source_cluster)
-        return await compute_plan(self._context, source, spec, replicas, caller.name)
+        partitioning = await resolve_partitioning(self._context, spec, caller)
+        return await compute_plan(self._context, source, spec, replicas, partitioning, caller.name)
 
     async def get_transfer(self, request: messages.StatusRequest, caller: Caller) -> TransferStatus:
         timeout = max(_MIN_POLL_TIMEOUT_SECONDS, self._open_poll_count / _MAX_POLL_RATE)
@@ -270,6 +272,7 @@ class TransferService:
             await context.authorizer.require(caller, permission, array)
         context.config.get_peer_addresses(spec.source_cluster)
         check_slice_limits(spec.columns, spec.where)
+        check_arguments(spec)
         request_bytes = len(encode_record(spec))
         check_limit(
             "byte count of a pull's columns, where and other arguments",
@@ -308,6 +311,8 @@ class TransferService:
     ) -> TransferRecord:
         context, spec = self._context, request.spec
         record = self._build_record(request, caller, previous)
+        partitioning = await resolve_partitioning(context, spec, caller, bool(record.base_hashes))
+        record = replace(record, partitioning=partitioning)
         # A retry that keeps the first attempt's snapshot or time also keeps its order.
         if previous is not None and (previous.snapshot_id is not None or spec.reads_clock):
             record = replace(

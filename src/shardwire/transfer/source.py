@@ -19,7 +19,7 @@ from shardwire.arrays.pins import (
     load_pin,
     save_pin,
 )
-from shardwire.arrays.range_index import select_range_indexes
+from shardwire.arrays.range_index import release_range_indexes, select_range_indexes
 from shardwire.arrays.records import ArrayState, load_array
 from shardwire.arrays.tags import get_tag_name
 from shardwire.catalog import Transaction, decode_record, encode_record
@@ -59,6 +59,7 @@ from shardwire.transfer.admission import (
 from shardwire.transfer.messages import DestinationLimits, PinRequest, Snapshot
 from shardwire.transfer.redundancy import list_critical_domains
 from shardwire.transfer.shared_call import SharedCall
+from shardwire.transfer.shuffle.arguments import resolve_order
 
 _LIMITS_PREFIX = "destination-limits/"
 _MAX_PIN_KEY_LENGTH = 512
@@ -177,6 +178,10 @@ class SourceService:
             return Snapshot(version_id=version.id, checksum=checksum)
         try:
             snapshot = await self._build_snapshot(pin, version, limits, checksum)
+            if request.partition_by or request.sort_by:
+                resolve_order(snapshot.schema, request)
+                schema = release_range_indexes(version, snapshot.schema, "reordering its rows")
+                snapshot = replace(snapshot, schema=schema)
         except InvalidRequestError:
             await context.catalog.commit(build_release_pin(pin.id, stored))
             raise

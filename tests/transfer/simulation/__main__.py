@@ -39,8 +39,9 @@ if __name__ == "__main__":
     parser.add_argument("--trace", type=int, metavar="SEED", help="print one schedule's events")
     parser.add_argument("--refresh", action="store_true", help="simulate refreshes")
     parser.add_argument("--local", action="store_true", help="the pin shares the failure domains")
+    parser.add_argument("--shuffle", action="store_true", help="partition or sort the slice")
     arguments = parser.parse_args()
-    options = arguments.refresh, arguments.local
+    options = arguments.refresh, arguments.local, arguments.shuffle
     if arguments.trace is not None:
         raise SystemExit(print_trace(options, arguments.trace))
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)

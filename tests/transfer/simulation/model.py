@@ -1,5 +1,7 @@
 """Models of the destination's catalog and of the source. They assert safety."""
 
+from itertools import pairwise
+
 from msgspec.structs import replace
 
 from shardwire import errors
@@ -8,9 +10,12 @@ from shardwire.catalog import Transaction
 from shardwire.cluster.members import Member
 from shardwire.cluster.membership import CHANGE_KEY
 from shardwire.model import NodeAddress, Shard
+from shardwire.planning import compute_partition
+from shardwire.reordering import Buckets, RowOrder, SortKey
 from shardwire.scan.messages import SignedShard, Size
 from shardwire.transfer.messages import FINAL_STATES, Snapshot
 from shardwire.transfer.records import Checkpoint, build_change_intents
+from shardwire.transfer.shuffle.messages import SliceSample
 
 ROW_BYTES = 1000
 OWNER_KEY = "owner"
@@ -83,6 +88,8 @@ class Source:
         self.is_released = self.was_forced = False
         self.is_granted = True
         self.critical_domains = frozenset()
+        # The results of draw_buckets, if the pull partitions or sorts.
+        self.sample, self.bucket_row_counts = None, []
 
     def has_pin(self, now):
         if self.pin is not None and now > self.renewal_time + self.pin.ttl:
@@ -119,6 +126,21 @@ class Source:
             critical_domains=self.critical_domains,
             checksum=len(shards),
         )
+
+
+def draw_buckets(random, row_count, node_count):
+    """Return a sample, and the true row count of each of its buckets."""
+    is_sorted_globally = random.random() < 0.25
+    partition_count = 1 if is_sorted_globally else random.choice([1, 3, 4 * node_count])
+    order = RowOrder(() if is_sorted_globally else (0,), partition_count, (SortKey(0),))
+    added = random.choices(range(min(partition_count, 3)), k=random.choice([0, 8]))
+    partitions = tuple(sorted([*range(partition_count), *added]))
+    weights = [1, *(random.choice([0, 1, 1, 2]) for _ in partitions[1:])]
+    row_counts = [b - a for a, b in pairwise(compute_partition([row_count], [1], weights))]
+    stride = max(1, row_count // 2000)
+    sample_counts = tuple(count // stride for count in row_counts)
+    sizes = (stride, max(1, *row_counts), ROW_BYTES, 1)
+    return SliceSample(order, Buckets(b"", partitions), sample_counts, *sizes), row_counts
 
 
 def count_runs(snapshot):

@@ -268,10 +268,14 @@ class Platform:
                 return source.pin_snapshot(command.request, self.now)
             case events.ReleasePin():
                 source.release_pin()
-            case events.CountSlice(_, snapshot, finds_reuse):
+            case events.MeasureBuckets(_, requests):
+                for node, request in requests.items():
+                    self.receivers.require_staged(node, request.starts)
+                return [source.bucket_row_counts]
+            case events.CountSlice(_, snapshot, finds_reuse, takes_sample):
                 reuse = self._link_base() if finds_reuse else Reuse()
-                runs = count_runs(snapshot)
-                return events.SliceCount(snapshot.layout, runs, {}, frozenset(), reuse)
+                runs, sample = count_runs(snapshot), source.sample if takes_sample else None
+                return events.SliceCount(snapshot.layout, runs, {}, frozenset(), reuse, sample)
             case events.SizeStripes(_, _, stripes):
                 return {(s.start, s.stop): s.row_count * ROW_BYTES for s in stripes}
 

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from shardwire import errors
 from shardwire.model import Shard
+from shardwire.transfer.assignment import list_stripes
 from shardwire.transfer.receiver.messages import (
     Assignment,
     Capacity,
@@ -211,13 +212,33 @@ class Receivers:
         if current and request.fence == current.fence and request.sequence < current.sequence:
             raise errors.StaleEpochError("the assignment has been replaced")
         for stripe in request.stripes:
-            if stripe.start in request.pulls:
+            if stripe.start in request.pulls and stripe.buckets:
+                self._check_build(stripe, request.shuffle)
+            elif stripe.start in request.pulls:
                 sources = request.source.sources
                 overlaps = (min(s.stop, stripe.stop) - max(s.start, stripe.start) for s in sources)
                 assert sum(max(0, count) for count in overlaps) == stripe.row_count
         worker.assignment = request
+        for start in request.shuffle.surplus_starts if request.shuffle else ():
+            worker.held_bytes -= count_rows(worker.extents.pop(start, ())) * ROW_BYTES
         if not request.lost_holders.isdisjoint(self._list_link_holders(worker)):
             worker.links = {}
+
+    def _check_build(self, stripe, tasks):
+        stripes = list_stripes(self._platform.catalog.record.parts)
+        assert not stripes or tasks.staged_nodes.keys() == {
+            each.start for each in stripes if each.is_staged
+        }, "a bucket is built from only some of the staged stripes"
+        row_count = sum(self._platform.source.bucket_row_counts[slice(*stripe.buckets)])
+        assert tasks.plan.offsets and row_count == stripe.row_count, "a stripe has other rows"
+
+    def require_staged(self, node, starts):
+        peer = self._workers[node]
+        if not (self._platform.is_running(node) and peer.assignment):
+            raise errors.NodeUnreachableError(f"node {node} is unreachable")
+        complete = {each.start for each in peer.assignment.stripes if peer.get_digest(each)}
+        if not complete.issuperset(starts):
+            raise errors.DataUnavailableError(f"node {node} lacks a staged stripe")
 
     def _list_link_holders(self, worker):
         node = self._workers.index(worker) if worker.links else None
@@ -274,7 +295,11 @@ class Receivers:
             worker.links[stripe.start] = self._adopt_links(worker, stripe)
             worker.progress_time = self._platform.now
         row_count = min(max_count, stripe.row_count - count_rows(worker.list_extents(stripe.start)))
-        if row_count:
+        if row_count and stripe.buckets:
+            for start, node in worker.assignment.shuffle.staged_nodes.items():
+                self.require_staged(node, [start])
+            self._store_extent(worker, stripe.start, Extent(next(self._ids), row_count))
+        elif row_count:
             if not self._platform.can_send():
                 raise errors.DataUnavailableError("the source sends no rows")
             self._store_extent(worker, stripe.start, Extent(next(self._ids), row_count))
@@ -367,7 +392,7 @@ class Receivers:
                 statuses[stripe.start] = StripeStatus(row_count, digest, size)
         for start, status in statuses.items():
             self._peak_row_counts[start] = max(self._peak_row_counts[start], status.row_count)
-        for part in self._platform.catalog.record.parts:
+        for part in self._platform.catalog.record.output_parts:
             row_count = sum([self._peak_row_counts[stripe.start] for stripe in part.stripes])
             fraction = row_count / max(1, part.stop - part.start)
             self.peak_part_fraction = max(self.peak_part_fraction, fraction)

@@ -3,6 +3,8 @@
 import math
 from random import Random
 
+from msgspec.structs import replace
+
 from shardwire.scan.messages import Size
 from shardwire.transfer.holders import compute_reservations
 from shardwire.transfer.messages import FINAL_STATES, SliceSpec, TransferStatus
@@ -10,8 +12,10 @@ from shardwire.transfer.records import TransferRecord
 from shardwire.transfer.reuse.layout import TOLERANCE
 from shardwire.transfer.reuse.messages import Reuse
 from shardwire.transfer.reuse.parts import plan_parts
+from shardwire.transfer.shuffle.messages import Partitioning
+from shardwire.transfer.shuffle.planning import ShufflePlanner
 from tests.transfer.simulation import faults
-from tests.transfer.simulation.model import ROW_BYTES, Catalog, Source
+from tests.transfer.simulation.model import ROW_BYTES, Catalog, Source, draw_buckets
 from tests.transfer.simulation.platform import CALL_TIMEOUT_SECONDS, WATCH_SECONDS, Platform
 from tests.transfer.simulation.receivers import Worker
 
@@ -21,7 +25,7 @@ _RECOVERY_SECONDS = 15.0
 
 
 class Schedule:
-    def __init__(self, seed, is_refresh=False, shares_domains=False):
+    def __init__(self, seed, is_refresh=False, shares_domains=False, is_shuffle=False):
         self.random = random = Random(seed)
         node_count = random.randint(2, 5)
         replicas = min(node_count, random.choice([1, 2, 2, 2, 3]))
@@ -44,14 +48,16 @@ class Schedule:
             intent_id=f"{random.getrandbits(128):032x}",
             pin_keys=("pin",),
         )
-        catalog = Catalog(self.record, node_count)
         max_row_count = random.choice([0, 2, 500, *[100_000] * 7])
         row_counts = [random.randint(max_row_count // 2, max_row_count) for _ in range(3)]
         source = Source(row_counts, admission_time=random.choice([*[0.0] * 9, 5.0]))
+        if is_shuffle:
+            self._add_shuffle(source, node_count)
+        catalog = Catalog(self.record, node_count)
         if shares_domains:
             source.critical_domains = frozenset(m.failure_domain for m in catalog.members.values())
         self.memory_share = random.choice([0.05, 0.7, 0.95, 1.0])
-        workers = [Worker(size) for size in self._compute_budgets(catalog.members, row_counts)]
+        workers = [Worker(size) for size in self._compute_budgets(catalog.members, source)]
         self.stream_seconds = random.choice([0.05, 1.0, 2.5])
         rows_per_second = max(1, sum(row_counts)) / node_count / self.stream_seconds
         self.platform = Platform(random, catalog, source, workers, rows_per_second)
@@ -66,11 +72,23 @@ class Schedule:
         if random.random() < 0.4:
             self._add_fault(random.choice(faults.PERMANENT_FAULTS), math.inf)
 
-    def _compute_budgets(self, members, row_counts):
+    def _add_shuffle(self, source, node_count):
+        random, row_count = self.random, sum(source.shard_row_counts)
+        source.sample, source.bucket_row_counts = draw_buckets(random, row_count, node_count)
+        order = source.sample.order
+        owners = tuple(random.choices(range(node_count), k=order.partition_count))
+        partitioning = Partitioning(len(owners), owners if random.random() < 0.3 else ())
+        spec = replace(self.record.status.request, sort_by=(("key", "ascending"),))
+        self.record = replace(self.record.update_status(request=spec), partitioning=partitioning)
+
+    def _compute_budgets(self, members, source):
         """Give each node so much memory that the plan needs memory_share of it."""
-        runs = [[Size(n, n * ROW_BYTES, n * ROW_BYTES)] for n in row_counts if n]
+        runs = [[Size(n, n * ROW_BYTES, n * ROW_BYTES)] for n in source.shard_row_counts if n]
         spec, replicas = self.record.status.request, self.record.replicas
         parts = plan_parts(runs, Reuse(), members, members, spec, replicas)
+        if source.sample:
+            planner = ShufflePlanner(runs, source.sample, members, members, spec, replicas)
+            parts = planner.plan_shuffle(self.record.partitioning, None).parts
         sizes = list(map(compute_reservations(parts).__getitem__, members))
         if self.record.status.request.replace:
             # A refresh may have more parts than a first pull, and less even ones.
@@ -183,10 +201,11 @@ class Schedule:
         return outage_seconds >= self.record.stall_timeout
 
 
-def run_schedule(seed, is_refresh=False, shares_domains=False):
+def run_schedule(seed, is_refresh=False, shares_domains=False, is_shuffle=False):
     try:
-        return Schedule(seed, is_refresh, shares_domains).run()
+        return Schedule(seed, is_refresh, shares_domains, is_shuffle).run()
     except Exception as error:
         options = f"--trace {seed}" + " --refresh" * is_refresh + " --local" * shares_domains
+        options += " --shuffle" * is_shuffle
         error.add_note(f"replay: python -m tests.transfer.simulation {options}")
         raise

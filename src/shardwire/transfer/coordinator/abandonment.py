@@ -50,10 +50,13 @@ def cannot_finish(attempt: Attempt, holdings: Holdings) -> bool:
     if attempt.publication.is_abandoned:
         return True
     lost_rows = RangeSet(_list_lost_source_rows(attempt))
-    return all(
-        holdings.silent_nodes.isdisjoint(_list_possible_holders(attempt, stripe))
-        and (attempt.pin.is_lost or _lacks_only_lost_rows(attempt, stripe, lost_rows))
+    possible_holders = (_list_possible_holders(attempt, stripe) for stripe in holdings.missing)
+    # An output stripe needs every staged stripe, and nothing else from the source.
+    quantifier = any if attempt.record.shuffle else all
+    return all(map(holdings.silent_nodes.isdisjoint, possible_holders)) and quantifier(
+        attempt.pin.is_lost or _lacks_only_lost_rows(attempt, stripe, lost_rows)
         for stripe in holdings.missing
+        if not stripe.buckets
     )
 
 

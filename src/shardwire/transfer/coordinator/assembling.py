@@ -20,7 +20,7 @@ def assemble_shards(
         # More rows of the missing stripes may arrive before the next stall.
         items = publication.assemblies.items()
         publication.assemblies = {key: each for key, each in items if not each.request.published}
-    for index, part in enumerate(attempt.record.parts):
+    for index, part in enumerate(attempt.record.output_parts):
         assembly = publication.assemblies.get((index, replicas))
         if allows_missing and any(each.start not in holdings.verified for each in part.stripes):
             assembly = _plan_partial_assembly(attempt, holdings, index, part, assembly)
@@ -46,7 +46,7 @@ def list_shards(attempt: Attempt, assemblies: dict[int, Assembly]) -> tuple[Shar
 
 def _list_published(attempt: Attempt) -> tuple[Shard, ...]:
     """Return each part's published shard, or an empty one."""
-    parts, published = attempt.record.parts, attempt.publication.shards or ()
+    parts, published = attempt.record.output_parts, attempt.publication.shards or ()
     # A transfer that release 0.3.0 began may have published other parts.
     if [shard.row_count for shard in published] != [part.stop - part.start for part in parts]:
         return tuple(Shard(part.node) for part in parts)

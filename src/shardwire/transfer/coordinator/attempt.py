@@ -2,7 +2,7 @@
 
 import copy
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec import Struct, field
@@ -139,6 +139,7 @@ class Pinning(Struct):
 class Planning(Struct):
     count: SliceCount | None = None
     grouped_sizes: GroupedSizes = {}
+    bucket_row_counts: Sequence[int] | None = None
     # The record that will be saved once its reservations are granted.
     proposal: TransferRecord | None = None
     next_time: float = -math.inf

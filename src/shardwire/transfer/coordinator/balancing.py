@@ -84,7 +84,8 @@ def _move_stripes(
         status = attempt.get_status(node)
         is_started = stripe.start in status.arriving_row_counts or status.get_row_count(stripe) > 0
         may_restart = is_started and node == stripe.holders[0] and _is_own_limit(status)
-        if stripe.reuse or (is_started and not may_restart):
+        # Only the owner has reserved a staged stripe, and colocation relies on the owner's output.
+        if stripe.reuse or attempt.record.shuffle or (is_started and not may_restart):
             return None
         seconds = estimate_seconds(helper, [*queues[helper], stripe])
         is_faster = seconds * (_RESTART_FACTOR if is_started else 1) + MIN_POLL_SECONDS < end

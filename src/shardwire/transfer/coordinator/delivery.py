@@ -16,11 +16,13 @@ from shardwire.transfer.coordinator import (
     planning,
     reporting,
     reservations,
+    shuffling,
 )
 from shardwire.transfer.coordinator.attempt import RENEWAL_SECONDS, Assembly, Attempt, Holdings
 from shardwire.transfer.coordinator.events import OWNER_KEY, RECORD_KEY
 from shardwire.transfer.coordinator.holdings import update_holdings
 from shardwire.transfer.receiver.messages import MAX_POLL_SECONDS, MIN_POLL_SECONDS
+from shardwire.transfer.records import TransferRecord
 
 # The pin's extension overlaps this much streaming. A cut after it leaves a long-lived pin.
 _NEARLY_DELIVERED_SECONDS = 0.3
@@ -32,12 +34,13 @@ def stream_and_commit(attempt: Attempt) -> None:
     needs_pin = record.needs_copies and replicas == 1
     holdings = update_holdings(attempt)
     if not holdings.missing and not publication.is_delivered:
-        attempt.finish_phase("stream")
+        attempt.finish_phase(_get_last_phase(record))
     publication.is_delivered = not holdings.missing
     is_committing = record.needs_copies and (
         publication.has_tried_commit
         or (needs_pin and (publication.is_delivered or _is_nearly_delivered(attempt)))
     )
+    shuffling.finish_staging(attempt, holdings)
     pinning.renew_pin(attempt, "committing" if is_committing else "sending")
     assemblies = assembling.assemble_shards(attempt, holdings, replicas)
     shards = assembling.list_shards(attempt, assemblies) if publication.is_delivered else None
@@ -56,6 +59,12 @@ def stream_and_commit(attempt: Attempt) -> None:
     planning.revise_plan(attempt, holdings)
 
 
+def _get_last_phase(record: TransferRecord) -> str:
+    if record.shuffle is None:
+        return "stream"
+    return "sort" if record.shuffle.order.sort_keys else "partition"
+
+
 def _authorize_owner(attempt: Attempt) -> None:
     publication = attempt.publication
     if attempt.can_issue(OWNER_KEY) and (
@@ -71,7 +80,8 @@ def record_grants(attempt: Attempt, command: events.Command, conditions: Transac
 
 def _is_nearly_delivered(attempt: Attempt) -> bool:
     timers, delivery = attempt.timers, attempt.delivery
-    if attempt.now - timers.progress_time > 2 * attempt.get_poll_seconds():
+    is_idle = attempt.now - timers.progress_time > 2 * attempt.get_poll_seconds()
+    if is_idle or attempt.record.is_staging:
         return False
     # In a short transfer most nodes have not reported yet, but are as far as the first to finish.
     reporting_nodes = {node for node, each in delivery.receivers.items() if each.status.stripes}

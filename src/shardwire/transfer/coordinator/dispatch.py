@@ -14,6 +14,7 @@ from shardwire.transfer.coordinator import (
     pinning,
     planning,
     reservations,
+    shuffling,
 )
 from shardwire.transfer.coordinator.attempt import (
     MAX_REPEAT_COUNT,
@@ -55,7 +56,8 @@ def dispatch_stripes(attempt: Attempt, holdings: Holdings) -> None:
     # Until a successor knows what every node has, the nodes continue with their assignments.
     is_informed = node_stripes.keys() <= delivery.receivers.keys() | holdings.silent_nodes
     may_assign = is_informed and (snapshot is not None or attempt.record.is_replicating)
-    queues = balancing.choose_pullers(attempt, holdings) if may_assign else {}
+    obtainable = shuffling.omit_blocked_stripes(attempt, holdings)
+    queues = balancing.choose_pullers(attempt, obtainable) if may_assign else {}
     idle_nodes = [node for node in node_stripes if not queues.get(node)] if may_assign else []
     delivery.idle_times = {node: delivery.idle_times.get(node, attempt.now) for node in idle_nodes}
     for node in node_stripes:
@@ -117,16 +119,19 @@ def _assign_stripes(
     if any(stripe.reuse for stripe in pulls):
         silent_nodes = attempt.delivery.holdings.silent_nodes
         lost_holders = silent_nodes | list_lost_link_holders(attempt, node, silent_nodes)
+    tasks = shuffling.build_tasks(attempt, node, snapshot, pulls)
     if (
         (current := receiver.assignment)
         and current.stripes == stripes
         and current.pulls - digests.keys() <= starts <= current.pulls
         and copies == tuple(c for c in current.copies if digests.get(c.stripe.start) != c.digest)
         and lost_holders <= current.lost_holders
-        and (not pulls or receiver.snapshot is snapshot)
+        and (not pulls or (receiver.snapshot is snapshot and current.shuffle == tasks))
+        and not (tasks and tasks.surplus_starts)
     ):
         return _poll_receiver(attempt, node, is_busy=bool(pulls or copies))
     attempt.delivery.assignment_count += 1
+    pulls = [stripe for stripe in pulls if not stripe.buckets]
     assignment = Assignment(
         fence=record.fence,
         sequence=attempt.delivery.assignment_count,
@@ -137,6 +142,7 @@ def _assign_stripes(
         source=_build_access(attempt, snapshot, pulls) if snapshot and pulls else None,
         copies=copies,
         lost_holders=lost_holders,
+        shuffle=tasks,
     )
     replaced_starts = {each.stripe.start for each in copies}
     digests = {start: digest for start, digest in digests.items() if start not in replaced_starts}
@@ -167,7 +173,7 @@ def _build_access(attempt: Attempt, snapshot: Snapshot, pulls: Sequence[Stripe])
     indices = sorted({i for s in pulls for i, _, _ in intersect_range(offsets, s.start, s.stop)})
     shards = [snapshot.shards[index] for index in indices]
     # The helpers of a slow receiver share a few owners, while the other source nodes are idle.
-    missing_row_count = sum(stripe.row_count for stripe in attempt.delivery.holdings.missing)
+    missing_row_count = sum(s.row_count for s in attempt.delivery.holdings.missing if not s.buckets)
     max_owner_share = max(
         _SENDER_BOUND_SHARE * sum(stripe.row_count for stripe in pulls),
         _UNEVEN_SHARE_FACTOR * missing_row_count / max(1, len(snapshot.addresses)),
@@ -263,7 +269,7 @@ def _add_rate_sample(previous: Receiver, receiver: Receiver, seconds: float) -> 
 
 def _record_progress(attempt: Attempt, node: int, previous: Receiver, receiver: Receiver) -> None:
     # Nodes that keep leaving and returning make each other receive rows again and again.
-    max_discard_count = MAX_REPEAT_COUNT * len(attempt.plan.node_stripes[node])
+    max_discard_count = MAX_REPEAT_COUNT * len(attempt.plan.node_stripes.get(node, ()))
     if attempt.is_unreliable(node) or receiver.discard_count > max_discard_count:
         return
     row_count, status = previous.status.count_rows(), receiver.status

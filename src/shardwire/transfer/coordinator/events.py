@@ -23,6 +23,7 @@ from shardwire.transfer.receiver.messages import (
 )
 from shardwire.transfer.records import Checkpoint, TransferRecord
 from shardwire.transfer.reuse.messages import Reuse
+from shardwire.transfer.shuffle.messages import BucketSizesRequest, SliceSample
 
 Key = tuple[str, int | str]
 RECORD_KEY: Key = ("record", "")
@@ -30,6 +31,7 @@ CHECKPOINT_KEY: Key = ("checkpoint", "")
 OWNER_KEY: Key = ("owner", "")
 PIN_KEY: Key = ("pin", "")
 COUNT_KEY: Key = ("count", "")
+MEASURE_KEY: Key = ("measure", "")
 
 
 class Command(Struct, frozen=True):
@@ -96,6 +98,8 @@ class CountSlice(Command, frozen=True):
     snapshot: Snapshot
     # Whether to find and link the slice's rows in the array that it replaces.
     finds_reuse: bool = False
+    # Whether to choose the buckets of a pull that partitions or sorts.
+    takes_sample: bool = False
 
 
 class SliceCount(Struct, frozen=True):
@@ -105,6 +109,7 @@ class SliceCount(Struct, frozen=True):
     pieces: Mapping[SignedShard, tuple[Piece, ...]]
     suspects: frozenset[int]
     reuse: Reuse = Reuse()
+    sample: SliceSample | None = None
 
 
 class SizeStripes(Command, frozen=True):
@@ -113,6 +118,12 @@ class SizeStripes(Command, frozen=True):
     snapshot: Snapshot
     stripes: tuple[Stripe, ...]
     capacities: Mapping[int, int]
+
+
+class MeasureBuckets(Command, frozen=True):
+    """Returns, for each request, the row count of each bucket."""
+
+    requests: Mapping[int, BucketSizesRequest]
 
 
 class ReserveMemory(Command, frozen=True):

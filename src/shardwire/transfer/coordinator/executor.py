@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from shardwire.arrays.ordering import build_ordering
 from shardwire.arrays.pins import list_pins
 from shardwire.arrays.records import (
     ArrayState,
@@ -15,12 +16,14 @@ from shardwire.arrays.records import (
 )
 from shardwire.catalog import Transaction
 from shardwire.cluster.holder_fence import list_holders, load_holder_fence
+from shardwire.cluster.tasks import run_all
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayExistsError, StaleEpochError
 from shardwire.maintenance.losses.abandonment import is_abandonment_requested
 from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
 from shardwire.model import Shard, Version
 from shardwire.rpc.endpoint import Endpoint, Request, Response
+from shardwire.schema import deserialize_schema
 from shardwire.security.principals import Permission
 from shardwire.transfer import records
 from shardwire.transfer.coordinator import events
@@ -30,6 +33,8 @@ from shardwire.transfer.receiver import messages
 from shardwire.transfer.records import TransferRecord
 from shardwire.transfer.reuse.messages import Reuse
 from shardwire.transfer.reuse.search import ReuseSearch, check_refresh_base, encode_pull
+from shardwire.transfer.shuffle.messages import MEASURE_BUCKETS
+from shardwire.transfer.shuffle.sampling import fetch_sample
 from shardwire.transfer.slice_counter import SliceCounter
 from shardwire.transfer.source_client import SourceClient
 
@@ -97,6 +102,9 @@ class Executor:
                 return await self._count_slice(command)
             case events.SizeStripes(_, snapshot, stripes, capacities):
                 return await self._counter.size_stripes(snapshot, stripes, capacities)
+            case events.MeasureBuckets(_, requests):
+                calls = (call_worker(context, n, MEASURE_BUCKETS, r) for n, r in requests.items())
+                return [sizes.row_counts for sizes in await run_all(calls)]
             case events.AuthorizeOwner():
                 return await self._authorize_owner()
             case events.SaveCheckpoint(_, record, checkpoint):
@@ -135,7 +143,11 @@ class Executor:
         else:
             runs, reuse = await counter.count_shards(snapshot), Reuse()
         pieces, suspects = dict(counter.pieces), frozenset(counter.suspects)
-        return events.SliceCount(snapshot.layout, runs, pieces, suspects, reuse)
+        sample = None
+        if command.takes_sample and (partitioning := self._record.partitioning):
+            arguments = (snapshot, runs, self._spec, partitioning, suspects)
+            sample = await fetch_sample(self._context, *arguments)
+        return events.SliceCount(snapshot.layout, runs, pieces, suspects, reuse, sample)
 
     async def _load_transfer(self) -> events.StoredTransfer:
         context = self._context
@@ -187,6 +199,9 @@ class Executor:
                 pull=encode_pull(record),
                 key_digest=keys.digest if (keys := self._spec.subset.keys) else None,
             )
+            if record.shuffle is not None:
+                ordering = build_ordering(deserialize_schema(command.schema), record.shuffle.order)
+                version = replace(version, ordering=ordering)
             # The transaction compares the name, so a name that must be unused needs no read.
             state = await load_array(catalog, name) if self._spec.replace else ArrayState(name)
             if record.base_hashes:

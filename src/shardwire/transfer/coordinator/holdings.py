@@ -56,14 +56,22 @@ def list_usable_holders(attempt: Attempt, holdings: Holdings, stripe: Stripe) ->
 
 
 def _compute_holdings(attempt: Attempt, base: Holdings, unreliable: frozenset[int]) -> Holdings:
-    replicas, verified, missing = attempt.record.replicas, {}, []
-    copies, unplaced, unreplicated = defaultdict(list), set(), set()
+    replicas, verified, missing = attempt.record.replicas, {}, list[Stripe]()
+    copies, unplaced, unreplicated = defaultdict(list), set[int](), set()
 
     def choose_domains(nodes: Iterable[int]) -> list[int]:
         return place_copies(filter(None, map(attempt.members.get, nodes)), replicas)
 
     for stripe in list_stripes(attempt.record.parts):
         start, usable = stripe.start, list_usable_holders(attempt, base, stripe)
+        if stripe.is_staged:
+            # It needs one copy, and that only while an output stripe is missing. Those come first.
+            if holders := [n for n in stripe.holders if start in base.digests.get(n, ())]:
+                verified[start] = VerifiedStripe(stripe, 1, tuple(holders))
+            elif missing:
+                missing.append(stripe)
+                unplaced.update(() if usable else [start])
+            continue
         is_placed = len(choose_domains(usable)) == replicas
         if not is_placed:
             unplaced.add(start)

@@ -36,14 +36,18 @@ from shardwire.transfer.messages import SliceSpec, Snapshot
 from shardwire.transfer.receiver.messages import MAX_POLL_SECONDS, Stripe
 from shardwire.transfer.records import TransferRecord
 from shardwire.transfer.reuse.parts import plan_parts
+from shardwire.transfer.shuffle.messages import Partitioning
+from shardwire.transfer.shuffle.planning import ShufflePlanner
 
 _MAX_REFUSAL_COUNT = 5
 
 
 def count_slice(attempt: Attempt, snapshot: Snapshot) -> None:
     if attempt.can_issue(COUNT_KEY):
-        finds_reuse = attempt.record.status.request.replace and not attempt.record.parts
-        attempt.issue_command(events.CountSlice(COUNT_KEY, snapshot, finds_reuse))
+        spec, is_first = attempt.record.status.request, not attempt.record.parts
+        finds_reuse = is_first and spec.replace and not spec.is_reordered
+        takes_sample = is_first and spec.is_reordered
+        attempt.issue_command(events.CountSlice(COUNT_KEY, snapshot, finds_reuse, takes_sample))
 
 
 def record_count(attempt: Attempt, command: events.CountSlice, count: SliceCount) -> None:
@@ -104,13 +108,29 @@ def _resolve_weights(attempt: Attempt) -> SliceSpec:
     return replace(spec, partition=weights)
 
 
+def _require_owners(attempt: Attempt, partitioning: Partitioning, usable_nodes: list[int]) -> None:
+    """An owner that only restarts must not end a colocation."""
+    members = (attempt.members.get(node) for node in {*partitioning.owners} - {*usable_nodes})
+    nodes = sorted(member.node for member in members if member and not member.is_draining)
+    fallback_time = attempt.timers.progress_time + reservations.get_restart_wait_seconds(attempt)
+    if nodes and not attempt.has_passed(fallback_time):
+        raise DataUnavailableError(f"destination node {nodes[0]} owns a partition, but is down")
+
+
 def _propose_plan(attempt: Attempt, snapshot: Snapshot, count: SliceCount) -> None:
     record, plan, nodes = attempt.record, attempt.plan, _list_usable_nodes(attempt)
     if "count" not in attempt.timers.phase_seconds:
         attempt.finish_phase("count")
+    capacities = reservations.get_capacities(attempt, nodes) if plan.refusal_count else None
+    shuffle = None
     try:
         arguments = (attempt.members, nodes, _resolve_weights(attempt), record.replicas)
-        parts = plan_parts(count.shard_runs, count.reuse, *arguments)
+        if count.sample and record.partitioning:
+            _require_owners(attempt, record.partitioning, nodes)
+            planner = ShufflePlanner(count.shard_runs, count.sample, *arguments)
+            shuffle, parts, *_ = planner.plan_shuffle(record.partitioning, capacities)
+        else:
+            parts = plan_parts(count.shard_runs, count.reuse, *arguments)
     except DataUnavailableError as error:
         plan.fault = error
         return
@@ -118,8 +138,7 @@ def _propose_plan(attempt: Attempt, snapshot: Snapshot, count: SliceCount) -> No
         attempt.failure = error
         return
     total = sum_sizes(list(chain.from_iterable(count.shard_runs)))
-    if plan.refusal_count:
-        capacities = reservations.get_capacities(attempt, nodes)
+    if capacities is not None and shuffle is None:
         limits = (capacities, attempt.members, record.replicas, bool(count.reuse.matches))
         if not (fitting := fit_holders(parts, *limits)):
             # The count's bound does not fit, but the exact size may.
@@ -140,6 +159,7 @@ def _propose_plan(attempt: Attempt, snapshot: Snapshot, count: SliceCount) -> No
         column_digest=snapshot.column_digest,
         source_row_counts=count_shard_rows(count.shard_runs),
         parts=parts,
+        shuffle=shuffle,
     )
     reservations.apply_plan(attempt)
     _review_proposal(attempt, attempt.plan.proposal)

@@ -52,7 +52,7 @@ def _publish_shards(attempt: Attempt, holdings: Holdings, is_ending: bool) -> bo
             digests = record.digests | assembling.list_digests(readable)
             reporting.save_record(attempt, replace(record, digests=digests), shards=shards)
         return False
-    part_count = sum(1 for part in record.parts if part.stripes)
+    part_count = sum(1 for part in record.output_parts if part.stripes)
     replicated = assembling.assemble_shards(attempt, holdings, record.replicas)
     if len(replicated) < part_count:
         publication.ready_time = None

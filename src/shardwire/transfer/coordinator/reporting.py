@@ -35,6 +35,7 @@ _PENDING_REQUESTS = {
     "count": "requests to count the slice's rows on the source",
     "reserve": "requests to destination node {}",
     "poll": "requests to destination node {}",
+    "measure": "requests to measure the staged rows on the destination",
     "assemble": "requests to assemble the shards on the destination",
     "record": "requests to the destination's catalog",
     "owner": "requests to the destination's catalog",
@@ -78,7 +79,16 @@ def get_statistics(attempt: Attempt) -> TransferStatistics:
         stall_cause=_explain_stall(attempt) if idle_seconds >= MIN_STALL_SECONDS else None,
         bottleneck=find_bottleneck(attempt) if idle_seconds < MIN_STALL_SECONDS else None,
         queue_position=attempt.pin.queue_position,
+        phase=_get_phase(record),
     )
+
+
+def _get_phase(record: TransferRecord) -> str | None:
+    if record.shuffle is None or record.status.state != "streaming":
+        return None
+    if record.is_staging:
+        return "staging"
+    return "sorting" if record.shuffle.order.sort_keys else "partitioning"
 
 
 def _list_reporting_nodes(attempt: Attempt) -> set[int]:
@@ -97,10 +107,10 @@ def _sum_stripes(attempt: Attempt) -> tuple[float, float, int]:
         first, *others = sorted([0, *counts], reverse=True)
         row_count += first
         duplicate_bytes += sum(sorted([status.wire_bytes for status in statuses.values()])[:-1])
-        if not stripe.reuse:
+        if not (stripe.reuse or stripe.is_staged):
             copied_count += sum(others[: record.replicas - 1]) * (first == stripe.row_count)
             total_copy_count += stripe.row_count * (record.replicas - 1)
-    progress = row_count / max(1, record.status.row_count)
+    progress = row_count / max(1, record.status.row_count) / (2 if record.shuffle else 1)
     return progress, copied_count / max(1, total_copy_count), duplicate_bytes
 
 
@@ -155,7 +165,8 @@ def _list_faults(attempt: Attempt) -> Iterator[str]:
     prefixes = {PIN_KEY: f"the source did not {pin_action}: ", COUNT_KEY: "", RECORD_KEY: ""}
     for node in sorted(attempt.plan.node_stripes):
         prefixes["reserve", node] = f"destination node {node} is unreachable: "
-    prefixes |= {key: "" for key in attempt.backoffs if key[0] == "assemble"} | {OWNER_KEY: ""}
+    prefixes |= {key: "" for key in attempt.backoffs if key[0] in ("assemble", "measure")}
+    prefixes[OWNER_KEY] = ""
     for key, prefix in prefixes.items():
         if key in attempt.backoffs:
             yield prefix + attempt.backoffs[key].cause

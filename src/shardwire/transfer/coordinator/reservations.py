@@ -30,7 +30,9 @@ def apply_plan(attempt: Attempt) -> None:
             node_stripes[node].append(stripe)
     attempt.plan.node_stripes = {node: tuple(each) for node, each in node_stripes.items()}
     sizes = compute_reservations(record.parts)
-    members = attempt.members if attempt.plan.asks_all_nodes or not record.parts else {}
+    # A node leaves the plan of a shuffle if its only buckets turn out to be empty.
+    asks_all_nodes = attempt.plan.asks_all_nodes or record.shuffle or not record.parts
+    members = attempt.members if asks_all_nodes else {}
     live_nodes = [node for node, member in members.items() if member.is_alive]
     attempt.plan.reservations = {
         node: ReserveRequest(record.fence, sizes[node])
@@ -119,8 +121,13 @@ def list_refusing_nodes(attempt: Attempt) -> list[int]:
 
 def describe_refusal(attempt: Attempt, node: int) -> str:
     total_bytes = sum(request.byte_count for request in attempt.plan.reservations.values())
+    need, plan = "with its copies", (attempt.plan.proposal or attempt.record).shuffle
+    if plan is not None:
+        need = "at its peak, with its copies and staged rows"
+        if plan.order.partition_indices:
+            need += f"; its largest partition has {plan.largest_partition_bytes} bytes"
     return (
-        f"the slice needs {total_bytes} bytes with its copies, and its share does not fit on "
+        f"the slice needs {total_bytes} bytes {need}, and its share does not fit on "
         f"destination node {node}: {attempt.nodes.reports[node].capacity.refusal}"
     )
 

@@ -32,6 +32,7 @@ from shardwire.transfer.coordinator import (
     replication,
     reporting,
     reservations,
+    shuffling,
 )
 from shardwire.transfer.coordinator.attempt import (
     INTERVAL_FRACTION,
@@ -253,6 +254,7 @@ _RESULT_HANDLERS: dict[type[Command], Callable[[Attempt, Any, Any], None]] = {
     events.ReleasePin: _record_release,
     events.CountSlice: planning.record_count,
     events.SizeStripes: planning.record_sizes,
+    events.MeasureBuckets: shuffling.record_buckets,
     events.ReserveMemory: reservations.record_capacity,
     events.FreeMemory: _record_release,
     events.PollReceiver: dispatch.record_report,
@@ -349,4 +351,5 @@ def _clean_up(attempt: Attempt) -> None:
             attempt.issue_command(command)
     if not releases and attempt.can_issue(RECORD_KEY):
         inactive = replace(record, pin_keys=(), source_row_counts=(), parts=(), digests={})
+        inactive = replace(inactive, partitioning=None, shuffle=None)
         attempt.issue_command(events.SaveRecord(RECORD_KEY, record, inactive, Checkpoint()))

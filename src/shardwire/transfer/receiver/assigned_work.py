@@ -35,6 +35,7 @@ class AssignedWork:
             self.reception.assignment, self.poll_time = assignment, time.monotonic()
             ledger.load_stripes(assignment.stripes)
             ledger.discard_corrupt_extents()
+            pulls = self._list_source_starts()
             has_lost_links = not assignment.lost_holders.isdisjoint(ledger.link_incarnations)
             if has_lost_links:
                 ledger.remove_links()
@@ -42,13 +43,13 @@ class AssignedWork:
                 if source is None or has_lost_links or self._needs_restart(job, source):
                     job.stop()
                     continue
-                job.retain_stripes(assignment.pulls)
+                job.retain_stripes(pulls)
                 if job.source.ticket != source.ticket:
                     # The ticket carries the source's rate limit. Its ID and tags are unchanged.
                     job.source = replace(job.source, ticket=source.ticket)
             jobs = [job for job in self._pull_jobs if job.is_running]
             self._copy_job.set_stripes(assignment.copies)
-            starts = assignment.pulls - {stripe.start for job in jobs for stripe in job.stripes}
+            starts = pulls - {stripe.start for job in jobs for stripe in job.stripes}
             added = [
                 s
                 for s in assignment.stripes
@@ -73,6 +74,9 @@ class AssignedWork:
         if self.reception.evaluation_error is not None:
             raise self.reception.evaluation_error
         return self._get_status()
+
+    def _list_source_starts(self) -> frozenset[int]:
+        return self.reception.assignment.pulls
 
     def _report_job_end(self) -> None:
         if not self._job_end.done():

@@ -2,7 +2,7 @@
 
 import threading
 from bisect import bisect_right
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain
@@ -124,6 +124,8 @@ class Ledger:
         self.statuses: dict[int, StripeStatus] = {}
         self.link_incarnations: dict[int, str] = {}
         self.discarded_wire_bytes = 0
+        # Gets the start of each stripe that becomes complete, under `lock`.
+        self.report_completion: Callable[[int], object] = lambda start: None
         self._store = store
         self._intent_id = intent_id
         self._node = node
@@ -238,6 +240,8 @@ class Ledger:
             if self._stripes[start := self.find_stripe(item.start)].add_item(item):
                 starts.add(start)
         self.statuses = self.statuses | {s: self._stripes[s].get_status() for s in starts}
+        for start in filter(self.get_digest, starts):
+            self.report_completion(start)
 
     def _remove_items(self, start: int, items: Sequence[_Item]) -> None:
         if not items:

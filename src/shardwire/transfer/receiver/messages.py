@@ -6,6 +6,7 @@ from shardwire.maintenance.messages import JobResponse
 from shardwire.model import Extent, NodeAddress, Shard
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.scan.messages import Piece, SignedShard
+from shardwire.transfer.shuffle.messages import ShufflePlan
 
 
 class StripeReuse(Struct, frozen=True, array_like=True):
@@ -27,6 +28,10 @@ class Stripe(Struct, frozen=True, array_like=True):
     reuse: StripeReuse | None = None
     # If set, stored_bytes is the exact size of the stripe's groups, so it must be stored as those.
     is_grouped: bool = False
+    # Only a pull that partitions or sorts sets these: see transfer/shuffle. Its output stripes
+    # consist of a range of buckets.
+    is_staged: bool = False
+    buckets: tuple[int, int] | None = None
 
     @property
     def row_count(self) -> int:
@@ -40,6 +45,9 @@ class Part(Struct, frozen=True, array_like=True):
     start: int
     stop: int
     stripes: tuple[Stripe, ...] = ()
+    # A staged part becomes no shard. Its node also reserves memory to split and sort.
+    is_staged: bool = False
+    working_bytes: int = 0
 
 
 class SliceSource(Struct, frozen=True, array_like=True):
@@ -108,6 +116,17 @@ class SourceAccess(Struct, frozen=True, kw_only=True):
     suspects: tuple[int, ...]
 
 
+class ShuffleTasks(Struct, frozen=True):
+    """What a receiver needs to split staged stripes, and to build output stripes from them."""
+
+    plan: ShufflePlan
+    schema: bytes = b""
+    # By start, a node that has each staged stripe. Empty unless all have one.
+    staged_nodes: dict[int, int] = {}
+    # The staged stripes to discard.
+    surplus_starts: frozenset[int] = frozenset()
+
+
 class Assignment(Struct, frozen=True, kw_only=True):
     """Replaces all of a node's work for an attempt, so a restarted receiver needs no more."""
 
@@ -118,13 +137,14 @@ class Assignment(Struct, frozen=True, kw_only=True):
     replicas: int
     # All stripes that list the node as a holder.
     stripes: tuple[Stripe, ...]
-    # The starts of the stripes to receive from the source.
+    # The starts of the stripes to receive from the source, or to build from staged stripes.
     pulls: frozenset[int] = frozenset()
     source: SourceAccess | None = None
     # The stripes to copy from other receivers. The node discards its other extents of those.
     copies: tuple[VerifiedStripe, ...] = ()
     # Destination nodes whose links the stripes must not depend on.
     lost_holders: frozenset[int] = frozenset()
+    shuffle: ShuffleTasks | None = None
 
 
 class StripeStatus(Struct, frozen=True, array_like=True, gc=False):

@@ -4,6 +4,7 @@ import math
 import threading
 import time
 from collections.abc import Awaitable, MutableMapping
+from concurrent.futures import ThreadPoolExecutor
 
 from cachetools import LRUCache
 from msgspec.structs import replace
@@ -28,6 +29,7 @@ from shardwire.transfer.receiver.messages import (
     PollResponse,
 )
 from shardwire.transfer.reuse.matching import register_reuse
+from shardwire.transfer.shuffle.work import ShuffleWork, register_shuffle
 
 # Longer than a takeover. The ledger outlives the jobs, so a later coordinator still resumes.
 _MAX_POLL_GAP_SECONDS = 15.0
@@ -39,6 +41,7 @@ class Receiver:
         self._context = context
         # One pool bounds the threads of all pulls and their copies.
         self._pool = FetchPool(context.config.core_count)
+        self._shuffle_pool = ThreadPoolExecutor(context.config.core_count + 1, "shuffle")
         self._lock = create_short_lock()
         # By intent ID.
         self._work: dict[str, AssignedWork] = {}
@@ -48,6 +51,7 @@ class Receiver:
 
     def reserve_memory(self, request: messages.ReserveRequest, call: DataCall) -> messages.Capacity:
         store, intent_id, refusal = self._context.store, request.fence.intent_id, None
+        work = None
         with self._lock:
             self._check_fence(request.fence)
             if request.has_ended:
@@ -61,6 +65,8 @@ class Receiver:
                     store.release_reservation(intent_id)
             except InsufficientMemoryError as error:
                 refusal = str(error)
+        if isinstance(work, ShuffleWork):
+            work.free_staged_rows()
         if request.is_aborted:
             store.close_intent(intent_id)
             store.close_intent(request.fence.link_intent_id)
@@ -74,7 +80,12 @@ class Receiver:
         with self._lock:
             self._check_fence(request.fence)
             if (work := self._work.get(request.fence.intent_id)) is None:
-                work = AssignedWork(self._context, self._pool, request)
+                arguments = (self._context, self._pool, request)
+                work = (
+                    ShuffleWork(*arguments, self._shuffle_pool)
+                    if request.shuffle
+                    else AssignedWork(*arguments)
+                )
                 self._work[request.fence.intent_id] = work
             current = work.reception.assignment
             if request.fence == current.fence and request.sequence < current.sequence:
@@ -108,6 +119,11 @@ class Receiver:
     def assemble_shard(self, request: messages.AssembleRequest, lease: Lease) -> Shard:
         return assemble_shard(self._context, self._get_ledger(request.intent_id), request, lease)
 
+    def get_shuffle_work(self, intent_id: str) -> ShuffleWork:
+        if not isinstance(work := self._work.get(intent_id), ShuffleWork):
+            raise DataUnavailableError(f"node {self._context.config.node} has no staged stripes")
+        return work
+
     def _get_ledger(self, intent_id: str) -> Ledger:
         if (work := self._work.get(intent_id)) is None:
             raise DataUnavailableError(f"node {self._context.config.node} has no assigned stripes")
@@ -138,6 +154,7 @@ async def _wait_for_response(work: AssignedWork | None, timeout: float) -> PollR
 def register_worker(context: WorkerContext) -> None:
     receiver = Receiver(context)
     register_reuse(context)
+    register_shuffle(context, receiver.get_shuffle_work)
     context.server.register(messages.RESERVE, receiver.reserve_memory)
     context.server.register(messages.GET_CAPACITY, receiver.get_capacity)
     context.server.register(messages.LIST_EXTENTS, receiver.list_extents)

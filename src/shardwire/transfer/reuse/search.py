@@ -159,7 +159,7 @@ class ReuseSearch:
         has_same_source = source == (spec.source_cluster, spec.source_array)
         columns = base and pull and (base.schema, pull.column_digest)
         has_same_columns = columns == (snapshot.schema, snapshot.column_digest)
-        if not (base and pull and has_same_source and has_same_columns):
+        if not (base and pull and has_same_source and has_same_columns) or pull.spec.is_reordered:
             return await self._counter.count_shards(snapshot), Reuse()
         nodes = frozenset[int]()
         if self._is_unchanged(base, pull):

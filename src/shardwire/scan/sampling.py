@@ -1,0 +1,194 @@
+"""Samples some columns of a shard's selected rows, for a pull that partitions or sorts.
+
+The sample has one row from each stratum of `stride` slice ranks. Which one depends on the ranks
+alone, so it is the same on every holder and for every division into extents. Only the blocks of
+the sampled columns are read. Of the others, the headers show how much reordering can enlarge them.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+from msgspec import Struct
+
+from shardwire.encoding import (
+    ALL_ROWS,
+    BlockTable,
+    Selections,
+    gather_extent,
+    list_blocks,
+    list_set_bits,
+)
+from shardwire.encoding.bitmaps import build_bitmap, count_bitmap_words
+from shardwire.encoding.jit import Words
+from shardwire.encoding.pieces import resolve_ranges
+from shardwire.errors import InvalidRequestError
+from shardwire.limits import check_limit
+from shardwire.reordering import ColumnSummary, merge_summaries, summarize_columns
+from shardwire.rpc.endpoint import Access, Endpoint
+from shardwire.scan.count import ShardCounter
+from shardwire.scan.dispatcher import BatchResult, Indices
+from shardwire.scan.engine import ScanEngine, ShardScan
+from shardwire.scan.leases import ExtentLease
+from shardwire.scan.messages import BatchReport, ExtentBatch, SignedShard
+from shardwire.scan.projection import compile_projection
+from shardwire.scan.selection import Selection
+
+MAX_SAMPLE_ROW_COUNT = 1 << 18
+
+
+class SampleRequest(Struct, frozen=True):
+    ticket: bytes
+    shard: SignedShard
+    # The slice ranks of the shard's selected rows. A limit may exclude the last of those rows.
+    start: int
+    stop: int
+    stride: int
+    # Positions in ScanTicket.columns.
+    column_indices: tuple[int, ...]
+    suspects: tuple[int, ...] = ()
+
+
+class SamplePart(Struct, frozen=True, array_like=True):
+    # An int64 for each row.
+    ranks: bytes
+    blocks: list[bytes]
+
+
+class ShardSample(Struct, frozen=True):
+    parts: list[SamplePart]
+    # Describes the columns that are not in `computed_indices`.
+    summary: ColumnSummary
+    computed_indices: tuple[int, ...]
+
+
+class SampleResponse(Struct, frozen=True):
+    # None until the sample is complete.
+    sample: ShardSample | None
+
+
+class SampleExtentsRequest(Struct, frozen=True):
+    shard_request: SampleRequest
+    batch: ExtentBatch
+    # For each extent, the slice ranks of its selected rows.
+    bounds: list[tuple[int, int]]
+
+
+class SampleExtentsResponse(Struct, frozen=True):
+    report: BatchReport
+    parts: list[SamplePart]
+    summary: ColumnSummary
+
+
+SAMPLE_SHARD = Endpoint("sample_shard", SampleRequest, SampleResponse, Access.NODE | Access.PEER)
+SAMPLE_EXTENTS = Endpoint(
+    "sample_extents", SampleExtentsRequest, SampleExtentsResponse, Access.NODE
+)
+
+
+def list_sample_ranks(start: int, stop: int, stride: int) -> Words:
+    """Return the sample's ranks in [start, stop). Their jitter hides any period of the keys."""
+    strata = np.arange(start // stride, -(-stop // stride), dtype=np.uint64)
+    mixed = (strata + np.uint64(1)) * np.uint64(0x9E3779B97F4A7C15)
+    mixed = (mixed ^ (mixed >> np.uint64(31))) * np.uint64(0xBF58476D1CE4E5B9)
+    jitter = (mixed >> np.uint64(16)) % np.uint64(stride)
+    ranks: Words = (strata * np.uint64(stride) + jitter).astype(np.int64)
+    return ranks[(ranks >= start) & (ranks < stop)]
+
+
+def check_sample_request(selection: Selection, request: SampleRequest) -> None:
+    indices, column_count = request.column_indices, len(selection.ticket.columns)
+    has_columns = indices and len(set(indices)) == len(indices) and min(indices) >= 0
+    if not has_columns or max(indices) >= column_count:
+        raise InvalidRequestError(f"column_indices must be distinct, and below {column_count=}")
+    if not (0 <= request.start <= request.stop < 1 << 62 and 0 < request.stride < 1 << 62):
+        raise InvalidRequestError("a sample needs 0 <= start <= stop and a positive stride")
+    row_count = (request.stop - request.start) // request.stride
+    check_limit("row count of a sample", row_count, MAX_SAMPLE_ROW_COUNT)
+
+
+async def sample_shard(
+    engine: ScanEngine, selection: Selection, counter: ShardCounter, request: SampleRequest
+) -> ShardSample:
+    """`counter` must be complete."""
+    selected, parts, summaries = counter.selected, list[SamplePart](), list[ColumnSummary]()
+    offsets = np.minimum(request.start + selected.offsets, request.stop)
+    ranks = list_sample_ranks(request.start, int(offsets[-1]), request.stride)
+    sampled = np.unique(offsets.searchsorted(ranks, "right") - 1)
+
+    async def sample_batch(node: int, batch: ExtentBatch, indices: Indices) -> BatchResult:
+        positions = selected.indices.searchsorted(indices)
+        bounds = zip(offsets[positions].tolist(), offsets[positions + 1].tolist(), strict=True)
+        message = SampleExtentsRequest(request, batch, list(bounds))
+        if node == engine.context.config.node:
+            response = await sample_extents(engine, selection, message)
+        else:
+            response = await engine.peers.call_node(node, SAMPLE_EXTENTS, message)
+
+        async def accept_parts() -> None:
+            parts.extend(response.parts)
+            summaries.append(response.summary)
+
+        return BatchResult(response.report, accept_parts)
+
+    if len(sampled):
+        scan, manifest = engine.get_scan(selection.job, False), await counter.load_manifest()
+        arguments = (selected.indices[sampled], counter.first_row, sample_batch, request.suspects)
+        await ShardScan(scan, manifest, *arguments).run(selection.ticket.array)
+    columns = enumerate(selection.ticket.columns)
+    computed_indices = tuple(index for index, column in columns if not isinstance(column, int))
+    return ShardSample(parts, merge_summaries(summaries), computed_indices)
+
+
+async def sample_extents(
+    engine: ScanEngine, selection: Selection, request: SampleExtentsRequest
+) -> SampleExtentsResponse:
+    bounds = dict(zip(request.batch.first_rows, request.bounds, strict=True))
+    stride, indices = request.shard_request.stride, request.shard_request.column_indices
+    scan, parts, summaries = engine.get_scan(selection.job, False), [], []
+
+    def sample_rows(extents: ExtentBatch) -> None:
+        arguments = [bounds[row] for row in extents.first_rows], stride, indices
+        with selection.lease_extents(extents) as lease:
+            part, summary = scan.select_runner(extents)(_sample_lease, lease, *arguments)
+        parts.append(part)
+        summaries.append(summary)
+
+    await selection.wait_for_filter()
+    report = await scan.run_batch(request.batch, sample_rows)
+    return SampleExtentsResponse(report, parts, merge_summaries(summaries))
+
+
+def _sample_lease(
+    lease: ExtentLease, bounds: list[tuple[int, int]], stride: int, column_indices: tuple[int, ...]
+) -> tuple[SamplePart, ColumnSummary]:
+    ranks = [list_sample_ranks(start, stop, stride) for start, stop in bounds]
+    positions = [each - start for each, (start, _) in zip(ranks, bounds, strict=True)]
+    selections = _thin_selections(lease.select_rows(), positions)
+    leased_indices = compile_projection(lease.outputs, lease.schema).input_indices
+
+    def take_columns(indices: Iterable[int]) -> BlockTable:
+        positions = {index: position for position, index in enumerate(leased_indices)}
+        entries = lease.table.entries.take(np.fromiter(map(positions.get, indices), int), axis=1)
+        return BlockTable(lease.table.memory, entries)
+
+    projection = compile_projection(tuple(lease.outputs[i] for i in column_indices), lease.schema)
+    table = take_columns(projection.input_indices)
+    pieces = projection.project_pieces(table, selections, resolve_ranges(table, selections, None))
+    blocks = [block.tobytes() for block in list_blocks(gather_extent(*pieces), 0)]
+    summary = summarize_columns(take_columns(i for i in lease.outputs if isinstance(i, int)))
+    return SamplePart(np.concatenate(ranks).tobytes(), blocks), summary
+
+
+def _thin_selections(selections: Selections, positions: list[Words]) -> Selections:
+    """Keep, of each extent's selected rows, those at its `positions`."""
+    bitmaps = []
+    for offset, row_count, kept in zip(
+        selections.offsets.tolist(), selections.row_counts.tolist(), positions, strict=True
+    ):
+        rows = kept.astype(np.int32)
+        if offset != ALL_ROWS:
+            words = selections.words[offset : offset + count_bitmap_words(row_count)]
+            rows = list_set_bits(words.view(np.uint8), row_count)[kept]
+        bitmaps.append(build_bitmap(rows, row_count))
+    offsets = np.cumsum([0, *map(len, bitmaps[:-1])], dtype=np.int64)
+    return Selections(np.concatenate(bitmaps), offsets, selections.row_counts)

@@ -1,0 +1,97 @@
+"""The recorded plan of a pull that partitions or sorts, and the calls between its nodes."""
+
+from msgspec import Struct
+
+from shardwire.maintenance.messages import JobResponse
+from shardwire.model import NodeAddress
+from shardwire.reordering import Buckets, RowOrder
+from shardwire.rpc.endpoint import Access, Endpoint
+from shardwire.scan.messages import SignedShard
+
+# Every node has this much working memory beside its store's budget.
+_UNBUDGETED_BYTES = 128 << 20
+
+
+class Partitioning(Struct, frozen=True):
+    """What the request's arguments meant on this cluster when the pull was accepted."""
+
+    partition_count: int = 1
+    # The owner of each partition. Empty if the partitions are assigned by size.
+    owners: tuple[int, ...] = ()
+    # Whether other owners may take over if the partitions do not fit on `owners`.
+    may_reassign: bool = False
+
+
+class ShufflePlan(Struct, frozen=True, kw_only=True):
+    order: RowOrder
+    buckets: Buckets
+    # The most rows that one call splits, unless they are one extent.
+    batch_row_count: int
+    # Estimates of what a row stores in any order, and of an extent's headers.
+    row_bytes: float
+    extent_bytes: int
+    # The memory that the largest split or sort takes while it runs.
+    task_bytes: int
+    largest_partition_bytes: int = 0
+    # The first row of each bucket and the end of the last, as in Stripe. Empty until staging ends.
+    offsets: tuple[int, ...] = ()
+
+    def get_budget_bytes(self, task_count: int) -> int:
+        """Return how much of the store's budget this many concurrent tasks take."""
+        return max(0, task_count * self.task_bytes - _UNBUDGETED_BYTES)
+
+
+class SliceSampleRequest(Struct, frozen=True, kw_only=True):
+    ticket: bytes
+    schema: bytes
+    shards: tuple[SignedShard, ...]
+    row_counts: tuple[int, ...]
+    addresses: tuple[NodeAddress, ...]
+    suspects: frozenset[int]
+    order: RowOrder
+    stride: int
+    bucket_row_count: int
+
+
+class SliceSample(Struct, frozen=True):
+    order: RowOrder
+    buckets: Buckets
+    # By bucket. Each sampled row stands for `stride` rows.
+    sample_counts: tuple[int, ...]
+    stride: int
+    bucket_row_count: int
+    row_bytes: float
+    column_count: int
+
+
+class BucketSizesRequest(Struct, frozen=True):
+    intent_id: str
+    # The starts of staged stripes.
+    starts: tuple[int, ...]
+    bucket_count: int
+
+
+class BucketSizes(Struct, frozen=True):
+    row_counts: list[int]
+
+
+class FragmentRequest(Struct, frozen=True, array_like=True):
+    intent_id: str
+    starts: tuple[int, ...]
+    bucket: int
+    # Set after a fragment has failed its checksum, so that its holder finds and drops it.
+    verifies: bool
+
+
+class FragmentListing(Struct, frozen=True, array_like=True):
+    """Unless it is empty, a stream with the blocks follows."""
+
+    # For each fragment, the slice rank at which its batch begins.
+    first_ranks: list[int]
+    # The int64 entries of a BlockTable.
+    entries: bytes
+
+
+SAMPLE_SLICE = Endpoint("sample_slice", SliceSampleRequest, JobResponse[SliceSample], Access.NODE)
+MEASURE_BUCKETS = Endpoint("measure_buckets", BucketSizesRequest, BucketSizes, Access.NODE)
+FETCH_FRAGMENTS = Endpoint("fetch_fragments", FragmentRequest, FragmentListing, Access.NODE)

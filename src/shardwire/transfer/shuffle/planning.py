@@ -1,0 +1,213 @@
+"""Pure planning: which node stages which rows, which holds which buckets, and their memory.
+
+A plan lists the output parts, which become the shards, and then one staged part for each node.
+All stripes share one range of row numbers. For R rows and B buckets:
+
+    [0, R)            the staged stripes, by slice rank
+    [R, R + B)        the output stripes by bucket index, while their row counts are estimates
+    [R + B, 2R + B)   the output stripes by row, once the buckets have been measured
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Collection, Mapping, Sequence
+from itertools import accumulate, chain, groupby, pairwise
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from shardwire.arrays.placement import SCATTER_WIDTH
+from shardwire.cluster.members import Member
+from shardwire.reordering import estimate_working_bytes
+from shardwire.scan.messages import Size
+from shardwire.scan.pieces import sum_sizes
+from shardwire.transfer.assignment import MARGIN_BYTES, compute_weights, list_stripes, map_stripes
+from shardwire.transfer.holders import Parts, compute_reservations, fit_holders, place_evenly
+from shardwire.transfer.messages import SliceSpec
+from shardwire.transfer.receiver.messages import Part, Stripe
+from shardwire.transfer.reuse.messages import Reuse
+from shardwire.transfer.reuse.parts import plan_parts
+from shardwire.transfer.shuffle.messages import Partitioning, ShufflePlan, SliceSample
+
+# A block's header, and those of its streams.
+_BLOCK_OVERHEAD_BYTES = 160
+# A batch grows by up to this factor, until each of its fragments has this many rows.
+_MAX_BATCH_FACTOR, _FRAGMENT_ROW_COUNT = 4, 2048
+
+
+class Shuffle(NamedTuple):
+    plan: ShufflePlan
+    parts: Parts
+    # By part, estimates from the sample.
+    row_counts: list[int]
+    fits: bool
+
+
+class ShufflePlanner:
+    def __init__(
+        self,
+        shard_runs: Sequence[Sequence[Size]],
+        sample: SliceSample,
+        members: Mapping[int, Member],
+        usable_nodes: Collection[int],
+        spec: SliceSpec,
+        replicas: int,
+    ) -> None:
+        total, counts = sum_sizes([*chain(*shard_runs)]), np.array(sample.sample_counts, float)
+        self._sample, self._row_count, column_count = sample, total.row_count, sample.column_count
+        self._members, self._usable_nodes, self._replicas = members, usable_nodes, replicas
+        weights = compute_weights(list(members), usable_nodes, spec.partition)
+        self._weights = {node: w for node, w in zip(members, weights, strict=True) if w}
+        self._extent_bytes = column_count * _BLOCK_OVERHEAD_BYTES
+        self._row_counts = (counts if counts.any() else counts + 1) * total.row_count
+        self._row_counts /= counts.sum() or len(counts)
+        # One standard deviation for each bucket is several for the sum of a node's buckets.
+        errors = np.sqrt((counts + 1) * sample.stride * (sample.stride - 1))
+        max_row_counts = np.minimum(self._row_counts + errors, total.row_count)
+        max_row_bytes = total.logical_bytes / max(1, total.row_count) + column_count / 8
+        row_bytes = min(sample.row_bytes, max_row_bytes)
+        row_bytes = max(row_bytes, total.stored_bytes / max(1, total.row_count))
+        self._sizes = max_row_counts * row_bytes + self._extent_bytes * (max_row_counts > 0)
+        batch_row_count = int(
+            np.clip(
+                len(counts) * _FRAGMENT_ROW_COUNT,
+                sample.bucket_row_count,
+                _MAX_BATCH_FACTOR * sample.bucket_row_count,
+            )
+        )
+        task_row_count = int(min(max(batch_row_count, max_row_counts.max()), total.row_count))
+        task_bytes = int(task_row_count * row_bytes)
+        self._plan = ShufflePlan(
+            order=sample.order,
+            buckets=sample.buckets,
+            batch_row_count=batch_row_count,
+            row_bytes=row_bytes,
+            extent_bytes=self._extent_bytes,
+            task_bytes=task_bytes + estimate_working_bytes(task_row_count, task_bytes),
+        )
+        parts = plan_parts(shard_runs, Reuse(), members, usable_nodes, spec, replicas)
+        self._staged = map_stripes(parts, self._stage_stripe)
+
+    def plan_shuffle(
+        self, partitioning: Partitioning, capacities: Mapping[int, int] | None
+    ) -> Shuffle:
+        """Without `capacities`, the copies are spread evenly."""
+        if not self._sample.order.partition_indices:
+            return self._place_copies(self._divide_buckets(), capacities)
+        shuffle = self._place_copies(self._assign_partitions(partitioning.owners), capacities)
+        if shuffle.fits or capacities is None or not partitioning.may_reassign:
+            return shuffle
+        return self._place_copies(self._assign_partitions(()), capacities)
+
+    def _stage_stripe(self, stripe: Stripe) -> Stripe:
+        batch_count = math.ceil(stripe.row_count / self._plan.batch_row_count)
+        fragment_count = min(stripe.row_count, batch_count * len(self._sizes))
+        size = stripe.row_count * self._plan.row_bytes + fragment_count * self._extent_bytes
+        size = max(stripe.stored_bytes, int(size) + MARGIN_BYTES)
+        return replace(stripe, stored_bytes=size, is_staged=True)
+
+    def _divide_buckets(self) -> list[tuple[int, range]]:
+        """Give each member a range of a sorted array, in proportion to its weight."""
+        shares = np.cumsum([self._weights.get(node, 0.0) for node in self._members])
+        sizes = self._row_counts + 1
+        middles = (sizes.cumsum() - sizes / 2) / sizes.sum()
+        cuts = [0, *middles.searchsorted(shares / shares[-1]).tolist()]
+        return list(zip(self._members, map(range, cuts, cuts[1:]), strict=True))
+
+    def _assign_partitions(self, fixed_owners: Sequence[int]) -> list[tuple[int, range]]:
+        """The largest partition goes to the least loaded node. Empty ones even out the counts."""
+        counts = (len([*group]) for _, group in groupby(self._sample.buckets.partitions))
+        ranges = [range(*bounds) for bounds in pairwise([0, *accumulate(counts)])]
+        sizes = [self._row_counts[each.start : each.stop].sum() for each in ranges]
+        weights = self._weights
+        owners = {i: node for i, node in enumerate(fixed_owners) if node in self._usable_nodes}
+        loads, partition_counts = defaultdict[int, float](float), Counter[int]()
+        for index in sorted(range(len(ranges)), key=lambda i: (i not in owners, -sizes[i])):
+            if index not in owners:
+                totals: Mapping[int, float] = loads if sizes[index] else partition_counts
+                owners[index] = min(
+                    weights, key=lambda node: (totals[node] + (sizes[index] or 1)) / weights[node]
+                )
+            loads[owners[index]] += sizes[index]
+            partition_counts[owners[index]] += 1
+        return [(owners[index], buckets) for index, buckets in enumerate(ranges)]
+
+    def _build_part(self, node: int, buckets: range) -> Part:
+        """Each node gets about SCATTER_WIDTH stripes, so that all others share its copies."""
+        sizes, first_row = self._sizes[buckets.start : buckets.stop], self._row_count
+        stripe_bytes = max(1.0, self._sizes.sum() / len(self._weights) / SCATTER_WIDTH)
+        indices = (sizes.cumsum() - sizes) // stripe_bytes
+        cuts = [*(buckets.start + np.unique(indices, return_index=True)[1]).tolist(), buckets.stop]
+        stripes = (
+            Stripe(first_row + a, first_row + b, _pad(self._sizes[a:b]), (node,), buckets=(a, b))
+            for a, b in pairwise(cuts)
+        )
+        return Part(node, first_row + buckets.start, first_row + buckets.stop, tuple(stripes))
+
+    def _place_copies(
+        self, owned: list[tuple[int, range]], capacities: Mapping[int, int] | None
+    ) -> Shuffle:
+        parts = [self._build_part(*each) for each in owned]
+        node_stripes = defaultdict[int, list[Stripe]](list)
+        for part in parts:
+            node_stripes[part.node] += part.stripes
+        # The holders of copies are chosen for all of an owner's stripes together, largest first.
+        shares = [
+            Part(node, 0, 0, tuple(sorted(stripes, key=lambda each: -each.stored_bytes)))
+            for node, stripes in node_stripes.items()
+        ]
+        staged = [self._add_working_bytes(part, node_stripes[part.node]) for part in self._staged]
+        fitting = None
+        if capacities is not None:
+            reserved = compute_reservations(staged)
+            free_bytes = {node: size - reserved[node] for node, size in capacities.items()}
+            if min(free_bytes.values(), default=0) >= 0:
+                fitting = fit_holders(shares, free_bytes, self._members, self._replicas, False)
+        usable = [self._members[node] for node in self._usable_nodes]
+        placed = fitting or place_evenly(shares, usable, self._replicas)
+        stripes = {stripe.start: stripe for stripe in list_stripes(placed)}
+        row_offsets = np.rint(np.concatenate([[0], self._row_counts.cumsum()])).astype(int).tolist()
+        row_counts = [row_offsets[each.stop] - row_offsets[each.start] for _, each in owned]
+        largest_bytes = int(max(row_counts) * self._plan.row_bytes)
+        return Shuffle(
+            replace(self._plan, largest_partition_bytes=largest_bytes),
+            (*map_stripes(parts, lambda stripe: stripes[stripe.start]), *staged),
+            row_counts,
+            fitting is not None,
+        )
+
+    def _add_working_bytes(self, part: Part, output_stripes: Sequence[Stripe]) -> Part:
+        """A stripe exists twice while it is split, which is before any output exists."""
+        split_bytes = max((stripe.stored_bytes for stripe in part.stripes), default=0)
+        output_bytes = sum(stripe.stored_bytes for stripe in output_stripes)
+        task_bytes = self._plan.get_budget_bytes(task_count=bool(split_bytes or output_bytes))
+        working_bytes = task_bytes + max(0, split_bytes - output_bytes)
+        return replace(part, is_staged=True, working_bytes=working_bytes)
+
+
+def _pad(sizes: NDArray[np.float64]) -> int:
+    return int(sizes.sum()) + MARGIN_BYTES * bool(sizes.any())
+
+
+def locate_buckets(
+    plan: ShufflePlan, parts: Parts, row_counts: Sequence[int]
+) -> tuple[ShufflePlan, Parts]:
+    """Give the output stripes their rows, and drop those that have none."""
+    row_count = parts[-1].stop
+    offsets = tuple(accumulate(row_counts, initial=row_count + len(row_counts)))
+    stored_bytes = np.array(row_counts) * plan.row_bytes
+
+    def locate_stripe(stripe: Stripe) -> Stripe:
+        first, last = stripe.start - row_count, stripe.stop - row_count
+        size = _pad(stored_bytes[first:last] + plan.extent_bytes)
+        return replace(stripe, start=offsets[first], stop=offsets[last], stored_bytes=size)
+
+    def locate_part(part: Part) -> Part:
+        stripes = tuple(stripe for stripe in map(locate_stripe, part.stripes) if stripe.row_count)
+        rows = offsets[part.start - row_count], offsets[part.stop - row_count]
+        return Part(part.node, *rows, stripes)
+
+    located = tuple(part if part.is_staged else locate_part(part) for part in parts)
+    return replace(plan, offsets=offsets), located

@@ -1,0 +1,176 @@
+"""Chooses the buckets from a sample of the slice's keys. One destination worker does that."""
+
+import math
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import accumulate, chain
+
+import numpy as np
+import pyarrow as pa
+
+from shardwire.arrays.placement import is_writable
+from shardwire.context import ControlContext, WorkerContext
+from shardwire.encoding import decode_batches, validate_blocks
+from shardwire.encoding.arrow import get_format
+from shardwire.encoding.layout import STRING
+from shardwire.errors import CorruptDataError, DataUnavailableError
+from shardwire.maintenance.jobs import Lease, run_job
+from shardwire.reordering import (
+    Buckets,
+    RowOrder,
+    choose_buckets,
+    estimate_shuffled_row_bytes,
+    merge_summaries,
+)
+from shardwire.scan.fetch import get_count_timeout
+from shardwire.scan.holders import try_holders
+from shardwire.scan.messages import Size
+from shardwire.scan.pieces import sum_sizes
+from shardwire.scan.sampling import (
+    MAX_SAMPLE_ROW_COUNT,
+    SAMPLE_SHARD,
+    SamplePart,
+    SampleRequest,
+    ShardSample,
+    list_sample_ranks,
+)
+from shardwire.schema import deserialize_schema, has_string_blocks
+from shardwire.transfer.assignment import count_shard_rows
+from shardwire.transfer.messages import SliceSpec, Snapshot
+from shardwire.transfer.shuffle.arguments import resolve_order
+from shardwire.transfer.shuffle.messages import (
+    SAMPLE_SLICE,
+    Partitioning,
+    SliceSample,
+    SliceSampleRequest,
+)
+
+# With the sample's error, a bucket then still fits in one extent.
+_BUCKET_ROW_COUNT = 460_000
+_BUCKET_LOGICAL_BYTES = 64 << 20
+# There are about as many batches as buckets, and a fragment for each pair. So the buckets of a
+# large slice grow until a fragment has this size, and this much for each column.
+_MIN_FRAGMENT_BYTES, _MIN_BLOCK_BYTES = 64 << 10, 2 << 10
+# Up to the first count, fragments are too few to matter. The boundaries are in the catalog.
+_BUCKET_COUNT_RANGE = (256, 2048)
+_MIN_SAMPLE_ROW_COUNT, _SAMPLES_PER_BUCKET = 1 << 15, 96
+_MAX_SAMPLE_BYTES = 32 << 20
+_BUCKETS_PER_WEIGHT = 16
+_MAX_CALL_COUNT = 32
+
+
+def choose_bucket_row_count(total: Size, column_count: int, multiple: int) -> int:
+    """A partition with all rows then has a multiple of `multiple` buckets."""
+    count = max(total.row_count / _BUCKET_ROW_COUNT, total.logical_bytes / _BUCKET_LOGICAL_BYTES)
+    fragment_bytes = max(_MIN_FRAGMENT_BYTES, _MIN_BLOCK_BYTES * column_count)
+    max_count = np.clip(math.sqrt(total.stored_bytes / fragment_bytes), *_BUCKET_COUNT_RANGE)
+    count = math.ceil(min(count, max_count) / multiple) * multiple
+    return math.ceil(total.row_count / count) if total.row_count else 1
+
+
+def choose_stride(total: Size, schema: pa.Schema, order: RowOrder, bucket_row_count: int) -> int:
+    bucket_count = total.row_count / bucket_row_count + order.partition_count
+    sample_count = max(_MIN_SAMPLE_ROW_COUNT, _SAMPLES_PER_BUCKET * bucket_count)
+    formats = [get_format(schema.field(index).type) for index in order.key_indices]
+    key_bytes = total.row_count * sum(bit_count for _, bit_count in formats) / 8
+    if any(kind == STRING for kind, _ in formats):
+        key_bytes = total.logical_bytes
+    strides = total.row_count / min(sample_count, MAX_SAMPLE_ROW_COUNT)
+    return math.ceil(max(1, strides, key_bytes / _MAX_SAMPLE_BYTES))
+
+
+async def fetch_sample(
+    context: ControlContext,
+    snapshot: Snapshot,
+    shard_runs: Sequence[Sequence[Size]],
+    spec: SliceSpec,
+    partitioning: Partitioning,
+    suspects: frozenset[int],
+) -> SliceSample:
+    total, schema = sum_sizes([*chain(*shard_runs)]), deserialize_schema(snapshot.schema)
+    order = resolve_order(snapshot.schema, spec, partitioning.partition_count)
+    members = context.membership.list_members()
+    # The shards of a sorted array consist of whole buckets.
+    multiple = 1 if spec.partition_by else sum(map(is_writable, members))
+    if not spec.partition_by and not isinstance(spec.partition, str):
+        multiple *= _BUCKETS_PER_WEIGHT
+    multiple = min(multiple, total.logical_bytes // max(1, context.config.min_shard_bytes))
+    bucket_row_count = choose_bucket_row_count(total, len(schema), max(1, multiple))
+    request = SliceSampleRequest(
+        ticket=snapshot.ticket,
+        schema=snapshot.schema,
+        shards=snapshot.shards,
+        row_counts=count_shard_rows(shard_runs),
+        addresses=snapshot.addresses,
+        suspects=suspects.union(snapshot.suspects),
+        order=order,
+        stride=choose_stride(total, schema, order, bucket_row_count),
+        bucket_row_count=bucket_row_count,
+    )
+    others = [member.node for member in members if member.is_alive]
+    *nodes, last_node = [*dict.fromkeys([context.config.node, *others])][:2]
+    try:
+        return await run_job(context, nodes, SAMPLE_SLICE, request)
+    except DataUnavailableError:
+        # Only this node's link to the source may be lost.
+        return await run_job(context, [last_node], SAMPLE_SLICE, request)
+
+
+def sample_slice(context: WorkerContext, request: SliceSampleRequest, lease: Lease) -> SliceSample:
+    addresses = {address.node: address for address in request.addresses}
+    offsets, suspects = [0, *accumulate(request.row_counts)], set(request.suspects)
+    order, schema = request.order, deserialize_schema(request.schema)
+
+    def sample_shard(index: int) -> ShardSample:
+        shard, ranks = request.shards[index], offsets[index : index + 2]
+        arguments = (request.stride, tuple(order.key_indices), tuple(request.suspects))
+        message = SampleRequest(request.ticket, shard, ranks[0], ranks[1], *arguments)
+
+        def poll_holder(node: int) -> ShardSample:
+            timeout = get_count_timeout(node in request.suspects)
+            while True:
+                lease.require_valid()
+                reply, _ = context.rpc.call(addresses[node], SAMPLE_SHARD, message, timeout=timeout)
+                if reply.sample is not None:
+                    return reply.sample
+
+        holders = [node for node in shard.shard.manifest_holders if node in addresses]
+        return try_holders(holders, suspects, poll_holder)
+
+    indices = [index for index, row_count in enumerate(request.row_counts) if row_count]
+    with ThreadPoolExecutor(_MAX_CALL_COUNT, "sample") as pool:
+        samples = list(pool.map(sample_shard, indices))
+    parts = [part for sample in samples for part in sample.parts]
+    buckets, sample_counts = context.bulk.run_repeatable(_cut_buckets, request, parts)
+    row_bytes = estimate_shuffled_row_bytes(merge_summaries(each.summary for each in samples))
+    for index in samples[0].computed_indices if samples else ():
+        row_bytes += get_format(schema.field(index).type)[1] / 8
+    sizes = (request.stride, request.bucket_row_count, row_bytes, len(schema))
+    return SliceSample(order, buckets, sample_counts, *sizes)
+
+
+def _cut_buckets(
+    request: SliceSampleRequest, parts: list[SamplePart]
+) -> tuple[Buckets, tuple[int, ...]]:
+    schema, order = deserialize_schema(request.schema), request.order
+    key_schema, batches = pa.schema(map(schema.field, order.key_indices)), []
+    # Rows can then be taken from any parts, whose dictionaries differ.
+    plain_schema = pa.schema(
+        (each.name, pa.large_binary() if has_string_blocks(each.type) else each.type)
+        for each in key_schema
+    )
+    ranks = np.frombuffer(b"".join(part.ranks for part in parts), np.int64)
+    for part in parts:
+        blocks = [np.frombuffer(block, np.uint8).copy() for block in part.blocks]
+        validate_blocks(blocks, len(part.ranks) // 8, key_schema)
+        batches += decode_batches(blocks, plain_schema)
+    # The parts arrive in any order, and two holders may have sampled the same extent.
+    ranks, positions = np.unique(ranks, return_index=True)
+    expected_ranks = list_sample_ranks(0, sum(request.row_counts), request.stride)
+    if not np.array_equal(ranks, expected_ranks):
+        raise CorruptDataError(f"the sample has {len(ranks)} rows, not {len(expected_ranks)}")
+    keys = pa.Table.from_batches(batches, plain_schema).take(positions)
+    # The last stratum is partial, and its row must not begin a further bucket.
+    samples_per_bucket = request.bucket_row_count / request.stride + (request.stride > 1)
+    buckets, sample_counts = choose_buckets(keys, ranks, schema, order, samples_per_bucket)
+    return buckets, tuple(sample_counts.tolist())

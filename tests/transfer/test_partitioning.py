@@ -1,0 +1,251 @@
+"""Pulls with partition_by and sort_by deliver the rows, in the order, that DuckDB computes."""
+
+from collections import Counter
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pytest
+
+import shardwire
+from tests.polling import wait_until
+from tests.transfer.shuffles import assert_order, build_readings
+from tests.transfer.support import assert_array_equal, build_noise
+
+ROW_COUNT = 60_000
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"partition_by": ["sensor"]},
+        {"partition_by": ["site"], "partition_count": 7},
+        {"partition_by": ["level"], "partition_count": 1},
+        {"partition_by": ["kind"], "sort_by": [("value", "descending")]},
+        {"partition_by": ["value", "site"], "sort_by": ["site", "sensor"]},
+        {"partition_by": ["sensor"], "partition_count": 1000, "sort_by": ["sensor"]},
+        {"sort_by": ["kind"]},
+        {"sort_by": [("site", "descending"), "value"], "replicas": 1},
+    ],
+    ids=str,
+)
+@pytest.mark.parametrize("row_count", [ROW_COUNT, 1_500_000])
+def test_rows_have_the_requested_order(clusters, options, row_count):
+    table = build_readings(row_count)
+    clusters.mother.write("readings", table)
+
+    status = clusters.lab.pull("mother", "readings", **options).wait(60, replicated=True)
+
+    assert status.row_count == row_count
+    assert_order(clusters.lab, "readings", table, **options)
+
+
+def pull_readings(clusters, name="readings", **options):
+    transfer = clusters.lab.pull("mother", "readings", name=name, **options)
+    return transfer.wait(60, replicated=True)
+
+
+def list_first_nodes(client, name):
+    return [partition.nodes[0] for partition in client.list_partitions(name)]
+
+
+def count_node_rows(client, name):
+    row_counts = Counter()
+    for partition in client.list_partitions(name):
+        row_counts.update({node: len(partition.rows) for node in partition.nodes[:1]})
+    return row_counts
+
+
+@pytest.mark.parametrize("options", [{"partition_by": ["site"]}, {"sort_by": ["value"]}], ids=str)
+@pytest.mark.parametrize(
+    ("selection", "rows"),
+    [
+        ({"where": "id < 0"}, range(0)),
+        ({"where": "id = 77"}, range(77, 78)),
+        ({"where": "id % 7 = 0", "limit": 5000}, range(0, 35_000, 7)),
+        ({"rows": range(100, 50_000, 3)}, range(100, 50_000, 3)),
+        ({"keys": {"id": np.arange(5, ROW_COUNT, 11)}}, range(5, ROW_COUNT, 11)),
+    ],
+    ids=["empty", "one row", "limit", "rows", "keys"],
+)
+def test_only_selected_rows_are_reordered(clusters, options, selection, rows):
+    table = build_readings(ROW_COUNT)
+    clusters.mother.write("readings", table)
+
+    pull_readings(clusters, **selection, **options)
+
+    assert_order(clusters.lab, "readings", table.take(np.array(rows, int)), **options)
+
+
+def test_keys_can_be_computed_columns(clusters):
+    table = build_readings(ROW_COUNT)
+    clusters.mother.write("readings", table)
+    options = {"partition_by": ["name"], "sort_by": ["negated"]}
+
+    pull_readings(
+        clusters, columns={"negated": "-id", "name": "upper(site)", "id": "id"}, **options
+    )
+
+    columns = {"negated": pc.negate(table["id"]), "name": pc.utf8_upper(table["site"])}
+    expected = pa.table(columns | {"id": table["id"]})
+    schema = clusters.lab.describe("readings").schema
+    assert_order(clusters.lab, "readings", expected.cast(schema), **options)
+
+
+def test_each_key_is_in_one_listed_partition(clusters):
+    table = build_readings(ROW_COUNT)
+    clusters.mother.write("readings", table)
+
+    status = pull_readings(clusters, partition_by=["value"], partition_count=200, sort_by=["id"])
+
+    description = clusters.lab.describe("readings")
+    assert (description.partition_by, description.sort_by) == (["value"], ["id"])
+    assert {"stage", "sort"} <= status.phase_seconds.keys()
+    row_counts = [len(each.rows) for each in clusters.lab.list_partitions("readings")]
+    rows = clusters.lab.read("readings").read_all()
+    rows = rows.append_column("part", pa.array(np.arange(200).repeat(row_counts)))
+    query = "SELECT max(n) FROM (SELECT count(DISTINCT part) AS n FROM rows GROUP BY value)"
+    assert duckdb.sql(query).fetchall() == [(1,)]
+    assert 0 in row_counts
+
+
+def test_nodes_balance_beside_a_hot_key(clusters):
+    clusters.mother.write("readings", build_readings(600_000))
+
+    pull_readings(clusters, partition_by=["sensor"])
+
+    row_counts = count_node_rows(clusters.lab, "readings").values()
+    assert max(row_counts) < 1.15 * min(row_counts)
+
+
+def test_global_sort_balances_equal_keys(clusters):
+    clusters.mother.write("readings", build_readings(600_000))
+
+    pull_readings(clusters, sort_by=["level"])
+
+    row_counts = count_node_rows(clusters.lab, "readings")
+    assert len(row_counts) == 3 and max(row_counts.values()) < 1.1 * min(row_counts.values())
+
+
+def test_colocated_keys_meet_whatever_their_width(clusters):
+    clusters.mother.write("readings", build_readings(ROW_COUNT))
+    clusters.mother.write("sensors", pa.table({"key": np.arange(1, 3000, dtype=np.int16)}))
+    pull_readings(clusters, partition_by=["sensor"], partition_count=7, partition=[1, 3, 2])
+
+    clusters.lab.pull("mother", "sensors", partition_by=["key"], colocate_with="readings").wait(60)
+
+    assert list_first_nodes(clusters.lab, "sensors") == list_first_nodes(clusters.lab, "readings")
+    for pair in zip(*map(clusters.lab.list_partitions, ["readings", "sensors"]), strict=True):
+        readings = clusters.lab.read("readings", rows=pair[0].rows, where="sensor < 3000")
+        keys = clusters.lab.read("sensors", rows=pair[1].rows).read_all()["key"].to_pylist()
+        assert set(readings.read_all()["sensor"].to_pylist()) <= set(keys)
+
+
+def test_refresh_keeps_the_arguments_and_the_nodes(clusters):
+    tables = [build_readings(ROW_COUNT), build_readings(ROW_COUNT, seed=1)]
+    options = {"partition_by": ["sensor"], "sort_by": [("noise", "descending")]}
+    clusters.mother.write("readings", tables[0])
+    pull_readings(clusters, **options)
+    nodes = list_first_nodes(clusters.lab, "readings")
+    clusters.mother.write("readings", tables[1], mode="append")
+
+    status = clusters.lab.refresh("readings").wait(60, replicated=True)
+
+    assert_order(clusters.lab, "readings", pa.concat_tables(tables), **options)
+    assert status.reused_row_count == 0
+    assert list_first_nodes(clusters.lab, "readings") == nodes
+
+
+def test_plain_pull_reuses_no_reordered_rows(clusters):
+    clusters.mother.write("readings", build_readings(ROW_COUNT))
+    pull_readings(clusters, sort_by=["noise"])
+
+    pull_readings(clusters, replace=True)
+
+    assert_array_equal(clusters.lab, "readings", build_readings(ROW_COUNT))
+    assert clusters.lab.describe("readings").sort_by is None
+
+
+def test_pull_within_one_cluster(clusters):
+    table, options = build_readings(ROW_COUNT), {"partition_by": ["site"], "sort_by": ["noise"]}
+    clusters.lab.write("readings", table)
+
+    clusters.lab.pull("lab", "readings", name="copy", **options).wait(60)
+
+    assert_order(clusters.lab, "copy", table, **options)
+
+
+def test_plan_bounds_the_result_and_staged_rows_are_freed(clusters):
+    clusters.mother.write("readings", build_readings(600_000))
+    options = {"partition_by": ["sensor"], "sort_by": ["noise"]}
+
+    plan = clusters.lab.plan_pull("mother", "readings", **options)
+    pull_readings(clusters, **options)
+
+    row_counts = [len(each.rows) for each in clusters.lab.list_partitions("readings")]
+    assert plan.fits and plan.partition_count == len(row_counts)
+    assert plan.largest_partition_row_count == pytest.approx(max(row_counts), rel=0.05)
+    assert sum(each.row_count for each in plan.receivers) == 600_000
+    stored_bytes = clusters.lab.describe("readings").stored_bytes
+    assert stored_bytes <= plan.stored_bytes and 3 * plan.stored_bytes < plan.peak_bytes
+
+    def count_bytes():
+        return sum(n.used_bytes + n.reserved_bytes for n in clusters.lab.get_status().nodes)
+
+    wait_until(lambda: count_bytes() < 2.1 * stored_bytes)
+
+
+def test_partition_that_does_not_fit_is_refused_before_rows_move():
+    table = pa.table({"level": np.zeros(3_000_000, int), "x": build_noise(3_000_000)["x"]})
+    with (
+        shardwire.LocalPlatform({"mother": 2, "lab": 4}, node_memory_bytes=24 << 20) as platform,
+        platform.connect("mother") as mother,
+        platform.connect("lab") as lab,
+    ):
+        mother.write("readings", table, replicas=1)
+        options = {"replicas": 1, "partition_count": 64}
+        plan = lab.plan_pull("mother", "readings", partition_by=["level"], **options)
+        transfer = lab.pull("mother", "readings", partition_by=["level"], **options)
+
+        with pytest.raises(shardwire.InsufficientMemoryError) as raised:
+            transfer.wait(60)
+
+        assert not plan.fits and plan.largest_partition_row_count == len(table)
+        assert f"largest partition has {plan.largest_partition_bytes} bytes" in str(raised.value)
+        assert transfer.last_status.wire_bytes == 0
+        lab.pull("mother", "readings", partition_by=["x"], **options).wait(60)
+        assert_order(lab, "readings", table, partition_by=["x"], **options)
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"partition_by": "sensor"}, "must be a list"),
+        ({"partition_by": []}, "at least one column"),
+        ({"partition_by": ["sensr"]}, "did you mean 'sensor'"),
+        ({"partition_by": ["sensor"], "columns": ["id"]}, "not an output column"),
+        ({"partition_by": ["id", "id"]}, "twice"),
+        ({"partition_by": ["id"], "partition_count": 0}, "must be positive"),
+        ({"partition_by": ["id"], "partition_count": 1025}, "limit of 1,024"),
+        ({"partition_count": 4}, "needs partition_by"),
+        ({"colocate_with": "plain"}, "needs partition_by"),
+        ({"partition_by": ["id"], "colocate_with": "plain"}, "not partitioned"),
+        ({"partition_by": ["id", "kind"], "colocate_with": "keyed"}, "partitioned by"),
+        ({"partition_by": ["id"], "colocate_with": "keyed", "partition_count": 2}, "12 partitions"),
+        ({"sort_by": [("id", "up")]}, "sort_by"),
+        ({"sort_by": ["missing"]}, "not an output column"),
+    ],
+    ids=str,
+)
+def test_invalid_arguments_leave_no_transfer(clusters, options, message):
+    clusters.mother.write("readings", build_readings(100))
+    clusters.lab.write("plain", build_readings(100))
+    pull_readings(clusters, "keyed", partition_by=["id"])
+    transfer_count = len(clusters.lab.list_transfers())
+
+    for call in (clusters.lab.plan_pull, clusters.lab.pull):
+        with pytest.raises(shardwire.InvalidRequestError, match=message):
+            call("mother", "readings", **options)
+
+    assert len(clusters.lab.list_transfers()) == transfer_count
