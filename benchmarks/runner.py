@@ -161,7 +161,8 @@ class DeploymentRunner:
         runs: dict[str, list[Run]] = {name: [] for name in names}
 
         def add_run(name: str, stage: Stage) -> None:
-            runs[name].append(self._measure_run(self._systems[name], predicate, oracle, stage))
+            arguments = (self._topology, predicate, oracle, stage, settings.has_scan)
+            runs[name].append(measure_run(self._systems[name], *arguments))
             logger.debug("%s, %s: %.3f s, verified", name, stage, runs[name][-1].seconds)
 
         for name in names:
@@ -175,53 +176,59 @@ class DeploymentRunner:
                 add_run(name, "alternating")
         return runs
 
-    def _measure_run(
-        self, system: System, predicate: Predicate, oracle: Oracle, stage: Stage
-    ) -> Run:
-        topology, network = self._topology, self._topology.network
-        node_pids = system.list_node_pids()
-        source_pids = list(chain(*node_pids[: len(topology.sources)]))
-        destination_pids = list(chain(*node_pids[len(topology.sources) :]))
-        system.prepare_run()
-        reset_peak_memory(source_pids + destination_pids)
 
-        before = network.get_byte_counters()
-        source_cpu_start = read_cpu_seconds(source_pids)
-        destination_cpu_start = read_cpu_seconds(destination_pids)
-        seconds = time_call(partial(system.transfer_slice, predicate))
-        destination_cpu_seconds = read_cpu_seconds(destination_pids) - destination_cpu_start
-        source_cpu_seconds = read_cpu_seconds(source_pids) - source_cpu_start
-        after = network.get_byte_counters()
-        scan_seconds = time_call(system.scan_result) if self._settings.has_scan else None
-        details = system.collect_details()
-        cpu_stop = read_cpu_seconds(source_pids + destination_pids)
-        source_memory, destination_memory = map(read_peak_memory, (source_pids, destination_pids))
-        shard_bytes = system.verify_result(oracle)
+def measure_run(
+    system: System,
+    topology: Topology,
+    predicate: Predicate,
+    oracle: Oracle,
+    stage: Stage,
+    has_scan: bool,
+) -> Run:
+    network = topology.network
+    node_pids = system.list_node_pids()
+    source_pids = list(chain(*node_pids[: len(topology.sources)]))
+    destination_pids = list(chain(*node_pids[len(topology.sources) :]))
+    system.prepare_run()
+    reset_peak_memory(source_pids + destination_pids)
 
-        sent = [after[h.index].sent_bytes - before[h.index].sent_bytes for h in topology.sources]
-        received = [
-            after[host.index].received_bytes - before[host.index].received_bytes
-            for host in topology.destinations
-        ]
-        # `sent` also counts packets that the switch dropped, and `received` counts replication.
-        wire_bytes = min(sum(sent), sum(received))
-        link_bound_share = busiest_link_share = None
-        if network.link_mbit:
-            capacity_bytes = network.link_mbit * 1e6 / 8 * seconds
-            link_bound_share = wire_bytes / min(len(sent), len(received)) / capacity_bytes
-            busiest_link_share = max(sent + received) / capacity_bytes
-        return Run(
-            stage=stage,
-            seconds=seconds,
-            wire_bytes=wire_bytes,
-            link_bound_share=link_bound_share,
-            busiest_link_share=busiest_link_share,
-            receiver_imbalance=max(shard_bytes) * len(received) / sum(shard_bytes) - 1,
-            source_cpu_seconds=source_cpu_seconds,
-            destination_cpu_seconds=destination_cpu_seconds,
-            total_cpu_seconds=cpu_stop - source_cpu_start - destination_cpu_start,
-            source_peak_memory_bytes=source_memory,
-            destination_peak_memory_bytes=destination_memory,
-            scan_seconds=scan_seconds,
-            details=details,
-        )
+    before = network.get_byte_counters()
+    source_cpu_start = read_cpu_seconds(source_pids)
+    destination_cpu_start = read_cpu_seconds(destination_pids)
+    seconds = time_call(partial(system.transfer_slice, predicate))
+    destination_cpu_seconds = read_cpu_seconds(destination_pids) - destination_cpu_start
+    source_cpu_seconds = read_cpu_seconds(source_pids) - source_cpu_start
+    after = network.get_byte_counters()
+    scan_seconds = time_call(system.scan_result) if has_scan else None
+    details = system.collect_details()
+    cpu_stop = read_cpu_seconds(source_pids + destination_pids)
+    source_memory, destination_memory = map(read_peak_memory, (source_pids, destination_pids))
+    shard_bytes = system.verify_result(oracle)
+
+    sent = [after[h.index].sent_bytes - before[h.index].sent_bytes for h in topology.sources]
+    received = [
+        after[host.index].received_bytes - before[host.index].received_bytes
+        for host in topology.destinations
+    ]
+    # `sent` also counts packets that the switch dropped, and `received` counts replication.
+    wire_bytes = min(sum(sent), sum(received))
+    link_bound_share = busiest_link_share = None
+    if network.link_mbit:
+        capacity_bytes = network.link_mbit * 1e6 / 8 * seconds
+        link_bound_share = wire_bytes / min(len(sent), len(received)) / capacity_bytes
+        busiest_link_share = max(sent + received) / capacity_bytes
+    return Run(
+        stage=stage,
+        seconds=seconds,
+        wire_bytes=wire_bytes,
+        link_bound_share=link_bound_share,
+        busiest_link_share=busiest_link_share,
+        receiver_imbalance=max(shard_bytes) * len(received) / sum(shard_bytes) - 1,
+        source_cpu_seconds=source_cpu_seconds,
+        destination_cpu_seconds=destination_cpu_seconds,
+        total_cpu_seconds=cpu_stop - source_cpu_start - destination_cpu_start,
+        source_peak_memory_bytes=source_memory,
+        destination_peak_memory_bytes=destination_memory,
+        scan_seconds=scan_seconds,
+        details=details,
+    )

@@ -76,6 +76,7 @@ class ShardwireSystem:
         self._source = platform.connect(SOURCE_CLUSTER)
         self._destination = platform.connect(DESTINATION_CLUSTER)
         self._result_names = (f"result_{index}" for index in count())
+        self.pull_options: dict[str, object] = {}
         self._replication_pool = ThreadPoolExecutor(1)
 
     def load_dataset(self, directory: Path, dataset: Dataset, replicas: int | None) -> LoadResult:
@@ -114,7 +115,11 @@ class ShardwireSystem:
         self._result_name = next(self._result_names)
         start_time = time.perf_counter()
         transfer = self._destination.pull(
-            SOURCE_CLUSTER, SOURCE_ARRAY, name=self._result_name, where=format_new_where(predicate)
+            SOURCE_CLUSTER,
+            SOURCE_ARRAY,
+            name=self._result_name,
+            where=format_new_where(predicate),
+            **self.pull_options,
         )
         accepted_seconds = time.perf_counter() - start_time
         transfer.wait(TRANSFER_TIMEOUT)

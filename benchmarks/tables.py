@@ -209,10 +209,18 @@ def generate_with_filter_columns(
     return pa.record_batch({"row_id": rows, "channel": channels, **generate_columns(rng, rows)})
 
 
+def generate_named_events(seed: int, start_row: int, row_count: int) -> pa.RecordBatch:
+    """Sensor events with a string key that has the Zipf distribution of sensor_id."""
+    events = generate_events(seed, start_row, row_count)
+    digits = pc.utf8_lpad(events["sensor_id"].cast(pa.string()), 6, "0")
+    return events.append_column("sensor_name", pc.binary_join_element_wise("sensor", digits, "-"))
+
+
 # These have the columns that the commands and the filters of sensor events use.
-EVENT_TABLES = ("events", "meters")
+EVENT_TABLES = ("events", "meters", "named-events")
 TABLES = {
     "events": TableDefinition(generate_events, index_column="event_id"),
+    "named-events": TableDefinition(generate_named_events, index_column="event_id"),
     "meters": TableDefinition(generate_meters, index_column="event_id"),
     "incompressible": TableDefinition(generate_incompressible, None, "token", 1 << 32),
 } | {

@@ -28,6 +28,7 @@ from shardwire.encoding.bits import (
     view_words,
 )
 from shardwire.encoding.floats import EXCEPTION_MARKER, choose_float_format, unscale_floats
+from shardwire.encoding.hashing import finish_hash, start_hash
 from shardwire.encoding.jit import (
     Bytes,
     Indices,
@@ -88,13 +89,12 @@ from shardwire.encoding.strings import (
     copy_spans,
 )
 from shardwire.encoding.tables import (
-    ENTRY_WORDS,
+    CHECKSUM,
     OFFSET,
-    SIZE,
     BlockTable,
-    copy_verified_blocks,
+    build_entries,
     get_block,
-    write_checksums,
+    get_block_bytes,
 )
 from shardwire.limits import check_limit
 
@@ -450,6 +450,18 @@ def _permute_strings(
     return output
 
 
+@kernel
+def _copy_blocks(source: Bytes, table: BlockTable) -> None:
+    """Fill the blocks and checksums of table. source has the blocks of one column after another."""
+    for column in range(table.entries.shape[1]):
+        for extent in range(len(table.entries)):
+            target = get_block_bytes(table, extent, column)
+            table.entries[extent, column, CHECKSUM] = finish_hash(
+                start_hash(), source[: len(target)], target
+            )
+            source = source[len(target) :]
+
+
 def read_headers(table: BlockTable) -> Words3D:
     """Return the blocks' headers, indexed by extent, column and field."""
     first_words = table.entries[..., OFFSET, None] >> 3
@@ -489,9 +501,10 @@ def permute_rows(
         permute = _permute_strings if kind == STRING else _permute_numbers
         output = permute(table, column, workspace, output, size, sizes[column])
         size += int(sizes[column].sum()) >> 3
-    entries = np.empty((*sizes.T.shape, ENTRY_WORDS), np.int64)
-    entries[..., SIZE] = sizes.T
-    entries[..., OFFSET] = (sizes.cumsum().reshape(sizes.shape) - sizes).T
-    by_column = BlockTable(view_bytes(output), entries)
-    write_checksums(by_column)
-    return copy_verified_blocks(by_column, allocate(entries[..., SIZE]) if allocate else None)
+    entries = build_entries(sizes.T)
+    memory = allocate(sizes.T) if allocate else np.empty(8 * size, np.uint8)
+    if len(memory) < 8 * size:
+        raise ValueError(f"allocate returned {len(memory)} bytes for blocks of {8 * size}")
+    result = BlockTable(memory[: 8 * size], entries)
+    _copy_blocks(view_bytes(output), result)
+    return result

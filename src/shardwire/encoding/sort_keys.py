@@ -9,7 +9,6 @@ import numpy as np
 from shardwire.encoding.bits import (
     allocate_words,
     borrow_unaligned,
-    fill_elements,
     make_mask,
     shift_right,
     signed,
@@ -93,30 +92,44 @@ def assign_sorted_positions(
         positions[np.uint32(row)] = slot
         is_last = index + 1 == len(packed)
         precedes_tie = not is_last and (packed[index] ^ packed[index + 1]) >> index_bits == 0
-        group += precedes_tie & (not follows_tie)
-        target = unsigned(count)
-        ties[target], slots[target], packed[target] = row, slot, group
-        count += precedes_tie | follows_tie
+        if precedes_tie | follows_tie:
+            group += not follows_tie
+            target = unsigned(count)
+            ties[target], slots[target], packed[target] = row, slot, group
+            count += 1
         follows_tie = precedes_tie
     return count
 
 
 @kernel
-def search_boundaries(keys: Words, boundary_count: int, ranges: Indices) -> None:
-    """Add to ranges how many boundaries are not above each row. keys has both, in that order."""
-    stride, counts = boundary_count + len(ranges), allocate_words(_SEARCH_BATCH_SIZE)
-    for first in range(0, len(ranges), _SEARCH_BATCH_SIZE):
-        batch, remaining = ranges[first : first + _SEARCH_BATCH_SIZE], boundary_count
-        fill_elements(counts, 0)
+def search_boundaries(
+    keys: Words, boundary_ranks: Words, starts: Words, ranks: Words, buckets: Indices
+) -> None:
+    """Replace each row's partition in buckets with its bucket.
+
+    keys has the boundaries and then the rows. Partition p has the boundaries from starts[p] to
+    starts[p + 1], and one more bucket than that.
+    """
+    boundary_count, max_count = len(boundary_ranks), 0
+    stride, counts = boundary_count + len(buckets), allocate_words(_SEARCH_BATCH_SIZE)
+    for partition in range(len(starts) - 1):
+        max_count = max(max_count, starts[partition + 1] - starts[partition])
+    for first in range(0, len(buckets), _SEARCH_BATCH_SIZE):
+        batch, remaining = buckets[first : first + _SEARCH_BATCH_SIZE], max_count
+        for index in range(len(batch)):
+            counts[index] = starts[np.uint32(batch[index])]
         # The searches of a batch advance together, so that their loads overlap.
         while remaining:
             half = (remaining + 1) >> 1
             for index in range(len(batch)):
                 row, probe = boundary_count + first + index, counts[index] + half - 1
-                while keys[unsigned(row)] == keys[unsigned(probe)] and row + stride < len(keys):
+                is_inside = probe < starts[unsigned(batch[index] + 1)]
+                probe = min(probe, boundary_count - 1)
+                is_later = ranks[unsigned(first + index)] >= boundary_ranks[unsigned(probe)]
+                while row + stride < len(keys) and keys[unsigned(row)] == keys[unsigned(probe)]:
                     row, probe = row + stride, probe + stride
-                is_above = unsigned(keys[unsigned(row)]) >= unsigned(keys[unsigned(probe)])
-                counts[index] += half * is_above
+                key, limit = unsigned(keys[unsigned(row)]), unsigned(keys[unsigned(probe)])
+                counts[index] += half * (is_inside & ((key > limit) | (key == limit) & is_later))
             remaining -= half
         for index in range(len(batch)):
             batch[index] += counts[index]
@@ -124,8 +137,12 @@ def search_boundaries(keys: Words, boundary_count: int, ranges: Indices) -> None
 
 @kernel
 def reduce_hashes(hashes: Words, partition_count: int, partitions: Indices) -> None:
+    """Write the unsigned remainders. Unlike that of integers, the division of floats vectorizes."""
+    factor = (1 << 32) % partition_count
     for row in range(len(hashes)):
-        partitions[row] = unsigned(hashes[row]) % unsigned(partition_count)
+        # Below 2**53, and so exact, for up to 2**20 partitions.
+        value = float(shift_right(hashes[row], 32) * factor + (hashes[row] & 0xFFFFFFFF))
+        partitions[row] = np.int32(value - np.floor(value / partition_count) * partition_count)
 
 
 @kernel

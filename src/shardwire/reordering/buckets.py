@@ -4,7 +4,7 @@ A boundary is a partition, sort keys and a rank, and is the lowest possible row 
 rank cuts runs of equal keys. A partition's first bucket needs no boundary.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 import numpy as np
 import pyarrow as pa
@@ -15,7 +15,7 @@ from shardwire.encoding.jit import Indices, Words
 from shardwire.encoding.sort_keys import reduce_hashes, search_boundaries
 from shardwire.expressions.hashing import hash_columns
 from shardwire.limits import MAX_MESSAGE_BYTES
-from shardwire.reordering.keys import Column, Keys, build_keys, normalize_array, sort_keys
+from shardwire.reordering.keys import Column, build_keys, normalize_array, sort_keys
 from shardwire.reordering.order import RowOrder
 from shardwire.zstd import compress_frame, decompress_frame
 
@@ -38,6 +38,7 @@ def choose_buckets(
 
     `keys` has the columns `order.key_indices` of the sampled rows, and `ranks` their ranks.
     """
+    ranks = np.ascontiguousarray(ranks, np.int64)
     columns = {
         index: [pa.concat_arrays([normalize_array(chunk) for chunk in column.chunks or [empty]])]
         for index, column in zip(order.key_indices, keys.columns, strict=True)
@@ -54,9 +55,9 @@ def choose_buckets(
     cuts += indices * sample_counts[bucket_partitions] // bucket_counts[bucket_partitions]
     boundaries = b""
     if indices.any():
-        rows = _list_order_columns(columns, partitions, ranks, order)
-        arrays = _take_sorted(list(map(pa.concat_arrays, rows)), order, cuts[indices > 0])
-        boundaries = _encode_boundaries(arrays, order)
+        sorted_columns = (columns[key.column_index][0] for key in order.sort_keys)
+        arrays = [pa.array(partitions), *sorted_columns, pa.array(ranks)]
+        boundaries = _encode_boundaries(_take_sorted(arrays, order, cuts[indices > 0]), order)
     buckets = Buckets(boundaries, tuple(bucket_partitions.tolist()))
     assigned = assign_buckets(columns, ranks, order, buckets)
     return buckets, np.bincount(assigned, minlength=len(bucket_partitions))
@@ -69,10 +70,14 @@ def assign_buckets(
     indices = _hash_rows(columns, len(ranks), order)
     if buckets.boundaries and len(ranks):
         stream = decompress_frame(buckets.boundaries, MAX_MESSAGE_BYTES)
-        boundaries = pa.ipc.open_stream(stream).read_next_batch()
-        rows = _list_order_columns(columns, indices, ranks, order)
-        both = [[first, *rest] for first, rest in zip(boundaries.columns, rows, strict=True)]
-        search_boundaries(_build_order_keys(both, order).words, len(boundaries), indices)
+        partitions, *limits, limit_ranks = pa.ipc.open_stream(stream).read_next_batch().columns
+        both = (
+            ([first, *columns[key.column_index]], key.is_descending)
+            for first, key in zip(limits, order.sort_keys, strict=True)
+        )
+        keys = build_keys(both, len(partitions) + len(ranks))
+        starts = np.searchsorted(partitions, np.arange(order.partition_count + 1))
+        search_boundaries(keys.words, limit_ranks.to_numpy(), starts, ranks, indices)
     return indices
 
 
@@ -85,20 +90,11 @@ def _hash_rows(columns: Mapping[int, Column], row_count: int, order: RowOrder) -
     return partitions
 
 
-def _list_order_columns(
-    columns: Mapping[int, Column], partitions: Indices, ranks: Words, order: RowOrder
-) -> list[Column]:
-    sorted_columns = (columns[key.column_index] for key in order.sort_keys)
-    return [[pa.array(partitions)], *sorted_columns, [pa.array(ranks)]]
-
-
-def _build_order_keys(columns: Sequence[Column], order: RowOrder) -> Keys:
-    directions = [False, *(key.is_descending for key in order.sort_keys), False]
-    return build_keys(zip(columns, directions, strict=True), sum(map(len, columns[0])))
-
-
 def _take_sorted(arrays: list[pa.Array], order: RowOrder, positions: Words) -> list[pa.Array]:
-    rows = sort_keys(_build_order_keys([[array] for array in arrays], order)).argsort()
+    """`arrays` are the partitions, the sort keys and the ranks of some rows."""
+    directions = [False, *(key.is_descending for key in order.sort_keys), False]
+    columns = zip(([array] for array in arrays), directions, strict=True)
+    rows = sort_keys(build_keys(columns, len(arrays[0]))).argsort()
     return [array.take(rows[positions]) for array in arrays]
 
 

@@ -1,0 +1,1 @@
+"""Pulls that partition and sort, and their peers."""
