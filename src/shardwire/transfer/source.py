@@ -43,6 +43,7 @@ from shardwire.limits import (
     validate_name,
 )
 from shardwire.maintenance.losses.control import find_damaged_shards, load_incomplete_nodes
+from shardwire.manifest.partition_pruning import list_excluded_partitions
 from shardwire.manifest.pruning import list_excluded_shards
 from shardwire.model import Shard, Version
 from shardwire.rpc.endpoint import Access, Caller, Empty
@@ -380,6 +381,7 @@ class SourceService:
             bytes_per_second=limits.node_mbit and limits.node_mbit * 1e6 / 8,
         )
         excluded_indices = list_excluded_shards(version.shards, row_filter, ticket.subset)
+        excluded_indices |= list_excluded_partitions(version, row_filter)
         # The tags hold row indices, to which the excluded shards count.
         shards = tuple(
             SignedShard(Shard(signed.shard.node), b"")
