@@ -38,6 +38,20 @@ def test_estimate_follows_a_changed_link(old_rate, new_rate, stream_count):
     assert 0.6 * new_rate < link.path.rate < 1.5 * new_rate
 
 
+@pytest.mark.parametrize(("probed_rate", "expected_count"), [(1e8, 8), (3e5, 2), (None, 1)])
+def test_probe_decides_whether_an_idle_link_is_still_fast(probed_rate, expected_count):
+    link = Link(2)
+    receive_payloads(link, 2e9, 0, 1)
+    link.end_idle_period()
+    assert link.needs_probe
+
+    link.record_probe(probed_rate)
+    link.end_idle_period()
+
+    assert link.plan.stream_count == expected_count
+    assert link.needs_probe == (link.plan.window_bytes is None) == (expected_count == 8)
+
+
 def test_paused_sender_does_not_make_the_link_slow():
     link = Link(2)
     end_time = receive_payloads(link, 1e9, 0, 3)
@@ -52,14 +66,11 @@ def test_bytes_from_a_socket_buffer_do_not_make_the_link_fast():
     assert link.plan.window_bytes is not None
 
 
-def test_small_chunks_add_streams_until_the_link_is_measured():
+def test_small_requests_share_a_stream():
     link = Link(2)
-    for _ in range(100):
-        link.record_untimed_chunk()
-    assert link.plan.stream_count == 8
-    receive_payloads(link, 6e6, 0, 1)
-    link.record_untimed_chunk()
-    assert link.plan.stream_count == 3
+    assert [link.weigh_request(size) for size in (0, 80 << 10, 1 << 20)] == [1 / 8, 0.5, 1]
+    receive_payloads(link, 1e9, 0, 1)
+    assert link.weigh_request(0) == 1
 
 
 def test_streams_grow_with_the_cores_that_the_link_needs():
@@ -86,7 +97,7 @@ def test_congested_sender_is_not_mistaken_for_a_distant_one():
     receive_payloads(link, 1e6, 0, 1)
     assert link.plan.window_bytes < 20_000
 
-    link.forget_round_trip()
+    link.end_idle_period()
     link.record_sender(2, 0.04)
     assert link.plan.window_bytes > 100_000
 
@@ -102,9 +113,9 @@ def test_slow_link_has_few_unsealed_bytes():
     [(1e9, math.inf, (0, True)), (6e6, math.inf, (4, False)), (2e9, 1e8, (4, False))],
 )
 def test_senders_adapt_only_on_a_fast_link_without_a_cap(rate, cap, expected):
-    compression = plan_streams(Path(2, rate=rate), cap).compression
+    compression = plan_streams(Path(2, rate=rate, cap=cap)).compression
     assert (compression.effort, compression.is_adaptive) == expected
 
 
 def test_high_cap_does_not_make_the_cores_the_limit():
-    assert plan_streams(Path(2, rate=3e9), 2e9).compression.effort == 0
+    assert plan_streams(Path(2, rate=3e9, cap=2e9)).compression.effort == 0

@@ -149,6 +149,7 @@ AUTHORIZED = [
     "create_user",
     "drop_user",
     "fetch_chunk",
+    "probe_link",
     "get_pull",
     "get_transfer",
     "grant_access",

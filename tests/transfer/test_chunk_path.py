@@ -77,3 +77,39 @@ def test_a_pull_progresses_over_a_flapping_link():
         network.set_link_rate(1000)
         transfer.wait(30)
         assert_array_equal(lab, "t", table)
+
+
+@pytest.mark.requires_root
+def test_a_link_that_has_become_slow_is_not_flooded():
+    table = build_random_table(6_000_000)
+    with shardwire.LocalPlatform(
+        {"mother": 1, "lab": 1}, link_mbit=10_000, core_count=4
+    ) as platform:
+        platform.connect("mother").write("t", table)
+        lab = platform.connect("lab")
+        assert lab.pull("mother", "t", name="fast").wait(60).peak_stream_count >= 4
+
+        platform.network.set_link_rate(5)
+        transfer = lab.pull("mother", "t")
+        wait_until(lambda: transfer.get_status().wire_bytes > 1 << 20)
+        status = transfer.get_status()
+        assert (status.peak_stream_count, status.resent_bytes) == (2, 0)
+
+        platform.network.set_link_rate(10_000)
+        transfer.wait(60)
+        assert_array_equal(lab, "t", table)
+
+
+@pytest.mark.requires_root
+def test_a_pull_gives_up_large_chunks_when_its_link_becomes_slow():
+    table = build_random_table(30_000_000)
+    with shardwire.LocalPlatform({"mother": 1, "lab": 1}, link_mbit=600, core_count=4) as platform:
+        platform.connect("mother").write("t", table)
+        lab = platform.connect("lab")
+        transfer = lab.pull("mother", "t")
+        wait_until(lambda: transfer.get_status().progress > 0.1)
+        platform.network.set_link_rate(10)
+        wait_until(lambda: transfer.get_status().resent_bytes)
+        platform.network.set_link_rate(10_000)
+        transfer.wait(60)
+        assert_array_equal(lab, "t", table)

@@ -21,7 +21,7 @@ from shardwire.rpc.endpoint import Access, Endpoint
 from shardwire.scan.chunks import ObjectRequest
 from shardwire.scan.fetch_pool import FetchJob, FetchPool, Step
 from shardwire.scan.holders import try_holders
-from shardwire.scan.receiving import FETCH_TIMEOUT_SECONDS, Landing, fetch_chunks
+from shardwire.scan.receiving import FETCH_TIMEOUT_SECONDS, Landing, fetch_chunks, probe_link
 from shardwire.store.sharing import Sharing
 
 # The result omits the objects that share no block.
@@ -176,12 +176,15 @@ class _CopyJob(FetchJob):
         return usage.free_bytes > -usage.headroom_bytes // 4
 
     def _store_object(self, copy: Copy, source: int, is_compressed: bool) -> None:
-        context, object_id, plan = self._context, copy.object_id, self.link.plan
-        uses_headroom = self._may_use_headroom()
+        context, object_id = self._context, copy.object_id
+        address = context.directory.get_address(source)
+        if not copy.is_manifest:
+            probe_link(context.rpc, address, self.link)
+        plan, uses_headroom = self.link.plan, self._may_use_headroom()
         with Landing(context.store, self._intent_id, uses_headroom=uses_headroom) as landing:
             [chunk] = fetch_chunks(
                 context.rpc,
-                context.directory.get_address(source),
+                address,
                 ObjectRequest((object_id,), plan.build_options(is_compressed)),
                 handle=CallHandle(plan.window_bytes),
                 link=self.link,

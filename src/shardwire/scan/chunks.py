@@ -21,7 +21,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from shardwire.checksum import compute_checksum
-from shardwire.rpc.endpoint import Access, Endpoint
+from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.rpc.protocol import ErrorMessage
 from shardwire.scan.messages import RowRange
 
@@ -37,6 +37,7 @@ MAX_STREAM_RANGE_COUNT = 512
 COALESCED_BYTES = 8 << 20
 # Fixed costs dominate a smaller chunk, and a rate limiter passes it as one burst.
 MIN_TIMED_BYTES = 160 << 10
+PROBE_BYTES = 256 << 10
 # Applies to chunks of several ranges. A single range is bounded by its extent.
 MAX_CHUNK_LOGICAL_BYTES = 256 << 20
 # Compression would only delay a smaller part.
@@ -58,8 +59,6 @@ class ChunkOptions(Struct, frozen=True, array_like=True):
     merges_pieces: bool = True
     # Whether the receiver bounds the TCP window, because the link is slow.
     is_link_bound: bool = False
-    # The chunks are sized for an unlimited rate, so a sender that has a cap reports it and defers.
-    assumes_no_cap: bool = False
 
 
 class ChunkRequest(Struct, frozen=True):
@@ -98,6 +97,13 @@ class ObjectRequest(Struct, frozen=True):
 
     def list_object_ids(self) -> list[str]:
         return list(self.object_ids)
+
+
+class ProbeRequest(Struct, frozen=True):
+    """Asks for PROBE_BYTES of padding. The reply has none if the ticket has a bandwidth cap."""
+
+    # Empty within a cluster.
+    ticket: bytes = b""
 
 
 class ChunkSpan(Struct, frozen=True, array_like=True, gc=False):
@@ -160,6 +166,7 @@ class PartHeader(Struct, frozen=True, kw_only=True):
 FETCH_CHUNK = Endpoint(
     "fetch_chunk", ChunkRequest, StreamHeader, Access.USER | Access.NODE | Access.PEER
 )
+PROBE_LINK = Endpoint("probe_link", ProbeRequest, Empty, Access.NODE | Access.PEER)
 FETCH_OBJECT = Endpoint("fetch_object", ObjectRequest, StreamHeader, Access.NODE)
 
 

@@ -24,7 +24,7 @@ class FetchJob(ABC):
     def __init__(self, link: Link) -> None:
         self.link = link
         # The running requests that count toward the link's stream limit.
-        self.stream_count = 0
+        self.stream_count: float = 0
 
     @abstractmethod
     def start_step(self, has_free_stream: bool) -> Step | None:
@@ -67,7 +67,7 @@ class FetchPool:
     def add_job(self, job: FetchJob) -> None:
         with self.lock:
             if all(other.link is not job.link for other in self._jobs):
-                job.link.forget_round_trip()
+                job.link.end_idle_period()
             self._jobs[job] = None
             self.start_steps()
             if not self._has_timer_thread:
@@ -97,7 +97,7 @@ class FetchPool:
         """Give a thread to the cluster, and then the job, that has the fewest."""
         if self._running_count >= self._thread_count:
             return None
-        counts, stream_counts = self._step_counts, dict.fromkeys(self._links.copy().values(), 0)
+        counts, stream_counts = self._step_counts, dict.fromkeys(self._links.copy().values(), 0.0)
         for job in self._jobs:
             stream_counts[job.link] += job.stream_count
         for job in sorted(self._jobs, key=lambda job: (counts[job.link], counts[job])):

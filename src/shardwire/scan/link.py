@@ -1,12 +1,14 @@
 """One receiver's estimate of the link from one cluster, and the streams that follow from it.
 
 - The only measurement is how fast payloads arrive, which is a lower bound on the link's rate. It
-  outlives a pull, so the next one starts all its streams at once.
+  outlives a pull, so the next one starts all its streams at once. If the link has been idle, a
+  probe first confirms that it is still fast, because those streams would flood a slow one.
 - `plan_streams` is a pure function of it. Nothing ramps up.
 - Before the first measurement, the link counts as slow, and one small chunk measures it.
 """
 
 import math
+import threading
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -20,7 +22,8 @@ _MIN_CHUNK_BYTES = 2 << 20
 _TARGET_CHUNK_SECONDS = 0.05
 # A restart loses the unsealed chunks, so this bound takes precedence on a very slow link.
 MAX_CHUNK_SECONDS = 1.0
-_PROBE_CHUNK_BYTES = 512 << 10
+# A pull of this size cannot flood a link.
+SMALL_CHUNK_BYTES = 512 << 10
 # This many bytes cannot all have waited in a slow link's socket buffers.
 _MIN_RAISING_BYTES = 1 << 20
 _SAMPLE_SECONDS = 0.25
@@ -47,6 +50,8 @@ class Path(NamedTuple):
     round_trip_seconds: float = 0.0
     # The one that a sender last chose.
     effort: int = 0
+    # The sum of the bandwidth caps of the senders in use.
+    cap: float = math.inf
 
 
 class StreamPlan(NamedTuple):
@@ -75,28 +80,27 @@ def _count_path_streams(round_trip_seconds: float) -> int:
     return int(min(round_trip_seconds / _ROUND_TRIP_SECONDS_PER_STREAM, _MAX_PATH_STREAM_COUNT))
 
 
-def plan_streams(path: Path, cap: float = math.inf) -> StreamPlan:
-    """`cap` is the sum of the senders' bandwidth caps, in bytes a second."""
+def plan_streams(path: Path) -> StreamPlan:
     core_count = min(max(path.core_count, path.sender_core_count), 2 * path.core_count)
     sender_count = (path.sender_core_count or core_count) + 1
     sender_count += _count_path_streams(path.round_trip_seconds)
     seconds = _TARGET_QUEUE_SECONDS + _WINDOW_ROUND_TRIP_COUNT * path.round_trip_seconds
     window_bytes = max(int(path.stream_rate * seconds), _MIN_WINDOW_BYTES)
     if path.rate is None:
-        return StreamPlan(1, 1, _PROBE_CHUNK_BYTES, 0, window_bytes, Compression(MAX_EFFORT))
+        return StreamPlan(1, 1, SMALL_CHUNK_BYTES, 0, window_bytes, Compression(MAX_EFFORT))
     stream_count = min(
         math.ceil(1 + math.sqrt(path.rate / _BASE_RATE) + path.rate / _MIN_CORE_RATE),
         compute_max_streams(core_count, path.round_trip_seconds),
     )
-    rate, is_slow = min(path.rate, cap), path.rate < _MAX_SLOW_RATE
-    max_bytes = max(rate * MAX_CHUNK_SECONDS, _PROBE_CHUNK_BYTES)
+    rate, is_slow = min(path.rate, path.cap), path.rate < _MAX_SLOW_RATE
+    max_bytes = max(rate * MAX_CHUNK_SECONDS, SMALL_CHUNK_BYTES)
     chunk_bytes = int(min(max(rate * _TARGET_CHUNK_SECONDS, _MIN_CHUNK_BYTES), max_bytes))
-    if is_slow or cap < path.rate:
+    if is_slow or path.cap < path.rate:
         # A sender's socket shows neither a cap nor, behind a small window, a slow link.
         compression = Compression(choose_effort(rate, path.core_count))
         window = window_bytes if is_slow else None
         return StreamPlan(stream_count, stream_count, chunk_bytes, 0, window, compression)
-    request_bytes = 0 if cap < math.inf else int(max_bytes / min(stream_count, sender_count))
+    request_bytes = 0 if path.cap < math.inf else int(max_bytes / min(stream_count, sender_count))
     compression = Compression(path.effort, is_adaptive=True)
     return StreamPlan(stream_count, sender_count, chunk_bytes, request_bytes, None, compression)
 
@@ -124,13 +128,30 @@ class Link:
     def __init__(self, core_count: int) -> None:
         self.path = Path(core_count)
         self.plan = plan_streams(self.path)
+        # Whether the link was fast before it became idle. One thread at a time probes it.
+        self.needs_probe = False
+        self.probe_lock = threading.Lock()
         self._lock = create_short_lock()
         self._min_round_trip_seconds = math.inf
         self._sample = _Sample(-math.inf)
 
-    def forget_round_trip(self) -> None:
-        """The route may differ after an idle period."""
+    def end_idle_period(self) -> None:
+        """The route, its rate and its load may differ now."""
         self._min_round_trip_seconds = math.inf
+        self.needs_probe = self.plan.window_bytes is None
+
+    def record_probe(self, rate: float | None) -> None:
+        """None says that the probe has measured nothing. A small chunk then does."""
+        with self._lock:
+            self.needs_probe = False
+            if rate is None or rate < _MAX_SLOW_RATE:
+                self.path = self.path._replace(rate=rate, stream_rate=rate or _BASE_RATE)
+                self.plan = plan_streams(self.path)
+
+    def record_cap(self, cap: float) -> None:
+        if cap != self.path.cap:
+            with self._lock:
+                self._update_path(cap=cap)
 
     def record_sender(self, core_count: int, round_trip_seconds: float) -> None:
         with self._lock:
@@ -139,18 +160,14 @@ class Link:
             self._min_round_trip_seconds = seconds
             self._update_path(sender_core_count=core_count, round_trip_seconds=seconds)
 
+    def weigh_request(self, byte_count: int) -> float:
+        """Return a request's share of a stream. Latency or the senders limit a small one."""
+        min_weight = self.plan.stream_count / compute_max_streams(self.path.core_count, 0)
+        return min(1.0, max(byte_count / MIN_TIMED_BYTES, min_weight))
+
     def record_effort(self, effort: int) -> None:
         with self._lock:
             self._update_path(effort=effort)
-
-    def record_untimed_chunk(self) -> None:
-        """Chunks that are too small to measure the link are bound by latency or by the senders."""
-        with self._lock:
-            if self.path.rate is None:
-                count = min(
-                    self.plan.stream_count + 1, compute_max_streams(self.path.core_count, 0)
-                )
-                self.plan = self.plan._replace(stream_count=count, sender_stream_count=count)
 
     def record_payload(self, byte_count: int, seconds: float, now: float) -> None:
         """Record bytes for which one stream has waited `seconds`, inside payloads."""

@@ -3,12 +3,14 @@
 import math
 import time
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from typing import TYPE_CHECKING, Any
 
 from shardwire.bulk.channel import Callback
 from shardwire.encoding.tables import BlockTable
+from shardwire.errors import ShardwireError
 from shardwire.model import NodeAddress
+from shardwire.rpc.buffers import allocate_view
 from shardwire.rpc.data_client import CallHandle, DataClient
 from shardwire.rpc.endpoint import Endpoint
 from shardwire.rpc.sockets import get_round_trip_seconds
@@ -18,8 +20,11 @@ from shardwire.scan.chunks import (
     FETCH_CHUNK,
     FETCH_OBJECT,
     MIN_TIMED_BYTES,
+    PROBE_BYTES,
+    PROBE_LINK,
     ChunkRequest,
     ObjectRequest,
+    ProbeRequest,
     StreamHeader,
 )
 from shardwire.scan.claims import ChunkClaims
@@ -34,6 +39,7 @@ if TYPE_CHECKING:
 
 # Senders send heartbeats, so a longer silence indicates a fault.
 FETCH_TIMEOUT_SECONDS = 5.0
+_PROBE_TIMEOUT_SECONDS = 0.3
 _MAX_REGION_BYTES = 32 << 20
 # Another stream may take over the chunks of a region, and needs memory for them too.
 _REGIONS_PER_FREE_MEMORY = 256
@@ -140,10 +146,25 @@ def fetch_chunks(
     return chunks
 
 
+def probe_link(client: DataClient, address: NodeAddress, link: Link, ticket: bytes = b"") -> None:
+    """Return once the link's plan is safe to use. On a fast link that takes a millisecond."""
+    with link.probe_lock:
+        if not link.needs_probe:
+            return
+        rate, request = None, ProbeRequest(ticket)
+        with (
+            suppress(ShardwireError),
+            client.open_call(address, PROBE_LINK, request, timeout=_PROBE_TIMEOUT_SECONDS) as call,
+        ):
+            if call.payload_size == PROBE_BYTES:
+                start_time = time.monotonic()
+                call.read_into(allocate_view(PROBE_BYTES))
+                rate = PROBE_BYTES / (time.monotonic() - start_time)
+        link.record_probe(rate)
+
+
 def _update_link(link: Link, report: Report, is_adaptive: bool) -> None:
     if report.timed_bytes and report.timed_seconds:
         link.record_payload(report.timed_bytes, report.timed_seconds, time.monotonic())
-    if report.chunks and report.chunks[-1].sample.wire_bytes < MIN_TIMED_BYTES:
-        link.record_untimed_chunk()
-    elif report.chunks and is_adaptive:
+    if is_adaptive and report.chunks and report.chunks[-1].sample.wire_bytes >= MIN_TIMED_BYTES:
         link.record_effort(report.chunks[-1].sample.effort)

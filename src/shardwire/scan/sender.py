@@ -87,8 +87,6 @@ class Sender:
 
     def _charge_cap(self, slot: Slot, request: ChunkRequest, rate: float, call: DataCall) -> float:
         """Return when the reply may start. The call's end corrects the estimate of its size."""
-        if request.options.assumes_no_cap:
-            raise ThrottledError(f"{slot.destination!r} has a cap")
         expected_bytes = _estimate_stored_bytes(request.list_chunk_requests()[0])
         destination = slot.destination
         slot.byte_count = expected_bytes

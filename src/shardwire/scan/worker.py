@@ -20,7 +20,10 @@ from shardwire.scan.chunks import (
     MAX_CHUNK_RANGE_COUNT,
     MAX_STREAM_CHUNK_COUNT,
     MAX_STREAM_RANGE_COUNT,
+    PROBE_BYTES,
+    PROBE_LINK,
     ChunkRequest,
+    ProbeRequest,
     StreamHeader,
 )
 from shardwire.scan.count import ShardCounter, count_extents
@@ -164,6 +167,15 @@ class ScanService:
         verify_ranges(self._context.signer, selection.ticket.id, request.ranges)
         return self.sender.send_rows(selection, request, call)
 
+    def send_probe(self, request: ProbeRequest, call: DataCall) -> Empty:
+        is_own_copy = call.caller.kind is Access.NODE and not request.ticket
+        if (
+            is_own_copy
+            or not self._get_selection(request.ticket, call.caller).ticket.bytes_per_second
+        ):
+            call.reply_payload = [bytes(PROBE_BYTES)]
+        return Empty()
+
     def revoke_ticket(self, request: messages.RevokeRequest, call: DataCall) -> Empty:
         with self._lock:
             self._revoked_tickets[request.ticket_id] = True
@@ -206,6 +218,7 @@ def register_worker(context: WorkerContext) -> None:
     context.server.register_async(DIGEST_INTERVALS, service.digest_extents)
     context.server.register_stream(FETCH_CHUNK, service.send_chunk)
     context.server.register_stream(FETCH_OBJECT, service.sender.send_objects)
+    context.server.register(PROBE_LINK, service.send_probe)
     context.server.register(messages.REVOKE_TICKET, service.revoke_ticket)
     context.server.register(
         PROBE_WORKER,

@@ -27,10 +27,10 @@ from shardwire.scan.chunks import ChunkRequest, StreamHeader
 from shardwire.scan.claims import ChunkClaims
 from shardwire.scan.fetch import list_pieces
 from shardwire.scan.fetch_pool import FetchJob, Step
-from shardwire.scan.link import MAX_CHUNK_SECONDS, StreamPlan, plan_streams
+from shardwire.scan.link import MAX_CHUNK_SECONDS, SMALL_CHUNK_BYTES, StreamPlan
 from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count, select_pieces, slice_pieces
-from shardwire.scan.receiving import Landing, fetch_chunks
+from shardwire.scan.receiving import Landing, fetch_chunks, probe_link
 from shardwire.scan.spans import list_run_starts, resolve_spans
 from shardwire.store.lazy_allocation import LazyAllocation
 from shardwire.store.ranges import Range
@@ -67,12 +67,12 @@ class _Stream:
     fetches: dict[int, Fetch]
     handle: CallHandle
     activity: Activity
+    # Its share of the stream limit, which a slow request gives up.
+    weight: float
     # Set while the request has further chunks that the worker can take back.
     claims: ChunkClaims | None = None
     # The part of the handle's received bytes that the ledger or the merger has.
     kept_bytes: int = 0
-    # A slow request gives up its share of the stream limit.
-    is_counted: bool = True
     is_hedged: bool = False
 
     @property
@@ -124,8 +124,6 @@ class PullJob(FetchJob):
         self._scheduler: ChunkScheduler | None = None
         # By Fetch.request_key.
         self._streams: dict[object, _Stream] = {}
-        # The sum of the bandwidth caps of the senders.
-        self._cap = math.inf
         self._progress = {stripe.start: _StripeProgress() for stripe in stripes}
         self._received_row_count = self._received_bytes = 0
         self._pool.add_job(self)
@@ -172,7 +170,7 @@ class PullJob(FetchJob):
             return partial(self._run_step, self._steps.popleft())
         if scheduler is None or not has_free_stream:
             return None
-        plan = self._plan_streams()
+        plan = self.link.plan
         stream_count = min(plan.stream_count, plan.sender_stream_count * scheduler.holder_count)
         if self.stream_count >= stream_count:
             return None
@@ -182,9 +180,11 @@ class PullJob(FetchJob):
             return None
         others = scheduler.extend_request(first, plan.chunk_bytes, stream_count, plan.request_bytes)
         fetches, handle = [first, *others], CallHandle(plan.window_bytes)
-        stream = _Stream(first, dict(enumerate(fetches)), handle, Activity(now, now))
+        pieces = [task.piece for fetch in fetches for task in fetch.tasks]
+        weight = self.link.weigh_request(sum([p.stored_bytes - p.fixed_bytes for p in pieces]))
+        stream = _Stream(first, dict(enumerate(fetches)), handle, Activity(now, now), weight)
         self._streams[first.request_key] = stream
-        self.stream_count += 1
+        self.stream_count += weight
         reception.peak_stream_count = max(reception.peak_stream_count, len(self._streams))
         return partial(self._run_step, partial(self._run_stream, scheduler, stream, fetches, plan))
 
@@ -213,11 +213,6 @@ class PullJob(FetchJob):
                 self._release_stream(stream)
             if self._is_oversized(stream):
                 stream.handle.abort()
-
-    def _plan_streams(self) -> StreamPlan:
-        link = self.link
-        is_capped = self._cap < math.inf and link.path.rate is not None
-        return plan_streams(link.path, self._cap) if is_capped else link.plan
 
     def _is_oversized(self, stream: _Stream) -> bool:
         """Return whether a request for a fast link would occupy one that has become slow."""
@@ -375,6 +370,7 @@ class PullJob(FetchJob):
 
     def _create_scheduler(self) -> None:
         listed = {start: pieces or () for start, pieces in sorted(self._pieces.items())}
+        self._probe_link([piece for pieces in listed.values() for piece in pieces])
         options = (self._suspects, time.monotonic(), self.source.is_sender_bound)
         if self._is_grouped:
             bounds = [(0, 0), *self._missing, (self.source.sources[-1].stop, 0)]
@@ -393,6 +389,14 @@ class PullJob(FetchJob):
                     tasks[-1].successor = added[0]
                 tasks += added
         self._scheduler = ChunkScheduler(tasks, *options)
+
+    def _probe_link(self, pieces: Sequence[Piece]) -> None:
+        if sum([piece.stored_bytes for piece in pieces]) <= SMALL_CHUNK_BYTES:
+            return
+        nodes = [node for node in pieces[0].holders if node in self._addresses]
+        if (node := min(nodes, key=self._suspects.__contains__, default=None)) is not None:
+            client = self._reception.context.rpc
+            probe_link(client, self._addresses[node], self.link, self.source.ticket)
 
     def _run_stream(
         self, scheduler: ChunkScheduler, stream: _Stream, fetches: list[Fetch], plan: StreamPlan
@@ -463,10 +467,7 @@ class PullJob(FetchJob):
         # A retry bypasses the wire codecs, so that a defect in them costs only time.
         options = plan.build_options(not any(task.has_failed_verification for task in tasks))
         options = replace(
-            options,
-            max_load=stream.first.max_load,
-            merges_pieces=not self._is_grouped,
-            assumes_no_cap=self._cap == math.inf and self.link.path.rate is not None,
+            options, max_load=stream.first.max_load, merges_pieces=not self._is_grouped
         )
         request = ChunkRequest(
             self.source.ticket,
@@ -578,7 +579,7 @@ class PullJob(FetchJob):
     def _record_header(
         self, scheduler: ChunkScheduler, stream: _Stream, header: StreamHeader
     ) -> None:
-        self._cap = (header.bytes_per_second or math.inf) * len(self.source.sources)
+        self.link.record_cap((header.bytes_per_second or math.inf) * len(self.source.sources))
         with self._pool.lock:
             now, limit_seconds = time.monotonic(), self._reception.times.limit_seconds
             self._pool.record_response(self)
@@ -593,8 +594,8 @@ class PullJob(FetchJob):
                 self._reception.record_deferral(now)
 
     def _release_stream(self, stream: _Stream) -> None:
-        self.stream_count -= stream.is_counted
-        stream.is_counted = False
+        stream.weight = 0
+        self.stream_count = sum([each.weight for each in self._streams.values()])
 
     def _record_chunk(self, chunk: Chunk, fetch: Fetch, stream: _Stream) -> None:
         reception, sample = self._reception, chunk.sample
