@@ -4,11 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from shardwire.arrays import records
-from shardwire.arrays.expiry import TOMBSTONE_TTL_SECONDS, RecordExpiry
+from shardwire.arrays.expiry import TOMBSTONE_TTL_SECONDS, PartExpiry, RecordExpiry
 from shardwire.arrays.leases import LEASE_PREFIX, hash_key
 from shardwire.arrays.pins import TOMBSTONE_PREFIX, acquire_pin, list_pins, release_pin
 from shardwire.catalog import encode_record
 from shardwire.errors import ArrayNotFoundError, CatalogUnavailableError
+from shardwire.maintenance.snapshot import SnapshotReader
 from shardwire.model import Shard, Version
 
 TTL = 60
@@ -18,6 +19,7 @@ class ManualExpiry(RecordExpiry):
     def __init__(self, catalog):
         self.catalog = catalog
         self.time = 0.0
+        self._part_expiry = PartExpiry(catalog)
         super().__init__(catalog, lambda: self.time)
 
     async def advance_time(self, seconds):
@@ -25,11 +27,18 @@ class ManualExpiry(RecordExpiry):
         self.time += seconds
         await self.expire_records()
         await self.expire_tombstones()
+        await self._part_expiry.expire_parts()
 
 
 @pytest.fixture
 def expiry(harness):
     return ManualExpiry(harness.run(harness.open(node=1)))
+
+
+async def list_versions(catalog, includes_retired=True):
+    snapshot = await SnapshotReader(catalog).read_snapshot(includes_expiring=True)
+    keys = snapshot.records.keys() - (set() if includes_retired else snapshot.retired_keys)
+    return [snapshot.records[key].version for key in keys]
 
 
 def run_before_next_commit(catalog, action):
@@ -138,7 +147,7 @@ async def test_tombstone_is_kept_for_at_least_its_ttl(catalog, expiry):
 
 async def test_retired_version_survives_the_grace_period_only(catalog, expiry):
     await publish_version(catalog, "v2")
-    assert await records.list_versions(catalog, includes_retired=False) == [build_version("v2")]
+    assert await list_versions(catalog, includes_retired=False) == [build_version("v2")]
 
     await expiry.advance_time(records.RETIREMENT_GRACE_SECONDS / 2)
     assert await has_version(catalog, "v1")

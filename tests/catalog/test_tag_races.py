@@ -7,7 +7,12 @@ from shardwire.arrays.pins import Pin, build_release_pin, save_pin
 from shardwire.arrays.version_messages import CreateTagRequest, RenameRequest
 from shardwire.arrays.version_service import _build_rename, _build_tag_creation
 from shardwire.errors import ArrayNotFoundError
-from tests.catalog.test_record_races import ManualExpiry, has_version, publish_version
+from tests.catalog.test_record_races import (
+    ManualExpiry,
+    has_version,
+    list_versions,
+    publish_version,
+)
 
 OLD_ID, NEW_ID, INTENT_ID = "1" * 32, "2" * 32, "0" * 32
 
@@ -71,6 +76,6 @@ async def test_all_records_of_a_renamed_array_have_one_namespace(catalog):
     for names in [("events", "second"), ("second", "third")]:
         assert await catalog.commit(await build_rename(catalog, *names))
 
-    versions = await records.list_versions(catalog)
+    versions = await list_versions(catalog)
     assert len({version.id for version in versions}) == 6
     assert set(map(records.get_namespace, versions)) == {"events"}

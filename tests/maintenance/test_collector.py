@@ -62,7 +62,9 @@ class CollectorHarness:
         return self.collector.collect_garbage(
             CollectRequest(
                 state=state or self.collector.get_state(),
-                references=references,
+                references=tuple(
+                    replace(each, version_key=str(index)) for index, each in enumerate(references)
+                ),
                 open_intents=frozenset(open_intents),
                 expiring_versions=frozenset(expiring_versions),
             )
@@ -261,3 +263,29 @@ def test_random_history_never_frees_a_referenced_object_and_leaks_nothing(harnes
 
     harness.collect_garbage(references[current])
     assert harness.store.list_object_ids() == set(versions[current])
+
+
+def test_request_with_changes_needs_the_base_that_was_applied_last(harness):
+    harness.put_objects("first", "second", "shared")
+    first, second = (
+        replace(harness.build_reference(f"{name}-manifest", [name, "shared"]), version_key=name)
+        for name in ("first", "second")
+    )
+
+    def send_request(request_id, base_id, *references, removed_keys=()):
+        request = CollectRequest(
+            state=harness.collector.get_state(),
+            references=references,
+            removed_keys=frozenset(removed_keys),
+            id=request_id,
+            base_id=base_id,
+        )
+        harness.collector.collect_garbage(request)
+        return harness.store.list_object_ids()
+
+    assert send_request("a", None, first, second) == {"first", "second", "shared"}
+    assert send_request("b", "a") == {"first", "second", "shared"}
+    with pytest.raises(DataUnavailableError, match="base_id"):
+        send_request("late", "a", removed_keys=["first", "second"])
+    assert send_request("c", "b", removed_keys=["first"]) == {"second", "shared"}
+    assert send_request("d", None) == set()

@@ -1,5 +1,7 @@
 """Array lookups on behalf of a user, which reveal only the names that the user may read."""
 
+from functools import partial
+
 from shardwire.arrays import records
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayNotFoundError
@@ -7,6 +9,9 @@ from shardwire.limits import suggest_name, validate_name
 from shardwire.model import Version
 from shardwire.rpc.endpoint import Caller
 from shardwire.security.principals import Permission
+
+_MAX_SUGGESTION_CANDIDATE_COUNT = 1000
+_IGNORED_SUFFIX_LENGTH = 3
 
 
 async def authorize_array(
@@ -17,8 +22,11 @@ async def authorize_array(
 
 
 async def list_readable_arrays(context: ControlContext, caller: Caller) -> list[str]:
-    names = await records.list_array_names(context.catalog)
-    return [name for name in names if await context.authorizer.is_allowed(caller, "read", name)]
+    """A long listing takes several pages, each of which is a separate snapshot."""
+    entries = context.catalog.scan_prefix(records.ARRAY_PREFIX, keys_only=True)
+    names = (entry.key.removeprefix(records.ARRAY_PREFIX) async for entry in entries)
+    is_allowed = partial(context.authorizer.is_allowed, caller, "read")
+    return [name async for name in names if await is_allowed(name)]
 
 
 async def load_current_version(context: ControlContext, caller: Caller, array: str) -> Version:
@@ -31,5 +39,11 @@ async def load_current_version(context: ControlContext, caller: Caller, array: s
 async def build_not_found_error(
     context: ControlContext, caller: Caller, array: str
 ) -> ArrayNotFoundError:
-    suggestion = suggest_name(array, await list_readable_arrays(context, caller))
+    # In a large catalog, a candidate must start like the name.
+    names = await records.list_array_names(context.catalog, _MAX_SUGGESTION_CANDIDATE_COUNT)
+    if len(names) == _MAX_SUGGESTION_CANDIDATE_COUNT:
+        prefix = array[: max(1, len(array) - _IGNORED_SUFFIX_LENGTH)]
+        names = await records.list_array_names(context.catalog, len(names), prefix)
+    is_allowed = partial(context.authorizer.is_allowed, caller, "read")
+    suggestion = suggest_name(array, [name for name in names if await is_allowed(name)])
     return ArrayNotFoundError(f"array {array!r} does not exist{suggestion}")

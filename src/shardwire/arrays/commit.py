@@ -105,7 +105,7 @@ async def commit_successor(
         transaction |= intents.build_commit_intent(
             state.name, intent_id, intent_revisions[intent_id], receipts[intent_id]
         )
-    if (revision := await catalog.commit(transaction)) is None:
+    if (revision := await catalog.commit(records.limit_index_entries(transaction))) is None:
         await context.membership.refresh()
         return None
     if version is not None and version is not state.version:

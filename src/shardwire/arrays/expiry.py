@@ -11,6 +11,7 @@ from operator import or_
 
 from msgspec.structs import replace
 
+from shardwire.arrays.index_maintenance import delete_entries
 from shardwire.arrays.leases import LEASE_PREFIX
 from shardwire.arrays.messages import LEASE_RENEWAL_SECONDS, LEASE_TTL_SECONDS
 from shardwire.arrays.pins import (
@@ -26,15 +27,15 @@ from shardwire.arrays.records import (
     INTENT_PREFIX,
     RETIRED_PREFIX,
     RETIREMENT_GRACE_SECONDS,
-    VERSION_PREFIX,
     Intent,
     Retirement,
     get_version_key,
 )
-from shardwire.arrays.version_records import PART_PREFIX, PartKeys, get_part_keys
+from shardwire.arrays.version_cache import VersionCache
+from shardwire.arrays.version_records import PART_PREFIX, get_part_keys
 from shardwire.catalog import Catalog, Entry, Transaction, decode_record, encode_record
-from shardwire.catalog.backend import KeyRange, get_prefix_stop
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
+from shardwire.catalog.version_index import HAS_PARTS
 from shardwire.errors import ShardwireError
 
 EXPIRY_INTERVAL_SECONDS = 0.35
@@ -42,7 +43,6 @@ EXPIRY_INTERVAL_SECONDS = 0.35
 RETIREMENT_DELAY_SECONDS = RETIREMENT_GRACE_SECONDS + 2.5 * EXPIRY_INTERVAL_SECONDS
 # Far longer than the timeout of any request that acquires a pin.
 TOMBSTONE_TTL_SECONDS = 600.0
-_PART_SCAN_INTERVAL_SECONDS = 5.0
 _MAX_CLOCK_STEP_SECONDS = 1.0
 # Each deletion writes at most four keys of its own, and one that all share.
 _BATCH_SIZE = (MAX_OPERATION_COUNT - 1) // 4
@@ -67,10 +67,7 @@ class RecordExpiry:
         self._get_time = get_time
         self._ages: RecordAges | None = None
         self._tombstones: list[Entry] = []
-        self._tombstone_scan_time = self._part_scan_time = get_time()
-        # By version key, as of `_part_scan_revision`.
-        self._part_keys: dict[str, PartKeys | None] = {}
-        self._part_scan_revision = 0
+        self._tombstone_scan_time = get_time()
 
     def reset_ages(self) -> None:
         """Continue from the saved ages in the next pass."""
@@ -98,43 +95,52 @@ class RecordExpiry:
         )
         # If the catalog refuses this write, it has refused the renewals too.
         await self._ages.save_ages(self._catalog, start_time, is_required=is_expiry_near)
-        await self._commit_batches(deletions)
-        if now - self._part_scan_time >= _PART_SCAN_INTERVAL_SECONDS:
-            self._part_scan_time = now
-            await self._delete_unused_parts()
-
-    async def _delete_unused_parts(self) -> None:
-        bounds = VERSION_PREFIX, get_prefix_stop(VERSION_PREFIX)
-        snapshot = await self._catalog.read(
-            [
-                KeyRange(PART_PREFIX, get_prefix_stop(PART_PREFIX), keys_only=True),
-                KeyRange(*bounds, keys_only=True),
-                KeyRange(*bounds, min_revision=self._part_scan_revision + 1),
-            ]
-        )
-        parts, versions, changed_versions = snapshot.ranges
-        known = self._part_keys | {each.key: get_part_keys(each.value) for each in changed_versions}
-        self._part_keys = {entry.key: known[entry.key] for entry in versions}
-        self._part_scan_revision = snapshot.revision
-        used_keys = {key for keys in self._part_keys.values() for key in keys or ()}
-        unused = [entry for entry in parts if entry.key not in used_keys]
-        await self._commit_batches([Transaction({e.key: e.revision}, {}, [e.key]) for e in unused])
+        await _commit_batches(self._catalog, deletions)
 
     async def expire_tombstones(self) -> None:
         """Delete the tombstones that a scan saw at least TOMBSTONE_TTL_SECONDS ago."""
         if self._get_time() - self._tombstone_scan_time < TOMBSTONE_TTL_SECONDS:
             return
-        await self._commit_batches(
-            [Transaction({e.key: e.revision}, deletes=[e.key]) for e in self._tombstones]
+        await _commit_batches(
+            self._catalog,
+            [Transaction({e.key: e.revision}, deletes=[e.key]) for e in self._tombstones],
         )
         entries = self._catalog.scan_prefix(TOMBSTONE_PREFIX, keys_only=True)
         self._tombstones = [entry async for entry in entries]
         self._tombstone_scan_time = self._get_time()
 
-    async def _commit_batches(self, deletions: Sequence[Transaction]) -> None:
-        # A batch that loses to a renewal is planned again by the next pass.
-        for start in range(0, len(deletions), _BATCH_SIZE):
-            await self._catalog.commit(reduce(or_, deletions[start : start + _BATCH_SIZE]))
+
+class PartExpiry:
+    def __init__(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+        self._users = VersionCache(catalog, [HAS_PARTS], _decode_part_keys)
+
+    async def expire_parts(self) -> int:
+        """Delete the parts to which no record refers. Return the number of scanned parts."""
+        catalog, users = self._catalog, self._users
+        parts = [entry async for entry in catalog.scan_prefix(PART_PREFIX, keys_only=True)]
+        if not (parts or users.values):
+            return 0
+        revision = (await users.update_records([])).revision
+        users.changed_keys.clear()
+        used_keys = {key for keys in users.values.values() for key in keys}
+        unused = [entry for entry in parts if entry.key not in used_keys]
+        await _commit_batches(
+            catalog, [Transaction({e.key: e.revision}, deletes=[e.key]) for e in unused]
+        )
+        entry_keys = users.list_unused_entries([HAS_PARTS], lambda _, part_keys: bool(part_keys))
+        await delete_entries(catalog, entry_keys, revision)
+        return len(parts)
+
+
+async def _decode_part_keys(entry: Entry) -> tuple[str, ...]:
+    return get_part_keys(entry.value) or ()
+
+
+async def _commit_batches(catalog: Catalog, deletions: Sequence[Transaction]) -> None:
+    # A batch that loses to a renewal is planned again by the next pass.
+    for start in range(0, len(deletions), _BATCH_SIZE):
+        await catalog.commit(reduce(or_, deletions[start : start + _BATCH_SIZE]))
 
 
 def _plan_deletions(ages: dict[Entry, float]) -> tuple[list[Transaction], bool]:

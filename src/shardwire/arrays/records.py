@@ -6,24 +6,30 @@ version-parts/HASH   a schema or a list of shards, which version records share
 retired/NAME/ID      marks a version that is deleted once it has no pin
 intents/ID           an open writer; its blocks are kept for as long as this key exists
 garbage-announced    rewritten to make every node collect soon; only a hint
+
+catalog/version_index.py has the keys that list the versions by holder.
 """
 
+import dataclasses
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from cachetools import LRUCache
 from msgspec import Struct
 from msgspec.structs import replace
 
 from shardwire.arrays.version_records import PartKeys, decode_version, encode_version, get_part_keys
-from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
-from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
+from shardwire.catalog import Catalog, Transaction, decode_record, encode_record, version_index
+from shardwire.catalog.backend import ABSENT, KeyRange, build_prefix_range, get_prefix_stop
+from shardwire.catalog.catalog import MAX_OPERATION_COUNT
+from shardwire.catalog.version_index import VERSION_PREFIX as VERSION_PREFIX
+from shardwire.cluster.holder_fence import list_holders
+from shardwire.cluster.placement import lacks_manifest_copies
 from shardwire.errors import CorruptDataError
 from shardwire.limits import MAX_NAME_LENGTH
 from shardwire.model import Shard, Version
 
 ARRAY_PREFIX = "arrays/"
-VERSION_PREFIX = "versions/"
 RETIRED_PREFIX = "retired/"
 INTENT_PREFIX = "intents/"
 GARBAGE_KEY = "garbage-announced"
@@ -32,6 +38,8 @@ ANNOUNCE_GARBAGE = Transaction(puts={GARBAGE_KEY: b""})
 # How long a retired version stays readable without a pin.
 RETIREMENT_GRACE_SECONDS = 2.0
 
+# More holders than this would take too many of a transaction's writes.
+_MAX_NODE_ENTRY_COUNT = 32
 _FORK_SEPARATOR = "@fork-"
 _FORK_ID_LENGTH = 12
 _MAX_BASE_NAME_LENGTH = MAX_NAME_LENGTH - len(_FORK_SEPARATOR) - _FORK_ID_LENGTH
@@ -153,23 +161,60 @@ async def load_version(catalog: Catalog, array: str, version_id: str) -> tuple[V
     return None
 
 
-async def list_array_names(catalog: Catalog) -> list[str]:
-    entries = await catalog.list_prefix(ARRAY_PREFIX, keys_only=True)
+async def list_array_names(catalog: Catalog, limit: int, prefix: str = "") -> list[str]:
+    keys = replace(build_prefix_range(ARRAY_PREFIX + prefix, keys_only=True), limit=limit)
+    (entries,) = (await catalog.read([keys])).ranges
     return [entry.key.removeprefix(ARRAY_PREFIX) for entry in entries]
 
 
-async def list_versions(catalog: Catalog, includes_retired: bool = True) -> list[Version]:
-    while True:
-        entries = await catalog.list_prefixes([VERSION_PREFIX, RETIRED_PREFIX])
-        excluded_keys = set() if includes_retired else {entry.key for entry in entries}
-        versions = [
-            await decode_version(catalog, entry)
-            for entry in entries
-            if entry.key.startswith(VERSION_PREFIX)
-            and RETIRED_PREFIX + entry.key.removeprefix(VERSION_PREFIX) not in excluded_keys
-        ]
-        if all(versions):
-            return list(filter(None, versions))
+async def load_changed_arrays(catalog: Catalog, revision: int) -> list[ArrayState] | None:
+    """Return the arrays that have changed after `revision`, or None if that is unknown."""
+    stamps = replace(build_prefix_range(version_index.STAMP_PREFIX), min_revision=revision + 1)
+    floors, entries = (await catalog.read([KeyRange(version_index.STAMP_FLOOR_KEY), stamps])).ranges
+    floor = decode_record(floors[0].value, int) if floors else ABSENT
+    if revision < max(floor, catalog.identity.revision_offset):
+        return None
+    names = (entry.key.removeprefix(version_index.STAMP_PREFIX) for entry in entries)
+    return [await load_array(catalog, name) for name in names]
+
+
+def lacks_holders(shards: Iterable[Shard], replicas: int) -> bool:
+    return any(
+        min(shard.copy_count, len(shard.manifest_holders)) < replicas
+        or lacks_manifest_copies(shard.manifest_holders, shard.extent_holders, replicas)
+        for shard in shards
+        if shard.manifest_id is not None
+    )
+
+
+def build_index_entries(version: Version, has_parts: bool, base: ArrayState | None) -> Transaction:
+    """The transaction must compare `base`, a state of the same array."""
+    previous = base.version if base else None
+    shards, previous_shards = set(version.shards), set(previous.shards if previous else ())
+    added_shards = shards - previous_shards
+    nodes = list_holders(added_shards) - list_holders(previous_shards - shards)
+    conditions = {
+        version_index.WIDE: len(nodes) > _MAX_NODE_ENTRY_COUNT,
+        version_index.DEFICIENT: lacks_holders(shards, version.replicas),
+        version_index.HAS_KEYS: version.key_digest and not (previous and previous.key_digest),
+        version_index.HAS_PARTS: has_parts and not (base and base.part_keys),
+    }
+    groups = [group for group, is_member in conditions.items() if is_member]
+    nodes = set() if version_index.WIDE in groups else nodes
+    return version_index.build_entries(version.array, [*groups, *nodes])
+
+
+def build_all_entries(array: str) -> Transaction:
+    """Return index entries that suffice for any record. Nodes delete the needless ones later."""
+    groups = version_index.DEFICIENT, version_index.HAS_KEYS, version_index.HAS_PARTS
+    return version_index.build_entries(array, [version_index.WIDE, *groups])
+
+
+def limit_index_entries(transaction: Transaction) -> Transaction:
+    """Replace the entries of nodes by wide ones, if the transaction has too many writes."""
+    if version_index.count_writes(transaction) <= MAX_OPERATION_COUNT:
+        return transaction
+    return dataclasses.replace(transaction, puts=version_index.merge_node_entries(transaction))
 
 
 def build_publish(state: ArrayState, version: Version) -> Transaction:
@@ -181,6 +226,7 @@ def build_publish(state: ArrayState, version: Version) -> Transaction:
     is_own = state.version is not None and state.version.id in _proposed_ids
     _proposed_ids[version.id] = None
     puts = encode_version(version_key, version, state.part_keys if is_own else None)
+    puts |= build_index_entries(version, bool(get_part_keys(puts[version_key])), state).puts
     puts[get_array_key(state.name)] = encode_record(ArrayPointer(version.id))
     return _build_supersede(state, version.shards) | Transaction({version_key: ABSENT}, puts)
 
@@ -219,7 +265,9 @@ def build_mark_retired(array: str, version_id: str) -> Transaction:
 def build_relocate(version: Version, revision: int) -> Transaction:
     """Replace the record at `revision` by `version`, which holds the same rows."""
     key = get_version_key(version.array, version.id)
-    return Transaction({key: revision}, encode_version(key, version, None))
+    puts = encode_version(key, version, None)
+    entries = build_index_entries(version, bool(get_part_keys(puts[key])), None)
+    return Transaction({key: revision}, puts) | entries
 
 
 def build_open_intent(intent_id: str, array: str, ttl: float | None) -> Transaction:

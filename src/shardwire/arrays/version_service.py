@@ -19,8 +19,9 @@ from shardwire.arrays.mutations import ChangedArrays, register_mutation
 from shardwire.arrays.named_versions import build_absence_error, load_named_version
 from shardwire.arrays.pins import PIN_PREFIX, Pin, has_pruning_tombstone
 from shardwire.arrays.records import ArrayState
-from shardwire.arrays.version_records import decode_version, move_version_record
+from shardwire.arrays.version_records import decode_version, get_part_keys, move_version_record
 from shardwire.catalog import Catalog, Transaction, decode_record
+from shardwire.catalog.version_index import DEFICIENT, build_entries
 from shardwire.context import ControlContext
 from shardwire.errors import (
     ArrayExistsError,
@@ -78,7 +79,8 @@ async def _commit_request(
                 continue
             revision = states.open_revisions[intent_id]
             transaction |= intents.build_commit_intent(array, intent_id, revision, receipt)
-            if await catalog.commit(transaction | records.build_compare_state(state)):
+            transaction |= records.build_compare_state(state)
+            if await catalog.commit(records.limit_index_entries(transaction)):
                 return receipt
 
 
@@ -162,6 +164,8 @@ async def _build_rename(
         raise ArrayExistsError(f"array {new_name!r} already exists; rename with replace")
     renamed = _rename_version(version, new_name)
     transaction = records.build_drop(state) | records.build_publish(target, renamed)
+    # Only the failure domains can tell whether the old name's entry was needed.
+    transaction |= build_entries(new_name, [DEFICIENT])
     transaction |= await _build_tag_move(catalog, version, renamed)
     return transaction, _build_receipt(version)
 
@@ -202,6 +206,7 @@ async def _build_tag_move(catalog: Catalog, current: Version, renamed: Version) 
         }
         transaction |= Transaction({entry.key: entry.revision}, record)
         transaction |= records.build_mark_retired(new_name, copy.id)
+        transaction |= records.build_index_entries(copy, bool(get_part_keys(entry.value)), None)
     pins = {
         name: tags.build_tag_pin(new_name, name, new_ids[pin.version_id], pin.ttl)
         for name, (pin, _) in moved.tags.items()

@@ -82,6 +82,10 @@ def get_prefix_stop(prefix: str) -> str:
     return prefix[:-1] + chr(ord(prefix[-1]) + 1) if prefix else "\U0010ffff"
 
 
+def build_prefix_range(prefix: str, keys_only: bool = False) -> KeyRange:
+    return KeyRange(prefix, get_prefix_stop(prefix), keys_only)
+
+
 class ReadResult(Struct, frozen=True):
     revision: int
     # One list for each requested range.
@@ -122,7 +126,7 @@ class Backend(Protocol):
 def scan_entries(
     read: Callable[[Sequence[KeyRange]], Awaitable[ReadResult]], prefix: str, keys_only: bool
 ) -> AsyncIterator[Entry]:
-    return scan_range(read, KeyRange(prefix, get_prefix_stop(prefix), keys_only))
+    return scan_range(read, build_prefix_range(prefix, keys_only))
 
 
 async def scan_range(

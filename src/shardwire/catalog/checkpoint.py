@@ -42,15 +42,12 @@ async def save_checkpoint(catalog: Catalog, large_value_prefixes: Collection[str
             entry async for entry in scan_range(catalog.read, KeyRange(start, stop, limit=limit))
         ]
 
-    prefixes = ["", *large_value_prefixes]
+    prefixes = ["", INTERNAL_PREFIX, *large_value_prefixes]
     bounds = sorted([*prefixes, *map(get_prefix_stop, prefixes)])
     revision = await catalog.get_revision()
-    entries = [
-        entry
-        for listed in await asyncio.gather(*(list_entries(*each) for each in pairwise(bounds)))
-        for entry in listed
-        if not entry.key.startswith(INTERNAL_PREFIX)
-    ]
+    ranges = [each for each in pairwise(bounds) if each[0] != INTERNAL_PREFIX]
+    listings = await asyncio.gather(*(list_entries(*each) for each in ranges))
+    entries = [entry for listed in listings for entry in listed]
     if revision < catalog.identity.revision_offset:
         raise CatalogUnavailableError("the catalog was recovered during the checkpoint")
     checkpoint = CatalogCheckpoint(revision, tuple(entries))

@@ -7,6 +7,7 @@ drained while a writer worked must not be published unless the writer has confir
 from collections.abc import Collection, Iterable, Sequence
 
 from shardwire.catalog import Transaction
+from shardwire.catalog.version_index import DEFICIENT, build_entries
 from shardwire.cluster.domains import map_domains, may_lack_domains
 from shardwire.cluster.members import MemberView
 from shardwire.cluster.membership import CHANGE_KEY, Membership
@@ -24,6 +25,8 @@ async def load_holder_fence(
 ) -> Transaction:
     """Return the comparison under which the shards of `version` that `base` lacks may commit.
 
+    It comes with the index entry that repair needs if their copies may share a failure domain.
+
     Args:
         base: The shards from which `version` derives. The transaction must compare their record.
         member_revision: Membership.revision from before the copies were stored or last confirmed.
@@ -40,7 +43,10 @@ async def load_holder_fence(
     elif nodes := list_drained_holders(membership, shards, base).difference(planned_nodes):
         cause = f"nodes {sorted(nodes)} are draining, or are not members"
     elif version.pending_transfer or not loses_domains(membership, shards, base, version.replicas):
-        return Transaction({CHANGE_KEY: membership.revision})
+        domains = map_domains(membership.list_members())
+        is_deficient = any(may_lack_domains(shard, version.replicas, domains) for shard in shards)
+        entries = build_entries(version.array, [DEFICIENT] if is_deficient else [])
+        return Transaction({CHANGE_KEY: membership.revision}) | entries
     else:
         cause = f"they are not in replicas={version.replicas} failure domains"
     # If this node's view is the stale one, the next attempt must not fail for the same cause.

@@ -23,6 +23,7 @@ from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT
 from shardwire.catalog.identity import MEMBER_PREFIX
 from shardwire.catalog.state_files import StateFileWriter, try_load_state_file
+from shardwire.catalog.version_index import INDEX_EPOCH_KEY
 from shardwire.cluster.call_fence import fence_earlier_attempts
 from shardwire.cluster.directory import publish_admission, publish_view
 from shardwire.cluster.members import Member, MemberView, get_view_path
@@ -194,7 +195,10 @@ class Membership(MemberView):
         return sample_members(remote if remote and is_rejoin else others, _SPONSOR_COUNT)
 
     async def _load_own_record(self) -> Member | None:
-        if (entry := await self._catalog.get(get_member_key(self._config.node))) is None:
+        return await self._load_record(self._config.node)
+
+    async def _load_record(self, node: int) -> Member | None:
+        if (entry := await self._catalog.get(get_member_key(node))) is None:
             return None
         return replace(decode_record(entry.value, Member), revision=entry.revision)
 
@@ -231,7 +235,8 @@ class Membership(MemberView):
         return max(self._catalog.latest_revision, member.registration) + 1
 
     async def _register_itself(self, member: Member, fence: Transaction) -> bool:
-        transaction = _build_registration(await self.claim_own_member(member)) | fence
+        previous = await self._load_record(member.node)
+        transaction = _build_registration(await self.claim_own_member(member), previous) | fence
         return (
             await self._catalog.commit(dataclasses.replace(transaction, allows_unlisted=True))
             is not None
@@ -239,11 +244,11 @@ class Membership(MemberView):
 
     async def register_member(self, request: RegistrationRequest) -> int | None:
         """Act as a sponsor. Return the registration number, or None if the record has changed."""
-        await self._catalog.get_revision()
+        previous = await self._load_record(request.member.node)
         if request.epoch != self._catalog.identity.epoch:
             return None
         member = replace(request.member, registration=self._generate_registration(request.member))
-        if await self._catalog.commit(_build_registration(member)) is None:
+        if await self._catalog.commit(_build_registration(member, previous)) is None:
             return None
         return member.registration
 
@@ -380,5 +385,14 @@ def _build_update(member: Member) -> Transaction:
     return Transaction({key: member.revision}, {key: encode_record(member), CHANGE_KEY: b""})
 
 
-def _build_registration(member: Member) -> Transaction:
-    return _build_update(member) | Transaction(puts={f"{INCOMPLETE_PREFIX}{member.node}": b""})
+def _build_registration(member: Member, previous: Member | None) -> Transaction:
+    transaction = _build_update(member) | Transaction(
+        puts={f"{INCOMPLETE_PREFIX}{member.node}": b""}
+    )
+    if previous and (
+        previous.release != member.release or previous.failure_domain != member.failure_domain
+    ):
+        # An earlier release may have written records without entries, and copies that were in
+        # distinct failure domains may now share one.
+        transaction |= Transaction(deletes=[INDEX_EPOCH_KEY])
+    return transaction

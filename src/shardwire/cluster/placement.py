@@ -1,7 +1,7 @@
 """Chooses nodes by failure domain and free memory, for the copies of every kind of object."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -124,3 +124,12 @@ def get_metadata_copy_count(replicas: int) -> int:
 
 def is_writable(member: Member) -> bool:
     return member.is_alive and not member.is_draining
+
+
+def lacks_manifest_copies(
+    manifest_holders: Collection[int], extent_holders: Iterable[int], replicas: int
+) -> bool:
+    """A manifest that is on every holder of its extents cannot be lost before they are."""
+    return len(manifest_holders) < get_metadata_copy_count(replicas) and any(
+        node not in manifest_holders for node in extent_holders
+    )

@@ -29,6 +29,8 @@ class CollectionResult:
     is_complete: bool
     # The missing objects that only retired versions list.
     retired_ids: set[str]
+    # Whether the store has an object that no version needs whole, or a reservation.
+    has_candidates: bool
 
 
 class Collector:
@@ -39,6 +41,8 @@ class Collector:
         self._references = ReferenceTracker(store, node, load_holdings)
         self._process_id = generate_id()
         self._lock = threading.Lock()
+        # Of the last request whose references were applied.
+        self._request_id: str | None = None
         # For each unreferenced object, the expiring versions that might still refer to it.
         self._blocking_versions: dict[ObjectInfo, frozenset[str]] = {}
         self._pruned_selections: dict[str, Selections] = {}
@@ -61,11 +65,11 @@ class Collector:
             raise DataUnavailableError("the worker restarted after the store was listed")
         references = self._references
         with self._lock:
+            self._apply_references(request)
             for intent_id, sequence in self._store.list_reservations().items():
                 is_open = intent_id == RESTORE_INTENT or intent_id in request.open_intents
                 if sequence <= request.state.sequence and not is_open:
                     self._store.release_reservation(intent_id)
-            references.update_references(request.references)
             self._update_retained_ids(request.unsettled_epoch)
             pinned = references.list_pinned_candidates()
             self._pruned_selections = dict(self._pruned_selections.items() & pinned.items())
@@ -79,18 +83,27 @@ class Collector:
                 {info: pinned[info.id] for info in unreferenced if info.id in pinned}
             )
             missing = references.list_missing_copies()
-            retired_ids = set[str]()
-            if missing and any(reference.is_pinned for reference in request.references):
-                missing_ids = {copy.object_id for copy in missing}
-                current = (each for each in request.references if not each.is_retired)
-                retired_ids = missing_ids - references.select_listed(missing_ids, current)
+            missing_ids = {copy.object_id for copy in missing}
             is_resolved = references.get_unreadable_sequence() is None
             return CollectionResult(
                 missing,
                 sum(copy.stored_bytes for copy in missing) + references.measure_unreadable_bytes(),
                 is_complete=is_pruned and is_resolved and not (missing or self._awaits_scans),
-                retired_ids=retired_ids,
+                retired_ids=references.select_retired(missing_ids) if missing else set(),
+                has_candidates=bool(references.candidate_ids)
+                or bool(self._store.list_reservations().keys() - {RESTORE_INTENT}),
             )
+
+    def _apply_references(self, request: CollectRequest) -> None:
+        if request.base_id not in (None, self._request_id):
+            raise DataUnavailableError(f"the worker has not applied {request.base_id=} last")
+        self._request_id = None
+        references = {each.version_key: each for each in request.references}
+        if request.base_id is None:
+            self._references.replace_references(references)
+        else:
+            self._references.update_references(references, request.removed_keys)
+        self._request_id = request.id
 
     def _update_retained_ids(self, unsettled_epoch: str | None) -> None:
         """Keep what a missed version may list, but not the garbage of the epoch's own changes."""
@@ -103,7 +116,7 @@ class Collector:
         object_ids = self._references.candidate_ids.difference(
             self._pruned_selections, self._retained_ids, map(get_key_object_id, request.key_digests)
         )
-        object_ids -= self._list_readable_manifests(object_ids, request)
+        object_ids -= self._list_readable_manifests(object_ids)
         candidates = [
             info
             for info in self._store.describe_objects(object_ids, request.open_intents)
@@ -121,33 +134,27 @@ class Collector:
             or (info.created_sequence > unreadable_sequence and info.intent_id != RESTORE_INTENT)
         ]
 
-    def _list_readable_manifests(self, object_ids: set[str], request: CollectRequest) -> set[str]:
+    def _list_readable_manifests(self, object_ids: set[str]) -> set[str]:
         """Return the manifests that repair has replaced, but that running scans may still use."""
-        current_ids = set(map(get_original_id, self._references.list_manifest_ids()))
-        pinned_ids = {
-            get_original_id(shard.manifest_id or "")
-            for reference in request.references
-            if reference.is_pinned
-            for shard in reference.shards
-        }
-        now = time.monotonic()
+        references, now = self._references, time.monotonic()
         self._replacement_times = {
             object_id: self._replacement_times.get(object_id, now)
-            for object_id in object_ids
-            if get_original_id(object_id) in current_ids
+            for object_id in filter(references.has_original, object_ids)
         }
         recent_ids = {
             object_id
             for object_id, start_time in self._replacement_times.items()
             if now < start_time + _REPLACED_MANIFEST_SECONDS
         }
-        self._awaits_scans = not recent_ids.issubset(self._references.list_manifest_ids())
+        self._awaits_scans = not all(map(references.has_manifest, recent_ids))
+        pinned_shards = references.list_pinned_shards() if self._replacement_times else []
+        pinned_ids = {get_original_id(shard.manifest_id or "") for shard in pinned_shards}
         readable_ids = recent_ids.union(
             key for key in self._replacement_times if get_original_id(key) in pinned_ids
         )
         # Nothing restores a corrupt copy of a replaced manifest.
         return (readable_ids - self._store.list_corrupt_ids()).union(
-            self._references.list_manifest_ids()
+            filter(references.has_manifest, object_ids)
         )
 
     def _exclude_blocked(

@@ -2,8 +2,8 @@
 
 from collections.abc import Collection
 
+from shardwire.cluster.placement import lacks_manifest_copies
 from shardwire.maintenance.messages import MANIFEST_BYTES
-from shardwire.manifest.storage import lacks_manifest_copies
 from shardwire.model import Shard
 
 

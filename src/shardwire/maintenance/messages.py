@@ -33,6 +33,7 @@ class StoreState(Struct, frozen=True):
     sequence: int
     corrupt_count: int
     incarnation: str
+    has_key_filters: bool = False
 
 
 class StoreWaitRequest(Struct, frozen=True):
@@ -54,6 +55,7 @@ class Reference(Struct, frozen=True):
     is_pinned: bool = False
     is_retired: bool = False
     array: str = ""
+    version_key: str = ""
 
 
 class CollectRequest(Struct, frozen=True, kw_only=True):
@@ -61,8 +63,12 @@ class CollectRequest(Struct, frozen=True, kw_only=True):
 
     state: StoreState
     open_intents: frozenset[str] = frozenset()
-    # The current versions and the pinned ones.
+    # The current versions and the pinned ones. With `base_id`, only those that differ from the
+    # request with that `id`, which must be the last that the worker has applied.
     references: tuple[Reference, ...] = ()
+    removed_keys: frozenset[str] = frozenset()
+    id: str = ""
+    base_id: str | None = None
     # The digests of all key sets, of those that scans may use, and of those this node must hold.
     key_digests: frozenset[str] = frozenset()
     pinned_key_digests: frozenset[str] = frozenset()
@@ -81,6 +87,8 @@ class CollectResponse(Struct, frozen=True):
     # The size of the copies that this node should hold but does not.
     # None while the worker searches for further corrupt copies.
     missing_bytes: int | None
+    # Whether versions need all of the worker's objects, so that no intent or pin concerns it.
+    is_idle: bool
 
 
 class Copy(Struct, frozen=True, array_like=True, gc=False):

@@ -170,6 +170,7 @@ class MissedCommits:
         puts = {
             records.get_array_key(array): pointer,
             records.get_version_key(array, version_id): rename_version_record(record, array),
+            **records.build_all_entries(array).puts,
         }
         for key in get_part_keys(record) or ():
             entry = await catalog.get(key)

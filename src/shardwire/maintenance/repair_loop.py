@@ -3,8 +3,11 @@
 import asyncio
 import logging
 import time
+from collections import defaultdict
+from collections.abc import Collection, Iterable
 
 from shardwire.arrays.records import build_relocate, get_namespace, get_version_key
+from shardwire.catalog.version_index import DEFICIENT, Group
 from shardwire.cluster.domains import count_writable_domains, map_domains
 from shardwire.cluster.holder_fence import load_holder_fence
 from shardwire.context import ControlContext
@@ -23,7 +26,7 @@ from shardwire.maintenance.publication import (
 )
 from shardwire.maintenance.repair import run_relocations
 from shardwire.maintenance.repair_planning import RepairPlanner
-from shardwire.maintenance.snapshot import CatalogSnapshot, VersionRecord, get_snapshot_reader
+from shardwire.maintenance.snapshot import SnapshotReader, VersionRecord, list_groups
 
 logger = logging.getLogger(__name__)
 
@@ -34,12 +37,15 @@ MAX_RETRY_SECONDS = 30.0
 MAX_CONCURRENT_ARRAYS = 4
 # Writers replace shards during a round, and their replacements need another one.
 _MAX_ROUND_COUNT = 64
+# While more arrays wait for their repair, no audit looks for others.
+_MAX_BACKLOG_COUNT = 256
 
 
 class RepairLoop:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
-        self._reader = get_snapshot_reader(context.catalog)
+        self._groups = list_groups(())
+        self._reader = SnapshotReader(context.catalog, self._groups)
         self._planner = RepairPlanner(context)
         # When this node first saw each dead member, by node ID and record revision.
         self._failure_times: dict[tuple[int, int], float] = {}
@@ -48,6 +54,7 @@ class RepairLoop:
         self._slots = asyncio.Semaphore(MAX_CONCURRENT_ARRAYS)
         # By namespace, because the arrays of one namespace have one intent.
         self._tasks: dict[str, asyncio.Task[None]] = {}
+        self._arrays: dict[str, set[str]] = {}
         # The next attempt's time and the current delay, which membership changes reset.
         self._retries: dict[str, tuple[float, float]] = {}
         self._retry_state: tuple[int, frozenset[int]] | None = None
@@ -67,17 +74,27 @@ class RepairLoop:
             and time.monotonic() < self._audit_time
         ):
             return
+        if is_unchanged and sum(not t.done() for t in self._tasks.values()) > _MAX_BACKLOG_COUNT:
+            return
         self._audit_time = time.monotonic() + _AUDIT_INTERVAL_SECONDS
         max_age = MAX_REVISION_AGE_SECONDS * self._context.config.poll_interval_scale
         revision = await self._context.catalog.get_revision(max_age=max_age)
         if self._healthy_state == (revision, usable_nodes):
             return
+        unusable_nodes = self._list_unusable_nodes(usable_nodes)
+        if (groups := list_groups(unusable_nodes)) != self._groups:
+            self._groups, self._reader = groups, SnapshotReader(self._context.catalog, groups)
         snapshot = await self._reader.read_snapshot()
         # The snapshot may name a node that has only just joined.
         await self._context.membership.refresh()
         usable_nodes = self._list_usable_nodes()
-        repairable = self._list_repairable(snapshot, usable_nodes)
-        namespaces = {get_namespace(record.version) for record in repairable}
+        if self._list_unusable_nodes(usable_nodes) != unusable_nodes:
+            self._healthy_state = None
+            return
+        namespaces = defaultdict[str, set[str]](set)
+        for record in self._list_repairable(snapshot.records.values(), usable_nodes):
+            namespaces[get_namespace(record.version)].add(record.version.array)
+        self._arrays = namespaces
         self._healthy_state = None if namespaces else (snapshot.revision, usable_nodes)
 
         retry_state = (self._context.membership.revision, usable_nodes)
@@ -91,6 +108,23 @@ class RepairLoop:
             if key not in self._tasks and now >= retry_time:
                 self._retries[key] = (now + delay, min(2 * delay, MAX_RETRY_SECONDS))
                 self._tasks[key] = self._context.start_task(self._repair_namespace(key))
+        await self._delete_unused_entries(snapshot.revision, unusable_nodes)
+
+    async def _delete_unused_entries(self, revision: int, unusable_nodes: Collection[int]) -> None:
+        """A running node deletes its own entries."""
+        members = self._context.membership.list_members()
+        nodes, domains = frozenset(member.node for member in members), map_domains(members)
+
+        def needs_entry(group: Group, record: VersionRecord) -> bool:
+            if group == DEFICIENT:
+                return record.needs_repair(nodes, domains)
+            return group in record.holders
+
+        groups: list[Group] = [DEFICIENT, *unusable_nodes]
+        await self._reader.delete_unused_entries(needs_entry, groups, revision)
+
+    def _list_unusable_nodes(self, usable_nodes: frozenset[int]) -> set[int]:
+        return {member.node for member in self._context.membership.list_members()} - usable_nodes
 
     def _list_usable_nodes(self) -> frozenset[int]:
         """Return the nodes that may keep their copies."""
@@ -106,14 +140,14 @@ class RepairLoop:
         )
 
     def _list_repairable(
-        self, snapshot: CatalogSnapshot, usable_nodes: frozenset[int]
+        self, records: Iterable[VersionRecord], usable_nodes: frozenset[int]
     ) -> list[VersionRecord]:
         members = self._context.membership.list_members()
         domain_count = count_writable_domains(members)
         domains = map_domains(members)
         return [
             record
-            for record in snapshot.records.values()
+            for record in records
             # A transfer replicates its own result.
             if record.version.pending_transfer is None
             # With fewer domains than `replicas`, an extent still gets a copy in each of them.
@@ -149,9 +183,16 @@ class RepairLoop:
     ) -> bool:
         """Repair each version in the namespace once. Return whether any shard was relocated."""
         catalog, membership = self._context.catalog, self._context.membership
-        snapshot, _ = await asyncio.gather(self._reader.read_snapshot(), membership.refresh())
+        reader = self._reader
+        snapshot, _ = await asyncio.gather(reader.read_snapshot(), membership.refresh())
         member_revision = membership.revision
-        repairable = self._list_repairable(snapshot, usable_nodes)
+        keys = [
+            key
+            for name in self._arrays.get(namespace, ())
+            for key in reader.versions.list_keys(name)
+        ]
+        found = filter(None, map(snapshot.records.get, keys))
+        repairable = self._list_repairable(found, usable_nodes)
         records = [record for record in repairable if get_namespace(record.version) == namespace]
         if not records:
             return False

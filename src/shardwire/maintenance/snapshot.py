@@ -1,9 +1,11 @@
-"""Snapshots of the catalog's versions, pins and intents that read only what has changed."""
+"""Snapshots of the catalog's pins and intents, and of the versions in some index groups."""
 
 import asyncio
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
-from functools import cache, cached_property
+from functools import cached_property, lru_cache
 
+from shardwire.arrays.index_maintenance import delete_entries
 from shardwire.arrays.pins import (
     KEY_SET_PREFIX,
     KEY_UPLOAD_PREFIX,
@@ -12,16 +14,28 @@ from shardwire.arrays.pins import (
     Pin,
     PinSlice,
 )
-from shardwire.arrays.records import INTENT_PREFIX, RETIRED_PREFIX, VERSION_PREFIX, get_version_key
+from shardwire.arrays.records import (
+    INTENT_PREFIX,
+    RETIRED_PREFIX,
+    VERSION_PREFIX,
+    get_version_key,
+    lacks_holders,
+)
+from shardwire.arrays.version_cache import VersionCache
 from shardwire.arrays.version_records import decode_version
 from shardwire.catalog import Catalog, Entry, decode_record
-from shardwire.catalog.backend import KeyRange, get_prefix_stop
+from shardwire.catalog.backend import ReadResult, build_prefix_range
+from shardwire.catalog.version_index import DEFICIENT, HAS_KEYS, WIDE, Group
 from shardwire.cluster.domains import Domains, compute_domain_digest, may_lack_domains
-from shardwire.maintenance.health import get_holders, needs_manifest_copy, needs_repair
+from shardwire.maintenance.health import get_holders
 from shardwire.model import Version
 
-# Bounds how long decoding occupies the event loop.
-_READ_BATCH_SIZE = 16
+_LISTED_RANGES = [
+    build_prefix_range(prefix, keys_only=prefix != PIN_PREFIX)
+    for prefix in (RETIRED_PREFIX, INTENT_PREFIX, PIN_PREFIX, KEY_SET_PREFIX, KEY_UPLOAD_PREFIX)
+]
+# A reader checks each changed array's entry in each of its groups. Beyond this, it reads them all.
+_MAX_NODE_GROUP_COUNT = 32
 
 
 @dataclass(frozen=True, eq=False)
@@ -36,12 +50,12 @@ class VersionRecord:
     def needs_repair(self, usable_nodes: frozenset[int], domains: Domains) -> bool:
         return (
             self._lacks_holders
-            or not self._holders <= usable_nodes
+            or not self.holders <= usable_nodes
             or self._may_lack_domains(domains)
         )
 
     def _may_lack_domains(self, domains: Domains) -> bool:
-        digest, version = compute_domain_digest(self._holders, domains), self.version
+        digest, version = compute_domain_digest(self.holders, domains), self.version
         if digest not in self._domain_results:
             self._domain_results[digest] = any(
                 may_lack_domains(shard, version.replicas, domains) for shard in version.shards
@@ -49,16 +63,12 @@ class VersionRecord:
         return self._domain_results[digest]
 
     @cached_property
-    def _holders(self) -> frozenset[int]:
+    def holders(self) -> frozenset[int]:
         return frozenset[int]().union(*map(get_holders, self.version.shards))
 
     @cached_property
     def _lacks_holders(self) -> bool:
-        replicas = self.version.replicas
-        return any(
-            needs_repair(shard, replicas, self._holders) or needs_manifest_copy(shard, replicas)
-            for shard in self.version.shards
-        )
+        return lacks_holders(self.version.shards, self.version.replicas)
 
 
 @dataclass(frozen=True)
@@ -71,6 +81,8 @@ class CatalogSnapshot:
     records: dict[str, VersionRecord]
     pins: dict[str, list[Pin]]
     retired_keys: frozenset[str]
+    # The keys whose record differs from that of the reader's previous snapshot.
+    changed_keys: frozenset[str]
 
     def list_pinned_digests(self) -> frozenset[str]:
         pins = (pin for version_pins in self.pins.values() for pin in version_pins)
@@ -78,42 +90,67 @@ class CatalogSnapshot:
 
 
 class SnapshotReader:
-    def __init__(self, catalog: Catalog) -> None:
+    def __init__(self, catalog: Catalog, groups: Collection[Group] | None = None) -> None:
+        """Snapshots have at least the versions in `groups`, by default all."""
         self._catalog = catalog
-        self._records: dict[str, VersionRecord] = {}
+        self.versions = VersionCache(catalog, groups, self._decode_record)
         self._slices: dict[bytes, PinSlice] = {}
         self._lock = asyncio.Lock()
 
-    async def read_snapshot(self) -> CatalogSnapshot:
-        ranges = [
-            KeyRange(prefix, get_prefix_stop(prefix), keys_only=prefix != PIN_PREFIX)
-            for prefix in (
-                VERSION_PREFIX,
-                RETIRED_PREFIX,
-                INTENT_PREFIX,
-                PIN_PREFIX,
-                KEY_SET_PREFIX,
-                KEY_UPLOAD_PREFIX,
-            )
-        ]
-        while True:
-            listing = await self._catalog.read(ranges)
-            versions, retirements, intents, pin_entries, key_sets, key_uploads = listing.ranges
+    async def poll_changes(self) -> None:
+        if not self._lock.locked():
+            async with self._lock:
+                await self.versions.poll_changes()
+
+    async def read_snapshot(self, includes_expiring: bool = False) -> CatalogSnapshot:
+        """With `includes_expiring`, `records` has the retired versions without a pin too."""
+        retired_keys, pins = frozenset[str](), dict[str, list[Pin]]()
+
+        async def select_omitted(listing: ReadResult) -> frozenset[str]:
+            nonlocal retired_keys
+            retirements, _, pin_entries, *_ = listing.ranges
             retired_keys = frozenset(
                 VERSION_PREFIX + entry.key.removeprefix(RETIRED_PREFIX) for entry in retirements
             )
-            pins: dict[str, list[Pin]] = {}
+            pins.clear()
             for pin in await self._decode_pins(pin_entries):
                 pins.setdefault(get_version_key(pin.array, pin.version_id), []).append(pin)
-            records = await self._load_records(
-                [entry for entry in versions if entry.key in pins or entry.key not in retired_keys]
-            )
-            if records is not None:
-                intent_ids = frozenset(entry.key.removeprefix(INTENT_PREFIX) for entry in intents)
-                digests = frozenset(entry.key.split("/")[1] for entry in key_sets + key_uploads)
-                return CatalogSnapshot(
-                    listing.revision, intent_ids, digests, records, pins, retired_keys
-                )
+            return frozenset() if includes_expiring else retired_keys.difference(pins)
+
+        async with self._lock:
+            listing = await self.versions.update_records(_LISTED_RANGES, select_omitted)
+            records, changed_keys = self.versions.values.copy(), self.versions.changed_keys
+            self.versions.changed_keys = set()
+        for key in () if includes_expiring else retired_keys.difference(pins):
+            records.pop(key, None)
+        _, intents, _, key_sets, key_uploads = listing.ranges
+        return CatalogSnapshot(
+            listing.revision,
+            frozenset(entry.key.removeprefix(INTENT_PREFIX) for entry in intents),
+            frozenset(entry.key.split("/")[1] for entry in key_sets + key_uploads),
+            records,
+            pins,
+            retired_keys,
+            frozenset(changed_keys),
+        )
+
+    async def delete_unused_entries(
+        self,
+        needs_entry: Callable[[Group, VersionRecord], bool],
+        groups: Collection[Group],
+        revision: int,
+    ) -> None:
+        """Check the changed arrays' entries in `groups`. Those after `revision` remain.
+
+        `revision` is that of a snapshot. What `needs_entry` knows must not be older.
+        """
+        async with self._lock:
+            keys = self.versions.list_unused_entries(groups, needs_entry)
+        await delete_entries(self._catalog, keys, revision)
+
+    async def _decode_record(self, entry: Entry) -> VersionRecord | None:
+        version = await decode_version(self._catalog, entry)
+        return None if version is None else VersionRecord(version, entry.revision)
 
     async def _decode_pins(self, entries: list[Entry]) -> list[Pin]:
         """Restore the slices that are stored apart. A pin without one selects everything."""
@@ -133,36 +170,15 @@ class SnapshotReader:
         self._slices = slices
         return pins
 
-    async def _load_records(self, listed: list[Entry]) -> dict[str, VersionRecord] | None:
-        """Return each record at exactly its listed revision, or None if one has changed since.
 
-        The decoded records are kept in either case, so the next attempt reads only the changes.
-        """
-        # Concurrent callers must not each decode the same records.
-        async with self._lock:
-            known = self._records
-            changed_keys = [
-                entry.key
-                for entry in listed
-                if entry.key not in known or known[entry.key].revision != entry.revision
-            ]
-            for start in range(0, len(changed_keys), _READ_BATCH_SIZE):
-                entries = await self._catalog.get_many(
-                    changed_keys[start : start + _READ_BATCH_SIZE]
-                )
-                for entry in filter(None, entries):
-                    if version := await decode_version(self._catalog, entry):
-                        known[entry.key] = VersionRecord(version, entry.revision)
-                await asyncio.sleep(0)
-            records = {entry.key: known[entry.key] for entry in listed if entry.key in known}
-            self._records = records.copy()
-        is_exact = len(records) == len(listed) and all(
-            records[entry.key].revision == entry.revision for entry in listed
-        )
-        return records if is_exact else None
+def list_groups(nodes: Collection[int]) -> frozenset[Group] | None:
+    """Return the groups of the versions that have keys, lack copies or have any on `nodes`."""
+    if len(nodes) > _MAX_NODE_GROUP_COUNT:
+        return None
+    return frozenset({DEFICIENT, HAS_KEYS, *nodes, *([WIDE] if nodes else [])})
 
 
-@cache
-def get_snapshot_reader(catalog: Catalog) -> SnapshotReader:
-    """Return the reader that collection, repair and status share within a process."""
-    return SnapshotReader(catalog)
+@lru_cache(maxsize=4)
+def get_snapshot_reader(catalog: Catalog, groups: frozenset[Group] | None) -> SnapshotReader:
+    """Return a reader that commands share."""
+    return SnapshotReader(catalog, groups)

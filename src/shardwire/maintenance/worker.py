@@ -5,6 +5,8 @@ import time
 from functools import partial
 from operator import attrgetter
 
+from msgspec.structs import replace
+
 from shardwire.context import WorkerContext
 from shardwire.maintenance import messages
 from shardwire.maintenance.collector import Collector
@@ -63,12 +65,16 @@ def register_worker(context: WorkerContext) -> None:
         context.missing_bytes = None if is_unverified else result.missing_bytes
         context.corrupt_copies = corrupt_copies
         is_complete = result.is_complete and has_keys and not is_unverified
-        return messages.CollectResponse(is_complete, context.missing_bytes)
+        is_idle = is_complete and not result.has_candidates and key_filters.is_empty()
+        return messages.CollectResponse(is_complete, context.missing_bytes, is_idle)
+
+    def get_state(request: Empty, call: DataCall) -> messages.StoreState:
+        return replace(collector.get_state(), has_key_filters=not key_filters.is_empty())
 
     register_manifest_endpoints(context)
     register_holdings_endpoint(context)
     register_compaction(context)
-    context.server.register(messages.GET_STORE_STATE, lambda request, call: collector.get_state())
+    context.server.register(messages.GET_STORE_STATE, get_state)
     context.server.register(messages.WAIT_FOR_STORE, wait_for_store)
     context.server.register(messages.COLLECT, collect_garbage)
     get_queue = attrgetter("is_background")

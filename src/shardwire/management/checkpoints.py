@@ -12,6 +12,7 @@ from shardwire.cluster.members import Member
 from shardwire.cluster.messages import SAVE_CHECKPOINT
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
+from shardwire.maintenance.collection import get_collection_loop
 from shardwire.maintenance.missed_commits import get_missed_commits
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Empty
@@ -26,6 +27,7 @@ _SAVE_TIMEOUT_SECONDS = 60.0
 # A large catalog is copied less often, so that copying takes about 1% of the time.
 _IDLE_FACTOR = 100
 _MAX_DELAY_SECONDS = 300.0
+_MAX_LISTED_NAME_COUNT = 1000
 
 
 class CheckpointScheduler:
@@ -33,6 +35,7 @@ class CheckpointScheduler:
         self._context = context
         self._next_time = 0.0
         self._view_revision = 0
+        self._first_names: list[str] = []
 
     async def save_checkpoints(self) -> None:
         context = self._context
@@ -54,7 +57,13 @@ class CheckpointScheduler:
         await catalog.save_state()
         coverage = await load_coverage(catalog)
         await get_missed_commits(self._context).publish_versions()
-        await catalog.commit_log.truncate(*coverage, await list_array_names(catalog))
+        # A recovery without a checkpoint reports these arrays. Of many, each node names its own.
+        if len(self._first_names) < _MAX_LISTED_NAME_COUNT:
+            self._first_names = await list_array_names(catalog, _MAX_LISTED_NAME_COUNT)
+        names = self._first_names
+        if len(names) == _MAX_LISTED_NAME_COUNT:
+            names = get_collection_loop(self._context).list_arrays()
+        await catalog.commit_log.truncate(*coverage, names)
 
 
 async def take_checkpoint(context: ControlContext) -> None:

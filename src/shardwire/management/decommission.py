@@ -3,7 +3,6 @@
 from functools import cache, partial
 
 from shardwire.arrays.messages import LEASE_TTL_SECONDS
-from shardwire.arrays.records import list_versions
 from shardwire.backup.draining import copy_backups, replace_removed_copies
 from shardwire.backup.inventory import collect_inventory, list_newest_ids
 from shardwire.backup.operations import get_operations
@@ -19,7 +18,7 @@ from shardwire.errors import (
 )
 from shardwire.maintenance.key_copies import list_deficient_keys
 from shardwire.maintenance.messages import JOB_POLL_SECONDS
-from shardwire.maintenance.snapshot import get_snapshot_reader
+from shardwire.maintenance.snapshot import get_snapshot_reader, list_groups
 from shardwire.maintenance.staged_copies import copy_open_writes
 from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.transfer.records import load_active_records
@@ -56,7 +55,7 @@ async def drain_node(
     arrays.update(await _list_arrays_on_node(context, request.node))
     if arrays or not request.is_draining:
         return DrainProgress(sorted(arrays))
-    snapshot = await get_snapshot_reader(context.catalog).read_snapshot()
+    snapshot = await get_snapshot_reader(context.catalog, list_groups(())).read_snapshot()
     dead_nodes = [
         member.node for member in context.membership.list_members() if not member.is_alive
     ]
@@ -153,12 +152,6 @@ async def poll_removal(context: ControlContext, node: int) -> DrainProgress:
 
 
 async def _list_arrays_on_node(context: ControlContext, node: int) -> list[str]:
-    versions = await list_versions(context.catalog)
-    return sorted(
-        {
-            version.array
-            for version in versions
-            for shard in version.shards
-            if node in shard.extent_holders or node in shard.manifest_holders
-        }
-    )
+    reader = get_snapshot_reader(context.catalog, list_groups([node]))
+    records = (await reader.read_snapshot(includes_expiring=True)).records.values()
+    return sorted({record.version.array for record in records if node in record.holders})

@@ -13,7 +13,7 @@ from contextlib import suppress
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from shardwire.arrays.records import get_namespace
+from shardwire.arrays.records import get_namespace, load_changed_arrays
 from shardwire.catalog import Transaction, decode_record, encode_record
 from shardwire.cluster.members import Member
 from shardwire.cluster.placement import is_writable
@@ -43,7 +43,7 @@ from shardwire.maintenance.repair_loop import (
     MAX_CONCURRENT_ARRAYS,
     MAX_RETRY_SECONDS,
 )
-from shardwire.maintenance.snapshot import get_snapshot_reader
+from shardwire.maintenance.snapshot import SnapshotReader
 from shardwire.management import balance
 from shardwire.management.balance import NodeCapacity
 from shardwire.management.status import collect_usage
@@ -68,6 +68,8 @@ class Rebalancer:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
         self._groups: dict[Shard, list[HolderGroup]] = {}
+        # Of all arrays, so it is kept only while there is work.
+        self._reader: SnapshotReader | None = None
         self._retry_seconds = 0.0
         self._members_revision, self._members_change_time = 0, 0.0
 
@@ -86,7 +88,7 @@ class Rebalancer:
                 is_unexpected = not isinstance(error, ShardwireError)
                 logger.info("rebalancing is postponed: %s", error, exc_info=is_unexpected)
             if is_done:
-                self._groups = {}
+                self._groups, self._reader = {}, None
             with suppress(TimeoutError):
                 async with asyncio.timeout(None if is_done else self._retry_seconds):
                     if membership.revision == revision:
@@ -103,15 +105,12 @@ class Rebalancer:
             return True
         # A repair that chose its targets without a joined node may commit after the snapshot.
         awaits_repair = bool(joined_nodes) and await has_running_repair(self._context.catalog)
-        snapshot = await get_snapshot_reader(self._context.catalog).read_snapshot()
-        current_keys = sorted(snapshot.records.keys() - snapshot.retired_keys)
-        versions = [snapshot.records[key].version for key in current_keys]
-        change_revision = max((snapshot.records[key].revision for key in current_keys), default=0)
-        # A node still has its share if no array was written or repaired in its absence.
-        candidates = {
-            n for n in joined_nodes if state.absence_revisions.get(n, 0) < change_revision
-        }
+        candidates = await self._list_candidates(state, joined_nodes)
         if candidates or state.is_running:
+            self._reader = self._reader or SnapshotReader(self._context.catalog)
+            snapshot = await self._reader.read_snapshot()
+            current_keys = sorted(snapshot.records.keys() - snapshot.retired_keys)
+            versions = [snapshot.records[key].version for key in current_keys]
             nodes, _ = await asyncio.gather(self._load_capacities(), self._measure_shards(versions))
             groups = (group for each in self._groups.values() for group in each)
             if not state.is_running and balance.has_underused_node(
@@ -127,6 +126,28 @@ class Rebalancer:
         }
         await self._save_state(_State(writable_nodes, absences))
         return True
+
+    async def _list_candidates(self, state: _State, joined_nodes: frozenset[int]) -> set[int]:
+        """A node still has its share if little was written or repaired in its absence."""
+        candidates = {node for node in joined_nodes if node not in state.absence_revisions}
+        revisions = {node: state.absence_revisions[node] for node in joined_nodes - candidates}
+        if not revisions:
+            return candidates
+        states = await load_changed_arrays(self._context.catalog, min(revisions.values()))
+        if states is None:
+            return set(joined_nodes)
+        usage = await collect_usage(self._context) if states else {}
+        for node, revision in revisions.items():
+            changed_bytes = sum(
+                shard.stored_bytes * each.version.replicas
+                for each in states
+                if each.version and each.version_revision > revision
+                for shard in each.version.shards
+            )
+            used_bytes = usage[node].used_bytes if node in usage else 0
+            if changed_bytes > balance.STOP_TOLERANCE * used_bytes:
+                candidates.add(node)
+        return candidates
 
     async def _record_absences(self, members: Sequence[Member]) -> _State:
         entry = await self._context.catalog.get(_STATE_KEY)

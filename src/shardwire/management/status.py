@@ -35,7 +35,7 @@ from shardwire.maintenance.losses.control import find_current_losses
 from shardwire.maintenance.losses.messages import Losses, count_rows
 from shardwire.maintenance.messages import MANIFEST_BYTES
 from shardwire.maintenance.repair import measure_under_replicated_bytes
-from shardwire.maintenance.snapshot import get_snapshot_reader
+from shardwire.maintenance.snapshot import get_snapshot_reader, list_groups
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Empty
 
@@ -62,7 +62,7 @@ async def collect_status_and_losses(
     revision = membership.revision
     _, snapshot, usage = await asyncio.gather(
         membership.refresh(),
-        get_snapshot_reader(context.catalog).read_snapshot(),
+        get_snapshot_reader(context.catalog, list_groups(())).read_snapshot(),
         collect_usage(context),
     )
     members = membership.list_members()
@@ -86,6 +86,10 @@ async def collect_status_and_losses(
         for member in members
     ]
     silent_nodes = {member.node for member in members} - usage.keys()
+    suspect_nodes = {m.node for m in members if missing_bytes.get(m.node) != 0 or not m.is_alive}
+    if suspect_nodes:
+        groups = list_groups(suspect_nodes)
+        snapshot = await get_snapshot_reader(context.catalog, groups).read_snapshot()
     losses, key_digests = await asyncio.gather(
         find_current_losses(context, snapshot, silent_nodes),
         list_deficient_keys(context, snapshot, [member.node for member in members], silent_nodes),

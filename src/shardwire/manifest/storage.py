@@ -6,7 +6,7 @@ travel between nodes.
 
 import hashlib
 import threading
-from collections.abc import Callable, Collection, Iterable, Mapping, MutableMapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, MutableMapping, Sequence
 from functools import partial
 from itertools import accumulate, pairwise
 from typing import TypeVar
@@ -20,7 +20,11 @@ from msgspec.structs import replace
 from shardwire.checksum import compute_checksum
 from shardwire.cluster.domains import map_domains, verify_holder_sets
 from shardwire.cluster.members import Member
-from shardwire.cluster.placement import get_metadata_copy_count, place_copies, subdivide_domains
+from shardwire.cluster.placement import (
+    lacks_manifest_copies,
+    place_copies,
+    subdivide_domains,
+)
 from shardwire.context import WorkerContext
 from shardwire.encoding import Block
 from shardwire.errors import (
@@ -324,15 +328,6 @@ def call_manifest_holders(
     raise DataUnavailableError(
         f"the {shard.row_count} rows in the shard of node {shard.node} are unavailable, because "
         f"no holder returned their manifest ({_format_errors(errors)})"
-    )
-
-
-def lacks_manifest_copies(
-    manifest_holders: Collection[int], extent_holders: Iterable[int], replicas: int
-) -> bool:
-    """A manifest that is on every holder of its extents cannot be lost before they are."""
-    return len(manifest_holders) < get_metadata_copy_count(replicas) and any(
-        node not in manifest_holders for node in extent_holders
     )
 
 

@@ -112,7 +112,10 @@ class NodeMetrics(Collector):
     async def _measure_cluster(self) -> dict[str, int]:
         context = self._context
         status = await collect_status(context)
-        entries = await context.catalog.list_prefixes(_COUNTED_PREFIXES.values(), keys_only=True)
+        key_counts = {
+            name: len([None async for _ in context.catalog.scan_prefix(prefix, keys_only=True)])
+            for name, prefix in _COUNTED_PREFIXES.items()
+        }
         return {
             "cluster_nodes": len(status.nodes),
             "cluster_live_nodes": sum(node.is_alive for node in status.nodes),
@@ -120,7 +123,4 @@ class NodeMetrics(Collector):
             "cluster_under_replicated_bytes": status.under_replicated_bytes,
             "cluster_lost_rows": status.lost_row_count,
             "cluster_unavailable_rows": status.unavailable_row_count,
-        } | {
-            name: sum(entry.key.startswith(prefix) for entry in entries)
-            for name, prefix in _COUNTED_PREFIXES.items()
-        }
+        } | key_counts

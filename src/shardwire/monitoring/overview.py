@@ -80,7 +80,7 @@ class OverviewPage:
         (status, losses), transfers = await asyncio.gather(
             collect_status_and_losses(context), self._list_transfers(caller)
         )
-        snapshot = await get_snapshot_reader(context.catalog).read_snapshot()
+        snapshot = await get_snapshot_reader(context.catalog, None).read_snapshot()
         arrays = await _list_arrays(context, caller, snapshot, losses)
         pins = retained_bytes = None
         if await context.authorizer.is_allowed(caller, "admin", "*"):

@@ -87,6 +87,9 @@ class KeyFilterCache:
         entry.result.set_result(row_filter)
         return row_filter
 
+    def is_empty(self) -> bool:
+        return not (self._entries or self._peak_bytes)
+
     def retain_filters(self, digests: Collection[str]) -> None:
         """Free the filters of all other key sets and intents."""
         with self._lock:

@@ -1,9 +1,15 @@
-"""Decides when to compact. Each node compacts the arrays whose changes it commits."""
+"""Decides when to compact. Each node compacts the arrays whose changes it commits.
+
+The holders of an array audit it, because only they read its record.
+"""
 
 import asyncio
 import logging
 import random
+from collections import defaultdict
 from collections.abc import Collection
+from contextlib import suppress
+from itertools import islice
 
 from cachetools import LRUCache
 
@@ -15,16 +21,23 @@ from shardwire.arrays.layout import MAX_EXTENT_BYTES
 from shardwire.arrays.pins import list_pins
 from shardwire.arrays.tags import get_tag_name
 from shardwire.cluster.periodic import run_periodically
+from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
-from shardwire.errors import ShardwireError
-from shardwire.maintenance.collection import MAX_REVISION_AGE_SECONDS
+from shardwire.errors import DataUnavailableError, ShardwireError
+from shardwire.maintenance.collection import get_collection_loop
 from shardwire.maintenance.compaction import policy
-from shardwire.maintenance.compaction.messages import PLAN_RUNS, PlanRequest, Run
+from shardwire.maintenance.compaction.messages import (
+    AUDIT_ARRAYS,
+    PLAN_RUNS,
+    ArrayList,
+    PlanRequest,
+    Run,
+)
 from shardwire.maintenance.compaction.rounds import CompactionRound, call_manifest_holder
 from shardwire.maintenance.health import needs_repair
-from shardwire.maintenance.snapshot import get_snapshot_reader
+from shardwire.maintenance.snapshot import VersionRecord
 from shardwire.maintenance.tag_usage import find_tagged_extents
-from shardwire.model import Shard, Version
+from shardwire.model import NodeAddress, Shard, Version
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +45,7 @@ ROUND_INTERVAL_SECONDS = 1.0
 AUDIT_INTERVAL_SECONDS = 30.0
 _MAX_ROUND_SHARD_COUNT = 64
 _MAX_CONCURRENT_ARRAYS = 4
+_MAX_AUDITED_ARRAY_COUNT = 1000
 # A pin keeps the extents that compaction replaces, so those may total this share of the array.
 _MAX_PINNED_SHARE = 1 / 64
 # Appends have only just filled this many shards at the end, so that limit does not apply to them.
@@ -41,6 +55,8 @@ _RECENT_SHARD_COUNT = 2
 def start_compaction(context: ControlContext) -> None:
     compactor = _Compactor(context)
     get_commit_queue(context).observers.append(compactor.request_compaction)
+    get_collection_loop(context).observers.append(compactor.add_audited_keys)
+    context.server.register(AUDIT_ARRAYS, lambda request, _: compactor.check_arrays(request))
     interval = AUDIT_INTERVAL_SECONDS * context.config.poll_interval_scale
     context.start_task(run_periodically(compactor.audit_arrays, interval))
 
@@ -52,34 +68,62 @@ class _Compactor:
         # An array has an entry while its task runs. The value requests another round.
         self._requests: dict[str, bool] = {}
         self._arrays: LRUCache[str, _ArrayCompactor] = LRUCache(1024)
-        # The catalog revision at which an audit found no work for this node.
-        self._idle_revision: int | None = None
+        # The keys of this node's versions that may need compaction.
+        self._audited_keys: set[str] = set()
 
     def request_compaction(self, array: str) -> None:
         if array not in self._requests:
             self._context.start_task(self._compact_array(array))
         self._requests[array] = True
 
+    def add_audited_keys(self, keys: Collection[str]) -> None:
+        self._audited_keys.update(keys)
+
     async def audit_arrays(self) -> None:
         """Find the work that a fault, a pin, a lack of memory or an earlier release has left."""
-        context = self._context
-        if await context.catalog.get_revision(MAX_REVISION_AGE_SECONDS) == self._idle_revision:
-            return
-        snapshot = await get_snapshot_reader(context.catalog).read_snapshot()
-        has_work = False
-        for key in snapshot.records.keys() - snapshot.retired_keys:
-            version = snapshot.records[key].version
-            target_bytes = _choose_target_bytes(context, version)
-            ratio = _choose_extent_ratio(version, is_changed=version.array in self._arrays)
-            if (
-                any(policy.needs_compaction(shard, target_bytes, ratio) for shard in version.shards)
-                and choose_commit_node(context, version.array).node == context.config.node
-            ):
-                has_work = True
-                self.request_compaction(version.array)
+        context, collection = self._context, get_collection_loop(self._context)
+        keys_by_node = defaultdict[NodeAddress, dict[str, str]](dict)
+        for key in list(self._audited_keys):
+            record = collection.records.get(key)
+            if record is None or not self._needs_compaction(record.version, is_changed=True):
+                self._audited_keys.discard(key)
+            elif self._is_auditor(record):
+                array = record.version.array
+                keys_by_node[choose_commit_node(context, array)][array] = key
             await asyncio.sleep(0)
-        # A change of the members, and so of the commit nodes, also changes the revision.
-        self._idle_revision = None if has_work else snapshot.revision
+
+        async def ask_commit_node(address: NodeAddress) -> None:
+            keys = dict(islice(keys_by_node[address].items(), _MAX_AUDITED_ARRAY_COUNT))
+            with suppress(DataUnavailableError):
+                reply = await context.rpc.call_control(
+                    address, AUDIT_ARRAYS, ArrayList(list(keys)), timeout=AUDIT_INTERVAL_SECONDS
+                )
+                self._audited_keys.difference_update(keys[n] for n in keys.keys() - reply.names)
+
+        await map_concurrently(ask_commit_node, keys_by_node, _MAX_CONCURRENT_ARRAYS)
+
+    def _is_auditor(self, record: VersionRecord) -> bool:
+        node, is_alive = self._context.config.node, self._context.membership.is_alive
+        commit_node = choose_commit_node(self._context, record.version.array).node
+        if commit_node in record.holders:
+            return commit_node == node
+        return min(filter(is_alive, record.holders), default=None) == node
+
+    async def check_arrays(self, request: ArrayList) -> ArrayList:
+        names = []
+        for name in request.names:
+            version = (await records.load_array(self._context.catalog, name)).version
+            if version and self._needs_compaction(version, is_changed=name in self._arrays):
+                self.request_compaction(name)
+                names.append(name)
+        return ArrayList(names)
+
+    def _needs_compaction(self, version: Version, is_changed: bool) -> bool:
+        if all(shard.is_clean and shard.extent_count <= 1 for shard in version.shards):
+            return False
+        target_bytes = _choose_target_bytes(self._context, version)
+        ratio = _choose_extent_ratio(version, is_changed)
+        return any(policy.needs_compaction(shard, target_bytes, ratio) for shard in version.shards)
 
     async def _compact_array(self, array: str) -> None:
         compactor = self._arrays.setdefault(array, _ArrayCompactor(self._context, array))

@@ -49,6 +49,12 @@ class ReplaceRequest(Struct, frozen=True):
     rewrites: list[RewrittenRun]
 
 
+class ArrayList(Struct, frozen=True):
+    names: list[str]
+
+
+# Asks the arrays' commit node to compact them. The response has those that needed it.
+AUDIT_ARRAYS = Endpoint("compaction.audit_arrays", ArrayList, ArrayList, Access.NODE)
 PLAN_RUNS = Endpoint("compaction.plan_runs", PlanRequest, CompactionPlan, Access.NODE)
 REWRITE_RUNS = Endpoint(
     "compaction.rewrite_runs", RewriteRequest, JobResponse[RewriteResult], Access.NODE

@@ -1,0 +1,1 @@
+"""What each command costs, and how that grows with the numbers of nodes and arrays."""
