@@ -63,6 +63,7 @@ class EtcdBackend:
         for index in reversed(range(_MAX_CONCURRENT_WRITE_COUNT)):
             self._idle_slots.put_nowait(_WriterSlot(f"{get_slot_prefix(writer_name)}{index}"))
         self._reclamation: asyncio.Task[None] | None = None
+        self._compaction_policy = etcd_space.CompactionPolicy()
         # When a write last failed although space had just been reclaimed.
         self._full_time = -math.inf
 
@@ -202,7 +203,7 @@ class EtcdBackend:
         await check_member_versions(self._gateway, self._endpoints)
 
     async def reclaim_space(self) -> None:
-        if await etcd_space.reclaim_space(self._gateway, self._endpoints):
+        if await etcd_space.reclaim_space(self._gateway, self._endpoints, self._compaction_policy):
             # If live records fill the quota, this write raises the alarm again.
             await self._commit_without_slot(Transaction(puts={_SPACE_PROBE_KEY: b""}))
 

@@ -29,6 +29,10 @@ _MAX_FREE_BYTES = 192 << 20
 _MIN_FREE_FRACTION_AT_QUOTA = 0.05
 # Below this size an idle cluster writes nothing to etcd.
 _MIN_COMPACTION_BYTES = 1 << 20
+# A compaction visits every key, and delays requests meanwhile. So a large database waits until it
+# has grown by a share of its size.
+_LARGE_DATABASE_BYTES = 16 << 20
+_MAX_HISTORY_SHARE = 1 / 8
 
 
 class MemberStatus(Struct, rename="camel"):
@@ -45,7 +49,23 @@ class MemberStatus(Struct, rename="camel"):
 decode_status = json.Decoder(MemberStatus, strict=False).decode
 
 
-async def reclaim_space(gateway: EtcdGateway, endpoints: Sequence[str]) -> bool:
+class CompactionPolicy:
+    def __init__(self) -> None:
+        # The least size since this process last compacted.
+        self._live_bytes = 0
+
+    def decide_compaction(self, used_bytes: int) -> bool:
+        self._live_bytes = min(self._live_bytes, used_bytes)
+        is_large = self._live_bytes > _LARGE_DATABASE_BYTES
+        if is_large and used_bytes < (1 + _MAX_HISTORY_SHARE) * self._live_bytes:
+            return False
+        self._live_bytes = used_bytes
+        return used_bytes > _MIN_COMPACTION_BYTES
+
+
+async def reclaim_space(
+    gateway: EtcdGateway, endpoints: Sequence[str], policy: CompactionPolicy
+) -> bool:
     """Compact, and defragment where it pays. Return whether a NOSPACE alarm was cleared."""
 
     async def call_member(endpoint: str, path: str, **fields: object) -> bytes:
@@ -56,7 +76,7 @@ async def reclaim_space(gateway: EtcdGateway, endpoints: Sequence[str]) -> bool:
         return False
     endpoint, status = next(iter(statuses.items()))
     is_full = _NO_SPACE in status.list_alarms()
-    if is_full or status.db_size_in_use > _MIN_COMPACTION_BYTES:
+    if policy.decide_compaction(status.db_size_in_use) or is_full:
         # This fails if nothing was written since the last compaction.
         with suppress(EtcdError):
             revision = status.header.revision
