@@ -59,6 +59,7 @@ NODE_ONLY = [
     "cluster.restore_catalog",
     "cluster.save_checkpoint",
     "cluster.store_commit",
+    "compaction.audit_arrays",
     "compaction.plan_runs",
     "compaction.replace_runs",
     "compaction.rewrite_runs",
