@@ -11,6 +11,10 @@ ColumnSpec = str | tuple[str, str]
 ColumnSpecs = tuple[ColumnSpec, ...]
 
 
+def quote_name(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
+
+
 def list_expressions(columns: Sequence[ColumnSpec] | None) -> list[str]:
     return [column[1] for column in columns or () if not isinstance(column, str)]
 

@@ -167,6 +167,7 @@ AUTHORIZED = [
     "query.fetch_result",
     "query.open_rows",
     "query.select",
+    "query.stage_result",
     "read_audit_log",
     "revoke_access",
     "revoke_credential",

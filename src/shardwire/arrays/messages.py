@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 from shardwire.cluster.members import Member
 from shardwire.column_spec import ColumnSpecs
 from shardwire.limits import MAX_NAME_LENGTH
-from shardwire.model import Extent, Shard, Version
+from shardwire.model import Extent, Ordering, Shard, Version
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.scan.messages import SignedShard
 from shardwire.subset import KeySet, Subset
@@ -193,11 +193,18 @@ class StagedShard(Struct, frozen=True):
     proof: bytes | None = None
 
 
+class OrderingProof(Struct, frozen=True):
+    intent_id: str
+    ordering: Ordering
+
+
 class CommitWriteRequest(MutationRequest, frozen=True):
     ticket: bytes
     shards: Annotated[list[StagedShard], Meta(min_length=1, max_length=MAX_STAGED_SHARD_COUNT)]
     # The ticket's schema, if the rows have added categories to its metadata.
     schema: bytes | None = None
+    # A signed OrderingProof, if a worker has staged `shards`.
+    ordering: bytes | None = None
 
 
 class InlineRows(Struct, frozen=True):

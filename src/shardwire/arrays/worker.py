@@ -52,7 +52,7 @@ class ExtentWriter:
         self._context = context
 
     def put_extent(self, request: messages.PutExtentRequest, call: DataCall) -> StagedExtent:
-        ticket = self._verify_ticket(request.ticket, call.caller)
+        ticket = verify_ticket(self._context, request.ticket, call.caller)
         schema, sizes = deserialize_schema(ticket.schema), request.block_sizes
         if len(sizes) != len(schema) or not 1 <= request.row_count <= layout.MAX_EXTENT_ROWS:
             raise InvalidRequestError(
@@ -63,7 +63,7 @@ class ExtentWriter:
         return _store_extent(self._context, ticket, request, blocks, is_from_user)
 
     def move_extent(self, request: messages.MoveExtentRequest, call: DataCall) -> StagedExtent:
-        ticket = self._verify_ticket(request.ticket, call.caller)
+        ticket = verify_ticket(self._context, request.ticket, call.caller)
         # The copy that a drain makes has the intent, but not the metadata.
         found = self._context.store.describe_objects([request.extent_id])
         if not any(info.intent_id == ticket.intent_id for info in found):
@@ -74,14 +74,14 @@ class ExtentWriter:
         )
 
     def discard_extent(self, request: messages.DiscardExtentRequest, call: DataCall) -> Empty:
-        ticket = self._verify_ticket(request.ticket, call.caller)
+        ticket = verify_ticket(self._context, request.ticket, call.caller)
         if self._is_temporary(ticket, request.extent_id):
             self._context.store.free([request.extent_id], ticket.intent_id)
         return Empty()
 
     def save_shard(self, request: messages.SaveShardRequest, call: DataCall) -> StagedShard:
         context = self._context
-        ticket = self._verify_ticket(request.ticket, call.caller)
+        ticket = verify_ticket(self._context, request.ticket, call.caller)
         context.rpc.suspects.add_reported(request.suspects, context.directory.iterate_addresses())
         if compute_checksum(call.payload) != request.checksum:
             raise CorruptDataError("the list of extent proofs failed its checksum in transit")
@@ -94,13 +94,7 @@ class ExtentWriter:
             request.owner if context.directory.get_member(request.owner) else context.config.node
         )
         proofs = [[context.signer.verify(p, ExtentProof) for p in ps] for ps in signed_proofs]
-        extents = [_combine_proofs(ticket, copies) for copies in proofs]
-        if len({extent.id for extent in extents}) < len(extents):
-            raise InvalidRequestError("a shard lists the same extent more than once")
-        shard = save_manifest(context, ticket.intent_id, owner, extents, ticket.replicas)
-        incarnations = {(p.extent.holders[0], p.incarnation) for copies in proofs for p in copies}
-        proof = messages.ShardProof(ticket.intent_id, shard, sorted(incarnations))
-        return StagedShard(owner, context.signer.sign(proof))
+        return save_staged_shard(context, ticket, owner, proofs)
 
     def check_store(self, request: messages.CheckStoreRequest, call: DataCall) -> Empty:
         store = self._context.store
@@ -111,7 +105,7 @@ class ExtentWriter:
 
     def merge_shards(self, request: messages.MergeShardsRequest, call: DataCall) -> Shard:
         context = self._context
-        ticket = self._verify_ticket(request.ticket, call.caller)
+        ticket = verify_ticket(self._context, request.ticket, call.caller)
         context.rpc.suspects.add_reported(request.suspects, context.directory.iterate_addresses())
         parts: list[Sequence[Extent]] = [load_manifest(context, shard) for shard in request.shards]
         for index, shard in enumerate(request.shards):
@@ -135,15 +129,7 @@ class ExtentWriter:
     def authorize_payload(
         self, request: messages.PutExtentRequest | messages.SaveShardRequest, caller: Caller
     ) -> None:
-        self._verify_ticket(request.ticket, caller)
-
-    def _verify_ticket(self, signed_ticket: bytes, caller: Caller) -> WriteTicket:
-        ticket = self._context.signer.verify(signed_ticket, WriteTicket)
-        if caller.kind is not Access.NODE and caller.name != ticket.holder:
-            raise PermissionDeniedError(f"the write ticket was not issued to {caller.name!r}")
-        if caller.kind is Access.USER:
-            self._context.authorizer.require_user_grant(caller, "write", ticket.array)
-        return ticket
+        verify_ticket(self._context, request.ticket, caller)
 
     def _is_temporary(self, ticket: WriteTicket, extent_id: str) -> bool:
         found = self._context.store.describe_objects([extent_id])
@@ -153,6 +139,28 @@ class ExtentWriter:
     def _open_blocks(self, extent_id: str, resources: ExitStack) -> list[Block]:
         stored = resources.enter_context(self._context.store.open(extent_id))
         return [stored.get_block(index) for index in range(stored.block_count)]
+
+
+def verify_ticket(context: WorkerContext, signed_ticket: bytes, caller: Caller) -> WriteTicket:
+    ticket = context.signer.verify(signed_ticket, WriteTicket)
+    if caller.kind is not Access.NODE and caller.name != ticket.holder:
+        raise PermissionDeniedError(f"the write ticket was not issued to {caller.name!r}")
+    if caller.kind is Access.USER:
+        context.authorizer.require_user_grant(caller, "write", ticket.array)
+    return ticket
+
+
+def save_staged_shard(
+    context: WorkerContext, ticket: WriteTicket, owner: int, proofs: Sequence[Sequence[ExtentProof]]
+) -> StagedShard:
+    """`proofs` has the copies of each extent."""
+    extents = [_combine_proofs(ticket, copies) for copies in proofs]
+    if len({extent.id for extent in extents}) < len(extents):
+        raise InvalidRequestError("a shard lists the same extent more than once")
+    shard = save_manifest(context, ticket.intent_id, owner, extents, ticket.replicas)
+    incarnations = {(p.extent.holders[0], p.incarnation) for copies in proofs for p in copies}
+    proof = messages.ShardProof(ticket.intent_id, shard, sorted(incarnations))
+    return StagedShard(owner, context.signer.sign(proof))
 
 
 def create_uploader(context: WorkerContext, ticket: WriteTicket, timeout: float) -> Uploader:

@@ -31,7 +31,7 @@ from shardwire.errors import (
     PermissionDeniedError,
 )
 from shardwire.limits import MAX_LEASED_RECORDS_PER_USER, check_limit
-from shardwire.model import Version, generate_id
+from shardwire.model import Ordering, Version, generate_id
 from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Caller
 from shardwire.schema import deserialize_schema, serialize_schema, validate_schema
@@ -162,14 +162,16 @@ class WriteService:
             row_count = sum(shard.row_count for shard in staged)
             return Successor(version, {request.intent_id: row_count}, member_revision)
 
+        ordering = _verify_ordering(context, request)
         has_distinct_owners = len({shard.node for shard in staged}) == len(staged)
         version = Version(
             array=ticket.array,
             id=generate_id(),
             schema=ticket.schema,
             replicas=ticket.replicas,
+            ordering=ordering,
             shards=staged
-            if has_distinct_owners
+            if has_distinct_owners or ordering.partition_by
             else await assemble_shards(context, ticket, (), staged),
         )
         return await publish_successor(context, request, build_successor)
@@ -242,6 +244,15 @@ def verify_write_ticket(
     if deserialize_schema(schema) != deserialize_schema(ticket.schema):
         raise InvalidRequestError("a commit may change only the metadata of its schema")
     return replace(ticket, schema=schema)
+
+
+def _verify_ordering(context: ControlContext, request: messages.CommitWriteRequest) -> Ordering:
+    if request.ordering is None:
+        return Ordering()
+    proof = context.signer.verify(request.ordering, messages.OrderingProof)
+    if proof.intent_id != request.intent_id:
+        raise PermissionDeniedError("the ordering belongs to another write")
+    return proof.ordering
 
 
 def _build_exists_error(array: str) -> ArrayExistsError:

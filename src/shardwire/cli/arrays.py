@@ -1,4 +1,4 @@
-"""The `ls`, `describe`, `pin`, `query` and `drop` commands."""
+"""The `ls`, `describe`, `pin`, `query`, `create-array` and `drop` commands."""
 
 import argparse
 import os
@@ -16,6 +16,7 @@ from shardwire.cli.output import (
     print_json,
     print_result,
 )
+from shardwire.cli.transfers import add_order_options
 from shardwire.cli.versions import add_if_version_option, add_version_option
 from shardwire.display import format_sections
 from shardwire.errors import ArrayNotFoundError
@@ -45,9 +46,23 @@ def register_commands(commands: Commands) -> None:
     query.add_argument("sql", help="SELECT statement")
     for parser in (describe, pin, query):
         add_version_option(parser)
+    create = add_command(commands, "create-array", create_array, "publish the result of a query")
+    create.add_argument("name", help="array name")
+    create.add_argument("sql", help="SELECT statement")
+    create.add_argument("--mode", choices=["create", "replace", "append"], default="create")
+    create.add_argument("--replicas", type=int, help="default: 2")
+    add_order_options(create)
     drop = add_command(commands, "drop", drop_array, "remove an array")
     drop.add_argument("name", help="array name")
     add_if_version_option(drop)
+
+
+def create_array(arguments: argparse.Namespace) -> None:
+    options = {n: getattr(arguments, n) for n in ("mode", "replicas", "partition_by", "sort_by")}
+    with open_client(arguments) as client:
+        row_count = client.create_array(arguments.name, arguments.sql, **options)
+    result = {"name": arguments.name, "row_count": row_count}
+    print_result(arguments, result, f"Wrote {row_count:,} rows to {arguments.name}")
 
 
 def list_arrays(arguments: argparse.Namespace) -> None:

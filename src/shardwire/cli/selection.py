@@ -10,6 +10,7 @@ from typing import Any
 
 import shardwire
 from shardwire.cli.command import parse_assignment, parse_names
+from shardwire.column_spec import quote_name
 from shardwire.errors import InvalidRequestError
 
 
@@ -83,7 +84,7 @@ def _parse_computed_column(text: str) -> tuple[str, str]:
 
 
 def _build_expressions(names: list[str], assignments: list[tuple[str, str]]) -> dict[str, str]:
-    pairs = [(name, '"' + name.replace('"', '""') + '"') for name in names]
+    pairs = [(name, quote_name(name)) for name in names]
     pairs += assignments
     counts = Counter(name for name, _ in pairs)
     if duplicates := [name for name, count in counts.items() if count > 1]:

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any, Self
 
 from msgspec.structs import replace
 
+from shardwire.arrays.messages import WriteMode
 from shardwire.client.admin import AdminCommands
 from shardwire.client.arguments import Timeout, convert_argument, require_instance
 from shardwire.client.arrays import ArrayCommands
@@ -18,7 +19,7 @@ from shardwire.client.profile_credentials import ProfileCredentials
 from shardwire.client.profiles import Profile, find_profile, load_profile
 from shardwire.client.query import QueryCommands
 from shardwire.client.session import Session
-from shardwire.client.transfers import TransferCommands
+from shardwire.client.transfers import TransferCommands, convert_order
 from shardwire.client.versions import VersionCommands
 from shardwire.config import parse_address
 from shardwire.rpc.credentials import ClientCredentials
@@ -73,6 +74,29 @@ class Client(
         from shardwire.client.pinning import PinnedVersion
 
         return ArrayDataset(PinnedVersion.open(self, name, version))
+
+    def create_array(
+        self,
+        name: str,
+        sql: str,
+        *,
+        mode: WriteMode = "create",
+        replicas: int | None = None,
+        partition_by: Sequence[str] | None = None,
+        sort_by: Sequence[str | tuple[str, str]] | None = None,
+        timeout: float | None = None,
+    ) -> int:
+        """Atomically publish the result of a SELECT, and return its row count.
+
+        No row passes through the client. `mode` and `replicas` are those of `write`, `partition_by`
+        and `sort_by` those of `pull`, and `timeout` is that of `query`.
+        """
+        check_fork_imports()
+        from shardwire.client.array_creation import ArrayCreation
+
+        sql, order = convert_argument("sql", sql, str), convert_order(partition_by, sort_by)
+        creation = ArrayCreation(self._session, name, sql, mode, replicas, *order)
+        return creation.publish_result(self, self._resolve_timeout(timeout))
 
     def close(self) -> None:
         """Close the pooled connections. Those that unpickled clients share close when idle."""

@@ -13,6 +13,7 @@ from typing import TypeAlias
 
 import pyarrow as pa
 
+from shardwire.column_spec import quote_name
 from shardwire.limits import MAX_FILTER_DEPTH, MAX_FILTER_LENGTH
 from shardwire.schema import is_string_type
 
@@ -126,10 +127,6 @@ def _format_column_test(function: str, field: pa.Field, constants: list[Node]) -
         case _, [pa.Scalar() as value] if function in _STRING_FUNCTIONS and _is_text(data_type):
             return f"{function}({name}, {_format_value(value, data_type)})"
     raise _UnsupportedError
-
-
-def quote_name(name: str) -> str:
-    return '"' + name.replace('"', '""') + '"'
 
 
 def _is_text(data_type: pa.DataType) -> bool:

@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 
 # The cluster enforces the time limit. The client waits this much longer for the error.
 _REPLY_MARGIN_SECONDS = 1.0
-_MAX_RERUN_COUNT = 2
+MAX_RERUN_COUNT = 2
 # On a full node, the compaction after an earlier delete occupies the headroom for a few seconds.
 _HEADROOM_WAIT_SECONDS = 10.0
 
@@ -49,17 +49,12 @@ class QueryCommands:
         _require_text("sql", sql)
         version = convert_version("version", version)
         request = messages.QueryRequest(sql, self._resolve_timeout(timeout), version)
-
-        def run_query() -> messages.ResultReference:
-            call_timeout = request.timeout + _REPLY_MARGIN_SECONDS
-            return self._session.control.call(messages.QUERY, request, timeout=call_timeout)
-
-        for _ in range(_MAX_RERUN_COUNT):
-            reference = run_query()
+        for _ in range(MAX_RERUN_COUNT):
+            reference = run_query(self._session, request)
             # The node can fail while it holds the result, and the result can arrive corrupt.
             with suppress(DataUnavailableError):
                 return fetch_table(self._session.data, reference)
-        return fetch_table(self._session.data, run_query())
+        return fetch_table(self._session.data, run_query(self._session, request))
 
     def update(
         self,
@@ -162,6 +157,11 @@ class QueryCommands:
         return min(
             self._session.timeout if timeout is None else timeout, messages.MAX_TIMEOUT_SECONDS
         )
+
+
+def run_query(session: Session, request: messages.QueryRequest) -> messages.ResultReference:
+    call_timeout = request.timeout + _REPLY_MARGIN_SECONDS
+    return session.control.call(messages.QUERY, request, timeout=call_timeout)
 
 
 def _require_text(parameter: str, value: object) -> None:

@@ -408,6 +408,20 @@ def _build_spec(
     )
 
 
+def convert_order(
+    partition_by: object, sort_by: object
+) -> tuple[tuple[str, ...] | None, messages.SortBy | None]:
+    for name, value in (("partition_by", partition_by), ("sort_by", sort_by)):
+        if isinstance(value, str | Set):
+            raise errors.InvalidRequestError(f"{name} must be a list, not a {type(value).__name__}")
+    if isinstance(sort_by, list | tuple):
+        sort_by = [(key, "ascending") if isinstance(key, str) else key for key in sort_by]
+    return (
+        convert_argument("partition_by", partition_by, tuple[str, ...] | None),
+        convert_argument("sort_by", sort_by, messages.SortBy | None),
+    )
+
+
 def _add_order(
     spec: SliceSpec,
     partition_by: object,
@@ -415,15 +429,11 @@ def _add_order(
     colocate_with: object,
     sort_by: object,
 ) -> SliceSpec:
-    for name, value in (("partition_by", partition_by), ("sort_by", sort_by)):
-        if isinstance(value, str | Set):
-            raise errors.InvalidRequestError(f"{name} must be a list, not a {type(value).__name__}")
-    if isinstance(sort_by, list | tuple):
-        sort_by = [(key, "ascending") if isinstance(key, str) else key for key in sort_by]
+    key_columns, sort_keys = convert_order(partition_by, sort_by)
     return msgspec.structs.replace(
         spec,
-        partition_by=convert_argument("partition_by", partition_by, tuple[str, ...] | None),
+        partition_by=key_columns,
         partition_count=convert_argument("partition_count", partition_count, int | None),
         colocate_with=convert_argument("colocate_with", colocate_with, str | None),
-        sort_by=convert_argument("sort_by", sort_by, messages.SortBy | None),
+        sort_by=sort_keys,
     )

@@ -57,7 +57,7 @@ class OpenWrite:
         self.stager = Stager(session, self.plan, self._schema)
         self._stop_renewal = session.hold_record(self.plan.intent, self.stager.set_members)
 
-    def commit(self, shards: list[StagedShard]) -> None:
+    def commit(self, shards: list[StagedShard], ordering: bytes | None = None) -> None:
         intent, recorded = self.plan.intent, self.recorder.schema
         schema = None if recorded is self._schema else serialize_schema(recorded)
         self._session.commit_intent(
@@ -68,6 +68,7 @@ class OpenWrite:
                 self.plan.ticket,
                 shards,
                 schema,
+                ordering,
                 if_version=self._if_version,
             ),
         )
@@ -120,7 +121,7 @@ def _request_plan(
     return session.control.call(messages.OPEN_WRITE, request)
 
 
-def _check_write(
+def check_write(
     session: Session, name: str, mode: WriteMode, replicas: int | None, if_version: str | None
 ) -> messages.WritePlan:
     """Raise the refusals that do not depend on the data, before a stream is read for its schema."""
@@ -147,10 +148,10 @@ def write_array(
     if_version: str | None,
     range_index: RangeIndexOption,
 ) -> None:
-    plan = None if is_in_memory(data) else _check_write(session, name, mode, replicas, if_version)
+    plan = None if is_in_memory(data) else check_write(session, name, mode, replicas, if_version)
     source = open_source(data, _get_array_schema(plan) if plan else None, range_index)
     if mode == "append" and source.has_inferred_types:
-        plan = plan or _check_write(session, name, mode, replicas, if_version)
+        plan = plan or check_write(session, name, mode, replicas, if_version)
         source = align_types(source, _get_array_schema(plan))
     require_schema(source)
     if mode == "append" and (rows := _encode_inline_rows(source.batches)):
@@ -227,7 +228,7 @@ def write_shards(
     is_table = isinstance(shards, Mapping) or hasattr(shards, "__arrow_c_stream__")
     if is_table or not isinstance(shards, Iterable):
         raise InvalidRequestError("shards must be a list with one table or stream for each node")
-    plan = _check_write(session, name, mode, replicas, if_version)
+    plan = check_write(session, name, mode, replicas, if_version)
     shard_count = len(shards) if isinstance(shards, Sized) else len(plan.members)
     _list_shard_owners(plan, shard_count)
     array_schema = _get_array_schema(plan)

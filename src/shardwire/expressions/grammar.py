@@ -24,7 +24,7 @@ from shardwire.expressions.signatures import (
     build_time_part,
     split_interval,
 )
-from shardwire.expressions.tokens import RESERVED_WORDS, TokenReader, TokenType
+from shardwire.expressions.tokens import RESERVED_WORDS, Token, TokenReader, TokenType
 from shardwire.limits import MAX_FILTER_DEPTH, check_limit
 
 
@@ -97,6 +97,7 @@ _TYPE_NAMES = {
 _DEFAULT_DECIMAL_PARAMETERS = ("18", "3")
 _INTERVAL_UNITS = frozenset({*DuckDB.VALID_INTERVAL_UNITS, "WEEKS"})
 _UNIT_TOKEN_TYPES = (TokenType.WORD, TokenType.STRING, TokenType.QUOTED_NAME)
+SPAN_KEY = "span"
 _NAME_PART_KEYS = ("this", "table", "db", "catalog")
 
 
@@ -242,7 +243,13 @@ class ExpressionParser(TokenReader):
         parts = [self.parse_identifier()]
         while len(parts) < len(_NAME_PART_KEYS) and self.match_keywords("."):
             parts.append(self.parse_identifier(allows_reserved=True))
-        return exp.Column(**dict(zip(_NAME_PART_KEYS, reversed(parts), strict=False)))
+        column = exp.Column(**dict(zip(_NAME_PART_KEYS, reversed(parts), strict=False)))
+        return self.record_span(column, token)
+
+    def record_span(self, node: exp.Expr, first_token: Token) -> exp.Expr:
+        """Note the characters that `node`, which has just been parsed, has in the text."""
+        node.meta[SPAN_KEY] = first_token.start, self.peek_token(-1).stop
+        return node
 
     @contextmanager
     def _enter_parentheses(self) -> Iterator[None]:

@@ -22,4 +22,8 @@ def fetch_table(client: DataClient, reference: ResultReference) -> pa.Table:
             raise CorruptDataError(
                 f"a query result from node {reference.holder.node} failed its checksum in transit"
             )
+    return read_table(data)
+
+
+def read_table(data: bytes | memoryview) -> pa.Table:
     return pa.ipc.open_stream(pa.py_buffer(data), options=_READ_OPTIONS).read_all()

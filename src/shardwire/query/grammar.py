@@ -32,7 +32,7 @@ class SelectParser(ExpressionParser):
         select = exp.Select(expressions=outputs, from_=exp.From(this=self._parse_table()))
         select.set("distinct", exp.Distinct() if is_distinct else None)
         if self.match_keywords("WHERE"):
-            select.set("where", exp.Where(this=self.parse_expression()))
+            select.set("where", exp.Where(this=self._parse_with_span()))
         if self.match_keywords("GROUP", "BY"):
             is_all = self.match_keywords("ALL")
             keys = [] if is_all else self.parse_list(self.parse_expression)
@@ -46,6 +46,10 @@ class SelectParser(ExpressionParser):
                 select.set(key, build_clause(expression=self.parse_expression()))
         return select
 
+    def _parse_with_span(self) -> exp.Expr:
+        first_token = self.peek_token()
+        return self.record_span(self.parse_expression(), first_token)
+
     def _parse_output(self) -> exp.Expr:
         if self.match_keywords("*"):
             return exp.Star()
@@ -53,7 +57,7 @@ class SelectParser(ExpressionParser):
             table = self.parse_identifier()
             self.match_keywords(".", "*")
             return exp.Column(this=exp.Star(), table=table)
-        output, alias = self.parse_expression(), self._match_alias()
+        output, alias = self._parse_with_span(), self._match_alias()
         return exp.Alias(this=output, alias=alias) if alias else output
 
     def _parse_table(self) -> exp.Table:

@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from shardwire.arrays.messages import (
+    MAX_STAGED_SHARD_COUNT,
     MUTATION_ACCESS,
     Identifier,
     MutationRequest,
@@ -18,6 +19,7 @@ from shardwire.limits import MAX_COLUMN_COUNT
 from shardwire.model import Extent, NodeAddress, Shard, Version
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.scan.messages import BatchReport, ExtentBatch
+from shardwire.transfer.messages import SortBy
 
 MAX_TIMEOUT_SECONDS = 3600.0
 Timeout = Annotated[float, Meta(gt=0, le=MAX_TIMEOUT_SECONDS)]
@@ -27,11 +29,31 @@ class QueryRequest(Struct, frozen=True):
     sql: str
     timeout: Timeout = 60.0
     version_name: VersionName | None = None
+    # The worker holds the result whatever its size, for a StageResultRequest.
+    holds_result: bool = False
+
+
+class StageResultRequest(Struct, frozen=True):
+    result_id: str
+    # These three are from the WritePlan.
+    ticket: bytes
+    owners: Annotated[list[int], Meta(min_length=1, max_length=MAX_STAGED_SHARD_COUNT)]
+    min_shard_bytes: int
+    partition_by: tuple[str, ...] | None
+    sort_by: SortBy | None
+
+
+class StagedResult(Struct, frozen=True):
+    shards: list[StagedShard]
+    # A signed OrderingProof.
+    ordering: bytes
+    row_count: int
 
 
 class ResultReference(Struct, frozen=True):
     """A table as an Arrow IPC stream: inline if it is small, or else held by a worker."""
 
+    # With `holds_result`, only the serialized schema.
     data: bytes = b""
     holder: NodeAddress | None = None
     result_id: str = ""
@@ -326,5 +348,6 @@ MUTATE_EXTENTS = Endpoint(
 DERIVE_EXTENT = Endpoint(
     "query.derive_extent", DeriveExtentsRequest, DeriveExtentsResponse, Access.NODE
 )
+STAGE_RESULT = Endpoint("query.stage_result", StageResultRequest, StagedResult, Access.USER)
 FETCH_RESULT = Endpoint("query.fetch_result", FetchResultRequest, Empty, Access.USER | Access.NODE)
 CANCEL_SCAN = Endpoint("query.cancel_scan", CancelScanRequest, Empty, Access.NODE)

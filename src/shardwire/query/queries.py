@@ -64,6 +64,7 @@ class QueryService:
         query = _Query(
             self,
             QueryJob(scatter.scan_id, version.array, sql, version.schema, request.query.timeout),
+            request.query.holds_result,
         )
         return query.coordinate_shards(scatter, Caller(Access.USER, request.user, request.user_id))
 
@@ -103,7 +104,8 @@ class QueryService:
 
 
 class _Query:
-    def __init__(self, service: QueryService, job: QueryJob) -> None:
+    def __init__(self, service: QueryService, job: QueryJob, holds_result: bool = False) -> None:
+        self._holds_result = holds_result
         self.plan = compile_query(job.sql, job.schema)
         self._service = service
         self._context = service.context
@@ -270,7 +272,9 @@ class _Query:
         scan = self._get_scan()
 
         def publish_table() -> ResultReference:
-            reference = results.publish_table(build_table(), self._job.array, reader, scan_id)
+            reference = results.publish_table(
+                build_table(), self._job.array, reader, scan_id, self._holds_result
+            )
             if reference.holder is not None:
                 # A cancellation during build_table did not find this result.
                 if scan_id is not None and scan.job.is_cancelled:

@@ -19,6 +19,7 @@ from shardwire.model import generate_id
 from shardwire.query.messages import ResultReference
 from shardwire.query.plan import QueryPlan
 from shardwire.rpc.endpoint import Caller
+from shardwire.schema import serialize_schema
 
 _MIN_QUERY_BYTES = 16 << 20
 _MAX_QUERY_BYTES = 1 << 30
@@ -135,12 +136,12 @@ class ResultStore:
         self._results: dict[str, _HeldResult] = {}
 
     def publish_table(
-        self, table: pa.Table, array: str, reader: Caller, scan_id: str | None
+        self, table: pa.Table, array: str, reader: Caller, scan_id: str | None, is_held: bool
     ) -> ResultReference:
         # A growing stream would take up to three times the result's size.
         _write_table(table, counter := pa.MockOutputStream())
         result_id = generate_id()
-        if counter.size() > _MAX_INLINE_BYTES:
+        if counter.size() > _MAX_INLINE_BYTES or is_held:
             self._memory.set_usage(result_id, result_id, counter.size())
         try:
             data = pa.allocate_buffer(counter.size())
@@ -148,11 +149,12 @@ class ResultStore:
         except Exception:
             self._memory.release_usage(result_id)
             raise
-        if data.size <= _MAX_INLINE_BYTES:
+        if data.size <= _MAX_INLINE_BYTES and not is_held:
             return ResultReference(data.to_pybytes())
         self._results[result_id] = _HeldResult(data, scan_id, reader, array)
         checksum = compute_checksum(memoryview(data))
-        return ResultReference(holder=self._address, result_id=result_id, checksum=checksum)
+        schema = serialize_schema(table.schema) if is_held else b""
+        return ResultReference(schema, self._address, result_id, checksum)
 
     def get_result(self, result_id: str, caller: Caller) -> tuple[str, memoryview]:
         """Return the name of the queried array, and the result."""

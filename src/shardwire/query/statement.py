@@ -7,8 +7,10 @@ from typing import cast
 import pyarrow as pa
 from sqlglot import exp
 
+from shardwire.column_spec import quote_name
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions.columns import ColumnResolver
+from shardwire.expressions.grammar import SPAN_KEY
 from shardwire.expressions.parsing import (
     format_sql,
     parse_sql,
@@ -16,6 +18,8 @@ from shardwire.expressions.parsing import (
 )
 from shardwire.limits import MAX_COLUMN_COUNT, MAX_QUERY_LENGTH, check_limit
 from shardwire.query.grammar import SelectParser
+
+_TEXT_KEY = "text"
 
 
 @dataclass(frozen=True)
@@ -58,9 +62,17 @@ def get_array_name(select: exp.Select) -> str:
     return ".".join(part.name for part in select.args["from_"].this.parts)
 
 
-def resolve_statement(select: exp.Select, schema: pa.Schema) -> Statement:
-    """Resolve the names in `select`, which is modified, against the schema of its array."""
-    scope = _Scope(select, schema)
+def get_source_text(node: exp.Expr) -> str:
+    """Return an output or the filter as the user wrote it, without aliases and qualifiers."""
+    return quote_name(node.name) if isinstance(node, exp.Column) else str(node.meta[_TEXT_KEY])
+
+
+def resolve_statement(select: exp.Select, schema: pa.Schema, sql: str = "") -> Statement:
+    """Resolve the names in `select`, which is modified, against the schema of its array.
+
+    `sql`, from which `select` was parsed, enables get_source_text.
+    """
+    scope = _Scope(select, schema, sql)
     clauses = select.args
     where = scope.resolve_names(clauses["where"].this) if clauses.get("where") else None
     keys = scope.resolve_group_keys(clauses["group"]) if clauses.get("group") else []
@@ -87,7 +99,8 @@ def resolve_statement(select: exp.Select, schema: pa.Schema) -> Statement:
 class _Scope:
     """The array's columns and the select list, to which the other clauses can refer."""
 
-    def __init__(self, select: exp.Select, schema: pa.Schema) -> None:
+    def __init__(self, select: exp.Select, schema: pa.Schema, sql: str) -> None:
+        self._sql = sql
         self._schema = schema
         self._resolver = ColumnResolver(schema)
         self._qualifier = select.args["from_"].this.alias_or_name
@@ -108,13 +121,30 @@ class _Scope:
         self, root: exp.Expr, prefers_alias: Callable[[exp.Expr], bool] = lambda _: False
     ) -> exp.Expr:
         """Resolve each name to a column or an alias. `prefers_alias` decides if it is both."""
-        root = root.unnest()
+        span, root, replacements = root.meta.get(SPAN_KEY), root.unnest(), []
         for column in list(root.find_all(exp.Column)):
             resolved = self._resolve_column(column, prefers_alias)
             if column is root:
                 return resolved
             column.replace(resolved)
+            replacements.append((column, resolved))
+        if self._sql and span:
+            root.meta[_TEXT_KEY] = self._substitute_names(span, replacements)
         return root
+
+    def _substitute_names(
+        self, span: tuple[int, int], replacements: list[tuple[exp.Column, exp.Expr]]
+    ) -> str:
+        texts = {
+            column.meta[SPAN_KEY]: f"({get_source_text(resolved)})"
+            for column, resolved in replacements
+            if SPAN_KEY in column.meta and column != resolved
+        }
+        pieces, (offset, end) = [], span
+        for (start, stop), text in sorted(texts.items()):
+            pieces += [self._sql[offset:start], text]
+            offset = stop
+        return "".join([*pieces, self._sql[offset:end]])
 
     def resolve_group_keys(self, group: exp.Group) -> list[exp.Expr]:
         if group.args.get("all"):

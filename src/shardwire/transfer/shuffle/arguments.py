@@ -1,5 +1,7 @@
 """Checks `partition_by`, `partition_count`, `colocate_with` and `sort_by`, and resolves them."""
 
+from typing import Protocol
+
 from shardwire.arrays.access import authorize_array, load_current_version
 from shardwire.arrays.ordering import get_partitioning
 from shardwire.arrays.records import load_array
@@ -9,16 +11,32 @@ from shardwire.limits import MAX_PARTITION_COUNT, check_limit
 from shardwire.reordering import RowOrder, resolve_partition_by, resolve_sort_by
 from shardwire.rpc.endpoint import Caller
 from shardwire.schema import deserialize_schema
-from shardwire.transfer.messages import PinRequest, SliceSpec
+from shardwire.transfer.messages import SliceSpec, SortBy
 from shardwire.transfer.shuffle.messages import Partitioning
 
 _PARTITIONS_PER_NODE = 4
 
 
-def check_arguments(spec: SliceSpec) -> None:
+class OrderArguments(Protocol):
+    @property
+    def partition_by(self) -> tuple[str, ...] | None: ...
+
+    @property
+    def sort_by(self) -> SortBy | None: ...
+
+
+def choose_partition_count(node_count: int) -> int:
+    return min(_PARTITIONS_PER_NODE * node_count, MAX_PARTITION_COUNT)
+
+
+def check_order_arguments(arguments: OrderArguments) -> None:
     for name in ("partition_by", "sort_by"):
-        if getattr(spec, name) == ():
+        if getattr(arguments, name) == ():
             raise InvalidRequestError(f"{name} must name at least one column")
+
+
+def check_arguments(spec: SliceSpec) -> None:
+    check_order_arguments(spec)
     for name in ("partition_count", "colocate_with"):
         if getattr(spec, name) is not None and spec.partition_by is None:
             raise InvalidRequestError(f"{name} needs partition_by")
@@ -29,7 +47,7 @@ def check_arguments(spec: SliceSpec) -> None:
 
 
 def resolve_order(
-    serialized_schema: bytes, request: SliceSpec | PinRequest, partition_count: int = 1
+    serialized_schema: bytes, request: OrderArguments, partition_count: int = 1
 ) -> RowOrder:
     """Raise InvalidRequestError unless the request's keys are usable columns of the schema."""
     schema, names, sort_by = (
@@ -70,5 +88,5 @@ async def resolve_partitioning(
     found = get_partitioning(version) if version else None
     if found and spec.partition_count in (None, len(found[1])):
         return Partitioning(len(found[1]), tuple(found[1]), may_reassign=True)
-    default_count = _PARTITIONS_PER_NODE * len(context.membership.list_members())
-    return Partitioning(spec.partition_count or min(default_count, MAX_PARTITION_COUNT))
+    default_count = choose_partition_count(len(context.membership.list_members()))
+    return Partitioning(spec.partition_count or default_count)

@@ -117,22 +117,11 @@ class ShufflePlanner:
         return list(zip(self._members, map(range, cuts, cuts[1:]), strict=True))
 
     def _assign_partitions(self, fixed_owners: Sequence[int]) -> list[tuple[int, range]]:
-        """The largest partition goes to the least loaded node. Empty ones even out the counts."""
         counts = (len([*group]) for _, group in groupby(self._sample.buckets.partitions))
         ranges = [range(*bounds) for bounds in pairwise([0, *accumulate(counts)])]
         sizes = [self._row_counts[each.start : each.stop].sum() for each in ranges]
-        weights = self._weights
-        owners = {i: node for i, node in enumerate(fixed_owners) if node in self._usable_nodes}
-        loads, partition_counts = defaultdict[int, float](float), Counter[int]()
-        for index in sorted(range(len(ranges)), key=lambda i: (i not in owners, -sizes[i])):
-            if index not in owners:
-                totals: Mapping[int, float] = loads if sizes[index] else partition_counts
-                owners[index] = min(
-                    weights, key=lambda node: (totals[node] + (sizes[index] or 1)) / weights[node]
-                )
-            loads[owners[index]] += sizes[index]
-            partition_counts[owners[index]] += 1
-        return [(owners[index], buckets) for index, buckets in enumerate(ranges)]
+        fixed = {i: node for i, node in enumerate(fixed_owners) if node in self._usable_nodes}
+        return list(zip(assign_partitions(sizes, self._weights, fixed), ranges, strict=True))
 
     def _build_part(self, node: int, buckets: range) -> Part:
         """Each node gets about SCATTER_WIDTH stripes, so that all others share its copies."""
@@ -185,6 +174,26 @@ class ShufflePlanner:
         task_bytes = self._plan.get_budget_bytes(task_count=bool(split_bytes or output_bytes))
         working_bytes = task_bytes + max(0, split_bytes - output_bytes)
         return replace(part, is_staged=True, working_bytes=working_bytes)
+
+
+def assign_partitions(
+    sizes: Sequence[float], weights: Mapping[int, float], fixed_owners: Mapping[int, int]
+) -> list[int]:
+    """The largest partition goes to the least loaded node. Empty ones even out the counts."""
+    owners, loads, partition_counts = (
+        {**fixed_owners},
+        defaultdict[int, float](float),
+        Counter[int](),
+    )
+    for index in sorted(range(len(sizes)), key=lambda i: (i not in owners, -sizes[i])):
+        if index not in owners:
+            totals: Mapping[int, float] = loads if sizes[index] else partition_counts
+            owners[index] = min(
+                weights, key=lambda node: (totals[node] + (sizes[index] or 1)) / weights[node]
+            )
+        loads[owners[index]] += sizes[index]
+        partition_counts[owners[index]] += 1
+    return [owners[index] for index in range(len(sizes))]
 
 
 def _pad(sizes: NDArray[np.float64]) -> int:

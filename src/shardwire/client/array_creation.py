@@ -1,0 +1,119 @@
+"""Publishes a query's result by a pull from the own cluster, or else by a write from a worker."""
+
+from __future__ import annotations
+
+from contextlib import suppress
+from typing import TYPE_CHECKING
+
+from shardwire.client.query import MAX_RERUN_COUNT, run_query
+from shardwire.client.writing import check_write, open_write
+from shardwire.errors import (
+    DataUnavailableError,
+    EvaluationError,
+    InvalidRequestError,
+    ShardwireError,
+    TransferFailedError,
+)
+from shardwire.query import messages
+from shardwire.query.row_queries import compile_row_query
+from shardwire.query.statement import get_array_name, parse_select
+from shardwire.schema import deserialize_schema
+
+if TYPE_CHECKING:
+    from shardwire.arrays.messages import WriteMode
+    from shardwire.client.client import Client
+    from shardwire.client.session import Session
+    from shardwire.transfer.messages import SortBy
+
+# Longer than a worker tries to store one extent.
+_INACTIVITY_TIMEOUT_SECONDS = 30.0
+
+
+class ArrayCreation:
+    def __init__(
+        self,
+        session: Session,
+        name: str,
+        sql: str,
+        mode: WriteMode,
+        replicas: int | None,
+        partition_by: tuple[str, ...] | None,
+        sort_by: SortBy | None,
+    ) -> None:
+        if mode == "append" and (partition_by or sort_by):
+            raise InvalidRequestError("mode='append' cannot have partition_by or sort_by")
+        self._session = session
+        self._name = name
+        self._sql = sql
+        self._mode = mode
+        self._replicas = replicas
+        self._partition_by = partition_by
+        self._sort_by = sort_by
+
+    def publish_result(self, client: Client, timeout: float) -> int:
+        array = get_array_name(parse_select(self._sql))
+        check_write(self._session, self._name, self._mode, self._replicas, None)
+        # The query is resolved against the schema of the version that it reads.
+        with client.pin_version(array) as source:
+            query = compile_row_query(self._sql, source.schema)
+            if query is None or self._mode == "append":
+                request = messages.QueryRequest(self._sql, timeout, source.version, True)
+                return self._write_result(request, MAX_RERUN_COUNT)
+            # The order of the query decides the ties of `sort_by`.
+            sort_by = list[tuple[str, str]](self._sort_by or ())
+            sort_by += [key for key in query.sort_by if key[0] not in dict(sort_by)]
+            transfer = client.pull(
+                client.cluster,
+                array,
+                name=self._name,
+                columns=query.columns,
+                where=query.where,
+                limit=query.limit,
+                version=source.version,
+                partition_by=self._partition_by,
+                sort_by=sort_by or self._sort_by,
+                replicas=self._replicas,
+                replace=self._mode == "replace",
+            )
+        try:
+            # Like a write, return only with all copies.
+            return transfer.wait(replicated=True).row_count
+        except TransferFailedError as error:
+            if transfer.last_status.error_type == EvaluationError.__name__:
+                raise EvaluationError(str(error)) from None
+            raise
+        except KeyboardInterrupt:
+            with suppress(ShardwireError):
+                transfer.cancel()
+            raise
+
+    def _write_result(self, query: messages.QueryRequest, rerun_count: int) -> int:
+        session = self._session
+        reference = run_query(session, query)
+        assert reference.holder is not None
+        schema = deserialize_schema(reference.data)
+        with open_write(session, self._name, schema, self._mode, self._replicas, None) as write:
+            plan = write.plan
+            request = messages.StageResultRequest(
+                reference.result_id,
+                plan.ticket,
+                plan.owners,
+                plan.min_shard_bytes,
+                self._partition_by,
+                self._sort_by,
+            )
+            try:
+                staged, _ = session.data.call(
+                    reference.holder,
+                    messages.STAGE_RESULT,
+                    request,
+                    timeout=_INACTIVITY_TIMEOUT_SECONDS,
+                )
+            except DataUnavailableError:
+                # The node can fail while it holds the result.
+                if not rerun_count:
+                    raise
+            else:
+                write.commit(staged.shards, staged.ordering)
+                return staged.row_count
+        return self._write_result(query, rerun_count - 1)
