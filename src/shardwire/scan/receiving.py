@@ -114,7 +114,7 @@ def fetch_chunks(
         if report.byte_count or not (report.chunks or report.demand):
             handle.record_bytes(report.byte_count)
         if link is not None:
-            _update_link(link, report, request.options.compression.is_adaptive)
+            update_link(link, report, request.options.compression.is_adaptive)
         for chunk in report.chunks:
             if landing is not None and not chunk.is_private:
                 landing.assign_allocation(chunk)
@@ -163,7 +163,7 @@ def probe_link(client: DataClient, address: NodeAddress, link: Link, ticket: byt
         link.record_probe(rate)
 
 
-def _update_link(link: Link, report: Report, is_adaptive: bool) -> None:
+def update_link(link: Link, report: Report, is_adaptive: bool) -> None:
     if report.timed_bytes and report.timed_seconds:
         link.record_payload(report.timed_bytes, report.timed_seconds, time.monotonic())
     if is_adaptive and report.chunks and report.chunks[-1].sample.wire_bytes >= MIN_TIMED_BYTES:

@@ -6,6 +6,7 @@ from shardwire.maintenance.messages import JobResponse
 from shardwire.model import NodeAddress
 from shardwire.reordering import Buckets, RowOrder
 from shardwire.rpc.endpoint import Access, Endpoint
+from shardwire.scan.chunks import ChunkOptions, ObjectRequest
 from shardwire.scan.messages import SignedShard
 
 # Every node has this much working memory beside its store's budget.
@@ -79,8 +80,11 @@ class FragmentRequest(Struct, frozen=True, array_like=True):
     intent_id: str
     starts: tuple[int, ...]
     bucket: int
-    # Set after a fragment has failed its checksum, so that its holder finds and drops it.
-    verifies: bool
+    options: ChunkOptions
+
+    def describe_object(self) -> ObjectRequest:
+        """Return what the checksum of the stream's chunk covers."""
+        return ObjectRequest((f"{self.intent_id}/{self.bucket}/{self.starts}",), self.options)
 
 
 class FragmentListing(Struct, frozen=True, array_like=True):
@@ -88,8 +92,7 @@ class FragmentListing(Struct, frozen=True, array_like=True):
 
     # For each fragment, the slice rank at which its batch begins.
     first_ranks: list[int]
-    # The int64 entries of a BlockTable.
-    entries: bytes
+    core_count: int
 
 
 SAMPLE_SLICE = Endpoint("sample_slice", SliceSampleRequest, JobResponse[SliceSample], Access.NODE)

@@ -10,10 +10,10 @@ import numpy as np
 
 from shardwire.bulk.channel import Callback
 from shardwire.context import WorkerContext
-from shardwire.encoding import CHECKSUM, SIZE, BlockTable, verify_blocks
+from shardwire.encoding import CHECKSUM, SIZE, BlockTable
 from shardwire.encoding.jit import Words, Words2D, Words3D
 from shardwire.encoding.tables import ENTRY_WORDS
-from shardwire.errors import CorruptDataError, DataUnavailableError
+from shardwire.errors import DataUnavailableError
 from shardwire.model import Extent
 from shardwire.reordering import split_rows
 from shardwire.schema import deserialize_schema
@@ -172,14 +172,7 @@ class StagedRows:
                 first_ranks += [batch.start] * (last - first)
                 object_ids += [batch.object_id] * (last - first)
         entries = np.concatenate(tables or [np.zeros((0, 0, ENTRY_WORDS), np.int64)])
-        fragments = Fragments(first_ranks, object_ids, BlockTable(self._store.memory, entries))
-        try:
-            if request.verifies:
-                verify_blocks(fragments.table)
-        except CorruptDataError:
-            self._store.report_corruption(object_ids)
-            raise
-        return fragments
+        return Fragments(first_ranks, object_ids, BlockTable(self._store.memory, entries))
 
     def _list_batches(self, starts: Iterable[int]) -> list[Batch]:
         stripes = self.stripes

@@ -6,7 +6,7 @@ assignment and a restart need no code of their own. The ledger's lock guards all
 
 import asyncio
 import time
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import Executor, Future
 from contextlib import suppress
@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from shardwire.context import WorkerContext
 from shardwire.encoding import CHECKSUM, list_blocks
-from shardwire.errors import CorruptDataError, DataUnavailableError, ShardwireError
+from shardwire.errors import DataUnavailableError, ShardwireError
 from shardwire.maintenance.jobs import register_job
 from shardwire.model import Extent, generate_id
 from shardwire.rpc.data_client import CallHandle
@@ -29,7 +29,7 @@ from shardwire.store.objects import Allocation
 from shardwire.transfer.receiver.assigned_work import AssignedWork
 from shardwire.transfer.receiver.ledger import LedgerEntry
 from shardwire.transfer.receiver.messages import Assignment, ReceiverStatus, ShuffleTasks, Stripe
-from shardwire.transfer.shuffle.exchange import build_bucket, serve_fragments
+from shardwire.transfer.shuffle.exchange import Exchange, serve_fragments
 from shardwire.transfer.shuffle.messages import (
     FETCH_FRAGMENTS,
     MEASURE_BUCKETS,
@@ -60,11 +60,13 @@ class ShuffleWork(AssignedWork):
         self.ledger.report_completion = self._handle_completion
         self._context = context
         self._executor = executor
+        link = pool.get_link(context.config.cluster)
+        self._exchange = Exchange(context, self.staged, self.reception.intent_id, link)
         self._queue = deque[_Task]()
         self._running: dict[int, CallHandle] = {}
         self._completion: Future[None] = Future()
-        # Whether a task has failed since one last succeeded, and whether one has found corruption.
-        self._has_failed = self._verifies = False
+        # Whether a task has failed since one last succeeded.
+        self._has_failed = False
 
     @property
     def _assignment(self) -> Assignment:
@@ -73,6 +75,8 @@ class ShuffleWork(AssignedWork):
     def update_jobs(self, assignment: Assignment) -> None:
         with self.ledger.lock:
             self._replace_assignment(assignment)
+            if assignment.source is not None:
+                self._exchange.source_link = self.reception.pool.get_link(assignment.source.cluster)
             self.staged.discard_corrupt_stripes()
             self._completion = Future()
             super().update_jobs(assignment)
@@ -185,7 +189,6 @@ class ShuffleWork(AssignedWork):
             if handle.is_aborted:
                 return self._queue_tasks()
             self._has_failed = error is not None
-            self._verifies |= isinstance(error, CorruptDataError)
             with reception.pool.lock:
                 if error is None:
                     reception.record_seal()
@@ -244,19 +247,8 @@ class ShuffleWork(AssignedWork):
     def _sort_bucket(
         self, tasks: ShuffleTasks, stripe: Stripe, bucket: int, handle: CallHandle
     ) -> None:
-        starts = defaultdict[int, list[int]](list)
-        for start, node in tasks.staged_nodes.items():
-            starts[node].append(start)
-        # Each bucket begins with another node, so that no sender gets all requests at once.
-        nodes = sorted(starts)[(first := bucket % len(starts)) :] + sorted(starts)[:first]
-        requests = {
-            node: FragmentRequest(
-                self.reception.intent_id, (*starts[node],), bucket, self._verifies
-            )
-            for node in nodes
-        }
         with LazyAllocation(self._context.store, self.reception.intent_id) as target:
-            entries = build_bucket(self._context, self.staged, tasks, requests, handle, target)
+            entries = self._exchange.build_bucket(tasks, bucket, handle, target)
             with self.ledger.lock:
                 if stripe.start in self._assignment.pulls:
                     self._seal_extents(stripe, target.allocation, entries)
