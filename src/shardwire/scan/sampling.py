@@ -34,6 +34,7 @@ from shardwire.scan.projection import compile_projection
 from shardwire.scan.selection import Selection
 
 MAX_SAMPLE_ROW_COUNT = 1 << 18
+_MAX_SAMPLE_BYTES = 56 << 20
 
 
 class SampleRequest(Struct, frozen=True):
@@ -125,7 +126,7 @@ async def sample_shard(
             response = await engine.peers.call_node(node, SAMPLE_EXTENTS, message)
 
         async def accept_parts() -> None:
-            parts.extend(response.parts)
+            _add_parts(parts, response.parts)
             summaries.append(response.summary)
 
         return BatchResult(response.report, accept_parts)
@@ -144,18 +145,24 @@ async def sample_extents(
 ) -> SampleExtentsResponse:
     bounds = dict(zip(request.batch.first_rows, request.bounds, strict=True))
     stride, indices = request.shard_request.stride, request.shard_request.column_indices
-    scan, parts, summaries = engine.get_scan(selection.job, False), [], []
+    scan, parts, summaries = engine.get_scan(selection.job, False), list[SamplePart](), []
 
     def sample_rows(extents: ExtentBatch) -> None:
         arguments = [bounds[row] for row in extents.first_rows], stride, indices
         with selection.lease_extents(extents) as lease:
             part, summary = scan.select_runner(extents)(_sample_lease, lease, *arguments)
-        parts.append(part)
+        _add_parts(parts, [part])
         summaries.append(summary)
 
     await selection.wait_for_filter()
     report = await scan.run_batch(request.batch, sample_rows)
     return SampleExtentsResponse(report, parts, merge_summaries(summaries))
+
+
+def _add_parts(parts: list[SamplePart], added: list[SamplePart]) -> None:
+    parts += added
+    byte_count = sum(len(block) for part in parts for block in part.blocks)
+    check_limit("byte count of a sample of the keys", byte_count, _MAX_SAMPLE_BYTES)
 
 
 def _sample_lease(
