@@ -49,17 +49,16 @@ def load_events(client, directory, row_count):
 
 def aggregate_duckdb(source, low, high):
     condition = f"channel >= {low} AND channel < {high}"
-    relation = duckdb.from_arrow(source()) if callable(source) else duckdb.read_parquet(source)
+    relation = duckdb.read_parquet(source) if isinstance(source, str) else duckdb.from_arrow(source)
     return relation.filter(condition).aggregate("site, sum(value)").to_arrow_table()
 
 
-def aggregate_polars(open_frame, low, high):
-    frame = open_frame().filter(pl.col("channel") >= low, pl.col("channel") < high)
+def aggregate_polars(frame, low, high):
+    frame = frame.filter(pl.col("channel") >= low, pl.col("channel") < high)
     return frame.group_by("site").agg(pl.col("value").sum()).collect().to_arrow()
 
 
-def aggregate_dask(open_frame, low, high):
-    frame = open_frame()
+def aggregate_dask(frame, low, high):
     frame = frame[(frame["channel"] >= low) & (frame["channel"] < high)]
     return pa.table(frame.groupby("site")["value"].sum().compute().reset_index())
 
@@ -85,20 +84,20 @@ def list_cases(client, directory):
     """Return each case's two functions of a filter's bounds, and the check of their results."""
     pattern, shard = f"{directory}/*.parquet", client.describe("events").shards[0]
     shard_paths = [path for path in sorted(directory.iterdir()) if int(path.stem) < shard.stop]
-    dask_parquet = partial(aggregate_dask, partial(dd.read_parquet, directory))
+    dask_parquet = partial(aggregate_dask, dd.read_parquet(directory))
     return {
         "duckdb": (
-            partial(aggregate_duckdb, partial(client.dataset, "events")),
+            partial(aggregate_duckdb, client.dataset("events")),
             partial(aggregate_duckdb, pattern),
             check_sums,
         ),
         "polars": (
-            partial(aggregate_polars, partial(shardwire.polars.scan_array, client, "events")),
-            partial(aggregate_polars, partial(pl.scan_parquet, pattern)),
+            partial(aggregate_polars, shardwire.polars.scan_array(client, "events")),
+            partial(aggregate_polars, pl.scan_parquet(pattern)),
             check_sums,
         ),
         "dask": (
-            partial(aggregate_dask, partial(shardwire.dask.read_array, client, "events")),
+            partial(aggregate_dask, shardwire.dask.read_array(client, "events")),
             dask_parquet,
             check_sums,
         ),
