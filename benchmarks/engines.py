@@ -13,7 +13,9 @@ import sys
 import tempfile
 import time
 from functools import partial
+from itertools import islice, repeat
 from pathlib import Path
+from typing import NamedTuple
 
 import dask.dataframe as dd
 import duckdb
@@ -24,7 +26,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 import shardwire
-from shardwire.sample_data import generate_events
+from shardwire.sample_data import MESSAGE_PREFIXES, generate_events
 
 BATCH_ROW_COUNT = 500_000
 FIRST_READ_SCRIPT = """
@@ -47,26 +49,56 @@ def load_events(client, directory, row_count):
         pq.write_table(table[rows.start : rows.stop], directory / f"{rows.start:012}.parquet")
 
 
-def aggregate_duckdb(source, low, high):
-    condition = f"channel >= {low} AND channel < {high}"
+class Bounds(NamedTuple):
+    """Selects the rows with `low <= column < high`."""
+
+    column: str
+    low: int | str
+    high: int | str
+
+    def format_sql(self):
+        return f"{self.column} >= {self.low!r} AND {self.column} < {self.high!r}"
+
+
+def generate_channel_bounds(percent):
+    lows = np.random.default_rng().permutation(1_000 - 10 * percent).tolist()
+    return (Bounds("channel", low, low + 10 * percent) for low in lows)
+
+
+def generate_message_bounds():
+    """A prefix that about 0.15% of the messages have."""
+    numbers = np.random.default_rng().permutation(range(10, 99)).tolist()
+    prefix = MESSAGE_PREFIXES[2]
+    return (Bounds("message", f"{prefix} {each}", f"{prefix} {each + 1}") for each in numbers)
+
+
+FILTERS = {
+    "text": generate_message_bounds,
+    **{f"{percent}%": partial(generate_channel_bounds, percent) for percent in (1, 10, 50)},
+}
+
+
+def aggregate_duckdb(source, bounds):
     relation = duckdb.read_parquet(source) if isinstance(source, str) else duckdb.from_arrow(source)
-    return relation.filter(condition).aggregate("site, sum(value)").to_arrow_table()
+    return relation.filter(bounds.format_sql()).aggregate("site, sum(value)").to_arrow_table()
 
 
-def aggregate_polars(frame, low, high):
-    frame = frame.filter(pl.col("channel") >= low, pl.col("channel") < high)
+def aggregate_polars(frame, bounds):
+    column = pl.col(bounds.column)
+    frame = frame.filter(column >= bounds.low, column < bounds.high)
     return frame.group_by("site").agg(pl.col("value").sum()).collect().to_arrow()
 
 
-def aggregate_dask(frame, low, high):
-    frame = frame[(frame["channel"] >= low) & (frame["channel"] < high)]
-    return pa.table(frame.groupby("site")["value"].sum().compute().reset_index())
+def aggregate_dask(frame, bounds):
+    column = frame[bounds.column]
+    return sum_by_site(frame[(column >= bounds.low) & (column < bounds.high)])
 
 
-def aggregate_dask_where(client, low, high):
-    frame = shardwire.dask.read_array(
-        client, "events", where=f"channel >= {low} AND channel < {high}"
-    )
+def aggregate_dask_where(client, bounds):
+    return sum_by_site(shardwire.dask.read_array(client, "events", where=bounds.format_sql()))
+
+
+def sum_by_site(frame):
     return pa.table(frame.groupby("site")["value"].sum().compute().reset_index())
 
 
@@ -103,8 +135,8 @@ def list_cases(client, directory):
         ),
         "dask-where": (partial(aggregate_dask_where, client), dask_parquet, check_sums),
         "read": (
-            lambda low, high: client.read("events", shard=0).read_all(),
-            lambda low, high: pq.read_table(shard_paths),
+            lambda bounds: client.read("events", shard=0).read_all(),
+            lambda bounds: pq.read_table(shard_paths),
             check_tables,
         ),
     }
@@ -118,15 +150,15 @@ def measure_cpu_seconds():
     ]
 
 
-def compare_functions(label, case, channel_count, repeat_count):
+def compare_functions(label, case, filters, repeat_count):
     *functions, check_results = case
     samples = [[], []]
     # The first repetition warms both sides up.
-    for low in np.random.default_rng().choice(1_000 - channel_count, repeat_count + 1, False):
+    for bounds in islice(filters, repeat_count + 1):
         results = []
         for function, measurements in zip(functions, samples, strict=True):
             start_cpu_seconds, start_time = measure_cpu_seconds(), time.perf_counter()
-            results.append(function(int(low), int(low) + channel_count))
+            results.append(function(bounds))
             seconds = time.perf_counter() - start_time
             measurements.append([seconds, *np.subtract(measure_cpu_seconds(), start_cpu_seconds)])
         check_results(*results)
@@ -169,10 +201,10 @@ def main():
         load_events(client, Path(directory), options.rows)
         for name, case in list_cases(client, Path(directory)).items():
             if name == "read" and name in (options.cases or [name]):
-                compare_functions("read of one shard", case, 0, options.repeats)
+                compare_functions("read of one shard", case, repeat(None), options.repeats)
             elif name in (options.cases or [name]):
-                for percent in (1, 10, 50):
-                    compare_functions(f"{name} {percent}%", case, 10 * percent, options.repeats)
+                for label, generate_bounds in FILTERS.items():
+                    compare_functions(f"{name} {label}", case, generate_bounds(), options.repeats)
         if "first-read" in (options.cases or ["first-read"]):
             for row_count in (1_000, min(options.rows, 1_000_000)):
                 measure_first_read(platform.get_profile_path("lab"), row_count, options.repeats)

@@ -1,7 +1,8 @@
 """Arrays as Dask data frames."""
 
 import socket
-from collections.abc import Iterator, Sequence
+import time
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, partial
@@ -11,11 +12,14 @@ import pyarrow as pa
 
 from shardwire.arrays.compatibility import get_plain_form
 from shardwire.arrays.messages import MAX_STAGED_SHARD_COUNT, WriteMode
+from shardwire.client.arguments import convert_argument, convert_columns
 from shardwire.client.client import Client
 from shardwire.client.pinning import PinnedVersion
 from shardwire.client.sources import convert_data
+from shardwire.column_spec import bind_column_times, describe_columns
 from shardwire.errors import InvalidRequestError
 from shardwire.extras import require_extra
+from shardwire.statement_time import bind_time
 
 with require_extra("dask"):
     import dask
@@ -50,7 +54,7 @@ def read_array(
     client: Client,
     name: str,
     *,
-    columns: Sequence[str] | None = None,
+    columns: Sequence[str] | Mapping[str, str] | None = None,
     where: str | None = None,
     version: str | None = None,
 ) -> dd.DataFrame:
@@ -84,13 +88,17 @@ def read_array(
 
 class _PartitionReader:
     def __init__(self, pinned: PinnedVersion, columns: Any, where: str | None) -> None:
+        # now() has one value in all partitions.
+        unix_seconds = time.time()
+        where = bind_time(convert_argument("where", where, str | None), unix_seconds)
+        columns = describe_columns(bind_column_times(convert_columns(columns), unix_seconds))
         self._pinned, self._where = pinned, where
         schema = pinned.description.schema
         # pandas metadata has a dict for a range, and a name for a stored index.
         indexes = (schema.pandas_metadata or {}).get("index_columns", [])
         self._index_names = [each for each in indexes if each in schema.names]
         self._expressions = columns if isinstance(columns, dict) else None
-        if columns is not None and self._expressions is None and not isinstance(columns, str):
+        if isinstance(columns, list):
             columns = [*columns, *(each for each in self._index_names if each not in columns)]
         # This validates the arguments, and moves no rows.
         empty = pinned.read(columns=columns, where=where, rows=range(0)).read_all()

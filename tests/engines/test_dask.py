@@ -90,6 +90,24 @@ def test_pandas_frames_keep_their_labels(lab, array_name, frame):
     assert_frame_equal(read_array(lab, array_name)[[label]].compute(), frame[[label]])
 
 
+def test_all_partitions_have_one_current_time(lab, array_name):
+    write_thirds(lab, array_name, EVENTS)
+
+    assert read_array(lab, array_name, columns={"time": "now()"})["time"].nunique().compute() == 1
+
+
+def test_partitioned_array_keeps_its_partitions(lab, array_name):
+    lab.write(array_name, {"key": [1, 2, 1, 3], "level": pd.Categorical(list("abab"))})
+    lab.pull("lab", array_name, name="keyed", partition_by=["key"], partition_count=8).wait()
+
+    frame = read_array(lab, "keyed")
+
+    row_counts = [len(each.rows) for each in lab.list_partitions("keyed")]
+    assert frame.map_partitions(len).compute().to_list() == row_counts
+    assert len(row_counts) == 8
+    assert_frame_equal(frame.compute(), lab.read("keyed").read_pandas())
+
+
 def test_invalid_arguments_leave_no_pin(lab, array_name):
     lab.write(array_name, {"id": [1]})
 

@@ -102,6 +102,52 @@ def test_operations_equal_those_of_an_arrow_table(events, scan):
     assert scan(events) == scan(ds.dataset(EVENTS))
 
 
+def test_polars_enums_and_categories_keep_their_order(lab, array_name):
+    levels = ["low", "high", "medium", None] * 3
+    schema = {"enum": pl.Enum(["low", "medium", "high"]), "category": pl.Categorical}
+    expected = pl.DataFrame({"enum": levels, "category": levels}, schema).with_row_index()
+    lab.write(array_name, expected)
+    frame = shardwire.polars.scan_array(lab, array_name)
+
+    assert frame.collect_schema() == expected.schema
+    for column in map(pl.col, schema):
+        for predicate in (
+            column > "low",
+            column <= "medium",
+            column != "low",
+            column.is_in(["low"]),
+        ):
+            assert frame.filter(predicate).collect().equals(expected.filter(predicate))
+
+
+def test_dataset_keeps_its_version_through_column_changes(lab, array_name):
+    lab.write(array_name, {"a": [1, 2], "b": [3, 4]})
+    dataset = lab.dataset(array_name)
+
+    lab.drop_columns(array_name, ["a"])
+    lab.alter_column(array_name, "b", new_name="a")
+    lab.rename(array_name, f"{array_name}_renamed")
+
+    assert dataset.to_table(filter=ds.field("a") > 1).to_pylist() == [{"a": 2, "b": 4}]
+
+
+def test_unavailable_rows_fail_every_engine():
+    with shardwire.LocalPlatform({"lab": 2}) as platform:
+        client = shardwire.connect(platform.get_profile_path("lab"), timeout=2)
+        client.write_shards("events", [EVENTS, EVENTS], replicas=1)
+        dataset, frame = client.dataset("events"), shardwire.polars.scan_array(client, "events")
+        platform.get_node("lab", 1).kill()
+
+        with pytest.raises(shardwire.DataUnavailableError):
+            dataset.to_table()
+        with pytest.raises(shardwire.DataUnavailableError):
+            ds.Scanner.from_dataset(dataset).to_table()
+        with pytest.raises(duckdb.Error, match="cannot read the shard"):
+            duckdb.from_arrow(dataset).aggregate("max(value)").fetchall()
+        with pytest.raises(Exception, match="cannot read the shard"):
+            frame.select(pl.max("value")).collect()
+
+
 def test_pickle_keeps_the_filter(events):
     assert pickle.loads(pickle.dumps(events.filter(IS_LOW))).to_table() == EVENTS.filter(IS_LOW)
 
@@ -176,7 +222,9 @@ def test_unpickled_dataset_has_its_own_pin(lab, array_name):
         copies = [pickle.loads(pickle.dumps(original)) for _ in range(3)]
         wait_until(lambda: list_pinned_arrays(lab).count(array_name) == 2)
     lab.write(array_name, {"id": [3]}, mode="replace")
+    copies[0].close()
 
+    assert copies[1].count_rows() == 2
     with ProcessPoolExecutor(1, get_context("spawn")) as pool:
         assert list(pool.map(methodcaller("count_rows"), copies)) == [2, 2, 2]
     assert lab.profile.credentials.token not in repr(copies[0])

@@ -36,7 +36,8 @@ def compare_selections(rng, generate_test, operators, select_expected, select_ac
         try:
             predicate = generate_predicate(rng, generate_test, operators)
             expected = select_expected(predicate)
-        except (pa.ArrowException, pl.exceptions.PolarsError, duckdb.Error):
+        # An error of DuckDB can quote bytes that are not UTF-8.
+        except (pa.ArrowException, pl.exceptions.PolarsError, duckdb.Error, UnicodeDecodeError):
             continue
         assert select_actual(predicate) == expected, (str(predicate), reads[-1:])
         compared_count += 1
@@ -50,7 +51,7 @@ def write_table(lab, name, seed, excluded_names):
     return table, table.schema.names[1:]
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", [0, 1, 16])
 def test_arrow_filters(lab, array_name, reads, seed):
     # Arrow cannot filter a table with views.
     table, names = write_table(lab, array_name, seed, VIEWS)

@@ -117,17 +117,16 @@ def _convert_call(
             if behavior in (_MATCH_NULLS, _SKIP_NULLS) and _has_exact_lookup(
                 values, schema.field(name).type
             ):
-                member = Call("IN", (*arguments, values.drop_null()))
-                if behavior == _MATCH_NULLS and values.null_count:
-                    return Call("OR", (is_null, member))
-                return Call("AND", (_negate(is_null), member))
+                member = Call("is_in", (*arguments, values.drop_null()))
+                matches_null = behavior == _MATCH_NULLS and values.null_count
+                return Call("OR", (is_null, member)) if matches_null else member
         case "if_else", (
             Call("NOT", (Call("IS NULL", (Column() as column,)),)),
-            Call("AND", (Call("NOT"), Call("IN", (Column() as operand, _)) as member)),
+            Call("is_in", (Column() as operand, values)),
             pa.BooleanScalar(is_valid=False),
         ) if column == operand:
             # DuckDB's form of IN.
-            return member
+            return Call("IN", (column, values))
     return Call(f"arrow.{function}", arguments)
 
 

@@ -161,8 +161,6 @@ class PinnedVersion:
     def _set_pin(self, pin: ReadPin) -> None:
         self._pin = _object_pins[self.client._session, self._record.array, self._record.id] = pin
         weakref.finalize(self, pin.release_in_background).atexit = False
-        if self._is_closed:
-            pin.release()
 
     def _pin_copy(self) -> None:
         # A scheduler may have no route to the cluster. A read reports a version that is gone.
@@ -181,18 +179,15 @@ class PinnedVersion:
         return names or [min(self.description.schema, key=_get_bit_width).name]
 
     def close(self) -> None:
-        self._is_closed = True
-        _copies.pop(self.identity, None)
-        if self._pin is not None:
+        """An unpickled copy may have other users, so only garbage collection releases its pin."""
+        if self._pin is not None and _copies.get(self.identity) is not self:
+            self._is_closed = True
             self._pin.release()
 
     def __reduce__(self) -> tuple[Callable[..., PinnedVersion], tuple[object, ...]]:
         if self._pin is not None:
             self._pin.start_handover()
         return _unpickle_version, (self.client, self._record, self.identity)
-
-    def __dask_tokenize__(self) -> str:
-        return self.identity
 
 
 def _get_bit_width(field: pa.Field) -> int:

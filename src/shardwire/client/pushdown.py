@@ -13,6 +13,7 @@ from typing import TypeAlias
 
 import pyarrow as pa
 
+from shardwire.arrays.categories import has_order
 from shardwire.column_spec import quote_name
 from shardwire.limits import MAX_FILTER_DEPTH, MAX_FILTER_LENGTH
 from shardwire.schema import is_string_type
@@ -35,13 +36,16 @@ class Column:
 
 @dataclass(frozen=True)
 class Call:
-    """`function` is a comparison, a string function, AND, OR, NOT, IN, IS NULL or isnan."""
+    """`function` is a comparison, a string function, AND, OR, NOT, IN, IS NULL or isnan.
+
+    Arrow's is_in is like IN, but false for a null.
+    """
 
     function: str
     arguments: tuple["Node", ...] = ()
 
 
-# An array is the second argument of IN.
+# An array is the second argument of IN and is_in.
 Node: TypeAlias = Column | Call | pa.Scalar | pa.Array
 
 
@@ -111,7 +115,7 @@ def _format_condition(node: Node, schema: pa.Schema, depth: int) -> str:
 
 def _format_column_test(function: str, field: pa.Field, constants: list[Node]) -> str:
     name, data_type = quote_name(field.name), field.type
-    is_ordered = pa.types.is_dictionary(data_type) and data_type.ordered
+    is_ordered = pa.types.is_dictionary(data_type) and has_order(field)
     if pa.types.is_dictionary(data_type):
         data_type = data_type.value_type
     match function, constants:
@@ -121,6 +125,8 @@ def _format_column_test(function: str, field: pa.Field, constants: list[Node]) -
             return f"isnan({name})"
         case "IN", [pa.Array() as values] if 0 < len(values) < _MAX_LENGTH // 3:
             return f"({name} IN ({', '.join(_format_value(v, data_type) for v in values)}))"
+        case "is_in", _:
+            return f"({name} IS NOT NULL AND {_format_column_test('IN', field, constants)})"
         case _, [pa.Scalar() as value] if function in _MIRRORED_COMPARISONS:
             _require(function in ("=", "<>") or not is_ordered)
             return f"({name} {function} {_format_value(value, data_type)})"
