@@ -81,7 +81,9 @@ def format_runs(runs: Mapping[str, Sequence[Run]]) -> str:
         source, destination = (
             get_median(name, f"{side}_cpu_seconds") for side in ("source", "destination")
         )
-        lines.append(f"{line}; CPU {source:.2f} + {destination:.2f} s")
+        line += f"; CPU {source:.2f} + {destination:.2f} s"
+        phases = each[-1].details.get("status", {}).get("phase_seconds", {})
+        lines.append(line + "".join(f", {p} {t:.2f}" for p, t in phases.items() if t >= 0.02))
     return "\n".join(lines)
 
 

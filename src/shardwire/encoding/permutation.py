@@ -1,8 +1,8 @@
 """The kernels that move the rows of any number of extents to new positions, in new extents.
 
-One column at a time, its packed fields are scattered to an array in the new order, whose elements
-are as narrow as their range allows, and are then packed again. Strings keep their prefixes and
-suffixes, and floats their exponent, so that the result's size follows from the headers.
+One column at a time, its packed fields are stored in an array whose elements are as narrow as their
+range allows, and are loaded and packed again. One of those two passes permutes them. Strings keep
+their prefixes and suffixes, and floats their exponent, so the headers predict the result's size.
 """
 
 from collections.abc import Callable
@@ -18,11 +18,14 @@ from shardwire.encoding.bits import (
     add_wrapping,
     allocate_words,
     copy_elements,
+    count_set_bits,
+    count_trailing_zeros,
     fill_elements,
     get_range_width,
     make_mask,
     shift_right,
     signed,
+    subtract_wrapping,
     unsigned,
     view_bytes,
     view_words,
@@ -36,6 +39,7 @@ from shardwire.encoding.jit import (
     Words2D,
     Words3D,
     borrow_as,
+    cached_subroutine,
     expanded_subroutine,
     kernel,
     subroutine,
@@ -109,16 +113,28 @@ _LENGTH_BITS = 31
 _MAX_INPUT_BYTES = 1 << 64 - _LENGTH_BITS
 # Collects the low bit of each of eight bytes in the highest byte.
 _BIT_COLLECTOR = 0x0102040810204080
+_NO_INDICES = np.empty(0, np.int32)
+
+
+class Permutation(NamedTuple):
+    """At most one of these has entries. With neither, rows keep their order."""
+
+    # Each row's new position. Faster if the rows go to a few runs, in their order.
+    positions: Indices = _NO_INDICES
+    # Each position's row. Otherwise faster, because the cache misses of loads overlap.
+    rows: Indices = _NO_INDICES
 
 
 class _Workspace(NamedTuple):
+    permutation: Permutation
     # Input extent e has the rows from input_bounds[e] to input_bounds[e + 1], and likewise output.
     input_bounds: Words
     output_bounds: Words
-    row_positions: Indices
-    # For a column with nulls, the positions of its other rows, and each position's validity.
-    value_positions: Indices
+    # For a column with nulls: each value's position if rows have positions, and otherwise each
+    # row's value, or -1. Then each position's validity, and the fields of an output block.
+    value_map: Indices
     is_valid: Bytes
+    field_indices: Indices
     # A run of one word per row for each limb, or for the codes and the suffixes.
     fields: Words
     # The same for the rows of one output extent, and a run for the suffix offsets.
@@ -148,84 +164,130 @@ def bound_values(block: Words, limb: int) -> tuple[int, int]:
     return low, high
 
 
-@subroutine
-def _locate_values(table: BlockTable, column: int, workspace: _Workspace) -> tuple[Indices, Bytes]:
-    """Return the position of each value, and the positions' validity or nothing if all have one."""
+@cached_subroutine
+def _locate_values(table: BlockTable, column: int, workspace: _Workspace) -> tuple[Indices, bool]:
+    """Return the positions for _store_fields, and whether the column has nulls."""
     null_count = count = 0
     for extent in range(len(table.entries)):
         null_count += get_block(table, extent, column)[NULL_COUNT]
-    positions, is_valid = workspace.value_positions, workspace.is_valid
+    positions, value_map, is_valid = (
+        workspace.permutation.positions,
+        workspace.value_map,
+        workspace.is_valid,
+    )
     if null_count == 0:
-        return workspace.row_positions, is_valid[:0]
+        return positions, False
+    fill_elements(is_valid[: len(positions)], 1)
     for extent in range(len(table.entries)):
-        block = get_block(table, extent, column)
-        rows = workspace.row_positions[workspace.input_bounds[extent] :][: block[ROW_COUNT]]
-        bitmap, has_bitmap = get_validity(block), 0 < block[NULL_COUNT] < len(rows)
-        for start in range(0, len(rows), 64):
+        block, first = get_block(table, extent, column), workspace.input_bounds[extent]
+        bitmap, has_bitmap = get_validity(block), 0 < block[NULL_COUNT] < block[ROW_COUNT]
+        for start in range(0, block[ROW_COUNT], 64):
             word = bitmap[start >> 6] if has_bitmap else -int(block[NULL_COUNT] == 0)
-            for row in range(start, min(start + 64, len(rows))):
-                position = rows[unsigned(row)]
-                positions[unsigned(count)], is_valid[unsigned(position)] = position, word & 1
-                count += word & 1
-                word >>= 1
-    return positions[:count], is_valid
+            row, bit_count = first + start, min(block[ROW_COUNT] - start, 64)
+            if len(positions):
+                for bit in range(bit_count):
+                    value_map[unsigned(count)] = positions[unsigned(row + bit)]
+                    count += word >> bit & 1
+                nulls = ~word & make_mask(bit_count)
+                while nulls:
+                    is_valid[np.uint32(positions[unsigned(row + count_trailing_zeros(nulls))])] = 0
+                    nulls &= subtract_wrapping(nulls, 1)
+            elif len(workspace.permutation.rows):
+                for bit in range(bit_count):
+                    rank = count + count_set_bits(word & ~(-1 << bit))
+                    value_map[unsigned(row + bit)] = rank | (word >> bit & 1) - 1
+                count += count_set_bits(word & make_mask(bit_count))
+            else:
+                for bit in range(bit_count):
+                    is_valid[unsigned(row + bit)] = word >> bit & 1
+    return value_map[: count if len(positions) else 0], True
 
 
 @subroutine
-def _scatter_elements(values: Words, positions: Indices, fields: Any) -> None:
-    for index in range(len(values)):
-        fields[np.uint32(positions[index])] = values[index]
-
-
-@subroutine
-def _scatter_values(values: Words, positions: Indices, width: int, fields: Words) -> None:
-    """Store at least the low width bits of each value."""
-    if width <= 16:
-        _scatter_elements(values, positions, borrow_as(fields, np.uint16))
-    elif width <= 32:
-        _scatter_elements(values, positions, borrow_as(fields, np.uint32))
+def _store_elements(values: Words, first: int, positions: Indices, fields: Any) -> None:
+    if len(positions):
+        positions = positions[first:]
+        for index in range(len(values)):
+            fields[np.uint32(positions[index])] = values[index]
     else:
-        _scatter_elements(values, positions, fields)
+        copy_elements(values, fields[first:])
+
+
+@cached_subroutine
+def _store_fields(values: Words, first: int, positions: Indices, width: int, fields: Words) -> None:
+    """Store at least the low width bits of a column's values from index first."""
+    if width <= 16:
+        _store_elements(values, first, positions, borrow_as(fields, np.uint16))
+    elif width <= 32:
+        _store_elements(values, first, positions, borrow_as(fields, np.uint32))
+    else:
+        _store_elements(values, first, positions, fields)
 
 
 @subroutine
-def _collect_elements(fields: Any, is_valid: Bytes, low: int, mask: int, values: Words) -> None:
-    count = 0
-    for index in range(len(is_valid)):
-        values[unsigned(count)] = (signed(fields[index]) - low & mask) + low
-        count += signed(is_valid[index])
-    for index in range(0 if len(is_valid) else len(fields)):
-        values[index] = (signed(fields[index]) - low & mask) + low
-
-
-@subroutine
-def _collect_values(
-    fields: Words, start: int, stop: int, is_valid: Bytes, low: int, width: int, values: Words
+def _load_elements(
+    fields: Any, first: int, indices: Indices, low: int, mask: int, values: Words
 ) -> None:
-    """Invert _scatter_values for the valid positions from start to stop. No value is below low."""
-    is_valid = is_valid[start:stop]
-    if width <= 16:
-        _collect_elements(borrow_as(fields, np.uint16)[start:stop], is_valid, low, 0xFFFF, values)
-    elif width <= 32:
-        narrowed = borrow_as(fields, np.uint32)[start:stop]
-        _collect_elements(narrowed, is_valid, low, 0xFFFFFFFF, values)
+    if len(indices):
+        for index in range(len(values)):
+            values[index] = (signed(fields[np.uint32(indices[index])]) - low & mask) + low
     else:
-        _collect_elements(fields[start:stop], is_valid, 0, -1, values)
+        fields = fields[first:]
+        for index in range(len(values)):
+            values[index] = (signed(fields[index]) - low & mask) + low
 
 
-@subroutine
-def _start_header(block: Words, start: int, stop: int, is_valid: Bytes, bitmap: Words) -> Words:
-    """Return the header of an output block of the type of block, and fill its validity bitmap."""
-    header, null_count = allocate_words(HEADER_WORDS), 0
-    flags, words = is_valid[start:stop], borrow_as(is_valid[start:], np.int64)
-    bits = borrow_as(bitmap, np.uint8)
-    for index in range(len(flags)):
-        null_count += 1 - signed(flags[index])
-    for index in range((len(flags) + 7) >> 3):
-        bits[index] = shift_right(signed(unsigned(words[index]) * unsigned(_BIT_COLLECTOR)), 56)
-    kind = FLOAT if block[KIND] == SCALED_FLOAT else block[KIND]
-    write_header(header, kind, block[VALUE_BITS], stop - start, null_count)
-    return header
+@cached_subroutine
+def _load_fields(
+    fields: Words, first: int, indices: Indices, low: int, width: int, values: Words
+) -> None:
+    """Fill values from the fields at indices, or else from index first. None is below low."""
+    if width <= 16:
+        _load_elements(borrow_as(fields, np.uint16), first, indices, low, 0xFFFF, values)
+    elif width <= 32:
+        _load_elements(borrow_as(fields, np.uint32), first, indices, low, 0xFFFFFFFF, values)
+    else:
+        _load_elements(fields, first, indices, 0, -1, values)
+
+
+@cached_subroutine
+def _start_block(
+    block: Words, extent: int, has_nulls: bool, workspace: _Workspace
+) -> tuple[Words, Indices]:
+    """Return the header of an output block of the type of block, and the indices of its fields.
+
+    Also fills the validity bitmap.
+    """
+    start, stop = workspace.output_bounds[extent], workspace.output_bounds[extent + 1]
+    rows, count = workspace.permutation.rows[start:stop], stop - start
+    if has_nulls:
+        indices, is_valid, count = workspace.field_indices, workspace.is_valid[start:], 0
+        value_map = workspace.value_map
+        # The loads have their own loop, because a store's address would depend on each.
+        for slot in range(len(rows)):
+            indices[slot] = value_map[np.uint32(rows[slot])]
+        for slot in range(len(rows)):
+            is_valid[slot] = indices[slot] >= 0
+        if len(rows):
+            for slot in range(len(rows)):
+                indices[unsigned(count)] = indices[slot]
+                count += signed(is_valid[slot])
+            rows = indices[:count]
+        elif len(workspace.permutation.positions):
+            for slot in range(stop - start):
+                indices[unsigned(count)] = start + slot
+                count += signed(is_valid[slot])
+            rows = indices[:count]
+        else:
+            for slot in range(stop - start):
+                count += signed(is_valid[slot])
+        words, bits = borrow_as(is_valid, np.int64), borrow_as(workspace.bitmap, np.uint8)
+        for slot in range((stop - start + 7) >> 3):
+            bits[slot] = shift_right(signed(unsigned(words[slot]) * unsigned(_BIT_COLLECTOR)), 56)
+    header, kind = allocate_words(HEADER_WORDS), block[KIND]
+    kind = FLOAT if kind == SCALED_FLOAT else kind
+    write_header(header, kind, block[VALUE_BITS], stop - start, stop - start - count)
+    return header, rows
 
 
 @expanded_subroutine
@@ -264,10 +326,10 @@ def _permute_numbers(
     table: BlockTable, column: int, workspace: _Workspace, output: Words, size: int, sizes: Words
 ) -> Words:
     """Write the column's blocks after size words of output, or of a longer copy of it."""
-    positions, is_valid = _locate_values(table, column, workspace)
+    positions, has_nulls = _locate_values(table, column, workspace)
     number_format, exception_count = _find_common_format(table, column)
     first, united_exceptions = get_block(table, 0, column), allocate_words(exception_count)
-    limb_count, row_count = count_limbs(first[VALUE_BITS]), len(workspace.row_positions)
+    limb_count, row_count = count_limbs(first[VALUE_BITS]), workspace.input_bounds[-1]
     limb_words, exception_base = allocate_words(3 * MAX_LIMB_COUNT), 0
     fill_elements(limb_words, 0)
     lows, widths, steps = limb_words, limb_words[MAX_LIMB_COUNT:], limb_words[-MAX_LIMB_COUNT:]
@@ -295,17 +357,20 @@ def _permute_numbers(
                 elif len(exceptions):
                     for index in range(len(values)):
                         values[index] += shift if values[index] >= block_base else 0
-                _scatter_values(values, positions[done:], width, fields)
+                _store_fields(values, done, positions, width, fields)
                 done += len(values)
 
+    first_field = 0
     for extent in range(len(sizes)):
-        start, stop = workspace.output_bounds[extent], workspace.output_bounds[extent + 1]
-        header = _start_header(first, start, stop, is_valid, workspace.bitmap)
-        values, exceptions, run_size = workspace.values, steps[:0], stop - start
+        header, indices = _start_block(first, extent, has_nulls, workspace)
+        values, exceptions, run_size = workspace.values, steps[:0], header[ROW_COUNT]
+        value_count = run_size - header[NULL_COUNT]
         for limb in range(limb_count):
             fields, target = workspace.fields[limb * row_count :], values[limb * run_size :]
-            _collect_values(fields, start, stop, is_valid, lows[limb], widths[limb], target)
-        value_count = run_size - header[NULL_COUNT]
+            _load_fields(
+                fields, first_field, indices, lows[limb], widths[limb], target[:value_count]
+            )
+        first_field += value_count
         if number_format == _MIXED_FLOATS and value_count:
             values, exceptions = choose_float_format(header, values[:value_count])
         elif number_format >= 0:
@@ -350,8 +415,8 @@ def _unite_dictionaries(table: BlockTable, column: int) -> tuple[Words, Words, W
 
 
 @expanded_subroutine
-def _scatter_suffixes(
-    table: BlockTable, block: Words, positions: Indices, fields: Words, tile: Words
+def _store_suffixes(
+    table: BlockTable, block: Words, first: int, positions: Indices, fields: Words, tile: Words
 ) -> None:
     stream = get_stream(block, SUFFIX_OFFSETS)
     address, count = _locate_text(table, get_stream(block, SUFFIX_TEXT)), stream[COUNT] - 1
@@ -361,7 +426,7 @@ def _scatter_suffixes(
         spans = tile[: min(count - start, TILE_SIZE)]
         for index in range(len(spans)):
             tile[index] = address + tile[index] << _LENGTH_BITS | tile[index + 1] - tile[index]
-        _scatter_values(spans, positions[start:], 64, fields)
+        _store_fields(spans, first + start, positions, 64, fields)
 
 
 @expanded_subroutine
@@ -394,7 +459,7 @@ def _permute_strings(
     table: BlockTable, column: int, workspace: _Workspace, output: Words, size: int, sizes: Words
 ) -> Words:
     """Like _permute_numbers."""
-    positions, is_valid = _locate_values(table, column, workspace)
+    positions, has_nulls = _locate_values(table, column, workspace)
     united_codes, entry_starts, entry_lengths = _unite_dictionaries(table, column)
     flags, has_suffixes, dictionary_bytes = KEEPS_DICTIONARY, False, 0
     for entry in range(len(entry_lengths)):
@@ -404,7 +469,7 @@ def _permute_strings(
         flags &= block[FLAGS] if dictionary_bytes <= MAX_KEPT_DICTIONARY_BYTES else 0
         has_suffixes |= get_stream(block, SUFFIX_TEXT)[COUNT] > 0
     width, tile = get_range_width(0, len(entry_lengths)), workspace.tile
-    suffix_fields = workspace.fields[len(workspace.row_positions) :]
+    suffix_fields, done = workspace.fields[workspace.input_bounds[-1] :], 0
     for extent in range(len(table.entries)):
         block = get_block(table, extent, column)
         stream = get_stream(block, VALUES)
@@ -412,27 +477,27 @@ def _permute_strings(
             codes = read_tiles(stream, start, tile[:TILE_SIZE])
             for index in range(len(codes) if len(table.entries) > 1 else 0):
                 codes[index] = united_codes[unsigned(codes[index])]
-            _scatter_values(codes, positions[start:], width, workspace.fields)
+            _store_fields(codes, done + start, positions, width, workspace.fields)
         if has_suffixes:
-            _scatter_suffixes(table, block, positions, suffix_fields, tile)
-        positions = positions[stream[COUNT] :]
+            _store_suffixes(table, block, done, positions, suffix_fields, tile)
+        done += stream[COUNT]
         united_codes = united_codes[get_stream(block, PREFIX_OFFSETS)[COUNT] - 1 :]
 
     new_codes = allocate_words(len(entry_lengths))
+    first_field = 0
     for extent in range(len(sizes)):
-        start, stop = workspace.output_bounds[extent], workspace.output_bounds[extent + 1]
-        header = _start_header(get_block(table, 0, column), start, stop, is_valid, workspace.bitmap)
-        count, values = stop - start - header[NULL_COUNT], workspace.values
-        _collect_values(workspace.fields, start, stop, is_valid, 0, width, values)
+        header, indices = _start_block(get_block(table, 0, column), extent, has_nulls, workspace)
+        count, values = header[ROW_COUNT] - header[NULL_COUNT], workspace.values
         codes, values = values[:count], values[count:]
+        _load_fields(workspace.fields, first_field, indices, 0, width, codes)
         used, prefix_bytes = _prune_dictionary(codes, entry_lengths, flags != 0, new_codes, tile)
         starts, lengths = allocate_words(len(used)), allocate_words(len(used))
         for index in range(len(used)):
             starts[index], lengths[index] = entry_starts[used[index]], entry_lengths[used[index]]
         prefix_offsets, prefix_text = concatenate_spans(table.memory, starts, lengths)
-        if has_suffixes:
-            _collect_values(suffix_fields, start, stop, is_valid, 0, 64, values)
         starts = values[: count if has_suffixes else 0]
+        _load_fields(suffix_fields, first_field, indices, 0, 64, starts)
+        first_field += count
         offsets = values[len(starts) : 2 * len(starts) + 1]
         offsets[0] = suffix_bytes = 0
         for index in range(len(starts)):
@@ -469,27 +534,30 @@ def read_headers(table: BlockTable) -> Words3D:
 
 
 def permute_rows(
-    table: BlockTable, positions: Indices, output_bounds: Words, allocate: Allocator | None = None
+    table: BlockTable,
+    permutation: Permutation,
+    output_bounds: Words,
+    allocate: Allocator | None = None,
 ) -> BlockTable:
-    """Return extents in which row r of all extents of table is at positions[r].
+    """Return the rows of all extents of table, which is a private copy, in a new order.
 
-    table is a private copy, and positions a permutation. Extent e has the positions from
-    output_bounds[e] to output_bounds[e + 1]. The blocks have checksums and fill the result's
-    memory.
+    Extent e has the positions from output_bounds[e] to output_bounds[e + 1]. The blocks have
+    checksums and fill the result's memory.
     """
     check_limit("byte count of the rows to reorder at once", len(table.memory), _MAX_INPUT_BYTES)
     row_counts = read_headers(BlockTable(table.memory, table.entries[:, :1]))[:, 0, ROW_COUNT]
     headers = read_headers(BlockTable(table.memory, table.entries[:1]))[0]
-    row_count, max_row_count = len(positions), int(np.diff(output_bounds).max())
-    if not row_count == row_counts.sum() == output_bounds[-1]:
-        raise ValueError(f"{len(positions)=} and {output_bounds[-1]=} must be the row count")
+    row_count, max_row_count = int(row_counts.sum()), int(np.diff(output_bounds).max())
+    if output_bounds[-1] != row_count or sum(map(len, permutation)) not in (0, row_count):
+        raise ValueError(f"permutation and output_bounds must have {row_count} rows")
     run_count = max(count_limbs(int(headers[:, VALUE_BITS].max())), 2)
     workspace = _Workspace(
+        permutation=permutation,
         input_bounds=np.append(0, row_counts.cumsum()),
         output_bounds=output_bounds,
-        row_positions=positions,
-        value_positions=np.empty(row_count + 1, np.int32),
+        value_map=np.empty(row_count + 1, np.int32),
         is_valid=np.zeros(row_count + 8, np.uint8),
+        field_indices=np.empty(max_row_count + 1, np.int32),
         fields=np.empty(run_count * row_count, np.int64),
         values=np.empty((run_count + 1) * max_row_count + 1, np.int64),
         bitmap=np.empty(count_bitmap_words(max_row_count) + 1, np.int64),

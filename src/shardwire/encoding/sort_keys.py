@@ -79,17 +79,17 @@ def pack_key_bits(
 
 
 @kernel
-def assign_sorted_positions(
-    packed: Words, index_bits: int, rows: Indices, slots: Indices, positions: Indices, ties: Indices
+def record_sorted_rows(
+    packed: Words, index_bits: int, rows: Indices, slots: Indices, order: Indices, ties: Indices
 ) -> int:
-    """Give the row of sorted packed[i] the position slots[i]. Return the number of tied rows.
+    """Put the row of sorted packed[i] at order[slots[i]]. Return the number of tied rows.
 
-    Those rows go to ties, their positions to slots, and the numbers of their groups to packed.
+    Those rows go to ties, their indices in order to slots, and their group numbers to packed.
     """
     count, group, follows_tie = 0, -1, False
     for index in range(len(packed)):
         row, slot = rows[unsigned(packed[index] & make_mask(index_bits))], slots[index]
-        positions[np.uint32(row)] = slot
+        order[np.uint32(slot)] = row
         is_last = index + 1 == len(packed)
         precedes_tie = not is_last and (packed[index] ^ packed[index + 1]) >> index_bits == 0
         if precedes_tie | follows_tie:
@@ -103,33 +103,37 @@ def assign_sorted_positions(
 
 @kernel
 def search_boundaries(
-    keys: Words, boundary_ranks: Words, starts: Words, ranks: Words, buckets: Indices
+    keys: Words, boundary_ranks: Words, starts: Words, stops: Words, ranks: Words, buckets: Indices
 ) -> None:
     """Replace each row's partition in buckets with its bucket.
 
-    keys has the boundaries and then the rows. Partition p has the boundaries from starts[p] to
-    starts[p + 1], and one more bucket than that.
+    keys has the boundaries and then the rows. The rows of partition p are above the boundaries
+    before starts[p], and below those from stops[p].
     """
     boundary_count, max_count = len(boundary_ranks), 0
-    stride, counts = boundary_count + len(buckets), allocate_words(_SEARCH_BATCH_SIZE)
-    for partition in range(len(starts) - 1):
-        max_count = max(max_count, starts[partition + 1] - starts[partition])
+    stride, scratch = boundary_count + len(buckets), allocate_words(2 * _SEARCH_BATCH_SIZE)
+    counts, lasts = scratch[:_SEARCH_BATCH_SIZE], scratch[_SEARCH_BATCH_SIZE:]
+    for partition in range(len(starts)):
+        max_count = max(max_count, stops[partition] - starts[partition])
     for first in range(0, len(buckets), _SEARCH_BATCH_SIZE):
         batch, remaining = buckets[first : first + _SEARCH_BATCH_SIZE], max_count
+        batch_keys, batch_ranks = keys[boundary_count + first :], ranks[first:]
         for index in range(len(batch)):
-            counts[index] = starts[np.uint32(batch[index])]
+            slot = np.uint32(batch[index])
+            counts[index], lasts[index] = starts[slot], stops[slot] - 1
         # The searches of a batch advance together, so that their loads overlap.
         while remaining:
             half = (remaining + 1) >> 1
             for index in range(len(batch)):
-                row, probe = boundary_count + first + index, counts[index] + half - 1
-                is_inside = probe < starts[unsigned(batch[index] + 1)]
-                probe = min(probe, boundary_count - 1)
-                is_later = ranks[unsigned(first + index)] >= boundary_ranks[unsigned(probe)]
-                while row + stride < len(keys) and keys[unsigned(row)] == keys[unsigned(probe)]:
+                probe, row = counts[index] + half - 1, index
+                is_inside, probe = probe <= lasts[index], min(probe, boundary_count - 1)
+                is_later = batch_ranks[index] >= boundary_ranks[unsigned(probe)]
+                key, limit = batch_keys[index], keys[unsigned(probe)]
+                while stride < len(keys) and key == limit and probe + stride < len(keys):
                     row, probe = row + stride, probe + stride
-                key, limit = unsigned(keys[unsigned(row)]), unsigned(keys[unsigned(probe)])
-                counts[index] += half * (is_inside & ((key > limit) | (key == limit) & is_later))
+                    key, limit = batch_keys[unsigned(row)], keys[unsigned(probe)]
+                is_above = (unsigned(key) > unsigned(limit)) | (key == limit) & is_later
+                counts[index] += half * (is_inside & is_above)
             remaining -= half
         for index in range(len(batch)):
             batch[index] += counts[index]

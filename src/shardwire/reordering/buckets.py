@@ -22,6 +22,7 @@ from shardwire.zstd import compress_frame, decompress_frame
 # Boundaries are stored in the catalog. Their strings have the first of these lengths that fits.
 _STRING_LIMITS = (1 << 16, 1 << 12, 256, 32, 0)
 _BASE_BYTES, _BYTES_PER_BOUNDARY = 16 << 10, 256
+_HASHED_ROW_COUNT = 1 << 15
 
 
 class Buckets(Struct, frozen=True, array_like=True):
@@ -66,7 +67,7 @@ def choose_buckets(
 def assign_buckets(
     columns: Mapping[int, Column], ranks: Words, order: RowOrder, buckets: Buckets
 ) -> Indices:
-    """Return each row's bucket. Without boundaries, only the partition key's columns are used."""
+    """Return each row's bucket. `ranks` ascend. Only boundaries need the sort keys' columns."""
     indices = _hash_rows(columns, len(ranks), order)
     if buckets.boundaries and len(ranks):
         stream = decompress_frame(buckets.boundaries, MAX_MESSAGE_BYTES)
@@ -76,17 +77,30 @@ def assign_buckets(
             for first, key in zip(limits, order.sort_keys, strict=True)
         )
         keys = build_keys(both, len(partitions) + len(ranks))
-        starts = np.searchsorted(partitions, np.arange(order.partition_count + 1))
-        search_boundaries(keys.words, limit_ranks.to_numpy(), starts, ranks, indices)
+        partitions, limit_ranks = partitions.to_numpy(), limit_ranks.to_numpy()
+        offsets = np.searchsorted(partitions, np.arange(order.partition_count + 1))
+        starts, stops = offsets[:-1], offsets[1:]
+        if not keys.bit_count:
+            # Only ranks decide, and few boundaries are among those of the rows.
+            starts, stops = (
+                offsets[:-1] + np.bincount(partitions[limit_ranks <= rank], minlength=len(stops))
+                for rank in ranks[[0, -1]]
+            )
+        search_boundaries(keys.words, limit_ranks, starts, stops, ranks, indices)
     return indices
 
 
 def _hash_rows(columns: Mapping[int, Column], row_count: int, order: RowOrder) -> Indices:
     partitions, start = np.zeros(row_count, np.int32), 0
     for chunks in zip(*(columns[index] for index in order.partition_indices), strict=True):
-        hashes = hash_columns(chunks, len(chunks[0])).to_numpy().view(np.int64)
-        reduce_hashes(hashes, order.partition_count, partitions[start:])
-        start += len(hashes)
+        # A slice keeps the hashes in the cache, but would hash a whole dictionary again.
+        has_dictionary = any(isinstance(chunk, pa.DictionaryArray) for chunk in chunks)
+        step = row_count if has_dictionary else _HASHED_ROW_COUNT
+        for first in range(0, len(chunks[0]), step or 1):
+            parts = [chunk.slice(first, step) for chunk in chunks]
+            hashes = hash_columns(parts, len(parts[0])).to_numpy().view(np.int64)
+            reduce_hashes(hashes, order.partition_count, partitions[start:])
+            start += len(hashes)
     return partitions
 
 
@@ -94,7 +108,7 @@ def _take_sorted(arrays: list[pa.Array], order: RowOrder, positions: Words) -> l
     """`arrays` are the partitions, the sort keys and the ranks of some rows."""
     directions = [False, *(key.is_descending for key in order.sort_keys), False]
     columns = zip(([array] for array in arrays), directions, strict=True)
-    rows = sort_keys(build_keys(columns, len(arrays[0]))).argsort()
+    rows = sort_keys(build_keys(columns, len(arrays[0])))
     return [array.take(rows[positions]) for array in arrays]
 
 

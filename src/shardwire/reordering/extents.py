@@ -11,10 +11,10 @@ import pyarrow as pa
 
 from shardwire.encoding import BlockTable, copy_verified_blocks, list_blocks
 from shardwire.encoding.arrow import decode_blocks, has_dictionary
-from shardwire.encoding.jit import Indices, Words
+from shardwire.encoding.jit import Words
 from shardwire.encoding.layout import ROW_COUNT, TEXT_BYTES, VALUE_BITS
 from shardwire.encoding.measure import MAX_MERGED_ROWS
-from shardwire.encoding.permutation import Allocator, permute_rows, read_headers
+from shardwire.encoding.permutation import Allocator, Permutation, permute_rows, read_headers
 from shardwire.encoding.sort_keys import assign_bucket_positions, count_bucket_rows
 from shardwire.reordering import keys
 from shardwire.reordering.buckets import Buckets, assign_buckets
@@ -52,7 +52,7 @@ def split_rows(
     positions = assign_buckets(_decode_columns(table, schema, indices), ranks, order, buckets)
     count_bucket_rows(positions, row_counts := np.zeros(len(buckets.partitions), np.int64))
     assign_bucket_positions(positions, row_counts.cumsum() - row_counts)
-    return _build_extents(table, positions, row_counts, allocate)
+    return _build_extents(table, Permutation(positions), row_counts, allocate)
 
 
 def sort_rows(
@@ -65,8 +65,9 @@ def sort_rows(
     table = copy_verified_blocks(table)
     columns = _decode_columns(table, schema, (key.column_index for key in sort_keys))
     directed = ((columns.pop(key.column_index), key.is_descending) for key in sort_keys)
-    positions = keys.sort_keys(keys.build_keys(directed, _count_rows(table)))
-    return _build_extents(table, positions, np.array([len(positions)]), allocate)
+    sorted_by = keys.build_keys(directed, _count_rows(table))
+    order = Permutation(rows=keys.sort_keys(sorted_by)) if sorted_by.bit_count else Permutation()
+    return _build_extents(table, order, np.array([sorted_by.row_count]), allocate)
 
 
 def estimate_working_bytes(row_count: int, stored_bytes: int) -> int:
@@ -93,19 +94,17 @@ def _decode_columns(
 
 
 def _build_extents(
-    table: BlockTable, positions: Indices, bucket_rows: Words, allocate: Allocator | None
+    table: BlockTable, permutation: Permutation, bucket_rows: Words, allocate: Allocator | None
 ) -> Extents:
-    if not len(positions):
+    if not (row_count := bucket_rows.sum()):
         nothing = np.empty(0, np.int64)
         return Extents(BlockTable(table.memory[:0], table.entries[:0]), nothing, nothing)
     headers = read_headers(table)
-    row_bytes = headers[0, :, VALUE_BITS].sum() / 8 + headers[..., TEXT_BYTES].sum() / len(
-        positions
-    )
+    row_bytes = headers[0, :, VALUE_BITS].sum() / 8 + headers[..., TEXT_BYTES].sum() / row_count
     max_row_count = min(MAX_MERGED_ROWS, int(MAX_EXTENT_LOGICAL_BYTES // row_bytes) or 1)
     extent_counts = -(-bucket_rows // max_row_count)
     buckets = np.arange(len(bucket_rows)).repeat(extent_counts)
     indices = np.arange(len(buckets)) - (extent_counts.cumsum() - extent_counts)[buckets]
     row_counts = (bucket_rows[buckets] + indices) // extent_counts[buckets]
-    output = permute_rows(table, positions, np.append(0, row_counts.cumsum()), allocate)
+    output = permute_rows(table, permutation, np.append(0, row_counts.cumsum()), allocate)
     return Extents(output, row_counts, buckets)

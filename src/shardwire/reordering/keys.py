@@ -58,7 +58,7 @@ def build_keys(columns: Iterable[tuple[Column, bool]], row_count: int) -> Keys:
 
 
 def sort_keys(keys: Keys) -> Indices:
-    """Return each row's position in the stable order of the keys.
+    """Return the rows in the stable order of their keys.
 
     NumPy's vectorized sort gets words that have as many key bits as fit beside an index. Only the
     rows that are then still tied take part in another round, which starts with their group.
@@ -66,16 +66,16 @@ def sort_keys(keys: Keys) -> Indices:
     rows = np.arange(keys.row_count, dtype=np.int32)
     if not keys.bit_count:
         return rows
-    slots, positions, ties = rows.copy(), np.empty_like(rows), np.empty_like(rows)
+    slots, order, ties = rows.copy(), np.empty_like(rows), np.empty_like(rows)
     packed, position = np.zeros(len(rows), np.int64), 0
     while len(rows) and position < keys.bit_count:
         index_bits = (len(rows) - 1).bit_length()
         width = min(64 - index_bits - int(packed[-1]).bit_length(), keys.bit_count - position)
         kernels.pack_key_bits(keys.words, keys.row_count, position, width, rows, index_bits, packed)
         packed.view(np.uint64).sort()
-        count = kernels.assign_sorted_positions(packed, index_bits, rows, slots, positions, ties)
+        count = kernels.record_sorted_rows(packed, index_bits, rows, slots, order, ties)
         rows, ties, packed, position = ties[:count], rows, packed[:count], position + width
-    return positions
+    return order
 
 
 def _pack_fields(fields: Sequence[_Field], row_count: int) -> Keys:
@@ -211,5 +211,7 @@ def _list_byte_fields(
 
 def _rank_strings(distinct: pa.Array) -> NDArray[Any]:
     if (fields := _list_byte_fields(distinct)) is not None:
-        return sort_keys(_pack_fields(fields, len(distinct)))
+        ranks = np.empty(len(distinct), np.int32)
+        ranks[sort_keys(_pack_fields(fields, len(distinct)))] = np.arange(len(distinct))
+        return ranks
     return np.asarray(pc.rank(distinct))
