@@ -17,8 +17,8 @@ class _PollingLock:
     on it, so the queue never ends. journal/chunk-path.md has the cost of that convoy.
     """
 
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
+    def __init__(self, lock: threading.Lock) -> None:
+        self._lock = lock
         self.release = self._lock.release
         self.was_contended = False
 
@@ -38,12 +38,13 @@ class _PollingLock:
         self.release()
 
 
-def create_short_lock() -> threading.Lock:
+def create_short_lock(is_reentrant: bool = False) -> threading.Lock:
     """Return a lock for `with` statements and threading.Condition. It takes no timeout."""
+    lock = cast(threading.Lock, threading.RLock()) if is_reentrant else threading.Lock()
     # Later versions wake a waiter without handing it the lock.
     if sys.version_info >= (3, 13):
-        return threading.Lock()
-    return cast(threading.Lock, _PollingLock())
+        return lock
+    return cast(threading.Lock, _PollingLock(lock))
 
 
 def yield_to_waiters(lock: object) -> None:

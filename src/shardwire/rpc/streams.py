@@ -32,6 +32,7 @@ from shardwire.rpc.buffers import Buffer, merge_buffers
 from shardwire.rpc.payload import TAG_BYTES, PayloadReader, build_nonce, send_payload
 from shardwire.rpc.protocol import decode_msgpack
 from shardwire.rpc.sockets import abort_socket, has_unsent_bytes
+from shardwire.threads import start_thread
 
 Message = TypeVar("Message")
 
@@ -132,7 +133,7 @@ class _Heartbeats:
         with self._lock, suppress(RuntimeError):
             self.writers.add(writer)
             if not self._has_thread:
-                threading.Thread(target=self._send_heartbeats, daemon=True).start()
+                start_thread(self._send_heartbeats, "heartbeats")
                 self._has_thread = True
 
     def _send_heartbeats(self) -> None:

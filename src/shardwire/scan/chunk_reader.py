@@ -8,9 +8,10 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import nullcontext
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from shardwire.encoding import decompress_chunk, validate_chunk
 from shardwire.encoding.jit import Bytes, Words, Words2D
@@ -67,6 +68,8 @@ class Chunk:
     # Among the request's chunks.
     index: int = 0
     is_private: bool = True
+    # The result of Recipient.describe_chunk.
+    description: Any = None
     # The worker sets it, unless the chunk is private.
     allocation: Allocation | None = None
 
@@ -93,6 +96,10 @@ class Recipient(NamedTuple):
     min_stored_bytes: Sequence[float]
     # Without them, the reader asks for every chunk.
     claims: ChunkClaims | None = None
+    # Runs in the reading process, for each verified chunk.
+    describe_chunk: Callable[[Chunk], object] | None = None
+    # The first region, if the worker has allocated it ahead.
+    region: BlockTable | None = None
 
 
 def receive_chunks(
@@ -109,7 +116,7 @@ class _ChunkReader:
         self._recipient = recipient
         self._report, self._report_time = Report(), time.monotonic()
         # The unused part of the region.
-        self._region: Bytes | None = None
+        self._region = recipient.region and recipient.region.memory
         # Inside a timed payload, when bytes last arrived.
         self._arrival_time: float | None = None
 
@@ -153,6 +160,9 @@ class _ChunkReader:
             self._receive_part(part, blocks, sample, is_timed=size >= MIN_TIMED_BYTES)
         chunk = Chunk(table, header, sample, index=index, is_private=is_private)
         _verify_chunk(request, chunk, self._sender)
+        if describe_chunk := self._recipient.describe_chunk:
+            chunk.description = describe_chunk(chunk)
+            chunk.header = replace(header, content=replace(header.content, spans=()))
         sample.receiver_seconds = time.monotonic() - start_time - sample.link_seconds
         self._report.chunks.append(chunk)
 

@@ -12,6 +12,8 @@ from shardwire.locks import create_short_lock
 from shardwire.scan.link import Link, compute_max_streams
 
 _TICK_SECONDS = 0.05
+# Starting a thread takes as long as starting a stream.
+_IDLE_SECONDS = 30.0
 _UNSCALED_JOB_COUNT = 3
 _MAX_DELAY_SECONDS = 3.0
 
@@ -51,6 +53,7 @@ class FetchPool:
         # The links of the clusters that have responded since the last tick.
         self._responsive_links: set[Link] = set()
         self._has_timer_thread = False
+        self._has_jobs = threading.Event()
 
     def record_response(self, job: FetchJob) -> None:
         """Record that the cluster of `job` has sent a reply, a heartbeat or bytes."""
@@ -70,6 +73,7 @@ class FetchPool:
                 job.link.end_idle_period()
             self._jobs[job] = None
             self.start_steps()
+            self._has_jobs.set()
             if not self._has_timer_thread:
                 self._has_timer_thread = True
                 threading.Thread(target=self._run_timers, name="fetch-timers", daemon=True).start()
@@ -120,14 +124,20 @@ class FetchPool:
         while True:
             time.sleep(_TICK_SECONDS)
             with self.lock:
+                if self._jobs:
+                    self._check_timers()
+                    self.start_steps()
+                    continue
+                self._has_jobs.clear()
+            if self._has_jobs.wait(_IDLE_SECONDS):
+                continue
+            with self.lock:
                 if not self._jobs:
                     # An idle node keeps no threads.
                     self._executor.shutdown(wait=False)
                     self._executor = ThreadPoolExecutor(self._thread_count, "fetch")
                     self._has_timer_thread = False
                     return
-                self._check_timers()
-                self.start_steps()
 
     def _check_timers(self) -> None:
         """A wait for a thread counts only up to the cluster's last response, if it has requests."""

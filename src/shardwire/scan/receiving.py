@@ -65,17 +65,26 @@ class Landing(ExitStack):
         self._uses_headroom = uses_headroom
         self._region: Allocation | None = None
 
+    def allocate_first_region(self) -> BlockTable | None:
+        """This saves a report, and commits the pages while the sender builds the first chunk."""
+        size = self._add_expected_bytes(0, 0)
+        return self._replace_region(size) if size else None
+
     def allocate_region(self, index: int, size: int) -> BlockTable:
         """Free the rest of the last region. The new one starts with chunk `index`, of `size`."""
+        return self._replace_region(self._add_expected_bytes(round_up(size, PAGE_BYTES), index + 1))
+
+    def _add_expected_bytes(self, size: int, index: int) -> int:
+        sizes = zip(self._expected_sizes[index:], self.min_stored_bytes[index:], strict=True)
+        for expected_bytes in (each for each, min_bytes in sizes if each > min_bytes):
+            max_bytes = self._store.get_usage().free_bytes // _REGIONS_PER_FREE_MEMORY
+            if size + expected_bytes > min(max_bytes, _MAX_REGION_BYTES):
+                break
+            size += round_up(expected_bytes, PAGE_BYTES)
+        return size
+
+    def _replace_region(self, size: int) -> BlockTable:
         self.close()
-        size = round_up(size, PAGE_BYTES)
-        if following_sizes := self._expected_sizes[index + 1 :]:
-            free_bytes = self._store.get_usage().free_bytes
-            max_bytes = min(_MAX_REGION_BYTES, free_bytes // _REGIONS_PER_FREE_MEMORY)
-            for expected_bytes in following_sizes:
-                if size + expected_bytes > max_bytes:
-                    break
-                size += round_up(expected_bytes, PAGE_BYTES)
         allocation = self._store.allocate(self._intent_id, [size], self._uses_headroom)
         self._region = self.enter_context(allocation)
         return self._region.table
@@ -96,6 +105,7 @@ def fetch_chunks(
     landing: Landing | None = None,
     claims: ChunkClaims | None = None,
     record_header: Callable[[StreamHeader], None] = lambda header: None,
+    describe_chunk: Callable[[Chunk], object] | None = None,
     consume_chunks: Callable[[list[Chunk]], None] | None = None,
     bulk: "BulkPool | None" = None,
 ) -> list[Chunk]:
@@ -134,7 +144,10 @@ def fetch_chunks(
                 min_sizes: Sequence[float] = [math.inf] * len(request.list_chunk_requests())
             else:
                 min_sizes = landing.min_stored_bytes
-            recipient = Recipient(Callback(process_report), min_sizes, claims)
+            region = landing.allocate_first_region() if landing else None
+            recipient = Recipient(
+                Callback(process_report), min_sizes, claims, describe_chunk, region
+            )
             arguments = stream, request, sender, recipient
             if bulk is None:
                 report = receive_chunks(*arguments)

@@ -255,6 +255,20 @@ class BlockStore:
         A negative offset marks a discarded block. Only a single extent may have an existing ID. An
         intact object with that ID is kept instead, and keeps its intent if `retag` is False.
         """
+        self._insert(
+            [(self._build_states(allocation, metadata_by_id, exclusions), allocation)], retag
+        )
+
+    def seal_allocations(self, items: Iterable[tuple[Allocation, Mapping[str, bytes]]]) -> None:
+        """Like `seal_extents` for each, in one write to the index. It seals all or none."""
+        self._insert([(self._build_states(*item, ()), item[0]) for item in items], retag=True)
+
+    def _build_states(
+        self,
+        allocation: Allocation,
+        metadata_by_id: Mapping[str, bytes],
+        exclusions: tuple[bytes, ...],
+    ) -> list[ObjectState]:
         group, states = next(self._group_numbers), []
         for (object_id, metadata), entries in zip(
             metadata_by_id.items(), _locate_blocks(allocation), strict=True
@@ -266,7 +280,7 @@ class BlockStore:
             block_table, intent_id = entries.tobytes(), allocation.intent_id
             record = Record(object_id, intent_id, metadata, block_table, ranges, group, exclusions)
             states.append(ObjectState(record))
-        self._insert(states, allocation, retag)
+        return states
 
     def put(
         self,
@@ -545,20 +559,24 @@ class BlockStore:
     def _list_current_ids(self, states: set[ObjectState]) -> set[str]:
         return {s.record.id for s in list(states) if self._objects.get(s.record.id) is s}
 
-    def _insert(self, states: Sequence[ObjectState], allocation: Allocation, retag: bool) -> None:
-        """Publish `states`, or keep an existing object that is equivalent to a single one."""
+    def _insert(self, items: Sequence[tuple[list[ObjectState], Allocation]], retag: bool) -> None:
+        """Publish each allocation's states, unless an existing object is equivalent to them."""
         with self._index_lock:
-            self._check_intent(allocation.intent_id)
-            state = states[0]
-            existing = self._objects.get(state.record.id)
-            if existing is not None:
-                if not retag:
-                    state.record = replace(state.record, intent_id=existing.record.intent_id)
-                has_blocks = _list_discarded(existing.record) <= _list_discarded(state.record)
-                if has_blocks and existing not in self._corrupt:
-                    self._retag(existing, state.record.intent_id)
-                    return
-            self._publish(states, allocation)
+            for _, allocation in items:
+                self._check_intent(allocation.intent_id)
+            if added := [item for item in items if not self._keep_existing(item[0][0], retag)]:
+                states = [state for states, _ in added for state in states]
+                self._publish(states, [allocation for _, allocation in added])
+
+    def _keep_existing(self, state: ObjectState, retag: bool) -> bool:
+        if (existing := self._objects.get(state.record.id)) is None:
+            return False
+        if not retag:
+            state.record = replace(state.record, intent_id=existing.record.intent_id)
+        has_blocks = _list_discarded(existing.record) <= _list_discarded(state.record)
+        if is_kept := has_blocks and existing not in self._corrupt:
+            self._retag(existing, state.record.intent_id)
+        return is_kept
 
     def _insert_derived(
         self,
@@ -577,13 +595,15 @@ class BlockStore:
                 entries[index] = entry
             ranges = compute_page_ranges(entries)
             record = replace(record, block_table=pack_blocks(entries), ranges=ranges)
-            self._insert([ObjectState(record)], allocation, retag)
+            self._insert([([ObjectState(record)], allocation)], retag)
 
-    def _publish(self, states: Sequence[ObjectState], allocation: Allocation | None = None) -> None:
+    def _publish(
+        self, states: Sequence[ObjectState], allocations: Iterable[Allocation] = ()
+    ) -> None:
         self._index.add(*[state.record for state in states])
         replaced_states = []
         with self._lock:
-            if allocation is not None:
+            for allocation in allocations:
                 allocation.is_sealed = True
                 for start, stop in allocation.ranges:
                     self._add_held_bytes(allocation.intent_id, start - stop)

@@ -199,9 +199,10 @@ class CopyJob(FetchJob):
             wire_bytes = sum(chunk.sample.wire_bytes for chunk in chunks)
             context.traffic.record_received(context.config.cluster, wire_bytes)
             with reception.ledger.lock:
+                if self._is_current(copy):
+                    stored = [(c.allocation, [entries[c.index]]) for c in chunks]
+                    reception.ledger.seal_chunks(*zip(*stored, strict=True))
                 for chunk in chunks:
-                    if self._is_current(copy) and chunk.allocation:
-                        reception.ledger.seal_chunks([chunk.allocation], [[entries[chunk.index]]])
                     del entries[chunk.index]
             with reception.pool.lock:
                 self._sealed_bytes[handle] += wire_bytes

@@ -1,6 +1,5 @@
 """The resume ledger: each sealed extent records which slice rows it holds."""
 
-import threading
 from bisect import bisect_right
 from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
@@ -12,6 +11,7 @@ import msgspec
 from shardwire.checksum import compute_checksum
 from shardwire.encoding.tables import SIZE
 from shardwire.errors import CorruptDataError, DataUnavailableError
+from shardwire.locks import create_short_lock
 from shardwire.manifest.provenance import Span, encode_provenance, slice_spans
 from shardwire.model import Extent, generate_id
 from shardwire.scan.chunk_reader import Chunk
@@ -119,7 +119,7 @@ class Ledger:
 
     def __init__(self, store: BlockStore, intent_id: str, node: int) -> None:
         # Taken before the fetch pool's lock, because a seal makes system calls.
-        self.lock = threading.RLock()
+        self.lock = create_short_lock(is_reentrant=True)
         # These are replaced, not changed, so a reader needs no lock.
         self.statuses: dict[int, StripeStatus] = {}
         self.link_incarnations: dict[int, str] = {}
@@ -179,22 +179,19 @@ class Ledger:
     def seal_chunks(
         self, allocations: Sequence[Allocation], entry_lists: Sequence[Sequence[LedgerEntry]]
     ) -> None:
-        """Seal all or none of these consecutive extents of one stripe, whose rows are missing."""
-        if not (entries := list(chain.from_iterable(entry_lists))):
-            return
-        rows = entries[0].start, entries[-1].stop
+        """Seal all of these chunks or none. Each has consecutive missing rows of one stripe."""
+        items = [
+            (allocation, {entry.extent_id: msgspec.msgpack.encode(entry) for entry in entries})
+            for allocation, entries in zip(allocations, entry_lists, strict=True)
+        ]
         with self.lock:
-            if self._stripes[self.find_stripe(rows[0])].missing.intersect(*rows) != [rows]:
-                raise CorruptDataError(f"slice rows {rows} overlap a sealed extent or two stripes")
-            try:
-                for allocation, each in zip(allocations, entry_lists, strict=True):
-                    metadata = {entry.extent_id: msgspec.msgpack.encode(entry) for entry in each}
-                    self._store.seal_extents(allocation, metadata)
-            except Exception:
-                if allocations[0].is_sealed:
-                    self._store.free([entry.extent_id for entry in entries], self._intent_id)
-                raise
-            self._add_items(map(self._build_item, entries))
+            for rows in ((entries[0].start, entries[-1].stop) for entries in entry_lists):
+                if self._stripes[self.find_stripe(rows[0])].missing.intersect(*rows) != [rows]:
+                    raise CorruptDataError(
+                        f"slice rows {rows} overlap a sealed extent or two stripes"
+                    )
+            self._store.seal_allocations(items)
+            self._add_items(map(self._build_item, chain.from_iterable(entry_lists)))
 
     def add_links(self, links: Iterable[tuple[int, Extent]], incarnations: dict[int, str]) -> None:
         """Take the linked extents whose rows are all missing."""

@@ -41,7 +41,7 @@ from shardwire.transfer.receiver.damaged_shards import (
 )
 from shardwire.transfer.receiver.groups import Group, GroupScheduler, build_groups
 from shardwire.transfer.receiver.hedging import Activity, HedgePolicy
-from shardwire.transfer.receiver.ledger import build_entries
+from shardwire.transfer.receiver.ledger import LedgerEntry, build_entries
 from shardwire.transfer.receiver.merging import ChunkMerger, ChunkRun, compute_min_stored_bytes
 from shardwire.transfer.receiver.messages import SliceSource, SourceAccess, Stripe
 from shardwire.transfer.receiver.reception import Reception
@@ -478,6 +478,7 @@ class PullJob(FetchJob):
         )
         sizes = [fetch.stored_bytes for fetch in fetches]
         min_sizes = [self._compute_min_stored_bytes(fetch, plan) for fetch in fetches]
+        runs = [(f.tasks[0].start, [task.piece for task in f.tasks]) for f in fetches]
         if len(fetches) > 1:
             stream.claims = ChunkClaims(len(fetches))
         # Each stream has its own memory, so late bytes never touch sealed rows.
@@ -491,6 +492,7 @@ class PullJob(FetchJob):
                 landing=landing,
                 claims=stream.claims,
                 record_header=partial(self._record_header, scheduler, stream),
+                describe_chunk=partial(_describe_chunk, runs),
                 consume_chunks=partial(self._keep_chunks, scheduler, stream, plan),
                 bulk=context.bulk.select_for(sum(sizes)),
             )
@@ -509,32 +511,26 @@ class PullJob(FetchJob):
     def _keep_chunks(
         self, scheduler: ChunkScheduler, stream: _Stream, plan: StreamPlan, chunks: list[Chunk]
     ) -> None:
-        """Seal each chunk, or keep it for a merge."""
+        """Seal the chunks, apart from those that wait for a merge."""
         reception, ledger = self._reception, self._reception.ledger
         wire_bytes = sum([chunk.sample.wire_bytes for chunk in chunks])
         reception.context.traffic.record_received(self.source.cluster, wire_bytes)
-        for chunk in chunks:
-            fetch = stream.fetches[chunk.index]
-            spans = resolve_spans([task.piece for task in fetch.tasks], chunk.header.content.spans)
-            entries = build_entries(fetch.tasks[0].start, chunk, spans) if chunk.allocation else []
-            with ledger.lock:
-                self._require_needed(fetch)
-                if chunk.allocation:
-                    ledger.seal_chunks([chunk.allocation], [entries])
-                with self._pool.lock:
-                    del stream.fetches[chunk.index]
-                    self._complete_fetch(scheduler, fetch, chunk, spans, plan.chunk_bytes)
+        with ledger.lock:
+            self._require_needed()
+            # The first seal wins.
+            chunks = [chunk for chunk in chunks if not stream.fetches[chunk.index].is_obsolete]
+            if stored := [(c.allocation, c.description) for c in chunks if c.allocation]:
+                ledger.seal_chunks(*zip(*stored, strict=True))
+            with self._pool.lock:
+                for chunk in chunks:
+                    fetch = stream.fetches.pop(chunk.index)
+                    self._complete_fetch(scheduler, fetch, chunk, plan.chunk_bytes)
                     self._record_chunk(chunk, fetch, stream)
-                    if self._steps:
-                        self._pool.start_steps()
+                if self._steps:
+                    self._pool.start_steps()
 
     def _complete_fetch(
-        self,
-        scheduler: ChunkScheduler,
-        fetch: Fetch,
-        chunk: Chunk,
-        spans: list[Span],
-        chunk_bytes: int,
+        self, scheduler: ChunkScheduler, fetch: Fetch, chunk: Chunk, chunk_bytes: int
     ) -> None:
         """Queue the merges that are due."""
         start, row_count = fetch.tasks[0].start, fetch.tasks[-1].stop - fetch.tasks[0].start
@@ -545,17 +541,17 @@ class PullJob(FetchJob):
             progress.buffered_wire_bytes += chunk.sample.wire_bytes
         merges: list[Group | ChunkRun] = []
         if isinstance(scheduler, GroupScheduler):
-            merges += filter(None, [scheduler.add_chunk(fetch, chunk, spans)])
+            merges += filter(None, [scheduler.add_chunk(fetch, chunk, chunk.description)])
         else:
             scheduler.complete_fetch(fetch)
             if chunk.is_private:
-                pieces = [task.piece for task in fetch.tasks]
+                pieces, spans = [task.piece for task in fetch.tasks], chunk.description
                 merges += progress.merger.add_chunk(start, pieces, chunk, spans, chunk_bytes)
             merges += [] if progress.unfetched_row_count else progress.merger.pop_runs()
         self._steps += [partial(self._seal_merge, scheduler, each) for each in merges]
 
-    def _require_needed(self, fetch: Fetch | None = None) -> None:
-        if not self.is_running or (fetch and fetch.is_obsolete):
+    def _require_needed(self) -> None:
+        if not self.is_running:
             raise DataUnavailableError("the rows are no longer needed")
 
     def _seal_merge(self, scheduler: ChunkScheduler, merge: Group | ChunkRun) -> None:
@@ -610,6 +606,15 @@ class PullJob(FetchJob):
         seconds["receiver_cpu"] += sample.receiver_seconds
         for duplicate in {other for task in fetch.tasks for other in task.fetches}:
             self._streams[duplicate.request_key].handle.abort()
+
+
+def _describe_chunk(
+    runs: Sequence[tuple[int, list[Piece]]], chunk: Chunk
+) -> list[Span] | list[LedgerEntry]:
+    """Return a private chunk's spans, or else its entries. `runs` has each chunk's first row."""
+    start, pieces = runs[chunk.index]
+    spans = resolve_spans(pieces, chunk.header.content.spans)
+    return spans if chunk.is_private else build_entries(start, chunk, spans)
 
 
 def _clip_ranges(ranges: Sequence[Range], start: int, stop: int) -> list[Range]:
