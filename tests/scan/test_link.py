@@ -3,6 +3,7 @@ import math
 import pytest
 
 from shardwire.encoding import MAX_EFFORT
+from shardwire.scan.chunks import Compression
 from shardwire.scan.link import Link, Path, plan_streams
 
 
@@ -119,3 +120,12 @@ def test_senders_adapt_only_on_a_fast_link_without_a_cap(rate, cap, expected):
 
 def test_high_cap_does_not_make_the_cores_the_limit():
     assert plan_streams(Path(2, rate=3e9, cap=2e9)).compression.effort == 0
+
+
+def test_senders_compress_only_while_readers_wait_for_the_link():
+    link = Link(8)
+    receive_payloads(link, 2e9, 0, 1)
+    for wait_seconds, expected in [(0.0004, Compression()), (0.02, Compression(2, True))]:
+        for _ in range(10):
+            link.record_chunk(4 << 20, wait_seconds, 2)
+        assert link.plan.compression == expected

@@ -119,6 +119,8 @@ class _ChunkReader:
         self._region = recipient.region and recipient.region.memory
         # Inside a timed payload, when bytes last arrived.
         self._arrival_time: float | None = None
+        # The part of the current payload's time that reports have taken.
+        self._report_seconds = 0.0
 
     def receive_chunks(self, requests: Sequence[ChunkRequest | ObjectRequest]) -> Report:
         index, claims = 0, self._recipient.claims
@@ -183,10 +185,11 @@ class _ChunkReader:
         landing = nullcontext(blocks.memory.data)
         with borrow_buffer(header.payload_size) if header.effort else landing as buffer:
             start_time, start_cpu_seconds = time.monotonic(), time.thread_time()
-            self._arrival_time = start_time if is_timed else None
+            self._arrival_time, self._report_seconds = start_time if is_timed else None, 0.0
             self._reader.receive_payload(buffer)
             self._arrival_time, cpu_seconds = None, time.thread_time() - start_cpu_seconds
-            sample.link_seconds += max(0.0, time.monotonic() - start_time - cpu_seconds)
+            busy_seconds = cpu_seconds + self._report_seconds
+            sample.link_seconds += max(0.0, time.monotonic() - start_time - busy_seconds)
             sample.sender_seconds += header.compute_seconds
             sample.wire_bytes += header.payload_size
             if not sample.part_count or len(blocks.memory) >= MIN_COMPRESSED_BYTES:
@@ -204,6 +207,7 @@ class _ChunkReader:
             self._arrival_time = now
         if now - self._report_time >= _REPORT_INTERVAL_SECONDS:
             self._send_report()
+            self._report_seconds += time.monotonic() - now
 
     def _send_report(self) -> BlockTable | None:
         report, self._report, self._report_time = self._report, Report(), time.monotonic()

@@ -36,9 +36,13 @@ _MIN_WINDOW_BYTES = 16 << 10
 _BASE_RATE = 4e6
 # What a core sends of a sparse slice at a high effort.
 _MIN_CORE_RATE = 32e6
+# Compression takes longer than a reader that waits less than this. The mean spans about that size.
+_MIN_WAIT_SECONDS_PER_BYTE = 0.5e-9
+_WAIT_SAMPLE_BYTES = 32 << 20
 # A stream moves one socket buffer in each round trip, so a long path needs more streams.
 _ROUND_TRIP_SECONDS_PER_STREAM = 0.00025
 _MAX_PATH_STREAM_COUNT = 24
+_MIN_UNSHARED_CORE_COUNT = 4
 
 
 class Path(NamedTuple):
@@ -48,7 +52,8 @@ class Path(NamedTuple):
     rate: float | None = None
     stream_rate: float = _BASE_RATE
     round_trip_seconds: float = 0.0
-    # The one that a sender last chose.
+    # Whether readers wait for payloads, and the effort that a sender then last chose.
+    is_limiting: bool = True
     effort: int = 0
     # The sum of the bandwidth caps of the senders in use.
     cap: float = math.inf
@@ -82,7 +87,9 @@ def _count_path_streams(round_trip_seconds: float) -> int:
 
 def plan_streams(path: Path) -> StreamPlan:
     core_count = min(max(path.core_count, path.sender_core_count), 2 * path.core_count)
-    sender_count = (path.sender_core_count or core_count) + 1
+    sender_count = path.sender_core_count or core_count
+    # A further stream fills the gaps between requests, unless it would only share a core.
+    sender_count += sender_count < _MIN_UNSHARED_CORE_COUNT
     sender_count += _count_path_streams(path.round_trip_seconds)
     seconds = _TARGET_QUEUE_SECONDS + _WINDOW_ROUND_TRIP_COUNT * path.round_trip_seconds
     window_bytes = max(int(path.stream_rate * seconds), _MIN_WINDOW_BYTES)
@@ -101,7 +108,8 @@ def plan_streams(path: Path) -> StreamPlan:
         window = window_bytes if is_slow else None
         return StreamPlan(stream_count, stream_count, chunk_bytes, 0, window, compression)
     request_bytes = 0 if path.cap < math.inf else int(max_bytes / min(stream_count, sender_count))
-    compression = Compression(path.effort, is_adaptive=True)
+    # To a sender, a receiver that stalls looks like a busy link. So both ends must see the limit.
+    compression = Compression(path.effort, is_adaptive=True) if path.is_limiting else Compression()
     return StreamPlan(stream_count, sender_count, chunk_bytes, request_bytes, None, compression)
 
 
@@ -134,6 +142,7 @@ class Link:
         self._lock = create_short_lock()
         self._min_round_trip_seconds = math.inf
         self._sample = _Sample(-math.inf)
+        self._wait_seconds_per_byte = 2 * _MIN_WAIT_SECONDS_PER_BYTE
 
     def end_idle_period(self) -> None:
         """The route, its rate and its load may differ now."""
@@ -165,9 +174,15 @@ class Link:
         min_weight = self.plan.stream_count / compute_max_streams(self.path.core_count, 0)
         return min(1.0, max(byte_count / MIN_TIMED_BYTES, min_weight))
 
-    def record_effort(self, effort: int) -> None:
+    def record_chunk(self, wire_bytes: int, wait_seconds: float, effort: int) -> None:
+        """Record a chunk from a fast link, and the time for which its reader was idle inside it."""
         with self._lock:
-            self._update_path(effort=effort)
+            weight = min(1.0, wire_bytes / _WAIT_SAMPLE_BYTES)
+            # One long pause must not decide for many chunks.
+            sample = min(wait_seconds / wire_bytes, 4 * _MIN_WAIT_SECONDS_PER_BYTE)
+            self._wait_seconds_per_byte += weight * (sample - self._wait_seconds_per_byte)
+            is_limiting = self._wait_seconds_per_byte > _MIN_WAIT_SECONDS_PER_BYTE
+            self._update_path(is_limiting=is_limiting, effort=effort)
 
     def record_payload(self, byte_count: int, seconds: float, now: float) -> None:
         """Record bytes for which one stream has waited `seconds`, inside payloads."""

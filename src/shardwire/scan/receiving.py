@@ -22,6 +22,7 @@ from shardwire.scan.chunks import (
     MIN_TIMED_BYTES,
     PROBE_BYTES,
     PROBE_LINK,
+    ChunkOptions,
     ChunkRequest,
     ObjectRequest,
     ProbeRequest,
@@ -124,7 +125,7 @@ def fetch_chunks(
         if report.byte_count or not (report.chunks or report.demand):
             handle.record_bytes(report.byte_count)
         if link is not None:
-            update_link(link, report, request.options.compression.is_adaptive)
+            update_link(link, report, request.options)
         for chunk in report.chunks:
             if landing is not None and not chunk.is_private:
                 landing.assign_allocation(chunk)
@@ -176,8 +177,10 @@ def probe_link(client: DataClient, address: NodeAddress, link: Link, ticket: byt
         link.record_probe(rate)
 
 
-def update_link(link: Link, report: Report, is_adaptive: bool) -> None:
+def update_link(link: Link, report: Report, options: ChunkOptions) -> None:
     if report.timed_bytes and report.timed_seconds:
         link.record_payload(report.timed_bytes, report.timed_seconds, time.monotonic())
-    if is_adaptive and report.chunks and report.chunks[-1].sample.wire_bytes >= MIN_TIMED_BYTES:
-        link.record_effort(report.chunks[-1].sample.effort)
+    for sample in (chunk.sample for chunk in report.chunks):
+        if sample.wire_bytes >= MIN_TIMED_BYTES and not options.is_link_bound:
+            effort = sample.effort * options.compression.is_adaptive
+            link.record_chunk(sample.wire_bytes, sample.link_seconds, effort)
