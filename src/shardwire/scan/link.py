@@ -42,7 +42,7 @@ _WAIT_SAMPLE_BYTES = 32 << 20
 # A stream moves one socket buffer in each round trip, so a long path needs more streams.
 _ROUND_TRIP_SECONDS_PER_STREAM = 0.00025
 _MAX_PATH_STREAM_COUNT = 24
-_MIN_UNSHARED_CORE_COUNT = 4
+_CORES_PER_EXTRA_STREAM = 4
 
 
 class Path(NamedTuple):
@@ -88,8 +88,9 @@ def _count_path_streams(round_trip_seconds: float) -> int:
 def plan_streams(path: Path) -> StreamPlan:
     core_count = min(max(path.core_count, path.sender_core_count), 2 * path.core_count)
     sender_count = path.sender_core_count or core_count
-    # A further stream fills the gaps between requests, unless it would only share a core.
-    sender_count += sender_count < _MIN_UNSHARED_CORE_COUNT
+    if path.is_limiting or sender_count < _CORES_PER_EXTRA_STREAM:
+        # Further streams use the cores of those that wait for the link or for their next request.
+        sender_count += math.ceil(sender_count / _CORES_PER_EXTRA_STREAM)
     sender_count += _count_path_streams(path.round_trip_seconds)
     seconds = _TARGET_QUEUE_SECONDS + _WINDOW_ROUND_TRIP_COUNT * path.round_trip_seconds
     window_bytes = max(int(path.stream_rate * seconds), _MIN_WINDOW_BYTES)
