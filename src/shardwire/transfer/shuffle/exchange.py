@@ -181,7 +181,7 @@ class Exchange:
         return (self.source_link if self._link.path.rate is None else self._link).plan
 
     def _record_report(self, report: Report) -> None:
-        update_link(self._link, report, self._link.plan.compression.is_adaptive)
+        update_link(self._link, report, self._link.plan.build_options())
         self._context.traffic.record_received(self._context.config.cluster, report.byte_count)
 
 
