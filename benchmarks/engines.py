@@ -67,14 +67,15 @@ def generate_channel_bounds(percent):
 
 def generate_message_bounds():
     """A prefix that about 0.15% of the messages have."""
-    numbers = np.random.default_rng().permutation(range(10, 99)).tolist()
+    numbers = np.random.default_rng().permutation([n for n in range(10, 99) if n % 10 < 9]).tolist()
     prefix = MESSAGE_PREFIXES[2]
     return (Bounds("message", f"{prefix} {each}", f"{prefix} {each + 1}") for each in numbers)
 
 
+# All cases draw from these, so that no filter repeats.
 FILTERS = {
-    "text": generate_message_bounds,
-    **{f"{percent}%": partial(generate_channel_bounds, percent) for percent in (1, 10, 50)},
+    "text": generate_message_bounds(),
+    **{f"{percent}%": generate_channel_bounds(percent) for percent in (1, 10, 50)},
 }
 
 
@@ -162,6 +163,7 @@ def compare_functions(label, case, filters, repeat_count):
             seconds = time.perf_counter() - start_time
             measurements.append([seconds, *np.subtract(measure_cpu_seconds(), start_cpu_seconds)])
         check_results(*results)
+    assert len(samples[0]) > repeat_count, "too few distinct filters for --repeats"
     ours, theirs = (np.array(each[1:]) for each in samples)
     print(
         f"{label:18} {format_times(ours[:, 0])}  Parquet {format_times(theirs[:, 0])}  "
@@ -203,8 +205,8 @@ def main():
             if name == "read" and name in (options.cases or [name]):
                 compare_functions("read of one shard", case, repeat(None), options.repeats)
             elif name in (options.cases or [name]):
-                for label, generate_bounds in FILTERS.items():
-                    compare_functions(f"{name} {label}", case, generate_bounds(), options.repeats)
+                for label, filters in FILTERS.items():
+                    compare_functions(f"{name} {label}", case, filters, options.repeats)
         if "first-read" in (options.cases or ["first-read"]):
             for row_count in (1_000, min(options.rows, 1_000_000)):
                 measure_first_read(platform.get_profile_path("lab"), row_count, options.repeats)

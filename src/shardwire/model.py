@@ -1,6 +1,7 @@
 """Metadata that describes where an array's rows are stored."""
 
 import os
+from collections.abc import Iterable
 
 from msgspec import Struct
 
@@ -123,3 +124,7 @@ class Version(Struct, frozen=True, kw_only=True):
                 stop += 1
             slices.append(slice(start, stop))
         return slices
+
+
+def list_holders(shards: Iterable[Shard]) -> set[int]:
+    return set[int]().union(*(shard.extent_holders + shard.manifest_holders for shard in shards))

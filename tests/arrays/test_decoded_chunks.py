@@ -40,7 +40,7 @@ def list_imports(platform, statements):
         client = shardwire.connect({str(platform.get_profile_path("lab"))!r})
         for statement in {statements!r}:
             exec(statement)
-            print(json.dumps(sorted({{"numba", "pandas", "sqlglot"}} & sys.modules.keys())))
+            print(json.dumps(sorted({{"aiohttp", "numba", "pandas", "sqlglot"}} & set(sys.modules))))
     """
     output = subprocess.check_output([sys.executable, "-c", script], text=True, timeout=240)
     return list(map(json.loads, output.splitlines()))

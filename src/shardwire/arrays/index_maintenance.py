@@ -21,8 +21,8 @@ from shardwire.catalog.version_index import (
     get_entry_key,
 )
 from shardwire.cluster.domains import map_domains, may_lack_domains
-from shardwire.cluster.holder_fence import list_holders
 from shardwire.cluster.membership import CHANGE_KEY, Membership
+from shardwire.model import list_holders
 
 logger = logging.getLogger(__name__)
 

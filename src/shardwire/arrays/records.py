@@ -23,11 +23,10 @@ from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT, KeyRange, build_prefix_range, get_prefix_stop
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
 from shardwire.catalog.version_index import VERSION_PREFIX as VERSION_PREFIX
-from shardwire.cluster.holder_fence import list_holders
 from shardwire.cluster.placement import lacks_manifest_copies
 from shardwire.errors import CorruptDataError
 from shardwire.limits import MAX_NAME_LENGTH
-from shardwire.model import Shard, Version
+from shardwire.model import Shard, Version, list_holders
 
 ARRAY_PREFIX = "arrays/"
 RETIRED_PREFIX = "retired/"

@@ -14,6 +14,7 @@ from shardwire.cluster.membership import CHANGE_KEY, Membership
 from shardwire.cluster.placement import is_writable
 from shardwire.errors import ConflictError
 from shardwire.model import Shard, Version
+from shardwire.model import list_holders as list_holders
 
 
 async def load_holder_fence(
@@ -52,10 +53,6 @@ async def load_holder_fence(
     # If this node's view is the stale one, the next attempt must not fail for the same cause.
     await membership.refresh()
     raise ConflictError(f"cannot commit the new copies of array {version.array!r}: {cause}")
-
-
-def list_holders(shards: Iterable[Shard]) -> set[int]:
-    return set[int]().union(*(shard.extent_holders + shard.manifest_holders for shard in shards))
 
 
 def list_drained_holders(
