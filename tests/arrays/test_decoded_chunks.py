@@ -40,7 +40,8 @@ def list_imports(platform, statements):
         client = shardwire.connect({str(platform.get_profile_path("lab"))!r})
         for statement in {statements!r}:
             exec(statement)
-            print(json.dumps(sorted({{"aiohttp", "numba", "pandas", "sqlglot"}} & set(sys.modules))))
+            names = "aiohttp", "numba", "pandas", "sqlglot"
+            print(json.dumps([name for name in names if name in sys.modules]))
     """
     output = subprocess.check_output([sys.executable, "-c", script], text=True, timeout=240)
     return list(map(json.loads, output.splitlines()))

@@ -224,9 +224,9 @@ def test_unpickled_dataset_has_its_own_pin(lab, array_name):
     lab.write(array_name, {"id": [3]}, mode="replace")
     copies[0].close()
 
-    assert copies[1].count_rows() == 2
+    assert len(copies[1].to_table()) == 2
     with ProcessPoolExecutor(1, get_context("spawn")) as pool:
-        assert list(pool.map(methodcaller("count_rows"), copies)) == [2, 2, 2]
+        assert list(map(len, pool.map(methodcaller("to_table"), copies))) == [2, 2, 2]
     assert lab.profile.credentials.token not in repr(copies[0])
 
 

@@ -62,6 +62,8 @@ class ArrayDataset(ds.UnionDataset):  # type: ignore[misc]
         return self._create_scanner(columns, filter, max(num_rows, 0), options).head(num_rows)
 
     def count_rows(self, filter: Any = None, **options: Any) -> int:
+        if self._add_filter(filter) is None:
+            return self._pinned.description.row_count
         return int(self.scanner([], filter, **options).count_rows())
 
     def filter(self, expression: pc.Expression) -> Self:
