@@ -68,7 +68,7 @@ def _print_coverage(histories: list[History]) -> None:
         (
             name
             for request in commits
-            for name in ("rows", "keys", "is_sampled", "limit")
+            for name in ("rows", "keys", "is_sampled", "limit", "partition_by", "sort_by")
             if getattr(request.subset, name, None)
         ),
     )

@@ -1,4 +1,4 @@
-"""The specification of `rows`, `keys`, `sample` and `limit`.
+"""The specification of `rows`, `keys`, `sample`, `limit`, `partition_by` and `sort_by`.
 
 Their results are not whole groups, so a history records a row count and a digest of the key
 columns. The client compares the other columns with the values that the keys imply.
@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from chaos.model import GROUP_COUNT, Batch, Contents, build_opaque_contents
 
+KEY_COLUMNS = ("batch_id", "row_index", "group_id", "counter")
 SAMPLE_ARGUMENTS = {"sample": 0.3, "seed": 7}
 # Ends the name of each array that was pulled with a subset.
 SUBSET_SUFFIX = "_subset"
@@ -26,6 +27,10 @@ class Subset(Struct, frozen=True, omit_defaults=True):
     key_group: int | None = None
     is_sampled: bool = False
     limit: int | None = None
+    # Only a pull takes these. They name key columns, and a sort key has whether it descends.
+    partition_by: tuple[str, ...] = ()
+    partition_count: int = 1
+    sort_by: tuple[tuple[str, bool], ...] = ()
 
     def build_arguments(self) -> dict:
         arguments = {"limit": self.limit, "rows": self.rows and range(*self.rows)}
@@ -33,6 +38,14 @@ class Subset(Struct, frozen=True, omit_defaults=True):
             keys = arguments["keys"] = {"row_index": np.arange(*self.keys)}
             if self.key_group is not None:
                 keys["group_id"] = np.full(len(keys["row_index"]), self.key_group)
+        if self.partition_by:
+            arguments |= {
+                "partition_by": self.partition_by,
+                "partition_count": self.partition_count,
+            }
+        if self.sort_by:
+            directions = {False: "ascending", True: "descending"}
+            arguments["sort_by"] = [(name, directions[each]) for name, each in self.sort_by]
         return arguments | (SAMPLE_ARGUMENTS if self.is_sampled else {})
 
 
@@ -77,4 +90,18 @@ def select_subset(
         mask &= groups == subset.key_group
     if subset.is_sampled:
         mask &= np.unpackbits(np.frombuffer(sample, np.uint8))[: len(mask)].view(bool)
-    return summarize_key_columns(columns[:, mask][:, : subset.limit])
+    columns = columns[:, mask][:, : subset.limit]
+    return summarize_key_columns(columns[:, _order_rows(columns, subset)])
+
+
+def _order_rows(columns: np.ndarray, subset: Subset) -> np.ndarray:
+    """The hash is the one that docs/sql.md defines for integers."""
+    values = dict(zip(KEY_COLUMNS, columns, strict=True))
+    hashes = np.zeros(columns.shape[1], np.uint64)
+    for name in subset.partition_by:
+        hashes = hashes + values[name].astype(np.uint64) + np.uint64(0x9E3779B97F4A7C15)
+        hashes = (hashes ^ hashes >> 30) * np.uint64(0xBF58476D1CE4E5B9)
+        hashes = (hashes ^ hashes >> 27) * np.uint64(0x94D049BB133111EB)
+        hashes ^= hashes >> 31
+    keys = [-values[name] if descends else values[name] for name, descends in subset.sort_by]
+    return np.lexsort([*keys[::-1], hashes % subset.partition_count])

@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from chaos.model import GROUP_COUNT, Batch, Contents, count_rows
-from chaos.subsets import build_key_columns, summarize_key_columns
+from chaos.subsets import KEY_COLUMNS, build_key_columns, summarize_key_columns
 
 SCHEMA = pa.schema(
     {
@@ -20,8 +20,7 @@ SCHEMA = pa.schema(
         "is_alarm": pa.bool_(),
     }
 )
-KEY_COLUMNS = tuple(SCHEMA.names[:4])
-PAYLOAD_COLUMNS = tuple(SCHEMA.names[4:])
+PAYLOAD_COLUMNS = tuple(SCHEMA.names[len(KEY_COLUMNS) :])
 _LABELS = pa.array([None, "", *(f"é{index:x}" * (1 + index % 3) for index in range(1022))])
 
 

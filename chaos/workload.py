@@ -104,6 +104,7 @@ class Workload:
             self._mutate_source: 10,
             self._observe_source: 5,
             self._run_subset_transfer: 3,
+            self._run_reordered_transfer: 3,
             self._read_subset: 1,
             self._observe_other_transfer: 6,
             self._repeat_old_pull: 2,
@@ -170,6 +171,8 @@ class Workload:
             is_subset = self._random.random() < 0.3
             pull = self._generate_subset_pull() if is_subset else self._generate_pull()
             pull = replace(pull, replace=False)
+            if self._random.random() < 0.2:
+                pull = self._generate_reordered_pull()
             if self._random.random() < 0.7:
                 pull = replace(pull, source_array=self._generate_name())
                 self._write_array("create", "source", pull.source_array)
@@ -230,6 +233,9 @@ class Workload:
     def _run_subset_transfer(self) -> None:
         self._complete_transfer(self._generate_subset_pull())
 
+    def _run_reordered_transfer(self) -> None:
+        self._complete_transfer(self._generate_reordered_pull())
+
     def _read_subset(self) -> None:
         name, selection = self._choose_source_array(), self._choose_selection()
         self._execute(Request("read", "source", name, selection, subset=self._choose_subset()))
@@ -263,6 +269,25 @@ class Workload:
     def _generate_subset_pull(self) -> Request:
         pull, subset = self._generate_pull(), self._choose_subset()
         return replace(pull, array=pull.array + SUBSET_SUFFIX, subset=subset, replace=False)
+
+    def _generate_reordered_pull(self) -> Request:
+        pull, choose, sample = (
+            self._generate_subset_pull(),
+            self._random.choice,
+            self._random.sample,
+        )
+        partition_key_count, sort_key_count = choose(
+            [(1, 0), (2, 0), (1, 1), (1, 2), (0, 1), (0, 2)]
+        )
+        subset = replace(
+            choose([pull.subset, Subset(), Subset()]),
+            partition_by=tuple(sample(KEY_COLUMNS, partition_key_count)),
+            partition_count=choose([1, 5, 16]),
+            sort_by=tuple(
+                (name, choose([False, True])) for name in sample(KEY_COLUMNS, sort_key_count)
+            ),
+        )
+        return replace(pull, subset=subset)
 
     def _generate_pull(self) -> Request:
         is_short = self._random.random() < 0.3

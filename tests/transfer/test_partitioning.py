@@ -78,13 +78,14 @@ def test_only_selected_rows_are_reordered(clusters, options, selection, rows):
     assert_order(clusters.lab, "readings", table.take(np.array(rows, int)), **options)
 
 
-def test_keys_can_be_computed_columns(clusters):
+@pytest.mark.parametrize("id_expression", ["id", "id + 0"])
+def test_keys_can_be_computed_columns(clusters, id_expression):
     table = build_readings(ROW_COUNT)
     clusters.mother.write("readings", table)
     options = {"partition_by": ["name"], "sort_by": ["negated"]}
 
     pull_readings(
-        clusters, columns={"negated": "-id", "name": "upper(site)", "id": "id"}, **options
+        clusters, columns={"negated": "-id", "name": "upper(site)", "id": id_expression}, **options
     )
 
     columns = {"negated": pc.negate(table["id"]), "name": pc.utf8_upper(table["site"])}

@@ -182,7 +182,8 @@ def _sample_lease(
     table = take_columns(projection.input_indices)
     pieces = projection.project_pieces(table, selections, resolve_ranges(table, selections, None))
     blocks = [block.tobytes() for block in list_blocks(gather_extent(*pieces), 0)]
-    summary = summarize_columns(take_columns(i for i in lease.outputs if isinstance(i, int)))
+    stored_indices = [output for output in lease.outputs if isinstance(output, int)]
+    summary = summarize_columns(take_columns(stored_indices)) if stored_indices else ColumnSummary()
     return SamplePart(np.concatenate(ranks).tobytes(), blocks), summary
 
 
