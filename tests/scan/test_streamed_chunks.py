@@ -64,7 +64,10 @@ def transfer_extents(
             # Neither end has left a byte that the connection's next call would read.
             receiver.shutdown(socket.SHUT_WR)
             assert sender.recv(1) == receiver.recv(1) == b""
-            return [chunk for report in (*reports, last) for chunk in report.chunks]
+            chunks = [chunk for report in (*reports, last) for chunk in report.chunks]
+            wire_bytes = sum(chunk.sample.wire_bytes for chunk in chunks)
+            assert sum(report.byte_count for report in (*reports, last)) == wire_bytes
+            return chunks
         finally:
             receiver.close()
             future.result()

@@ -87,7 +87,8 @@ def test_a_link_that_has_become_slow_is_not_flooded():
     ) as platform:
         platform.connect("mother").write("t", table)
         lab = platform.connect("lab")
-        assert lab.pull("mother", "t", name="fast").wait(60).peak_stream_count >= 4
+        status = lab.pull("mother", "t", name="fast").wait(60)
+        assert status.peak_stream_count >= 4
 
         platform.network.set_link_rate(5)
         transfer = lab.pull("mother", "t")

@@ -93,7 +93,8 @@ class SlicedSender:
     def send_bytes(self, view: memoryview) -> int:
         """Like `socket.send`. A stream that waits for its receiver uses none of the budget."""
         stream = self._stream
-        self._window_bytes = max(self._window_bytes, get_send_window_bytes(stream))
+        if self._window_bytes <= _MAX_SLICED_WINDOW_BYTES:
+            self._window_bytes = max(self._window_bytes, get_send_window_bytes(stream))
         if self._window_bytes > _MAX_SLICED_WINDOW_BYTES:
             return socket.socket.send(stream, view)
         if self._wait_while(has_unsent_bytes) >= _MAX_WAIT_SECONDS:

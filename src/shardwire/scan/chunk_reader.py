@@ -121,6 +121,7 @@ class _ChunkReader:
         self._arrival_time: float | None = None
         # The part of the current payload's time that reports have taken.
         self._report_seconds = 0.0
+        self._missing_bytes = 0
 
     def receive_chunks(self, requests: Sequence[ChunkRequest | ObjectRequest]) -> Report:
         index, claims = 0, self._recipient.claims
@@ -186,6 +187,7 @@ class _ChunkReader:
         with borrow_buffer(header.payload_size) if header.effort else landing as buffer:
             start_time, start_cpu_seconds = time.monotonic(), time.thread_time()
             self._arrival_time, self._report_seconds = start_time if is_timed else None, 0.0
+            self._missing_bytes = header.payload_size
             self._reader.receive_payload(buffer)
             self._arrival_time, cpu_seconds = None, time.thread_time() - start_cpu_seconds
             busy_seconds = cpu_seconds + self._report_seconds
@@ -200,6 +202,9 @@ class _ChunkReader:
 
     def _record_bytes(self, byte_count: int) -> None:
         report, now = self._report, time.monotonic()
+        # The cipher's tags are no part of a chunk's size.
+        byte_count = min(byte_count, self._missing_bytes)
+        self._missing_bytes -= byte_count
         report.byte_count += byte_count
         if self._arrival_time is not None:
             report.timed_bytes += byte_count
