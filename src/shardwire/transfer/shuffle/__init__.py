@@ -1,4 +1,4 @@
-"""Pulls that partition or sort. docs/transfers.md describes the protocol.
+"""Pulls that partition or sort. docs/partitioning.md is their manual.
 
 The result's order is (hash partition, sort keys, slice rank). A sample cuts that order into
 *buckets*, of which none spans two partitions, and each is small enough for one core.
