@@ -82,6 +82,7 @@ NODE_ONLY = [
     "maintenance.list_deficits",
     "fetch_fragments",
     "fetch_object",
+    "locate_partitions",
     "measure_buckets",
     "sample_extents",
     "sample_slice",

@@ -143,6 +143,31 @@ def test_colocated_keys_meet_whatever_their_width(clusters):
         assert set(readings.read_all()["sensor"].to_pylist()) <= set(keys)
 
 
+@pytest.mark.parametrize("change", ["add", "drain"])
+def test_colocation_follows_moved_partitions(change):
+    with shardwire.LocalPlatform({"mother": 1, "lab": 3}, catalog="etcd") as platform:
+        mother, lab = platform.connect("mother"), platform.connect("lab")
+        mother.write("readings", build_readings(1_500_000))
+        lab.pull("mother", "readings", partition_by=["id"]).wait(60, replicated=True)
+        original_nodes = list_first_nodes(lab, "readings")
+        if change == "add":
+            platform.add_node("lab")
+        else:
+            lab.drain_node(1)
+        wait_until(lambda: list_first_nodes(lab, "readings") != original_nodes, 60)
+
+        def is_colocated():
+            nodes = list_first_nodes(lab, "readings")
+            options = {"partition_by": ["id"], "colocate_with": "readings", "replace": True}
+            lab.pull("mother", "readings", name="few", limit=1000, **options).wait(60)
+            if list_first_nodes(lab, "readings") != nodes:
+                return False
+            assert list_first_nodes(lab, "few") == nodes
+            return True
+
+        wait_until(is_colocated, 60)
+
+
 def test_refresh_keeps_the_arguments_and_the_nodes(clusters):
     tables = [build_readings(ROW_COUNT), build_readings(ROW_COUNT, seed=1)]
     options = {"partition_by": ["sensor"], "sort_by": [("noise", "descending")]}

@@ -76,7 +76,7 @@ class Schedule:
         random, row_count = self.random, sum(source.shard_row_counts)
         source.sample, source.bucket_row_counts = draw_buckets(random, row_count, node_count)
         order = source.sample.order
-        owners = tuple(random.choices(range(node_count), k=order.partition_count))
+        owners = tuple(zip(random.choices(range(node_count), k=order.partition_count)))
         partitioning = Partitioning(len(owners), owners if random.random() < 0.3 else ())
         spec = replace(self.record.status.request, sort_by=(("key", "ascending"),))
         self.record = replace(self.record.update_status(request=spec), partitioning=partitioning)

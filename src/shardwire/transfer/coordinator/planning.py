@@ -110,7 +110,8 @@ def _resolve_weights(attempt: Attempt) -> SliceSpec:
 
 def _require_owners(attempt: Attempt, partitioning: Partitioning, usable_nodes: list[int]) -> None:
     """An owner that only restarts must not end a colocation."""
-    members = (attempt.members.get(node) for node in {*partitioning.owners} - {*usable_nodes})
+    owners = {nodes[0] for nodes in partitioning.nodes}
+    members = map(attempt.members.get, owners.difference(usable_nodes))
     nodes = sorted(member.node for member in members if member and not member.is_draining)
     fallback_time = attempt.timers.progress_time + reservations.get_restart_wait_seconds(attempt)
     if nodes and not attempt.has_passed(fallback_time):

@@ -12,6 +12,7 @@ from shardwire.reordering import RowOrder, resolve_partition_by, resolve_sort_by
 from shardwire.rpc.endpoint import Caller
 from shardwire.schema import deserialize_schema
 from shardwire.transfer.messages import SliceSpec, SortBy
+from shardwire.transfer.shuffle.colocation import fetch_partition_nodes
 from shardwire.transfer.shuffle.messages import Partitioning
 
 _PARTITIONS_PER_NODE = 4
@@ -66,8 +67,8 @@ async def resolve_partitioning(
         return Partitioning() if spec.sort_by else None
     if (name := spec.colocate_with) is not None:
         await authorize_array(context, caller, "read", name)
-        found = get_partitioning(await load_current_version(context, caller, name))
-        if found is None:
+        other = await load_current_version(context, caller, name)
+        if (found := get_partitioning(other)) is None:
             raise InvalidRequestError(
                 f"colocate_with={name!r} names an array that is not partitioned"
             )
@@ -82,11 +83,12 @@ async def resolve_partitioning(
                 f"partition_count={spec.partition_count}, but colocate_with={name!r} has "
                 f"{len(owners)} partitions"
             )
-        return Partitioning(len(owners), tuple(owners))
+        return Partitioning(len(owners), await fetch_partition_nodes(context, other))
     # Other arrays may be colocated with the one that a refresh replaces.
     version = (await load_array(context.catalog, spec.name)).version if is_refresh else None
     found = get_partitioning(version) if version else None
-    if found and spec.partition_count in (None, len(found[1])):
-        return Partitioning(len(found[1]), tuple(found[1]), may_reassign=True)
+    if version and found and spec.partition_count in (None, len(found[1])):
+        nodes = await fetch_partition_nodes(context, version)
+        return Partitioning(len(nodes), nodes, may_reassign=True)
     default_count = choose_partition_count(len(context.membership.list_members()))
     return Partitioning(spec.partition_count or default_count)

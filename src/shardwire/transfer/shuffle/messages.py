@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from shardwire.maintenance.messages import JobResponse
-from shardwire.model import NodeAddress
+from shardwire.model import NodeAddress, Shard
 from shardwire.reordering import Buckets, RowOrder
 from shardwire.rpc.endpoint import Access, Endpoint
 from shardwire.scan.chunks import ChunkOptions, ObjectRequest
@@ -12,14 +12,23 @@ from shardwire.scan.messages import SignedShard
 # Every node has this much working memory beside its store's budget.
 _UNBUDGETED_BYTES = 128 << 20
 
+# For each partition, the nodes that have most of its rows.
+PartitionNodes = tuple[tuple[int, ...], ...]
+
+
+class PartitionShards(Struct, frozen=True):
+    groups: tuple[tuple[Shard, ...], ...]
+    # The most nodes to name for each group.
+    node_count: int
+
 
 class Partitioning(Struct, frozen=True):
     """What the request's arguments meant on this cluster when the pull was accepted."""
 
     partition_count: int = 1
-    # The owner of each partition. Empty if the partitions are assigned by size.
-    owners: tuple[int, ...] = ()
-    # Whether other owners may take over if the partitions do not fit on `owners`.
+    # The first usable one owns the partition. Empty if the partitions are assigned by size.
+    nodes: PartitionNodes = ()
+    # Whether they are assigned by size if they do not fit there.
     may_reassign: bool = False
 
 
@@ -96,5 +105,8 @@ class FragmentListing(Struct, frozen=True, array_like=True):
 
 
 SAMPLE_SLICE = Endpoint("sample_slice", SliceSampleRequest, JobResponse[SliceSample], Access.NODE)
+LOCATE_PARTITIONS = Endpoint(
+    "locate_partitions", PartitionShards, JobResponse[PartitionNodes], Access.NODE
+)
 MEASURE_BUCKETS = Endpoint("measure_buckets", BucketSizesRequest, BucketSizes, Access.NODE)
 FETCH_FRAGMENTS = Endpoint("fetch_fragments", FragmentRequest, FragmentListing, Access.NODE)

@@ -29,7 +29,12 @@ from shardwire.transfer.messages import SliceSpec
 from shardwire.transfer.receiver.messages import Part, Stripe
 from shardwire.transfer.reuse.messages import Reuse
 from shardwire.transfer.reuse.parts import plan_parts
-from shardwire.transfer.shuffle.messages import Partitioning, ShufflePlan, SliceSample
+from shardwire.transfer.shuffle.messages import (
+    Partitioning,
+    PartitionNodes,
+    ShufflePlan,
+    SliceSample,
+)
 
 # A block's header, and those of its streams.
 _BLOCK_OVERHEAD_BYTES = 160
@@ -96,7 +101,7 @@ class ShufflePlanner:
         """Without `capacities`, the copies are spread evenly."""
         if not self._sample.order.partition_indices:
             return self._place_copies(self._divide_buckets(), capacities)
-        shuffle = self._place_copies(self._assign_partitions(partitioning.owners), capacities)
+        shuffle = self._place_copies(self._assign_partitions(partitioning.nodes), capacities)
         if shuffle.fits or capacities is None or not partitioning.may_reassign:
             return shuffle
         return self._place_copies(self._assign_partitions(()), capacities)
@@ -116,11 +121,12 @@ class ShufflePlanner:
         cuts = [0, *middles.searchsorted(shares / shares[-1]).tolist()]
         return list(zip(self._members, map(range, cuts, cuts[1:]), strict=True))
 
-    def _assign_partitions(self, fixed_owners: Sequence[int]) -> list[tuple[int, range]]:
+    def _assign_partitions(self, nodes: PartitionNodes) -> list[tuple[int, range]]:
         counts = (len([*group]) for _, group in groupby(self._sample.buckets.partitions))
         ranges = [range(*bounds) for bounds in pairwise([0, *accumulate(counts)])]
         sizes = [self._row_counts[each.start : each.stop].sum() for each in ranges]
-        fixed = {i: node for i, node in enumerate(fixed_owners) if node in self._usable_nodes}
+        usable = ([node for node in each if node in self._usable_nodes] for each in nodes)
+        fixed = {index: each[0] for index, each in enumerate(usable) if each}
         return list(zip(assign_partitions(sizes, self._weights, fixed), ranges, strict=True))
 
     def _build_part(self, node: int, buckets: range) -> Part:

@@ -29,9 +29,11 @@ from shardwire.store.objects import Allocation
 from shardwire.transfer.receiver.assigned_work import AssignedWork
 from shardwire.transfer.receiver.ledger import LedgerEntry
 from shardwire.transfer.receiver.messages import Assignment, ReceiverStatus, ShuffleTasks, Stripe
+from shardwire.transfer.shuffle.colocation import locate_partitions
 from shardwire.transfer.shuffle.exchange import Exchange, serve_fragments
 from shardwire.transfer.shuffle.messages import (
     FETCH_FRAGMENTS,
+    LOCATE_PARTITIONS,
     MEASURE_BUCKETS,
     SAMPLE_SLICE,
     BucketSizes,
@@ -279,4 +281,5 @@ def register_shuffle(context: WorkerContext, get_work: Callable[[str], ShuffleWo
     context.server.register(MEASURE_BUCKETS, measure_buckets)
     # Each node has at most one request for each of its tasks.
     context.server.register_stream(FETCH_FRAGMENTS, send_fragments)
+    register_job(context, LOCATE_PARTITIONS, partial(locate_partitions, context))
     register_job(context, SAMPLE_SLICE, partial(sample_slice, context))

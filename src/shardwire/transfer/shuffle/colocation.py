@@ -1,0 +1,41 @@
+"""Finds where an array's partitions are. Repair and rebalancing move them from their owners."""
+
+import asyncio
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+from shardwire.context import ControlContext, WorkerContext
+from shardwire.errors import DataUnavailableError
+from shardwire.maintenance.jobs import Lease, run_job
+from shardwire.manifest.storage import load_manifest
+from shardwire.model import Shard, Version
+from shardwire.transfer.shuffle.messages import LOCATE_PARTITIONS, PartitionNodes, PartitionShards
+
+_THREAD_COUNT = 16
+# A pull must be accepted even while a holder of the manifests is silent.
+_TIMEOUT_SECONDS = 1.5
+
+
+async def fetch_partition_nodes(context: ControlContext, version: Version) -> PartitionNodes:
+    groups = tuple(version.shards[indices] for indices in version.list_published_shards())
+    with suppress(DataUnavailableError, TimeoutError):
+        async with asyncio.timeout(_TIMEOUT_SECONDS * context.config.poll_interval_scale):
+            request = PartitionShards(groups, version.replicas)
+            return await run_job(context, [context.config.node], LOCATE_PARTITIONS, request)
+    return tuple((shards[0].node,) for shards in groups)
+
+
+def locate_partitions(
+    context: WorkerContext, request: PartitionShards, lease: Lease
+) -> PartitionNodes:
+    def rank_nodes(shards: tuple[Shard, ...]) -> tuple[int, ...]:
+        """Rank as `list_partitions` does: by rows, and the owner first among equals."""
+        lease.require_valid()
+        row_counts = Counter({shards[0].node: 0})
+        for extent in (extent for shard in shards for extent in load_manifest(context, shard)):
+            row_counts.update(dict.fromkeys(extent.holders, extent.row_count))
+        return tuple(node for node, _ in row_counts.most_common(request.node_count))
+
+    with ThreadPoolExecutor(_THREAD_COUNT, "locate") as pool:
+        return tuple(pool.map(rank_nodes, request.groups))
