@@ -348,7 +348,8 @@ def _coalesce_pieces(pieces: Sequence[Piece], shard_count: int) -> Iterator[list
 
     A request costs about 4 ms of CPU, so chunks are as large as possible while all cores are busy.
     """
-    parallel_count = min(2 * _count_cores(), _FETCH_THREAD_COUNT)
+    core_count = _count_cores() / max(1, len(_running_scans))
+    parallel_count = max(1, min(2 * core_count, _FETCH_THREAD_COUNT))
     share = shard_count / parallel_count
     target_bytes = min(
         max(share * sum(piece.logical_bytes for piece in pieces), _MIN_CHUNK_BYTES),
