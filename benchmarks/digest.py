@@ -16,6 +16,9 @@ def list_canonical_buffers(column: pa.Array) -> list[np.ndarray | pa.Buffer]:
         return [validity]
     if pa.types.is_boolean(values.type):
         return [validity, values.to_numpy(zero_copy_only=False)]
+    if pa.types.is_list(values.type):
+        lengths = values.value_lengths().to_numpy()
+        return [validity, lengths, *list_canonical_buffers(values.flatten())]
     buffers = values.buffers()
     if pa.types.is_string(values.type):
         offsets = np.frombuffer(buffers[1], np.int32, len(values) + 1, 4 * values.offset)

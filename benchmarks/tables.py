@@ -143,6 +143,18 @@ def generate_null_columns(rng: np.random.Generator, rows: np.ndarray) -> Columns
     return columns
 
 
+def generate_list_columns(rng: np.random.Generator, rows: np.ndarray) -> Columns:
+    """Bursts of measurements with geometric lengths, and a few tags."""
+    bursts = compute_offsets(rng.geometric(1 / 16, len(rows)) - 1)
+    tags = compute_offsets(rng.integers(0, 4, len(rows)))
+    samples = rng.normal(500, 100, bursts[-1]).astype(np.float32)
+    words = get_vocabulary().take(np.minimum(rng.zipf(1.5, tags[-1]), 200))
+    return {
+        "samples": pa.ListArray.from_arrays(bursts, samples),
+        "tags": pa.ListArray.from_arrays(tags, words),
+    }
+
+
 def generate_skewed_columns(rng: np.random.Generator, rows: np.ndarray) -> Columns:
     # Pareto lengths: the median is one word and the longest strings exceed a megabyte.
     word_counts = np.minimum(rng.pareto(1.1, len(rows)) + 1, 200_000).astype(np.int64)
@@ -232,6 +244,7 @@ TABLES = {
         "text": generate_text_columns,
         "high-entropy": generate_high_entropy_columns,
         "nulls": generate_null_columns,
+        "lists": generate_list_columns,
         "skewed": generate_skewed_columns,
         "nycflights": generate_flight_columns,
         "metrics": generate_metric_columns,

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from shardwire.errors import InvalidRequestError
 
 MAX_NAME_LENGTH = 255
+MAX_NESTING_DEPTH = 16
 MAX_COLUMN_NAME_BYTES = 1024
 MAX_COLUMN_COUNT = 10_000
 MAX_VALUE_BYTES = 1 << 30

@@ -3,7 +3,7 @@
 from array import array
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import lru_cache, wraps
 from itertools import accumulate
 from typing import Any, TypeVar, cast
@@ -13,7 +13,13 @@ import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
 from shardwire.foreign_metadata import remove_stale_metadata
-from shardwire.limits import MAX_COLUMN_COUNT, MAX_COLUMN_NAME_BYTES, MAX_VALUE_BYTES, check_limit
+from shardwire.limits import (
+    MAX_COLUMN_COUNT,
+    MAX_COLUMN_NAME_BYTES,
+    MAX_NESTING_DEPTH,
+    MAX_VALUE_BYTES,
+    check_limit,
+)
 from shardwire.zstd import compress_frame, decompress_frame, get_content_size
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -45,6 +51,11 @@ _STRING_TYPE_IDS = frozenset(
     )
 )
 
+_NESTED_TYPES = (
+    *(pa.ListType, pa.LargeListType, pa.ListViewType, pa.LargeListViewType, pa.FixedSizeListType),
+    *(pa.StructType, pa.MapType),
+)
+
 
 def is_string_type(data_type: pa.DataType) -> bool:
     """Return whether data_type is string or binary, in plain, large, view or dictionary form."""
@@ -57,10 +68,37 @@ def is_vector_type(data_type: pa.DataType) -> bool:
     return isinstance(data_type, pa.FixedSizeListType) and _is_number_type(data_type.value_type)
 
 
-def infer_vector_type(lists: pa.Array) -> pa.DataType:
-    """Return the vector type of `lists` if all have one length, and otherwise their own type."""
-    lengths = lists.value_lengths().drop_null().unique()
-    return pa.list_(lists.type.value_type, lengths[0].as_py()) if len(lengths) == 1 else lists.type
+def is_nested_type(data_type: pa.DataType) -> bool:
+    """Return whether data_type is a struct, a map, or a list other than a vector."""
+    return isinstance(data_type, _NESTED_TYPES) and not is_vector_type(data_type)
+
+
+def list_child_fields(data_type: pa.DataType) -> list[pa.Field]:
+    """A map's are its key and its value."""
+    if isinstance(data_type, pa.MapType):
+        return [data_type.key_field, data_type.item_field]
+    return list(map(data_type.field, range(data_type.num_fields)))
+
+
+def replace_child_types(data_type: pa.DataType, child_types: Sequence[pa.DataType]) -> pa.DataType:
+    """Return a plain list, struct or map of nullable `child_types`, in the form of data_type."""
+    if isinstance(data_type, pa.StructType):
+        return pa.struct(zip(data_type.names, child_types, strict=True))
+    if isinstance(data_type, pa.MapType):
+        return pa.map_(*child_types)
+    return pa.list_(child_types[0], getattr(data_type, "list_size", -1))
+
+
+def has_same_structure(source: pa.DataType, target: pa.DataType) -> bool:
+    """Return whether two nested types differ only in their children. Any list holds a vector."""
+    if not (source.num_fields and source.num_fields == target.num_fields):
+        return False
+    forms = [
+        replace_child_types(each, [pa.int8()] * len(list_child_fields(each)))
+        for each in (source, target)
+    ]
+    is_list = forms[1] == pa.list_(pa.int8())
+    return forms[0] == forms[1] or (is_list and isinstance(source, pa.FixedSizeListType))
 
 
 def replace_json_types(schema: pa.Schema) -> pa.Schema:
@@ -85,10 +123,20 @@ def get_fixed_size(data_type: pa.DataType) -> int:
 
 
 def has_string_blocks(data_type: pa.DataType) -> bool:
-    return is_string_type(data_type) or get_fixed_size(data_type) > 0
+    return is_string_type(data_type) or get_fixed_size(data_type) > 0 or is_nested_type(data_type)
 
 
-def is_supported_type(data_type: pa.DataType) -> bool:
+def is_supported_type(data_type: pa.DataType, depth: int = 0) -> bool:
+    if is_nested_type(data_type):
+        fields = list_child_fields(data_type)
+        # Only the dictionary of a whole column has a recorded order.
+        return (
+            depth < MAX_NESTING_DEPTH
+            and 0 < len(fields) == len({field.name for field in fields})
+            and getattr(data_type, "list_size", 1) > 0
+            and not any(getattr(field.type, "ordered", False) for field in fields)
+            and all(is_supported_type(field.type, depth + 1) for field in fields)
+        )
     return bool(
         _is_number_type(data_type)
         or pa.types.is_boolean(data_type)
@@ -125,8 +173,10 @@ def validate_schema(schema: pa.Schema) -> None:
     if unsupported:
         raise InvalidRequestError(
             f"{'; '.join(unsupported)}. Supported types are integers, floats, decimal, boolean, "
-            "string, binary, UUID, timestamp, date, time, duration, null, and non-empty "
-            "fixed-size lists of integers or floats, such as the rows of a 2-D NumPy array"
+            "string, binary, UUID, timestamp, date, time, duration and null, and up to "
+            f"{MAX_NESTING_DEPTH} levels of lists, maps and structs of those. A struct needs "
+            "fields with distinct names, a fixed-size list needs elements, and an ordered "
+            "dictionary cannot be nested"
         )
     for field in schema:
         size = get_fixed_size(field.type)

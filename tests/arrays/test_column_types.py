@@ -264,7 +264,7 @@ def test_vectors_can_be_selected_counted_and_tested_for_null(client):
         ("SELECT least(vector, vector) FROM typed", "vectors cannot be compared"),
         ("SELECT vector + 1 FROM typed", "type mismatch"),
         ("SELECT vector::TEXT FROM typed", "type mismatch"),
-        ("SELECT length(vector) FROM typed", "type mismatch"),
+        ("SELECT lower(vector) FROM typed", "type mismatch"),
         ("SELECT id FROM typed WHERE uuid = 'abc'", "invalid UUID"),
         ("SELECT id FROM typed WHERE uuid LIKE '0%'", "type mismatch"),
         ("SELECT id FROM typed WHERE coarse > '25:00'", "invalid time of day"),
@@ -311,7 +311,7 @@ def test_matrix_becomes_a_vector_column(lab, array_name, matrix):
     assert column.to_pylist() == matrix.tolist()
 
 
-@pytest.mark.parametrize("values", [np.zeros((2, 0)), np.zeros((2, 2, 2)), np.full((2, 2), "a")])
+@pytest.mark.parametrize("values", [np.zeros((2, 0)), np.zeros((2, 2, 2)), np.full((2, 2), {1})])
 def test_other_multidimensional_arrays_are_refused(lab, array_name, values):
     with pytest.raises(InvalidRequestError, match="column 'cube'"):
         lab.write(array_name, {"cube": values})

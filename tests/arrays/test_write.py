@@ -124,7 +124,7 @@ REQUIRED_SCHEMA = pa.schema([pa.field("id", pa.int64(), nullable=False)])
 @pytest.mark.parametrize(
     ("data", "options", "message"),
     [
-        ({"tags": [[1]]}, {}, "'tags' has unsupported type"),
+        ({"tags": pa.array([{}], pa.struct([]))}, {}, "'tags' has unsupported type"),
         ({"cube": np.zeros((2, 2, 2))}, {}, "'cube'"),
         ({"a": [1], "b": [1, 2]}, {}, "length"),
         ({}, {}, "0 columns"),

@@ -138,7 +138,7 @@ def test_array_with_merged_categories_can_be_copied(client, name, category_count
     client.write(f"{name}_copy", client.read(name))
 
 
-@pytest.mark.parametrize("vector", [[0.5, 1], [300, 1], [1], ["1", "2"], [None, 1], {1, 2}])
+@pytest.mark.parametrize("vector", [[0.5, 1], [300, 1], ["1", "2"], [None, 1], {1, 2}])
 def test_inexact_list_among_vectors_is_refused(client, name, vector):
     with pytest.raises(InvalidRequestError, match="column 'x'"):
         client.write(name, pd.DataFrame({"x": [np.ones(2, np.int8), vector]}))

@@ -76,9 +76,9 @@ def test_lists_of_one_length_are_vectors(
 @pytest.mark.parametrize(
     "parts", [[[[1, 2]], [[1]]], [[[1, 2]] * 300 + [[1]]]], ids=["files", "rows"]
 )
-def test_lists_of_different_lengths_are_refused(tmp_path, parts):
-    with pytest.raises(InvalidRequestError, match="column 'x'"):
-        read_files(write_columns(tmp_path, *parts))
+def test_lists_of_different_lengths_are_no_vectors(tmp_path, parts):
+    paths = write_columns(tmp_path, *parts)
+    assert read_files(paths) == pa.table({"x": [row for part in parts for row in part]})
 
 
 def test_json_is_text(lab, array_name, run_command, tmp_path):

@@ -345,9 +345,9 @@ def test_keys_are_resolved():
     [
         (resolve_partition_by, ["sensr"], "partition_by names 'sensr'.*did you mean 'sensor'"),
         (resolve_partition_by, ["sensor", "sensor"], "twice"),
-        (resolve_partition_by, ["vector"], "is a vector"),
+        (resolve_partition_by, ["vector"], "is nested"),
         (resolve_partition_by, ["sensor"] * 65, "above the limit of 64"),
-        (resolve_sort_by, ["vector"], "is a vector"),
+        (resolve_sort_by, ["vector"], "is nested"),
         (resolve_sort_by, ["level"], "ordered dictionary"),
         (resolve_sort_by, [("sensor", "down")], "direction 'down'"),
     ],

@@ -6,7 +6,14 @@ import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import suggest_name
-from shardwire.schema import get_field_id, is_string_type, validate_schema
+from shardwire.schema import (
+    get_field_id,
+    is_nested_type,
+    is_string_type,
+    list_child_fields,
+    replace_child_types,
+    validate_schema,
+)
 
 _PLAIN_FORMS = {
     pa.large_string(): pa.string(),
@@ -17,7 +24,7 @@ _PLAIN_FORMS = {
 
 
 def check_schemas_match(expected: pa.Schema, actual: pa.Schema, origin: str) -> None:
-    """Require the same names and types, apart from the form of strings, which is not stored.
+    """Require the same names and types, in any form of string or list, which is not stored.
 
     `origin` says in the error message where `expected` comes from.
     """
@@ -108,4 +115,7 @@ def format_extension(field: pa.Field) -> str:
 def get_plain_form(data_type: pa.DataType) -> pa.DataType:
     if pa.types.is_dictionary(data_type):
         data_type = data_type.value_type
+    if is_nested_type(data_type):
+        children = [get_plain_form(field.type) for field in list_child_fields(data_type)]
+        return replace_child_types(data_type, children)
     return _PLAIN_FORMS.get(data_type, data_type)

@@ -24,7 +24,7 @@ from shardwire.errors import (
     InvalidRequestError,
     VersionMismatchError,
 )
-from shardwire.schema import deserialize_schema, is_string_type
+from shardwire.schema import deserialize_schema, is_nested_type, is_string_type
 
 
 def validate_inline_rows(rows: InlineRows, ticket: WriteTicket) -> list[Block]:
@@ -56,12 +56,21 @@ def check_user_values(blocks: Sequence[Block], schema: pa.Schema) -> None:
     for block, field in zip(blocks, schema, strict=True):
         if not field.nullable and get_statistics(block).null_count:
             raise InvalidRequestError(f"column {field.name!r} is not nullable but contains nulls")
+        if is_nested_type(field.type):
+            _check_nested_values(block, field)
         is_text = is_string_type(field.type) and pa.types.is_string(get_plain_form(field.type))
         if is_text and not is_valid_utf8(block):
             raise InvalidRequestError(
                 f"column {field.name!r} has text that is not valid UTF-8: decode it, or write the "
                 "column as binary"
             )
+
+
+def _check_nested_values(block: Block, field: pa.Field) -> None:
+    try:
+        decode_column(block, field.type).validate(full=True)
+    except (pa.ArrowInvalid, InvalidRequestError, CorruptDataError) as error:
+        raise InvalidRequestError(f"column {field.name!r} has an invalid value: {error}") from None
 
 
 def split_payload(payload: memoryview, block_sizes: Sequence[int]) -> list[Block]:

@@ -15,7 +15,7 @@ from shardwire.expressions.data_types import (
     get_physical_range,
     get_unit,
 )
-from shardwire.schema import is_string_type, is_vector_type
+from shardwire.schema import has_same_structure, is_string_type, list_child_fields
 
 
 def check_widening(field: pa.Field, target: pa.DataType) -> None:
@@ -68,7 +68,11 @@ def convert_exactly(values: pa.Array, field: pa.Field) -> pa.Array:
 
 
 def _has_equal_values(left: pa.Array, right: pa.Array) -> bool:
-    if is_vector_type(left.type):
+    if isinstance(left, pa.StructArray):
+        return all(map(_has_equal_values, left.flatten(), right.flatten()))
+    if isinstance(left, pa.MapArray):
+        return _has_equal_values(left.values, right.values)
+    if left.type.num_fields:
         return _has_equal_values(left.flatten(), right.flatten())
     if not pa.types.is_floating(left.type):
         return bool(left.equals(right))
@@ -86,12 +90,10 @@ def is_widening(source: pa.DataType, target: pa.DataType) -> bool:
             and is_widening(source.index_type, target.index_type)
         )
         return has_indices and bool(get_plain_form(source) == get_plain_form(target))
-    if is_vector_type(source):
-        has_equal_size = is_vector_type(target) and source.list_size == target.list_size
-        return (
-            has_equal_size
-            and source.value_field.nullable <= target.value_field.nullable
-            and is_widening(source.value_type, target.value_type)
+    if source.num_fields:
+        return has_same_structure(source, target) and all(
+            old.nullable <= new.nullable and is_widening(old.type, new.type)
+            for old, new in zip(list_child_fields(source), list_child_fields(target), strict=True)
         )
     if types.is_floating(source):
         return bool(types.is_floating(target) and source.bit_width <= target.bit_width)

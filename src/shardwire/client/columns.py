@@ -4,6 +4,7 @@ from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
+from itertools import chain
 from typing import Any
 from uuid import UUID
 
@@ -13,8 +14,9 @@ from numpy.typing import NDArray
 
 from shardwire.client.streams import consume_stream
 from shardwire.errors import InvalidRequestError
+from shardwire.limits import MAX_COLUMN_COUNT
 
-CONVERSION_ERRORS = (pa.ArrowException, TypeError, ValueError, OverflowError)
+CONVERSION_ERRORS = (pa.ArrowException, TypeError, ValueError, OverflowError, RecursionError)
 
 # Arrow has no unit between seconds and days, and none above days.
 _ARROW_UNITS = {"m": "s", "h": "s", "W": "D", "M": "D", "Y": "D"}
@@ -35,8 +37,8 @@ _OBJECT_KINDS: dict[str, Any] = {
     "timedelta": timedelta,
     "ndarray": np.ndarray,
     "Arrow scalar": pa.Scalar,
-    # The check of the schema refuses these.
-    "container": list | tuple | dict | set,
+    "list": list | tuple,
+    "dict": dict,
 }
 _TIME_KINDS = {"datetime", "date", "time", "timedelta"}
 _NULL_TYPE_NAMES = {"NoneType", "NAType", "NaTType", "MaskedConstant"}
@@ -127,7 +129,9 @@ def _convert_objects(values: Any, is_nan_null: bool = False) -> pa.Array | pa.Ch
         values = [None if type(value) in null_types else value for value in values]
     types -= null_types
     kinds = set(map(_get_object_kind, types))
-    if kinds == {"ndarray", "container"}:
+    if "ndarray" in kinds and kinds <= {"ndarray", "list"} and not _has_vectors(values):
+        return _convert_lists(values)
+    if kinds == {"ndarray", "list"}:
         dtype = next(value.dtype for value in values if isinstance(value, np.ndarray))
         return _convert_vectors([_convert_list_vector(value, dtype) for value in values])
     if len(kinds) > 1 and kinds not in ({"int", "float"}, {"int", "Decimal"}):
@@ -141,6 +145,8 @@ def _convert_objects(values: Any, is_nan_null: bool = False) -> pa.Array | pa.Ch
         return _convert_times(values, pa.array(values))
     if kinds == {"int", "Decimal"}:
         values = [v if isinstance(v, Decimal | None) else Decimal(int(v)) for v in values]
+    if kinds in ({"list"}, {"dict"}):
+        return _convert_lists(values) if kinds == {"list"} else _convert_dicts(values)
     if kinds == {"ndarray"}:
         return _convert_vectors(values)
     return _convert_numbers(values, types) if kinds <= {"int", "float"} else pa.array(values)
@@ -171,6 +177,59 @@ def _convert_numbers(values: list[Any], types: set[type]) -> pa.Array:
         return pa.array(values, pa.uint64())
 
 
+def _combine_chunks(values: pa.Array | pa.ChunkedArray) -> pa.Array:
+    return values.combine_chunks() if isinstance(values, pa.ChunkedArray) else values
+
+
+def _locate_containers(values: list[Any]) -> tuple[pa.Array, pa.Array]:
+    """Return the offsets of the items of `values`, and which of `values` are None."""
+    offsets = np.cumsum([0, *(0 if value is None else len(value) for value in values)])
+    return pa.array(offsets, pa.int32()), pa.array([value is None for value in values], pa.bool_())
+
+
+def _convert_lists(values: list[Any]) -> pa.Array:
+    (offsets, is_null), parts = _locate_containers(values), [v for v in values if v is not None]
+    arrays = [part for part in parts if type(part) is np.ndarray and part.ndim == 1]
+    if len(arrays) == len(parts) and len({array.dtype for array in arrays}) == 1:
+        elements = _convert_array(np.concatenate(arrays))
+    elif (items := list(chain.from_iterable(parts))) and all(map(_is_map_entry, items)):
+        return _build_maps(offsets, items, is_null)
+    else:
+        elements = _convert_objects(items)
+    return pa.ListArray.from_arrays(offsets, _combine_chunks(elements), mask=is_null)
+
+
+def _is_map_entry(item: object) -> bool:
+    """pandas and `to_pylist` give a map as a list of pairs."""
+    return type(item) is tuple and len(item) == 2 and isinstance(item[0], str | bytes)
+
+
+def _build_maps(offsets: pa.Array, entries: list[Any], is_null: pa.Array) -> pa.Array:
+    keys, items = (_combine_chunks(_convert_objects([e[i] for e in entries])) for i in (0, 1))
+    return pa.MapArray.from_arrays(offsets, keys, items, mask=is_null)
+
+
+def _convert_dicts(values: list[Any]) -> pa.Array:
+    """Return structs if all keys are text, with null for a missing key, and otherwise maps."""
+    (offsets, is_null), dicts = _locate_containers(values), [value or {} for value in values]
+    names = list(dict.fromkeys(chain.from_iterable(dicts)))
+    if not names or not all(isinstance(name, str) for name in names):
+        return _build_maps(offsets, [entry for each in dicts for entry in each.items()], is_null)
+    if len(names) > MAX_COLUMN_COUNT:
+        raise ValueError(f"its dicts have {len(names):,} different keys: pass an Arrow map array")
+    fields = [_combine_chunks(_convert_objects([d.get(name) for d in dicts])) for name in names]
+    return pa.StructArray.from_arrays(fields, names, mask=is_null)
+
+
+def _has_vectors(values: list[Any]) -> bool:
+    """pandas holds a vector column, like a list column, as one NumPy array per row."""
+    arrays = [value for value in values if isinstance(value, np.ndarray)]
+    if any(array.ndim != 1 for array in arrays):
+        raise ValueError("the NumPy arrays in its rows must be 1-D")
+    lengths = {len(value) for value in values if value is not None}
+    return len(lengths) == 1 and 0 not in lengths and arrays[0].dtype.kind in "iuf"
+
+
 def _convert_list_vector(value: Any, dtype: np.dtype[Any]) -> NDArray[Any] | None:
     if value is None or isinstance(value, np.ndarray):
         return value
@@ -186,10 +245,9 @@ def _convert_list_vector(value: Any, dtype: np.dtype[Any]) -> NDArray[Any] | Non
 
 
 def _convert_vectors(values: list[Any]) -> pa.Array:
-    """pandas holds a vector column as one NumPy array per row."""
     vectors = [value for value in values if value is not None]
     forms = {(vector.dtype, vector.shape) for vector in vectors}
-    if len(forms) > 1 or vectors[0].ndim != 1:
+    if len(forms) > 1:
         found = " and ".join(sorted(f"{dtype}{list(shape)}" for dtype, shape in forms)[:2])
         raise ValueError(f"vectors must be 1-D arrays of one type and length, got {found}")
     has_masks = any(isinstance(vector, np.ma.MaskedArray) for vector in vectors)

@@ -7,7 +7,7 @@ import pyarrow as pa
 from shardwire.arrays.compatibility import check_schemas_match, get_plain_form
 from shardwire.arrays.messages import Receipt
 from shardwire.client.session import Session
-from shardwire.client.sources import Source
+from shardwire.client.sources import Source, align_types
 from shardwire.client.splitting import measure_batches
 from shardwire.client.writing import OpenWrite
 from shardwire.limits import MAX_KEY_BYTES, MAX_KEY_COUNT, check_limit, validate_name
@@ -30,6 +30,8 @@ def commit_rows(
     request = messages.OpenRowsRequest(name, serialize_schema(source.schema), on, if_version)
     plan = session.control.call(messages.OPEN_ROWS, request)
     with OpenWrite(session, plan, if_version) as write:
+        if on is not None:
+            source = align_types(source, deserialize_schema(plan.schema))
         batches = _limit_rows(source.batches)
         if on is not None:
             batches = _convert_batches(batches, source.schema, deserialize_schema(plan.schema))

@@ -34,7 +34,7 @@ from shardwire.client.streams import (
     forget_stream,
 )
 from shardwire.errors import InvalidRequestError
-from shardwire.schema import replace_json_types, validate_schema
+from shardwire.schema import is_nested_type, replace_json_types, validate_schema
 
 
 @dataclass(frozen=True)
@@ -44,7 +44,7 @@ class Source:
     batches: list[pa.RecordBatch] | Iterator[pa.RecordBatch]
     # A low estimate of a stream's logical size. It allows larger, and so fewer, first extents.
     estimated_bytes: int = 0
-    # Whether null and decimal columns got their types from these rows' Python objects.
+    # Whether null, decimal and nested columns got their types from these rows' Python objects.
     has_inferred_types: bool = False
 
 
@@ -69,12 +69,24 @@ def align_types(source: Source, schema: pa.Schema | None) -> Source:
             table = table.set_column(
                 index, expected.with_nullable(True), pa.nulls(len(table), expected.type)
             )
-        elif is_decimal:
+        elif is_decimal or (field.type.num_fields and is_nested_type(expected.type)):
             # Unlike a cast, this detects every overflow. The schema check then names the column.
-            with suppress(pa.ArrowInvalid):
-                column = pa.array(table[index].to_pylist(), expected.type)
+            with suppress(pa.ArrowInvalid, pa.ArrowTypeError, OverflowError):
+                column = pa.array(values := table[index].to_pylist(), expected.type)
+                if not (is_decimal or _has_same_objects(values, column.to_pylist())):
+                    continue
                 table = table.set_column(index, field.with_type(expected.type), column)
     return Source(table.schema, _list_batches(table))
+
+
+def _has_same_objects(given: Any, stored: Any) -> bool:
+    """Arrow truncates floats and times, and drops unknown keys. It may add keys, or make a map."""
+    if isinstance(given, dict) and isinstance(stored, dict | list):
+        stored = dict(stored)
+        return all(key in stored and _has_same_objects(v, stored[key]) for key, v in given.items())
+    if isinstance(given, list | tuple) and isinstance(stored, list | tuple):
+        return len(given) == len(stored) and all(map(_has_same_objects, given, stored))
+    return bool(given == stored or (given != given and stored != stored))
 
 
 def open_source(
@@ -187,7 +199,9 @@ def _convert_input(
             data = iterate_frames(data)
         if isinstance(data, pa.Table):
             types = data.schema.types if has_objects else []
-            is_inferred = pa.null() in types or any(map(pa.types.is_decimal, types))
+            is_inferred = any(
+                t == pa.null() or pa.types.is_decimal(t) or t.num_fields for t in types
+            )
             calendar = CalendarConverter(data.schema)
             batches = list(calendar.convert_batches(_list_batches(data)))
             source = Source(calendar.schema, batches, has_inferred_types=is_inferred)

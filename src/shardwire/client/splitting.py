@@ -9,7 +9,8 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from shardwire.encoding.arrow import get_format
-from shardwire.schema import get_fixed_size, is_string_type
+from shardwire.encoding.nested import measure_nested
+from shardwire.schema import get_fixed_size, is_nested_type, is_string_type
 
 # Below this size, the objects of a column may take more memory than its values.
 _SMALL_COLUMN_BYTES = 4096
@@ -25,6 +26,8 @@ class _RowSizes:
         for column in batch.columns if batch.num_rows else ():
             if is_string_type(column.type):
                 self._offsets.append(_get_offsets(column))
+            elif is_nested_type(column.type):
+                self._offsets.append(measure_nested(column))
             self._fixed_bytes += get_format(column.type)[1] / 8 + get_fixed_size(column.type)
 
     def measure_rows(self, start: int, stop: int) -> float:

@@ -8,6 +8,7 @@ from weakref import WeakValueDictionary
 import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
+from shardwire.schema import is_nested_type
 
 _MAX_RETAINED_STREAM_COUNT = 256
 _LARGE_FORMS = {pa.string_view().id: pa.large_string(), pa.binary_view().id: pa.large_binary()}
@@ -81,6 +82,11 @@ class BatchCopier:
 
 
 def _copy_array(array: pa.Array) -> pa.Array:
+    if is_nested_type(array.type):
+        # The kernels take long to import. A concatenation would share inner views and dictionaries.
+        from shardwire.encoding.nested import convert_nested
+
+        return convert_nested(array, array.type)
     # `copy_to` would copy the whole buffers of a slice, and concatenated views share their text.
     if array.type.id in _LARGE_FORMS:
         array = array.cast(_LARGE_FORMS[array.type.id])

@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from shardwire.encoding.bits import view_words
 from shardwire.encoding.buffers import BUFFER_COUNT, decode_columns, encode_columns
+from shardwire.encoding.errors import TypeOverflowError
 from shardwire.encoding.fixed_size import check_text_bytes, pack_fixed_size, unpack_fixed_size
 from shardwire.encoding.jit import BufferList, Bytes, Words, build_buffer_list
 from shardwire.encoding.layout import (
@@ -34,6 +35,7 @@ from shardwire.encoding.layout import (
     get_stream,
     read_header,
 )
+from shardwire.encoding.nested import pack_nested, unpack_nested
 from shardwire.encoding.streams import COUNT, STREAM_HEADER_WORDS
 from shardwire.encoding.strings import (
     DECODE_PADDING_BYTES,
@@ -42,7 +44,7 @@ from shardwire.encoding.strings import (
     read_prefixes,
 )
 from shardwire.errors import CorruptDataError, InvalidRequestError
-from shardwire.schema import get_fixed_size, has_string_blocks, is_supported_type
+from shardwire.schema import get_fixed_size, has_string_blocks, is_nested_type, is_supported_type
 
 _BUFFER_ALIGNMENT = 64
 _BITMAP_OFFSET = 8 * (HEADER_WORDS + STREAM_HEADER_WORDS)
@@ -50,7 +52,7 @@ _EMPTY_BUFFER = np.empty(0, np.uint8)
 _ZERO_OFFSET = np.zeros(8, np.uint8)
 _formats: dict[int, tuple[int, int]] = {}
 # The ID of these types does not tell whether they are supported.
-_CONTAINER_TYPES = (pa.DictionaryType, pa.FixedSizeListType, pa.BaseExtensionType)
+_CONTAINER_TYPES = (pa.DictionaryType, pa.BaseExtensionType)
 # Array.from_buffers releases the GIL. Threads that call it at once hand the GIL over for each
 # column, which takes longer than waiting for this lock.
 _array_lock = threading.Lock()
@@ -61,14 +63,14 @@ os.register_at_fork(
 )
 
 
-class TypeOverflowError(InvalidRequestError):
-    """The rows do not fit in one array with the type's offsets or dictionary indices."""
-
-
 def get_format(data_type: pa.DataType) -> tuple[int, int]:
     """Return the kind and value bits that store data_type."""
     # Hashing a type formats it as text, which is too slow for every column of every chunk.
-    if data_type.id not in _formats or isinstance(data_type, _CONTAINER_TYPES):
+    if (
+        data_type.id not in _formats
+        or data_type.num_fields
+        or isinstance(data_type, _CONTAINER_TYPES)
+    ):
         _formats[data_type.id] = _choose_format(data_type)
     return _formats[data_type.id]
 
@@ -125,6 +127,8 @@ def flatten_arrays(arrays: Sequence[pa.Array]) -> tuple[BufferList, Words]:
         if kind == STRING:
             if get_fixed_size(array.type):
                 plain = pack_fixed_size(array)
+            elif is_nested_type(array.type):
+                plain = pack_nested(array)
             elif _is_view_type(array.type):
                 plain = array.cast(pa.large_binary())
             value_bits = _get_offset_bits(plain.type)
@@ -226,7 +230,7 @@ def _choose_plain_type(block: Block, data_type: pa.DataType) -> pa.DataType:
     """Return the type that the kernel decodes to: for a dictionary, its indices or values."""
     if pa.types.is_null(data_type):
         return pa.bool_()
-    if get_fixed_size(data_type):
+    if get_fixed_size(data_type) or is_nested_type(data_type):
         return pa.large_binary()
     if not isinstance(data_type, pa.DictionaryType):
         return pa.binary() if _is_view_type(data_type) else data_type
@@ -244,6 +248,8 @@ def _convert_plain_array(block: Block, plain: pa.Array, data_type: pa.DataType) 
         return pa.nulls(len(plain))
     if _is_view_type(data_type):
         return plain.cast(pa.binary_view()).view(data_type)
+    if is_nested_type(data_type):
+        return unpack_nested(plain, data_type)
     return unpack_fixed_size(plain, data_type)
 
 

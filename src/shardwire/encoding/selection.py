@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 import pyarrow as pa
 
-from shardwire.encoding.arrow import TypeOverflowError, decode_blocks, has_dictionary
+from shardwire.encoding.arrow import decode_blocks, has_dictionary
 from shardwire.encoding.bitmaps import build_bitmap, count_bitmap_bits, write_set_bits
 from shardwire.encoding.bits import (
     allocate_words,
@@ -13,6 +13,7 @@ from shardwire.encoding.bits import (
     make_mask,
     view_words,
 )
+from shardwire.encoding.errors import TypeOverflowError
 from shardwire.encoding.gather import gather_extent
 from shardwire.encoding.jit import (
     Bytes,

@@ -3,10 +3,12 @@
 from collections.abc import Sequence
 from dataclasses import replace
 from decimal import Decimal
+from functools import partial
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from shardwire.encoding.nested import convert_nested
 from shardwire.expressions import calendar, rounding
 from shardwire.expressions.data_types import (
     Kind,
@@ -27,6 +29,7 @@ from shardwire.expressions.expression import (
     require_kind,
 )
 from shardwire.expressions.literals import parse_binary, parse_time, parse_time_of_day, parse_uuid
+from shardwire.schema import is_nested_type
 
 _LITERAL_PARSERS = {
     Kind.TIME: parse_time,
@@ -37,7 +40,7 @@ _LITERAL_PARSERS = {
 _CONVERTIBLE_KINDS = [
     {Kind.BOOLEAN, Kind.NUMBER},
     *({Kind.STRING, kind} for kind in (Kind.BOOLEAN, Kind.NUMBER, Kind.BINARY, Kind.TIME)),
-    *({kind} for kind in Kind if kind is not Kind.VECTOR),
+    *({kind} for kind in Kind if kind is not Kind.NESTED),
 ]
 
 
@@ -87,8 +90,16 @@ def build_assignment(operand: Expression, stored_type: pa.DataType) -> Expressio
         operand = build_cast(coerce_operand(operand, pa.float64()), stored_type)
         return build_cast(operand, pa.float32())
     operand = coerce_operand(operand, get_compute_type(stored_type))
+    if is_nested_type(stored_type) and not operand.is_null:
+        return build_call(partial(_check_nested, stored_type), operand.type, operand)
     is_time = pa.types.is_time(stored_type)
     return build_call(_validate_values, stored_type, operand) if is_time else operand
+
+
+def _check_nested(stored_type: pa.DataType, values: pa.Array) -> pa.Array:
+    """The compute type allows nulls in every field."""
+    convert_nested(values, stored_type)
+    return values
 
 
 def _validate_values(values: pa.Array) -> pa.Array:

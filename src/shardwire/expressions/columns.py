@@ -23,6 +23,14 @@ class ColumnResolver:
                 self._indices_by_folded_name.setdefault(candidate.casefold(), []).append(index)
         return self._indices_by_folded_name.get(name.casefold(), [])
 
+    def split_path(self, parts: Sequence[str]) -> tuple[str, Sequence[str]]:
+        """Return the column, whose name may have dots, and the struct fields of a dotted name."""
+        for count in range(len(parts), 0, -1):
+            matches = self.list_matches(name := ".".join(parts[:count]))
+            if matches and (count == len(parts) or self._schema.field(matches[0]).type.num_fields):
+                return name, parts[count:]
+        return ".".join(parts), ()
+
     def get_index(self, name: str, hint: str = "") -> int:
         """`hint` ends the error message if no column has a similar name."""
         matches = self.list_matches(name)

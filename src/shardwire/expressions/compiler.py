@@ -1,13 +1,13 @@
 """Type-checks a syntax tree and turns it into an Expression."""
 
 from collections.abc import Callable, Sequence
-from functools import cache, partial
+from functools import cache, partial, reduce
 
 import pyarrow as pa
 from sqlglot import exp
 
 from shardwire.errors import InvalidRequestError
-from shardwire.expressions import functions, literals, logic, strings, times
+from shardwire.expressions import functions, literals, logic, nested, strings, times
 from shardwire.expressions.arithmetic import build_arithmetic, build_negation
 from shardwire.expressions.buckets import build_time_bucket
 from shardwire.expressions.casts import build_cast, coerce_operand, interpret_string_literal
@@ -41,7 +41,6 @@ from shardwire.expressions.expression import (
     require_comparable,
     reuse_operand,
 )
-from shardwire.expressions.hashing import build_hash
 from shardwire.expressions.literal_lists import build_literal, parse_members, split_literal_list
 from shardwire.expressions.parsing import (
     BOUND_TIME_KEY,
@@ -127,6 +126,11 @@ class Compiler:
         except _OPERAND_ERRORS as error:
             raise InvalidRequestError(f"{str(error)[:384]}, in {quote_sql(node)}") from None
 
+    def is_field_access(self, node: exp.Expr) -> bool:
+        """`s.field` is parsed like the name of a column."""
+        parts = node.parts if isinstance(node, exp.Column) else []
+        return bool(self._resolver.split_path([part.name for part in parts])[1])
+
     def check_sortable(self, node: exp.Expr) -> None:
         """Refuse to order the values of an ordered dictionary, which are evaluated as text."""
         node = node.unnest()
@@ -186,8 +190,12 @@ class Compiler:
                 if node.this.unnest().is_string:
                     return fold_constant(partial(self._build_cast, node), _parse_type(node.to))
                 return self._build_cast(node)
-            case exp.Anonymous(this="hash"):
-                return build_hash(*map(compile_node, node.expressions))
+            case exp.Anonymous() if node.name in functions.NAMED_FUNCTIONS:
+                return functions.NAMED_FUNCTIONS[node.name](*map(compile_node, node.expressions))
+            case exp.Dot():
+                return nested.build_field(compile_node(node.this), node.expression.name)
+            case exp.Bracket(expressions=[index]):
+                return nested.build_subscript(compile_node(node.this), compile_node(index))
             case exp.Anonymous(this="time_bucket", expressions=[width, *operands]):
                 months = _count_months(width)
                 return build_time_bucket(
@@ -205,11 +213,12 @@ class Compiler:
         raise InvalidRequestError(f"{quote_sql(node)} is not supported here")
 
     def _build_column(self, node: exp.Column) -> Expression:
-        name = ".".join(part.name for part in node.parts)
+        name, field_names = self._resolver.split_path([part.name for part in node.parts])
         index = self._resolver.get_index(name, hint="; a string literal needs single quotes")
         self.column_indices.add(index)
         data_type = get_compute_type(self.schema.field(index).type)
-        return build_null(data_type) if data_type == pa.null() else build_column(index, data_type)
+        column = build_null(data_type) if data_type == pa.null() else build_column(index, data_type)
+        return reduce(nested.build_field, field_names, column)
 
     def _build_function(self, node: exp.Expr) -> Expression:
         build_function, argument_names = functions.FUNCTIONS[type(node)]

@@ -49,7 +49,8 @@ def _count_node_copies(
     node: exp.Expr, resolver: ColumnResolver
 ) -> tuple[Counter[int], Counter[int]]:
     if isinstance(node, exp.Column):
-        counts = Counter(resolver.list_matches(".".join(part.name for part in node.parts)))
+        name, _ = resolver.split_path([part.name for part in node.parts])
+        counts = Counter(resolver.list_matches(name))
         return counts, counts
     if isinstance(node, exp.And | exp.Or):
         return _count_operand_copies(split_terms(node, type(node)), resolver)

@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from shardwire.schema import is_string_type, is_vector_type
+from shardwire.schema import is_nested_type, is_string_type, list_child_fields, replace_child_types
 
 MAX_DECIMAL128_PRECISION = 38
 MAX_DECIMAL_PRECISION = 76
@@ -26,7 +26,7 @@ class OperandError(Exception):
 
 
 class Kind(Enum):
-    """Values of one kind are comparable with each other, apart from vectors."""
+    """Values of one kind are comparable with each other, apart from nested ones."""
 
     NULL = "null"
     BOOLEAN = "boolean"
@@ -37,7 +37,7 @@ class Kind(Enum):
     TIME_OF_DAY = "time of day"
     INTERVAL = "interval"
     UUID = "UUID"
-    VECTOR = "vector"
+    NESTED = "list, struct, map or vector"
 
 
 def get_kind(data_type: pa.DataType) -> Kind:
@@ -55,8 +55,8 @@ def get_kind(data_type: pa.DataType) -> Kind:
         return Kind.TIME_OF_DAY
     if pa.types.is_fixed_size_binary(data_type):
         return Kind.UUID
-    if is_vector_type(data_type):
-        return Kind.VECTOR
+    if data_type.num_fields:
+        return Kind.NESTED
     return Kind.TIME if pa.types.is_temporal(data_type) else Kind.NUMBER
 
 
@@ -72,6 +72,13 @@ def get_local_zone(data_type: pa.DataType) -> str | None:
 
 def get_compute_type(stored_type: pa.DataType) -> pa.DataType:
     """Return the type in which expressions see a column. Physical values keep their unit."""
+    if is_nested_type(stored_type):
+        # Arrow has few kernels for views. The other elements keep the width of their stored form.
+        types = (field.type for field in list_child_fields(stored_type))
+        return replace_child_types(
+            stored_type,
+            [get_compute_type(t) if is_nested_type(t) or is_string_type(t) else t for t in types],
+        )
     if pa.types.is_dictionary(stored_type):
         stored_type = stored_type.value_type
     if is_string_type(stored_type):
@@ -128,7 +135,7 @@ def find_common_type(data_types: Sequence[pa.DataType]) -> pa.DataType:
         return types[0] if types else pa.null()
     kind = get_kind(types[0])
     for other in types[1:]:
-        if get_kind(other) is not kind or kind is Kind.VECTOR:
+        if get_kind(other) is not kind or kind is Kind.NESTED:
             raise OperandError(f"type mismatch: {types[0]} and {other} are not compatible")
     if kind is Kind.NUMBER:
         return _find_common_number_type(types)

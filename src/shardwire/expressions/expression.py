@@ -180,8 +180,10 @@ def require_kind(operand: Expression, kind: Kind) -> None:
 
 
 def require_comparable(*operands: Expression) -> None:
-    if any(get_kind(operand.type) is Kind.VECTOR for operand in operands):
-        raise OperandError("vectors cannot be compared, sorted, grouped or aggregated")
+    if any(get_kind(operand.type) is Kind.NESTED for operand in operands):
+        raise OperandError(
+            "lists, structs, maps and vectors cannot be compared, sorted, grouped or aggregated"
+        )
 
 
 def check_string_size(row_count: int, *values: pa.Array | pa.Scalar) -> None:

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from sqlglot import exp
 
-from shardwire.expressions import rounding, strings, times
+from shardwire.expressions import nested, rounding, strings, times
 from shardwire.expressions.arithmetic import promote_number
 from shardwire.expressions.casts import build_cast, coerce_operand, unify_operands
 from shardwire.expressions.comparisons import build_comparison
@@ -20,6 +20,7 @@ from shardwire.expressions.expression import (
     require_comparable,
     reuse_operand,
 )
+from shardwire.expressions.hashing import build_hash
 from shardwire.expressions.logic import build_case, build_coalesce
 from shardwire.expressions.rows import Rows
 
@@ -108,6 +109,15 @@ _TIME_PARTS: dict[type[exp.Expr], str] = {
     exp.TimeToUnix: "epoch",
 }
 
+# The functions without a node type of their own.
+NAMED_FUNCTIONS: dict[str, Callable[..., Expression]] = {
+    "hash": build_hash,
+    "list_contains": nested.build_contains,
+    "list_min": partial(nested.build_extreme, "min"),
+    "list_max": partial(nested.build_extreme, "max"),
+    "list_sum": nested.build_sum,
+}
+
 # Each function's builder, and the syntax tree arguments that are its operands.
 FUNCTIONS: dict[type[exp.Expr], tuple[Callable[..., Expression], tuple[str, ...]]] = {
     exp.Abs: (_build_abs, _UNARY),
@@ -134,7 +144,7 @@ FUNCTIONS: dict[type[exp.Expr], tuple[Callable[..., Expression], tuple[str, ...]
         partial(strings.build_string_transform, partial(pc.utf8_trim, characters=" ")),
         _UNARY,
     ),
-    exp.Length: (strings.build_length, _UNARY),
+    exp.Length: (nested.build_length, _UNARY),
     exp.Substring: (strings.build_substring, ("this", "start", "length")),
     exp.StartsWith: (partial(strings.build_string_search, pc.starts_with), _BINARY),
     exp.EndsWith: (partial(strings.build_string_search, pc.ends_with), _BINARY),

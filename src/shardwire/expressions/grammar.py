@@ -76,7 +76,7 @@ _OPERATORS = {
     "%": _Operator(_Precedence.PRODUCT, exp.Mod),
     **dict.fromkeys(("**", "^"), _Operator(_Precedence.POWER, exp.Pow)),
     "AT": _Operator(_Precedence.TIME_ZONE),
-    "::": _Operator(_Precedence.CAST),
+    **dict.fromkeys(("::", "[", "."), _Operator(_Precedence.CAST)),
 }
 _NONASSOCIATIVE = (_Precedence.COMPARISON, _Precedence.LIKE)
 _COMPARISONS = (exp.EQ, exp.NEQ, exp.LT, exp.LTE, exp.GT, exp.GTE, exp.NullSafeEQ, exp.NullSafeNEQ)
@@ -164,6 +164,13 @@ class ExpressionParser(TokenReader):
             return operator.build_node(this=left, expression=self._parse_right_operand(precedence))
         if self.match_keywords("::"):
             return exp.Cast(this=left, to=self._parse_type())
+        if self.match_keywords("."):
+            return exp.Dot(this=left, expression=self.parse_identifier(allows_reserved=True))
+        if self.match_keywords("["):
+            index = self.parse_expression()
+            self.require_keyword("]")
+            # The offset makes the printer keep the index as it was written.
+            return exp.Bracket(this=left, expressions=[index], offset=1)
         if self.match_keywords("AT", "TIME"):
             self.require_keyword("ZONE")
             return exp.AtTimeZone(this=left, zone=self.parse_expression(precedence))

@@ -66,7 +66,7 @@ def compile_column(name: str, text: str, compiler: Compiler) -> ComputedColumn |
             expression = compiler.compile_node(node, expression.type, build_assignment)
     except InvalidRequestError as error:
         raise InvalidRequestError(f"invalid expression of column {name[:256]!r}: {error}") from None
-    if isinstance(node.unnest(), exp.Column):
+    if isinstance(node.unnest(), exp.Column) and not compiler.is_field_access(node.unnest()):
         return compiler.column_indices.pop()
     if not any(BOUND_TIME_KEY in each.meta for each in node.find_all(exp.Func)):
         text = split_time(text)[0]

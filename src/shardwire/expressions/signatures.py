@@ -57,6 +57,10 @@ def _build_time_bucket(width: exp.Expr, **operands: exp.Expr) -> exp.Expr:
     return exp.Anonymous(this="time_bucket", expressions=[width, *operands.values()])
 
 
+def _build_list_function(name: str, **operands: exp.Expr) -> exp.Expr:
+    return exp.Anonymous(this=name, expressions=list(operands.values()))
+
+
 def _build_remainder(**operands: exp.Expr) -> exp.Expr:
     """The node is printed as an operator, so compound operands need parentheses."""
     return exp.Mod(
@@ -97,6 +101,10 @@ SIGNATURES = {
         "UPPER": Signature(exp.Upper),
         "TRIM": Signature(exp.Trim),
         "LENGTH LEN CHAR_LENGTH": Signature(exp.Length),
+        "LIST_CONTAINS": Signature(partial(_build_list_function, "list_contains"), *_BINARY),
+        "LIST_MIN": Signature(partial(_build_list_function, "list_min")),
+        "LIST_MAX": Signature(partial(_build_list_function, "list_max")),
+        "LIST_SUM": Signature(partial(_build_list_function, "list_sum")),
         "SUBSTRING SUBSTR": Signature(exp.Substring, ("this", "start", "length"), 2),
         "STARTS_WITH": Signature(exp.StartsWith, *_BINARY),
         "ENDS_WITH": Signature(exp.EndsWith, *_BINARY),

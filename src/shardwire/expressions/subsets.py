@@ -67,7 +67,7 @@ def _are_comparable(*data_types: pa.DataType) -> bool:
     if any(map(get_local_zone, data_types)) and not all(map(get_zone, data_types)):
         return False
     if len(kinds) == 1:
-        return Kind.VECTOR not in kinds
+        return Kind.NESTED not in kinds
     return kinds in ({Kind.STRING, Kind.BINARY}, {Kind.UUID, Kind.BINARY})
 
 

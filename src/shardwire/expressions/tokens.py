@@ -40,7 +40,7 @@ _UNSUPPORTED_SYMBOLS = {
     "&": "operator & (use AND for conditions) is not supported",
     "|": "operator | (use OR for conditions) is not supported",
     "~": "operator ~ (use NOT for conditions) is not supported",
-    **dict.fromkeys("[{", "lists, structs and subscripts are not supported"),
+    **dict.fromkeys("[{", "list and struct literals are not supported"),
 }
 _MAX_LOOKAHEAD = 4
 

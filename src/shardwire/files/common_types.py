@@ -3,7 +3,12 @@
 import pyarrow as pa
 
 from shardwire.arrays.compatibility import get_plain_form
-from shardwire.schema import is_vector_type
+from shardwire.schema import (
+    has_same_structure,
+    is_vector_type,
+    list_child_fields,
+    replace_child_types,
+)
 
 _TIME_UNITS = ("s", "ms", "us", "ns")
 _INTEGER_TYPES = tuple(
@@ -23,15 +28,28 @@ def find_common_type(first: pa.DataType, second: pa.DataType) -> pa.DataType | N
         return first
     if first == pa.null():
         return second
-    if is_vector_type(first) and is_vector_type(second) and first.list_size == second.list_size:
-        element_type = find_common_type(first.value_type, second.value_type)
-        vector_type = element_type and pa.list_(element_type, first.list_size)
-        return vector_type if is_vector_type(vector_type) else None
+    if first.num_fields or second.num_fields:
+        return _find_nested_type(first, second)
     if _is_binary(first) and _is_binary(second):
         return pa.large_binary() if pa.types.is_fixed_size_binary(first) else first
     if pa.types.is_temporal(first) and pa.types.is_temporal(second):
         return _find_time_type(first, second)
     return _find_number_type(first, second)
+
+
+def _find_nested_type(first: pa.DataType, second: pa.DataType) -> pa.DataType | None:
+    """Vectors of different lengths are lists."""
+    plain_list = pa.list_(pa.null())
+    forms = (first, second, plain_list)
+    form = next((f for f in forms if all(has_same_structure(t, f) for t in (first, second))), None)
+    if form is None:
+        return None
+    fields = list_child_fields(form)
+    pairs = zip(list_child_fields(first), list_child_fields(second), strict=True)
+    types = [find_common_type(left.type, right.type) for left, right in pairs]
+    if None in types:
+        return None
+    return form if types == [field.type for field in fields] else replace_child_types(form, types)
 
 
 def _is_binary(data_type: pa.DataType) -> bool:

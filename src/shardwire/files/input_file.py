@@ -12,7 +12,7 @@ from shardwire.errors import InvalidRequestError
 from shardwire.files.arrow_reader import open_arrow
 from shardwire.files.formats import DELIMITERS, CsvOptions, FileFormat
 from shardwire.files.parquet_reader import open_parquet, sample_column
-from shardwire.schema import infer_vector_type, is_vector_type, replace_json_types
+from shardwire.schema import is_vector_type, replace_json_types
 
 # Consecutive rows of one file. An open part decodes a bounded number of batches in advance.
 Part = Iterable[pa.RecordBatch]
@@ -74,15 +74,25 @@ class InputFile:
         return (batch[name] for batch in reader) if name in reader.schema.names else None
 
     def _infer_vector_types(self, schema: pa.Schema, columns: Sequence[str] | None) -> pa.Schema:
-        """Most programs save vectors as lists. The first rows give the length."""
+        """Most programs save vectors as lists. A column is one if all its lists have one length."""
         for index, field in enumerate(schema):
             is_list = pa.types.is_list(field.type) or pa.types.is_large_list(field.type)
             is_selected = is_list and (columns is None or field.name in columns)
             if is_selected and is_vector_type(pa.list_(field.type.value_type, 1)):
                 samples = self._sample_column(field.name) or ()
-                if sample := next((each for each in samples if each.null_count < len(each)), None):
-                    schema = schema.set(index, field.with_type(infer_vector_type(sample)))
+                if length := _find_common_length(samples):
+                    vector_type = pa.list_(field.type.value_type, length)
+                    schema = schema.set(index, field.with_type(vector_type))
         return schema
+
+
+def _find_common_length(batches: Iterable[pa.Array]) -> int | None:
+    lengths: set[int] = set()
+    for lists in batches:
+        lengths.update(lists.value_lengths().drop_null().unique().to_pylist())
+        if len(lengths) > 1:
+            return None
+    return next(iter(lengths), None)
 
 
 def check_regular_file(path: Path) -> None:

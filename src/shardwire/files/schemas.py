@@ -71,7 +71,13 @@ def merge_schemas(
         if field.type != added.type:
             is_plain = not (format_extension(field) or format_extension(added))
             common_type = find_common_type(field.type, added.type) if is_plain else None
-            if common_type is not None:
+            # Lists without values do not show whether the column has vectors.
+            is_undecided = (
+                field.type.num_fields
+                and added.type.num_fields
+                and (has_only_nulls(field.name) or other_has_only_nulls(field.name))
+            )
+            if common_type is not None and not is_undecided:
                 merged = added if common_type == added.type else field.with_type(common_type)
             elif not other_has_only_nulls(field.name) and has_only_nulls(field.name):
                 merged = added

@@ -11,6 +11,7 @@ from sqlglot import exp
 
 from shardwire.encoding import BlockTable, Indices, Selections
 from shardwire.encoding.jit import Words
+from shardwire.encoding.nested import convert_nested
 from shardwire.encoding.tables import count_selected_rows
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions import Filter
@@ -34,7 +35,7 @@ from shardwire.query.groups import Groups
 from shardwire.query.statement import Statement, parse_select, resolve_statement
 from shardwire.query.totals import Totals
 from shardwire.scan.engine import uses_arrow
-from shardwire.schema import deserialize_schema
+from shardwire.schema import deserialize_schema, is_nested_type
 
 _ROW_INDEX = "row_index"
 
@@ -179,7 +180,10 @@ class QueryPlan(ABC):
                 column = column.cast(pa.uuid())
             elif isinstance(node, exp.Column):
                 stored_type = self.schema.field(node.name).type
-                if stored_type != column.type and not pa.types.is_dictionary(stored_type):
+                if stored_type != column.type and is_nested_type(stored_type):
+                    chunks = [convert_nested(chunk, stored_type) for chunk in column.chunks]
+                    column = pa.chunked_array(chunks, stored_type)
+                elif stored_type != column.type and not pa.types.is_dictionary(stored_type):
                     column = column.cast(stored_type)
             columns[name] = column
         return pa.table([columns[name] for name in self._output_names], names=self._column_names)

@@ -49,7 +49,8 @@ class Statement:
 
     def list_column_names(self) -> list[str]:
         return [
-            alias or (output.name if isinstance(output, exp.Column) else format_sql(output))
+            alias
+            or (output.name if isinstance(output, exp.Column | exp.Dot) else format_sql(output))
             for alias, output in zip(self.aliases, self.outputs, strict=True)
         ]
 
@@ -185,6 +186,8 @@ class _Scope:
     def _resolve_column(
         self, column: exp.Column, prefers_alias: Callable[[exp.Expr], bool]
     ) -> exp.Expr:
+        if fields := self._resolve_fields(column):
+            return fields
         self._check_qualifier(column)
         name = column.name
         has_alias = not column.table and name.casefold() in self._aliased_outputs
@@ -199,6 +202,22 @@ class _Scope:
         ):
             return self._copy_output(self._find_aliased_output(name))
         return resolved
+
+    def _resolve_fields(self, column: exp.Column) -> exp.Expr | None:
+        """Return None unless `column` names fields of a struct. The array's name comes first."""
+        parts = [part.name for part in column.parts]
+        if len(parts) > 1 and parts[0].casefold() == self._qualifier.casefold():
+            parts = parts[1:] if self._resolver.list_matches(parts[1]) else parts
+        if len(parts) < 2 or not (matches := self._resolver.list_matches(parts[0])):
+            return None
+        if not pa.types.is_struct(self._schema.field(matches[0]).type):
+            return None
+        name = self._schema.field(self._resolver.get_index(parts[0])).name
+        node = _build_column(name)
+        for field_name in parts[1:]:
+            node = exp.Dot(this=node, expression=exp.to_identifier(field_name))
+        node.meta[_TEXT_KEY] = ".".join([f"({quote_name(name)})", *map(quote_name, parts[1:])])
+        return node
 
     def _is_alias_shadowed(self, name: str) -> bool:
         """A listed column hides an alias in another case; a star or group key, a quoted one."""

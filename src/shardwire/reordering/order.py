@@ -7,7 +7,6 @@ from msgspec import Struct
 
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import MAX_KEY_COLUMN_COUNT, check_limit, suggest_name
-from shardwire.schema import is_vector_type
 
 DIRECTIONS = ("ascending", "descending")
 
@@ -69,9 +68,10 @@ def _resolve_columns(parameter: str, schema: pa.Schema, names: Sequence[str]) ->
             )
         if index in indices:
             raise InvalidRequestError(f"{parameter} names column {name!r} twice")
-        if is_vector_type(schema.field(index).type):
+        if schema.field(index).type.num_fields:
             raise InvalidRequestError(
-                f"{parameter} column {name!r} is a vector; vectors cannot be sorted or grouped"
+                f"{parameter} column {name!r} is nested; lists, structs, maps and vectors "
+                "cannot be sorted or grouped"
             )
         indices.append(index)
     return tuple(indices)
