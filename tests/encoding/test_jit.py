@@ -37,6 +37,14 @@ def test_cache_of_another_processor_type_is_cold():
     assert outputs[1] == b"[]"
 
 
+def test_program_that_has_used_numba_compiles_for_its_own_target(tmp_path, monkeypatch):
+    monkeypatch.setenv("NUMBA_CACHE_DIR", str(tmp_path))
+    script = f"import numba; numba.njit(lambda: 0)()\n{RUN_ONE_KERNEL}"
+    assert int(subprocess.check_output([sys.executable, "-c", script])) == run_one_kernel() == 7
+    # warm_up looks for a kernel's files, so a directory must not have those of another target.
+    assert len(list(tmp_path.rglob("*.nbi"))) == len(list(tmp_path.rglob("*.nbc")))
+
+
 @pytest.mark.parametrize("error_number", [errno.ENOLCK, errno.ENOSYS], ids=errno.errorcode.get)
 def test_kernels_load_on_a_file_system_without_flock(monkeypatch, error_number):
     def fail_flock(file, operation):

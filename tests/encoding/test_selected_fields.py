@@ -81,3 +81,27 @@ def test_spans_of_each_length_are_selected(lengths, null_share):
     for row_count in ROW_COUNTS:
         values = [rng.bytes(length) for length in rng.choice(lengths, row_count)]
         assert_gathers_filtered_rows(rng, pa.array(values, mask=rng.random(row_count) < null_share))
+
+
+@pytest.mark.parametrize("pattern", ["ds", "sd", "dsd", "ddssd", "desd", "ede"])
+def test_pieces_with_and_without_suffixes_are_merged(pattern):
+    """A piece has a dictionary (d), suffixes (s), or suffixes only in unselected rows (e)."""
+    rng, rows = np.random.default_rng(0), range(3000)
+    generators = {
+        "d": lambda row: b"entry %d" % (row % 3),
+        "s": lambda row: rng.bytes(row % 50),
+        "e": lambda row: rng.bytes(row % 2 * 50),
+    }
+    # The first column leaves its offsets in the kernel's memory.
+    batches = [
+        pa.record_batch([list(map(generators[each], rows)) for each in ("s", kind)], ["a", "b"])
+        for kind in pattern
+    ]
+    mask = np.arange(len(rows)) % 2 == 0
+    table = encoding.build_table(list(map(encoding.encode_batch, batches)))
+
+    extent = encoding.gather_extent(table, build_selections([mask] * len(batches)))
+
+    expected = pa.concat_batches([batch.filter(mask) for batch in batches])
+    encoding.validate_chunk(extent, [len(expected)])
+    assert encoding.decode_batch(encoding.list_blocks(extent, 0), expected.schema) == expected

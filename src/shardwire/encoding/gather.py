@@ -41,6 +41,7 @@ from shardwire.encoding.jit import (
     Words2D,
     borrow_array,
     borrow_as,
+    cached_subroutine,
     expanded_subroutine,
     kernel,
     subroutine,
@@ -122,7 +123,7 @@ from shardwire.encoding.tables import (
 
 _CACHE_BYTES = 512 << 10
 # Below one selected row in this many, locating each row is faster than compacting bitmaps.
-_MAX_COMPACTED_STRIDE = 16
+_MAX_COMPACTED_STRIDE = 10
 # take_spans needs one more word than a tile.
 _SCRATCH_WORDS = SCRATCH_WORDS + LINE_WORDS
 _NO_LIMITS = np.empty(0, np.int64)
@@ -176,7 +177,7 @@ def _copy_suffixes(block: Words, column: _Column, piece: int, target: Words) -> 
         )
 
 
-@expanded_subroutine
+@cached_subroutine
 def _take_piece(
     block: Words,
     selections: Selections,
@@ -221,11 +222,17 @@ def _take_piece(
         column.steps[limb] = scale_step(stream[STEP], group.stride) if group.stride else 0
     if block[KIND] == STRING:
         starts, offsets = _get_spans(column, piece)
-        take_spans(block, indices, starts, offsets, scratch.words)
+        if offsets[0] | get_stream(block, SUFFIX_TEXT)[COUNT]:
+            take_spans(block, indices, starts, offsets, scratch.words)
+        else:
+            offsets[-1] = 0
+        if offsets[0] == 0 < offsets[-1]:
+            # Earlier pieces have set only their last offset, since most columns have no suffixes.
+            fill_elements(column.values[2 * run_size : 2 * run_size + start], 0)
         column.steps[1] = get_stream(block, SUFFIX_OFFSETS)[STEP]
 
 
-@expanded_subroutine
+@cached_subroutine
 def _merge_floats(copies: BlockTable, group: _Group, index: int, column: _Column) -> Words:
     """Give the pieces' values one exponent, and return their common list of exceptions."""
     header, bounds, is_common = column.header, column.value_bounds, True
@@ -256,7 +263,7 @@ def _merge_floats(copies: BlockTable, group: _Group, index: int, column: _Column
     return exceptions
 
 
-@expanded_subroutine
+@cached_subroutine
 def _write_strings(
     copies: BlockTable,
     group: _Group,
@@ -295,7 +302,7 @@ def _write_strings(
     return grown, end
 
 
-@expanded_subroutine
+@subroutine
 def _load_small_blocks(
     table: BlockTable, group: _Group, first_column: int, copies: BlockTable
 ) -> tuple[int, int]:
@@ -321,7 +328,7 @@ def _load_small_blocks(
     return stop_column, -1
 
 
-@expanded_subroutine
+@subroutine
 def _discard_rows(block: Words) -> int:
     """Keep only the header and any dictionary or exceptions. Return the new size."""
     start = stop = size = HEADER_WORDS
@@ -335,7 +342,7 @@ def _discard_rows(block: Words) -> int:
     return size + stop - start
 
 
-@subroutine
+@expanded_subroutine
 def _gather_group(
     table: BlockTable,
     selections: Selections,
@@ -387,7 +394,7 @@ def _gather_group(
 
     text = allocate_words(max_size - size if max_size < INT64_MAX else 0)
     copy_words = allocate_words(_CACHE_BYTES >> 3 if verifies else 0)
-    locations = table.entries[first_extent : first_extent + piece_count].copy()
+    locations = table.entries[first_extent : first_extent + piece_count].copy()[::1]
     copies = BlockTable(view_bytes(copy_words) if verifies else table.memory, locations)
     loaded_count = 0 if verifies else len(entries)
     for index in range(len(entries)):

@@ -37,6 +37,7 @@ Bytes = npt.NDArray[np.uint8]
 Words = npt.NDArray[np.int64]
 Indices = npt.NDArray[np.int32]
 Words2D = Annotated[Words, 2]
+# Not contiguous. In a kernel, the slice [::1] gives a new array this type.
 Words3D = Annotated[Words, 3]
 # A Numba typed list, which lets one call without the GIL process any number of blocks.
 BufferList = list[Bytes]
@@ -56,6 +57,7 @@ _NUMBA_TYPES = {
     Words2D: numba.int64[:, :],
     Words3D: numba.int64[:, :, :],
     Indices: numba.int32[::1],
+    npt.NDArray[np.int16]: numba.int16[::1],
     BufferList: numba.types.ListType(_BYTES_TYPE),
     _BufferGroup: numba.types.UniTuple(_BYTES_TYPE, _GROUP_SIZE),
 }
@@ -162,12 +164,6 @@ class _Kernel:
             self.load(fcntl.LOCK_EX)
         return self._entry_point(*arguments)
 
-    @property
-    def _numba_type_(self) -> Any:
-        """Numba reads this when it compiles a caller."""
-        self.load(fcntl.LOCK_EX)
-        return numba.typeof(self._dispatcher)
-
     def list_cache_files(self) -> list[Path]:
         directory = _find_cache_root() / self._directory_name
         return list(directory.glob(f"*/*.{self._function.__name__}-*.nb[ic]"))
@@ -190,7 +186,6 @@ class _Kernel:
                 numba.config.CACHE_DIR = default_directory
             # The entry point skips type dispatch, so read-only arrays share the one compilation.
             self._entry_point = self._compile_entry_point()
-            self._dispatcher.disable_compile()
 
     def _compile_entry_point(self) -> Any:
         parameters = inspect.signature(self._function).parameters.values()
@@ -204,6 +199,18 @@ class _Kernel:
                 for path in self.list_cache_files():
                     path.unlink(missing_ok=True)
         return self._dispatcher.compile(signature)
+
+
+class _CachedSubroutine(_Kernel):
+    def __call__(self, *arguments: Any) -> Any:
+        return self._function(*arguments)
+
+    @property
+    def _numba_type_(self) -> Any:
+        """Numba reads this when it compiles a caller."""
+        self.load(fcntl.LOCK_EX)
+        self._dispatcher.disable_compile()
+        return numba.typeof(self._dispatcher)
 
 
 @contextmanager
@@ -271,7 +278,7 @@ def cached_subroutine(function: _Function) -> _Function:
 
     One process compiles it for all callers, in parallel with their other subroutines.
     """
-    _CACHED_SUBROUTINES.append(_Kernel(function, nogil=True))
+    _CACHED_SUBROUTINES.append(_CachedSubroutine(function, **_SUBROUTINE_OPTIONS))
     return cast(_Function, _CACHED_SUBROUTINES[-1])
 
 

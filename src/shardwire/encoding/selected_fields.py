@@ -68,9 +68,9 @@ def plan_tiles(indices: Indices, plan: Indices) -> None:
         tile_count += 1
         done += count
     for slot in range(len(indices)):
-        index = indices[slot]
+        index = indices[slot] & (TILE_SIZE - 1)
         lane, half = index & (LANE_COUNT - 1), index >> LANE_BITS & 1
-        positions[slot] = index & (TILE_SIZE - 2 * LANE_COUNT) | lane << 1 | half
+        positions[slot] = index & -2 * LANE_COUNT | lane << 1 | half
 
 
 @expanded_subroutine

@@ -14,6 +14,7 @@ from shardwire.encoding.bits import (
     copy_padded,
     copy_span,
     copy_step,
+    find_range,
     unsigned,
     view_bytes,
     view_unaligned,
@@ -119,12 +120,19 @@ def measure_spans(offsets: Words) -> Words:
 @subroutine
 def sum_prefix_lengths(codes: Words, prefix_lengths: Words) -> int:
     """Return the total length of the prefixes that codes select, or -1 if one is out of range."""
-    total = 0
-    for index in range(len(codes)):
-        # The branch also keeps LLVM from using gather instructions, which are slower.
-        if unsigned(codes[index]) >= unsigned(len(prefix_lengths)):
-            return -1
-        total += prefix_lengths[unsigned(codes[index])]
+    low, high = find_range(codes, 0)
+    if len(codes) and (low < 0 or high >= len(prefix_lengths)):
+        return -1
+    if len(codes) and low == high:
+        return int(prefix_lengths[low] * len(codes))
+    total = done = 0
+    # The test of total keeps LLVM from using gather instructions, which are often slower.
+    while done + 8 <= len(codes) and total >= 0:
+        for offset in range(8):
+            total += prefix_lengths[unsigned(codes[unsigned(done + offset)])]
+        done += 8
+    for code in codes[done:]:
+        total += prefix_lengths[unsigned(code)]
     return total
 
 

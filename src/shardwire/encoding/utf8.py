@@ -46,10 +46,11 @@ def _advance_state(state: int, text: Bytes, start: int, stop: int) -> int:
 
 @subroutine
 def _is_ascii(text: Bytes) -> bool:
-    bits = 0
-    for index in range(len(text)):
-        bits |= text[index]
-    return bits < 0x80
+    """text is a whole number of words."""
+    words, bits = view_words(text), 0
+    for index in range(len(words)):
+        bits |= words[index]
+    return bits & ~0x7F7F7F7F7F7F7F7F == 0
 
 
 @kernel

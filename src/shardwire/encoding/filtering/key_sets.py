@@ -26,7 +26,14 @@ from shardwire.encoding.filtering.hashing import allocate_slots, generate_seed, 
 from shardwire.encoding.filtering.sections import get_section, pack_sections
 from shardwire.encoding.filtering.strings import keep_member_strings
 from shardwire.encoding.floats import unscale_floats
-from shardwire.encoding.jit import Indices, Words, inline_subroutine, kernel, subroutine
+from shardwire.encoding.jit import (
+    Indices,
+    Words,
+    cached_subroutine,
+    inline_subroutine,
+    kernel,
+    subroutine,
+)
 from shardwire.encoding.layout import (
     FLOAT,
     KIND,
@@ -145,7 +152,7 @@ def _decode_lane(
         insert_nulls(rows, len(values), validity)
 
 
-@subroutine
+@cached_subroutine
 def keep_key_rows(
     table: BlockTable, extent: int, positions: Words, key_set: Words, bitmap: Words, found: Indices
 ) -> None:

@@ -168,7 +168,8 @@ def _run_program(
     words = allocate_words(total_word_count + max_depth * max_word_count)
     tile = allocate_words(TILE_SIZE)
     # The verified copies of one extent's blocks. One that no test has needed yet is empty.
-    copies = BlockTable(view_bytes(copy_words), np.empty((1, column_count, ENTRY_WORDS), np.int64))
+    locations = np.empty((1, column_count, ENTRY_WORDS), np.int64)[::1]
+    copies = BlockTable(view_bytes(copy_words), locations)
     # Threads share the program, and would contend for its reference count.
     operands = borrow_array(program.operands)
 

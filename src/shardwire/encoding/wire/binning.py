@@ -136,7 +136,7 @@ def _count_magnitude_bits(sample: Words) -> int:
     return bit_count
 
 
-@subroutine
+@cached_subroutine
 def plan_values(values: Words, is_thorough: bool) -> Plan:
     """Return the plan that is estimated to make values smallest, out of eight or else two."""
     count = len(values)
@@ -180,7 +180,7 @@ def plan_values(values: Words, is_thorough: bool) -> Plan:
     return best
 
 
-@subroutine
+@cached_subroutine
 def write_values(
     output: Bytes, position: int, values: Words, plan: Plan, max_loss_bits: float
 ) -> int:

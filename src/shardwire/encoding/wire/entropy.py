@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from shardwire.encoding.bits import allocate_words, fill_elements, unsigned
-from shardwire.encoding.jit import Bytes, Words, subroutine
+from shardwire.encoding.jit import Bytes, Words, cached_subroutine, subroutine
 from shardwire.encoding.wire.ans import read_ans, write_ans
 from shardwire.encoding.wire.prefix_code import choose_lengths, read_prefix_code, write_prefix_code
 from shardwire.encoding.wire.symbols import ROUND_SIZE, Symbols
@@ -37,7 +37,7 @@ def _count_symbols(symbols: Symbols, alphabet_size: int) -> tuple[Words, Words]:
     return used[:used_count], counts[:used_count]
 
 
-@subroutine
+@cached_subroutine
 def write_symbols(
     output: Bytes, position: int, symbols: Symbols, alphabet_size: int, max_loss_bits: float
 ) -> int:
@@ -65,7 +65,7 @@ def write_symbols(
     return write_prefix_code(output, position, symbols, used, lengths)
 
 
-@subroutine
+@cached_subroutine
 def read_symbols(payload: Bytes, position: int, symbols: Symbols, alphabet_size: int) -> int:
     """Invert write_symbols. Unless it returns FAILED, all symbols are below alphabet_size."""
     if len(symbols) == 0:

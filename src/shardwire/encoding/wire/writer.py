@@ -20,6 +20,7 @@ from shardwire.encoding.jit import (
     Words,
     Words2D,
     borrow_array,
+    cached_subroutine,
     expanded_subroutine,
     kernel,
     subroutine,
@@ -189,7 +190,7 @@ def _write_token_record(
     return position, repetition > _MIN_SEQUENCE_REPETITION
 
 
-@expanded_subroutine
+@cached_subroutine
 def _write_byte_record(
     output: Bytes, start: int, block: Words, stream_index: int, settings: Settings
 ) -> tuple[int, bool]:
