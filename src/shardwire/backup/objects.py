@@ -3,7 +3,7 @@
 import hashlib
 import os
 from collections.abc import Iterable, Sequence
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from io import BufferedReader
 from itertools import filterfalse, repeat
 from pathlib import Path
@@ -18,6 +18,7 @@ from shardwire.backup.directory import DAMAGE_SUFFIX, get_array_directory
 from shardwire.backup.file_format import (
     FileAccessError,
     MissingFileError,
+    convert_os_errors,
     encode_header,
     open_file,
     write_file,
@@ -40,6 +41,7 @@ from shardwire.durable_files import sync_directory
 from shardwire.encoding import Block
 from shardwire.encoding.tables import (
     CHECKSUM,
+    SIZE,
     BlockTable,
     copy_verified_blocks,
     list_blocks,
@@ -85,7 +87,8 @@ class ObjectFiles:
             try:
                 [block_count] = store.count_blocks([object_id])
                 with store.open_table([object_id], np.arange(block_count)) as table:
-                    return _write_object(path, object_id, table, request.verify)
+                    run = self._context.bulk.select_runner(table.entries[..., SIZE].sum())
+                    return run(_write_object, path, object_id, table, request.verify)
             except FileAccessError:
                 raise
             except DataUnavailableError as error:
@@ -106,7 +109,7 @@ class ObjectFiles:
                 directory.retain_objects(request.backup_id, request.object_ids)
             except FileAccessError as error:
                 return ObjectResults(dict.fromkeys(request.object_ids, str(error)))
-        check_file = _check_content if request.check is Check.CONTENT else _check_header
+        check_file = self._verify_file if request.check is Check.CONTENT else _check_header
 
         def check_object(object_id: str, source_nodes: Sequence[int]) -> int:
             lease.require_valid()
@@ -134,6 +137,11 @@ class ObjectFiles:
         return ObjectResults(
             failures, written_bytes, faults=faults, is_listed=is_listed, samples=samples
         )
+
+    def _verify_file(self, path: Path, object_id: str) -> None:
+        with convert_os_errors(path):
+            byte_count = path.stat().st_size
+        self._context.bulk.select_runner(byte_count)(_check_content, path, object_id)
 
     def _copy_file(self, array: str, object_id: str, nodes: Sequence[int], path: Path) -> int:
         blocks = fetch_first_copy(self._context, nodes, array, object_id)
@@ -204,10 +212,10 @@ class ObjectFiles:
             # The base may have been freed, or be corrupt.
             with suppress(DataUnavailableError):
                 return self._bases.derive_object(intent_id, new_id, base_id, blocks)
-        with ExitStack() as resources:
-            with open_file(path, _ObjectHeader) as (header, file):
-                allocation = resources.enter_context(store.allocate(intent_id, header.block_sizes))
-                _read_blocks(file, header, object_id, allocation.table)
+        with store.allocate(intent_id, header.block_sizes) as allocation:
+            allocation.table.entries[0, :, CHECKSUM] = header.checksums
+            run = self._context.bulk.select_runner(sum(header.block_sizes))
+            run(_load_blocks, path, object_id, allocation.table)
             store.seal_extents(allocation, {new_id: b""})
 
 
@@ -287,17 +295,23 @@ def read_object(path: Path, object_id: str) -> BlockTable:
     with open_file(path, _ObjectHeader) as (header, file):
         entries, byte_count = compute_layout([header.block_sizes])
         table = BlockTable(np.empty(byte_count, np.uint8), entries)
+        table.entries[0, :, CHECKSUM] = header.checksums
         _read_blocks(file, header, object_id, table)
     return table
+
+
+def _load_blocks(path: Path, object_id: str, table: BlockTable) -> None:
+    with open_file(path, _ObjectHeader) as (header, file):
+        _read_blocks(file, header, object_id, table)
 
 
 def _read_blocks(
     file: BufferedReader, header: _ObjectHeader, object_id: str, table: BlockTable
 ) -> None:
+    """Fill the blocks of `table`, and verify them against its checksums."""
     _check_identity(header, object_id)
     if [file.readinto(block.data) for block in list_blocks(table, 0)] != header.block_sizes:
         raise CorruptDataError("it is truncated")
-    table.entries[0, :, CHECKSUM] = header.checksums
     verify_blocks(table)
 
 

@@ -11,6 +11,7 @@
 """
 
 import logging
+import operator
 import os
 import select
 import signal
@@ -20,7 +21,6 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
-from operator import attrgetter
 from typing import Any, Protocol, TypeVar
 
 from shardwire.bulk.channel import Channel, ChannelClosedError
@@ -115,6 +115,10 @@ class BulkPool:
         """Return the pool, unless work on `byte_count` bytes costs less than a call."""
         return self if byte_count >= MIN_BULK_BYTES else None
 
+    def select_runner(self, byte_count: int) -> RunFunction:
+        """Like `select_for`, for a repeatable function."""
+        return self.run_repeatable if self.select_for(byte_count) else operator.call
+
     @contextmanager
     def suspend_processes(self) -> Iterator[None]:
         """End all processes, so that the segment can move to another file."""
@@ -136,7 +140,9 @@ class BulkPool:
             processes = self._processes.values()
             ready = [each for each in processes if each.pid is not None and not each.is_killed]
             process = min(
-                ready[:1] if is_link_bound else ready, key=attrgetter("call_count"), default=None
+                ready[:1] if is_link_bound else ready,
+                key=operator.attrgetter("call_count"),
+                default=None,
             )
             needs_process = process is None or (process.call_count and not is_link_bound)
             max_count = 1 if is_link_bound else self._max_process_count

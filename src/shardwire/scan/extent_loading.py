@@ -3,7 +3,7 @@
 from contextlib import suppress
 
 from shardwire.context import WorkerContext
-from shardwire.encoding import Block, list_blocks
+from shardwire.encoding import Block, BlockTable, list_blocks
 from shardwire.errors import DataUnavailableError, NodeUnreachableError
 from shardwire.manifest.storage import is_responsive
 from shardwire.model import Extent
@@ -22,11 +22,18 @@ def load_extent_blocks(
     if context.config.node in extent.holders and context.store.contains(extent.id):
         with suppress(DataUnavailableError), context.store.open(extent.id) as stored:
             return list(map(stored.get_block, range(stored.block_count)))
+    return list_blocks(fetch_extent(context, extent, tries_suspects=tries_suspects), 0)
 
-    def fetch_blocks(node: int) -> list[Block]:
+
+def fetch_extent(
+    context: WorkerContext, extent: Extent, *, tries_suspects: bool = False
+) -> BlockTable:
+    """Like load_extent_blocks, from another holder."""
+
+    def fetch_blocks(node: int) -> BlockTable:
         address = context.directory.get_address(node)
         [chunk] = fetch_chunks(context.rpc, address, ObjectRequest((extent.id,)))
-        return list_blocks(chunk.table, 0)
+        return chunk.table
 
     suspects = {node for node in extent.holders if not is_responsive(context, node)}
     holders = [node for node in extent.holders if tries_suspects or node not in suspects]

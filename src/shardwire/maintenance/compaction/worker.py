@@ -3,7 +3,8 @@
 import logging
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack, suppress
 from functools import partial
 
 import numpy as np
@@ -14,13 +15,18 @@ from shardwire.arrays.layout import partition_sizes
 from shardwire.arrays.messages import ExtentProof
 from shardwire.arrays.placement import SCATTER_WIDTH
 from shardwire.arrays.worker import create_uploader
+from shardwire.bulk.channel import Callback
 from shardwire.context import WorkerContext
 from shardwire.encoding import (
+    SIZE,
     Block,
+    BlockTable,
     Indices,
+    copy_verified_blocks,
     decode_column,
     encode_column,
     gather_blocks,
+    list_blocks,
 )
 from shardwire.errors import CorruptDataError, DataUnavailableError, InsufficientMemoryError
 from shardwire.maintenance.compaction import messages, policy
@@ -39,7 +45,7 @@ from shardwire.manifest.provenance import concatenate_provenance
 from shardwire.manifest.storage import load_manifest, save_manifest
 from shardwire.model import Extent, Shard
 from shardwire.rpc.data_server import DataCall
-from shardwire.scan.extent_loading import load_extent_blocks
+from shardwire.scan.extent_loading import fetch_extent, load_extent_blocks
 from shardwire.scan.scheduler import COMPACTION_TENANT
 from shardwire.schema import deserialize_schema, is_string_type
 from shardwire.threads import create_bulk_pool
@@ -81,7 +87,7 @@ class _Rewriter:
         self._context = context
         self._runs = request.runs
         self._thread_count = 1 if request.is_sequential else context.config.core_count
-        self._types = deserialize_schema(request.ticket.schema).types
+        self._schema = request.ticket.schema
         self._job = context.scheduler.get_job(COMPACTION_TENANT, "compaction")
         self._uploader = create_uploader(context, request.ticket, 3 * JOB_POLL_TIMEOUT_SECONDS)
         self._result = RewriteResult()
@@ -108,13 +114,13 @@ class _Rewriter:
         context = self._context
         byte_count = 3 * sum(extent.stored_bytes for extent in run)
         with context.scheduler.memory.reserve_bytes(byte_count, _MAX_JOB_SECONDS):
-            pieces = [_split_blocks(each, load_extent_blocks(context, each)) for each in run]
             keeps_holders = len(run) == 1 and not run[0].is_misplaced
             if keeps_holders and not (run[0].deleted_count or run[0].has_gaps):
-                return replace(run[0], bounds=measure_block_bounds(pieces[0][0]))
+                blocks = load_extent_blocks(context, run[0])
+                return replace(run[0], bounds=measure_block_bounds(blocks))
             # A merge scatters its further copies, so that many nodes can serve appended rows.
             staged = self._uploader.upload_extent(
-                self._gather_pieces(pieces),
+                self._merge_run(run),
                 context.config.node,
                 random.randrange(SCATTER_WIDTH * len(context.directory.list_members())),
                 preferred_nodes=run[0].holders if keeps_holders else (),
@@ -126,16 +132,49 @@ class _Rewriter:
         provenance = concatenate_provenance(staged.extent.id, run)
         return replace(staged.extent, lineage=concatenate_lineages(run), provenance=provenance)
 
-    def _gather_pieces(self, pieces: Sequence[tuple[list[Block], Indices | None]]) -> list[Block]:
-        sizes = np.sum([list(map(len, blocks)) for blocks, _ in pieces], axis=0).tolist()
-        gathered: list[Block] = []
-        for columns in partition_sizes(sizes, sum(sizes) // _TASK_STORED_BYTES + 1):
-            if columns.start < columns.stop:
-                sources = [(blocks[columns], indices) for blocks, indices in pieces]
-                gathered += self._job.run_task(
-                    partial(_merge_blocks, sources, self._types[columns])
-                )
-        return gathered
+    def _merge_run(self, run: Run) -> list[Block]:
+        with suppress(CorruptDataError):
+            return self._merge_copies(run)
+        # The store no longer has the corrupt copies, so other holders supply them.
+        return self._merge_copies(run)
+
+    def _merge_copies(self, run: Run) -> list[Block]:
+        with ExitStack() as resources:
+            tables = [self._open_extent(extent, resources) for extent in run]
+            run_function = self._context.bulk.select_runner(sum(e.stored_bytes for e in run))
+            return run_function(
+                _merge_extents, run, tables, self._schema, Callback(self._job.run_task)
+            )
+
+    def _open_extent(self, extent: Extent, resources: ExitStack) -> BlockTable:
+        store = self._context.store
+        if self._context.config.node in extent.holders and store.contains(extent.id):
+            with suppress(DataUnavailableError):
+                indices = np.arange(store.count_blocks([extent.id])[0])
+                return resources.enter_context(store.open_table([extent.id], indices))
+        return fetch_extent(self._context, extent)
+
+
+def _merge_extents(
+    run: Run,
+    tables: Sequence[BlockTable],
+    schema: bytes,
+    run_task: Callable[[Callable[[], None]], None],
+) -> list[Block]:
+    """`run_task` gives each few columns a turn on the worker's scheduler."""
+    types, gathered = deserialize_schema(schema).types, list[Block]()
+    live_rows = list(map(_read_live_rows, run, tables))
+
+    def merge_columns(columns: slice) -> None:
+        sources = (BlockTable(memory, entries[:, columns]) for memory, entries in tables)
+        copies = [list_blocks(copy_verified_blocks(source), 0) for source in sources]
+        gathered.extend(_merge_blocks(list(zip(copies, live_rows, strict=True)), types[columns]))
+
+    sizes = np.sum([table.entries[0, : len(types), SIZE] for table in tables], axis=0).tolist()
+    for columns in partition_sizes(sizes, sum(sizes) // _TASK_STORED_BYTES + 1):
+        if columns.start < columns.stop:
+            run_task(Callback(partial(merge_columns, columns)))
+    return gathered
 
 
 def _merge_blocks(
@@ -151,9 +190,9 @@ def _merge_blocks(
     return blocks
 
 
-def _split_blocks(extent: Extent, blocks: list[Block]) -> tuple[list[Block], Indices | None]:
-    """Return the column blocks, and the indices of the live rows unless all rows are live."""
+def _read_live_rows(extent: Extent, table: BlockTable) -> Indices | None:
+    """Return None if all rows are live."""
     if not extent.deleted_count:
-        return blocks, None
-    is_deleted = decode_deletion_vector(blocks[-1], extent.row_count + extent.deleted_count)
-    return blocks[:-1], list_live_rows(is_deleted)
+        return None
+    [block] = list_blocks(copy_verified_blocks(BlockTable(table.memory, table.entries[:, -1:])), 0)
+    return list_live_rows(decode_deletion_vector(block, extent.row_count + extent.deleted_count))

@@ -4,7 +4,6 @@ A sender merges the pieces of one chunk. A chunk stays small if its filter is ve
 consecutive pieces have different holders, as in an array that was built by appends.
 """
 
-import operator
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
@@ -44,8 +43,7 @@ def merge_chunks(
 ) -> Chunk:
     """Write the rows of consecutive chunks to `target`, and describe them as one chunk."""
     extents = [(chunk.table, chunk.header.content.row_counts) for chunk in chunks]
-    pool = bulk.select_for(sum(len(chunk.table.memory) for chunk in chunks))
-    run = operator.call if pool is None else pool.run_repeatable
+    run = bulk.select_runner(sum(len(chunk.table.memory) for chunk in chunks))
     merged: Chunk = run(_write_extents, extents, Callback(target.allocate_table), max_bytes)
     # Another process has set the checksums in its own copy of the entries.
     target.allocation.table.entries[:] = merged.table.entries
