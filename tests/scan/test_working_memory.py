@@ -44,7 +44,7 @@ def test_growing_tasks_finish_within_one_bound(thread_count):
 
 
 def test_waiting_task_frees_its_thread_and_can_be_cancelled(monkeypatch):
-    monkeypatch.setattr("shardwire.scan.scheduler._SPARE_THREAD_COUNT", 0)
+    monkeypatch.setattr("shardwire.scan.scheduler._SPARE_SLOT_COUNT", 0)
     scheduler = Scheduler(1, 1)
     holder, waiter, other = (scheduler.get_job("lab", name) for name in "abc")
     with holder.open_reservation():

@@ -12,7 +12,6 @@ from shardwire.errors import CatalogUnavailableError, StaleEpochError
 from shardwire.scan.fetch_pool import FetchJob, FetchPool
 from shardwire.transfer import records
 from shardwire.transfer.coordinator import call_budget
-from shardwire.transfer.coordinator.checkpoint_writer import CheckpointWriter
 from shardwire.transfer.records import Checkpoint
 from tests.transfer.test_timers import RECORD
 
@@ -26,8 +25,8 @@ async def create_catalog(directory, record_count):
     ]
 
 
-def save_checkpoints(writer, saved_records, checkpoint):
-    writes = (writer.save_checkpoint(record, checkpoint) for record in saved_records)
+def save_checkpoints(catalog, saved_records, checkpoint):
+    writes = (records.save_checkpoint(catalog, record, checkpoint) for record in saved_records)
     return asyncio.gather(*writes, return_exceptions=True)
 
 
@@ -35,7 +34,7 @@ def test_checkpoints_share_transactions_that_omit_stale_records(tmp_path):
     async def run_scenario():
         catalog, saved = await create_catalog(tmp_path, 150)
         successor = await records.save_record(catalog, replace(saved[7], epoch=2), Checkpoint())
-        results = await save_checkpoints(CheckpointWriter(catalog), saved, Checkpoint(5))
+        results = await save_checkpoints(catalog, saved, Checkpoint(5))
         assert results == [index != 7 for index in range(150)]
         entries = await catalog.list_prefix(records.ACTIVE_PREFIX)
         checkpoints = [records.decode_active_record(entry).checkpoint for entry in entries]
@@ -51,12 +50,11 @@ def test_aborts_share_transactions_and_lose_to_a_commit(tmp_path):
         catalog, saved = await create_catalog(tmp_path, 150)
         committed = saved[7].update_status(state="committed")
         committed = await records.save_record(catalog, committed, Checkpoint())
-        writer = CheckpointWriter(catalog)
 
         def save_abort(record):
             failed = record.update_status(state="failed")
             intents = records.build_change_intents(record, failed)
-            return writer.save_abort(failed, Checkpoint(), intents)
+            return records.save_record(catalog, failed, Checkpoint(), intents)
 
         results = await asyncio.gather(*map(save_abort, saved), return_exceptions=True)
         assert isinstance(results[7], StaleEpochError)
@@ -91,7 +89,7 @@ def test_checkpoints_of_a_large_cluster_fit_their_transactions(tmp_path):
     async def run_scenario():
         catalog, saved = await create_catalog(tmp_path, 60)
         checkpoint = Checkpoint(incarnations={node: f"{node:032}" for node in range(1000)})
-        assert await save_checkpoints(CheckpointWriter(catalog), saved, checkpoint) == [True] * 60
+        assert await save_checkpoints(catalog, saved, checkpoint) == [True] * 60
         await catalog.close()
 
     asyncio.run(run_scenario())
@@ -105,11 +103,10 @@ def test_failed_transaction_fails_only_its_checkpoints(tmp_path, monkeypatch):
 
     async def run_scenario():
         catalog, saved = await create_catalog(tmp_path, 2)
-        writer = CheckpointWriter(catalog)
         monkeypatch.setattr(catalog, "commit", fail_commit)
-        assert await save_checkpoints(writer, saved, Checkpoint()) == [error, error]
+        assert await save_checkpoints(catalog, saved, Checkpoint()) == [error, error]
         monkeypatch.undo()
-        assert await save_checkpoints(writer, saved, Checkpoint()) == [True, True]
+        assert await save_checkpoints(catalog, saved, Checkpoint()) == [True, True]
         await catalog.close()
 
     asyncio.run(run_scenario())

@@ -27,6 +27,7 @@ from shardwire.arrays.records import (
 from shardwire.arrays.version_records import decode_version
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT, KeyRange
+from shardwire.catalog.group_commit import commit_in_group
 from shardwire.catalog.serialization import encode_compressed_record
 from shardwire.column_spec import ColumnSpecs
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError, PinReleasedError
@@ -179,7 +180,8 @@ async def save_pin(catalog: Catalog, pin: Pin, state: ArrayState | None) -> Save
             revision = max(pin.arrival_revision, state.version_revision)
             new_pin = replace(pin, version_id=version.id, arrival_revision=revision)
             fence = _build_deletion_fence(new_pin, is_retired=False)
-            if await catalog.commit(_build_write(new_pin, ABSENT, state.version_revision) | fence):
+            write = _build_write(new_pin, ABSENT, state.version_revision)
+            if await commit_in_group(catalog, write | fence):
                 return SavedPin(new_pin, version, True)
         (existing, tombstone), latest = await asyncio.gather(
             catalog.get_many([PIN_PREFIX + pin.id, TOMBSTONE_PREFIX + pin.id]),
@@ -238,7 +240,7 @@ async def _pin_version(catalog: Catalog, pin: Pin) -> SavedPin:
             transaction |= _build_deletion_fence(pin, is_retired=retirement is not None)
             if retirement is not None:
                 transaction |= await _load_pruning_fence(catalog, pin)
-        if await catalog.commit(transaction):
+        if await commit_in_group(catalog, transaction):
             return SavedPin(record, version, existing is None)
 
 

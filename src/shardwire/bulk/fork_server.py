@@ -12,7 +12,7 @@ from functools import partial
 from itertools import pairwise
 from typing import NoReturn
 
-from shardwire.bulk.process import run_bulk_process
+from shardwire.bulk.process import ProcessSettings, run_bulk_process
 from shardwire.processes import (
     BULK_PROCESS_NAME,
     FORK_SERVER_NAME,
@@ -22,7 +22,7 @@ from shardwire.processes import (
 
 logger = logging.getLogger(__name__)
 
-_MAX_MESSAGE_BYTES = 32
+_MAX_MESSAGE_BYTES = 64
 
 
 class ForkServer:
@@ -38,13 +38,16 @@ class ForkServer:
                 _run_child(worker_pid, FORK_SERVER_NAME, serve_requests)
         self._socket.setblocking(False)
 
-    def start_process(self, control: socket.socket, descriptors: list[int], capacity: int) -> None:
+    def start_process(
+        self, control: socket.socket, descriptors: list[int], settings: ProcessSettings
+    ) -> None:
         """Start a process with the segment's descriptor, and others that it only keeps open.
 
         Raises:
             BrokenPipeError: The server has exited.
         """
-        socket.send_fds(self._socket, [str(capacity).encode()], [control.fileno(), *descriptors])
+        message = " ".join(map(str, settings)).encode()
+        socket.send_fds(self._socket, [message], [control.fileno(), *descriptors])
 
     def reap_process(self, pid: int) -> None:
         """Until this call, no other process can get the ID of one that has exited."""
@@ -85,7 +88,8 @@ def _serve_requests(connection: socket.socket, inherited_descriptor: int) -> Non
             os.sched_setaffinity(0, os.sched_getaffinity(worker_pid))
             if os.fork() == 0:
                 connection.close()
-                arguments = socket.socket(fileno=descriptors[0]), descriptors[1], int(message)
+                settings = ProcessSettings(*map(int, message.split()))
+                arguments = socket.socket(fileno=descriptors[0]), descriptors[1], settings
                 _run_child(server_pid, BULK_PROCESS_NAME, partial(run_bulk_process, *arguments))
         for descriptor in descriptors:
             os.close(descriptor)

@@ -25,6 +25,7 @@ from typing import Any, Protocol, TypeVar
 
 from shardwire.bulk.channel import Channel, ChannelClosedError
 from shardwire.bulk.fork_server import ForkServer
+from shardwire.bulk.process import ProcessSettings
 from shardwire.errors import OverloadedError
 from shardwire.locks import create_short_lock
 from shardwire.processes import is_runnable
@@ -55,6 +56,7 @@ class BulkProcessError(ConnectionAbortedError):
 @dataclass(eq=False)
 class _Process:
     control: socket.socket
+    index: int
     # Set by its first message.
     pid: int | None = None
     is_killed: bool = False
@@ -182,13 +184,16 @@ class BulkPool:
         descriptors = None if self._is_suspended else self._store.list_shared_descriptors()
         if descriptors is None:
             return
+        used_indices = {each.index for each in self._processes.values()}
+        index = min(set(range(len(used_indices) + 1)) - used_indices)
+        settings = ProcessSettings(len(self._store.memory), index, self._max_process_count)
         try:
             if not self._has_monitor:
                 threading.Thread(target=self._monitor_processes, name="bulk", daemon=True).start()
                 self._has_monitor = True
             control, other_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with other_end:
-                self._fork_server.start_process(other_end, descriptors, len(self._store.memory))
+                self._fork_server.start_process(other_end, descriptors, settings)
         except BrokenPipeError:
             # Only a process without threads can fork another.
             logger.error("the worker exits, because its fork server has")
@@ -197,7 +202,7 @@ class BulkPool:
             logger.debug("cannot start a bulk process: %s", error)
             return
         control.setblocking(False)
-        self._processes[control.fileno()] = _Process(control)
+        self._processes[control.fileno()] = _Process(control, index)
         self._selector.register(control, select.EPOLLIN)
 
     def _kill_process(self, process: _Process) -> None:

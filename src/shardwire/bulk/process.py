@@ -4,22 +4,32 @@ import os
 import socket
 import threading
 from contextlib import suppress
+from typing import NamedTuple
 
 from shardwire.bulk.channel import Channel, ChannelClosedError
+from shardwire.bulk.cores import bind_to_core, yield_to_commands
 from shardwire.store.segment import SegmentMapping
-from shardwire.threads import lower_thread_priority
 
 # Pages that the kernel has not merged into huge ones take 0.2% of their size in each process's
 # page tables, which would add up to a tenth of the store on a large node.
 _MAX_PAGE_TABLE_KIB = 64 << 10
 
 
-def run_bulk_process(control: socket.socket, segment_descriptor: int, capacity: int) -> None:
+class ProcessSettings(NamedTuple):
+    segment_capacity: int
+    # No two running processes of a worker have the same one.
+    process_index: int
+    max_process_count: int
+
+
+def run_bulk_process(
+    control: socket.socket, segment_descriptor: int, settings: ProcessSettings
+) -> None:
     """Answer each message with this process's ID. A message may carry a new channel.
 
     This thread keeps the worker's priority, so only a process that is stopped or hung is silent.
     """
-    mapping = SegmentMapping(segment_descriptor, capacity)
+    mapping = SegmentMapping(segment_descriptor, settings.segment_capacity)
     while True:
         control.send(str(os.getpid()).encode())
         message, descriptors, _, _ = socket.recv_fds(control, 1, 1)
@@ -28,17 +38,19 @@ def run_bulk_process(control: socket.socket, segment_descriptor: int, capacity: 
         for descriptor in descriptors:
             channel = Channel(socket.socket(fileno=descriptor), mapping.memory)
             try:
-                threading.Thread(target=_serve_calls, args=[channel], daemon=True).start()
+                threading.Thread(target=_serve_calls, args=[channel, settings], daemon=True).start()
             except RuntimeError:
                 channel.stream.close()
         if not descriptors and _read_page_table_kib() > _MAX_PAGE_TABLE_KIB:
             mapping.drop_page_tables()
 
 
-def _serve_calls(channel: Channel) -> None:
-    lower_thread_priority()
-    with channel.stream, suppress(ChannelClosedError):
+def _serve_calls(channel: Channel, settings: ProcessSettings) -> None:
+    yield_to_commands()
+    with channel.stream, suppress(ChannelClosedError, ConnectionError):
         while True:
+            with bind_to_core(settings.process_index, settings.max_process_count):
+                channel.stream.recv(1, socket.MSG_PEEK)
             channel.serve_call()
 
 

@@ -29,6 +29,9 @@ class _Batch:
     ) -> tuple[int, dict[KeyRange, list[Entry]]]:
         if previous is not None and not previous.done():
             await asyncio.wait([previous], timeout=_MAX_DELAY_SECONDS)
+        else:
+            # The concurrent reads of one request may start in nested tasks.
+            await asyncio.sleep(0)
         self.is_sent = True
         ranges = list(self.ranges)
         snapshot = await backend.read(ranges)

@@ -114,6 +114,10 @@ class _ManifestCache:
 _cache = _ManifestCache()
 
 
+def get_cached_manifest(shard: Shard) -> Manifest | None:
+    return Manifest() if shard.manifest_id is None else _cache.get(shard.manifest_id)
+
+
 def load_manifest(context: WorkerContext, shard: Shard) -> Manifest:
     """Return the shard's extents in row order, from the cache, this node or any holder."""
     if shard.manifest_id is None:

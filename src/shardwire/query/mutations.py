@@ -47,6 +47,7 @@ from shardwire.rpc.data_server import DataCall
 from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.dispatcher import BatchResult, Indices
 from shardwire.scan.engine import Scan, ShardScan, get_engine, uses_arrow
+from shardwire.scan.leases import LeasedBlocks, lease_blocks
 from shardwire.scan.messages import ExtentBatch
 from shardwire.scan.scheduler import LOCAL_TENANT, Job
 from shardwire.scan.selection import select_rows
@@ -224,7 +225,13 @@ class MutationService:
         writer_slots = asyncio.Semaphore(self._batch_thread_count)
 
         def find_matches(extents: ExtentBatch) -> None:
-            selections = select_rows(context.store, extents, len(plan.schema), plan.filter)
+            with lease_blocks(context.store, extents, len(plan.schema), plan.filter) as blocks:
+                if request.job.mutation.rows is None:
+                    arguments = blocks, request.job.mutation, request.job.ticket.schema
+                    selections = scan.select_runner(extents)(_apply_filter, *arguments)
+                else:
+                    # Only the worker has compiled the staged rows.
+                    selections = blocks.apply_filter(plan.filter)
             for position in np.flatnonzero(selections.offsets != NO_ROWS).tolist():
                 matches[extents.ids[position]] = selections, position
 
@@ -351,6 +358,10 @@ class MutationService:
         shard = save_manifest(self._context, ticket.intent_id, owner, extents, ticket.replicas)
         proof = ShardProof(ticket.intent_id, shard, sorted(incarnations))
         return StagedShard(owner, self._context.signer.sign(proof))
+
+
+def _apply_filter(blocks: LeasedBlocks, mutation: messages.Mutation, schema: bytes) -> Selections:
+    return blocks.apply_filter(compile_mutation(mutation, schema).filter)
 
 
 def _compute_output(

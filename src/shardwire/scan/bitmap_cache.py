@@ -49,36 +49,32 @@ class BitmapCache:
         _, tag, tags, positions = self._read_bucket(key)
         if tag not in tags:
             return None
-        buffer, start = self._memory.buffer, positions[tags.index(tag)] % self._ring_bytes
-        size = _HEADER.unpack_from(buffer, start + _CHECKSUM.size)[1]
-        if size > (row_count + 63) // 64:
-            return None
-        stop = start + _WORDS_OFFSET + 8 * max(size, 0)
-        record = memoryview(bytearray(memoryview(buffer)[start:stop]))
-        content = record[_CHECKSUM.size :]
-        is_intact = _CHECKSUM.unpack_from(record)[0] == compute_checksum(content)
-        if not is_intact or _HEADER.unpack_from(content) != (key, size):
+        record = memoryview(bytearray(_WORDS_OFFSET + (row_count + 63) // 64 * 8))
+        os.preadv(self._memory.descriptor, [record], positions[tags.index(tag)] % self._ring_bytes)
+        stored_key, size = _HEADER.unpack_from(record, _CHECKSUM.size)
+        content = record[_CHECKSUM.size : _WORDS_OFFSET + 8 * max(size, 0)]
+        if stored_key != key or _CHECKSUM.unpack_from(record)[0] != compute_checksum(content):
             return None
         return int(size) if size < 0 else np.frombuffer(record[_WORDS_OFFSET:], np.int64)
 
     def add_bitmaps(self, keys: Sequence[bytes], bitmaps: Sequence[Bitmap]) -> None:
-        buffer = self._memory.buffer
         contents = [
             _HEADER.pack(key, bitmap)
             if isinstance(bitmap, int)
             else _HEADER.pack(key, len(bitmap)) + bitmap.data
             for key, bitmap in zip(keys, bitmaps, strict=True)
         ]
-        byte_count = sum(_CHECKSUM.size + len(content) for content in contents)
-        if (position := self._reserve_bytes(byte_count)) is None:
+        records = b"".join(
+            part for each in contents for part in (_CHECKSUM.pack(compute_checksum(each)), each)
+        )
+        if (position := self._reserve_bytes(len(records))) is None:
             return
+        # A mapping would cost each process a fault for each page.
+        os.pwrite(self._memory.descriptor, records, position % self._ring_bytes)
         for key, content in zip(keys, contents, strict=True):
-            start = position % self._ring_bytes + _CHECKSUM.size
-            buffer[start : start + len(content)] = content
-            _CHECKSUM.pack_into(buffer, start - _CHECKSUM.size, compute_checksum(content))
             offset, tag, tags, positions = self._read_bucket(key)
             index = tags.index(tag) if tag in tags else positions.index(min(positions))
-            _SLOT.pack_into(buffer, offset + index * _SLOT.size, tag, position)
+            _SLOT.pack_into(self._memory.buffer, offset + index * _SLOT.size, tag, position)
             position += _CHECKSUM.size + len(content)
 
     def _reserve_bytes(self, byte_count: int) -> int | None:

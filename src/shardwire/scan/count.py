@@ -2,8 +2,6 @@
 
 import asyncio
 import time
-import weakref
-from collections.abc import Callable
 from functools import partial
 from itertools import starmap
 
@@ -12,10 +10,11 @@ from cachetools import LRUCache
 
 from shardwire.cluster.tasks import discard_task
 from shardwire.encoding import FIXED_BYTES, SELECTED_ROWS
+from shardwire.encoding.filtering.program import Operation
 from shardwire.encoding.jit import Words2D
 from shardwire.expressions import Filter
 from shardwire.manifest.pruning import select_extents
-from shardwire.manifest.storage import load_manifest
+from shardwire.manifest.storage import get_cached_manifest, load_manifest
 from shardwire.manifest.table import Manifest
 from shardwire.scan import messages
 from shardwire.scan.dispatcher import BatchResult, Indices
@@ -39,10 +38,20 @@ _RUNS_PER_SPLIT_EXTENT = 8
 _ABANDONMENT_SECONDS = 5 * messages.COUNT_POLL_SECONDS
 # The memory of a counter apart from its arrays, and that of a run or a piece as an object.
 _COUNTER_BYTES, _OBJECT_BYTES = 4096, 400
+# The CPU time for each row, of one test and of sizing one column.
+_TEST_SECONDS, _SIZING_SECONDS = 1e-9, 1.5e-10
+_VARIABLE_COST_OPERATIONS = {Operation.KEY_SET, Operation.AUTOMATON, Operation.STRING_SET}
 
 
-def _is_costly(selection: Selection, row_filter: Filter | None) -> bool:
-    return uses_arrow(row_filter) or selection.has_computed_columns
+def _get_scan(engine: ScanEngine, selection: Selection, row_filter: Filter | None) -> Scan:
+    """Tests of numbers have a known cost, so their count needs no small tasks to measure it."""
+    is_costly = uses_arrow(row_filter) or selection.has_computed_columns
+    operations = [] if row_filter is None else row_filter.program.operations.tolist()
+    if is_costly or not _VARIABLE_COST_OPERATIONS.isdisjoint(operations):
+        return engine.get_scan(selection.job, is_costly)
+    test_count = sum(operation != Operation.PRUNE for operation in operations)
+    seconds = _TEST_SECONDS * test_count + _SIZING_SECONDS * len(selection.ticket.columns)
+    return engine.get_scan(selection.job, False, seconds_per_row=seconds)
 
 
 async def count_extents(
@@ -55,7 +64,7 @@ async def count_extents(
         measured = selection.measure_extents(extents, scan.select_runner(extents))
         sizes[first_rows.searchsorted(extents.first_rows)] = measured
 
-    scan = engine.get_scan(selection.job, _is_costly(selection, await selection.wait_for_filter()))
+    scan = _get_scan(engine, selection, await selection.wait_for_filter())
     report = await scan.run_batch(batch, measure_extents)
     return messages.CountExtentsResponse(report, sizes.tobytes())
 
@@ -71,8 +80,6 @@ class ShardCounter:
         self.first_row = get_first_row(signed)
         self._task: asyncio.Task[tuple[Size, ...]] | None = None
         self._pause_timer: asyncio.TimerHandle | None = None
-        # Only the manifest cache, which is bounded, keeps a manifest alive between requests.
-        self._get_manifest: Callable[[], Manifest | None] = lambda: None
         self._manifest_load_count = 0
         # The start time of the running call to each other holder.
         self._call_times: dict[int, float] = {}
@@ -114,13 +121,12 @@ class ShardCounter:
         return CountResponse(True, () if request.start else runs, page, next_start, gaps=self._gaps)
 
     async def load_manifest(self) -> Manifest:
-        if (manifest := self._get_manifest()) is None:
+        if (manifest := get_cached_manifest(self._shard)) is None:
             self._manifest_load_count += 1
             try:
                 manifest = await asyncio.to_thread(load_manifest, self._engine.context, self._shard)
             finally:
                 self._manifest_load_count -= 1
-            self._get_manifest = weakref.ref(manifest)
         return manifest
 
     async def _poll_page(self, start: int, stop: int | None) -> PiecePage | None:
@@ -166,7 +172,7 @@ class ShardCounter:
     async def _count_shard(self, request: CountRequest) -> tuple[Size, ...]:
         selection, first_row = self._selection, self.first_row
         row_filter, manifest = await selection.wait_for_filter(), await self.load_manifest()
-        scan = self._engine.get_scan(selection.job, _is_costly(selection, row_filter))
+        scan = _get_scan(self._engine, selection, row_filter)
         indices = select_extents(manifest, row_filter)
         if (rows := selection.ticket.subset.rows) is not None:
             offsets = first_row + manifest.row_offsets
@@ -228,8 +234,8 @@ class ShardCounter:
             return sizes
         # With few extents, skew inside one of them would unbalance the receivers.
         batch = build_batch(manifest, indices, self.first_row)
-        run_function = scan.select_runner(batch)
-        return await scan.run_task(partial(self._selection.split_runs, batch, sizes, run_function))
+        split_runs = partial(self._selection.split_runs, batch, sizes)
+        return await scan.run_task(lambda: split_runs(scan.select_runner(batch)))
 
 
 def _merge_runs(sizes: Words2D, max_run_count: int) -> tuple[Size, ...]:

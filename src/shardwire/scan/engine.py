@@ -30,20 +30,24 @@ from shardwire.threads import get_thread_cpu_seconds
 
 Result = TypeVar("Result")
 
-_TASK_SECONDS = 0.008
+# A task costs the worker's interpreter about 0.5 ms, so the tasks of many cores must be longer.
+_MIN_TASK_SECONDS, _TASK_SECONDS_PER_CORE, _MAX_TASK_SECONDS = 0.008, 0.003, 0.032
+# A batch is divided among all cores, unless its tasks would be shorter than this.
+_MIN_SHARE_SECONDS = 0.002
 # An extent's cost is its row count plus this.
 _EXTENT_OVERHEAD_ROWS = 8192
 # Bounds a task whose rows cost far more than earlier ones did, and the size of its bitmaps.
 _MIN_SECONDS_PER_ROW = 2.5e-10
-# The first tasks have about one full extent, because a batch cannot be divided once it has started.
+# Where the cost of a row is unknown, the first tasks have about one full extent, because a batch
+# cannot be divided once it has started.
 _INITIAL_SECONDS_PER_ROW = 1.5e-8
 _INITIAL_ARROW_SECONDS_PER_ROW = 1e-7
 # A scan is long once it has used all cores for this time. Only a few of a tenant run at once.
 _LONG_SCAN_SECONDS = 0.25
 _MAX_LONG_SCAN_COUNT = 4
 _RETAINED_SCAN_COUNT = 4096
-# A short job runs a task in the worker if it expects less CPU time than this.
-_MIN_BULK_SECONDS = _TASK_SECONDS / 2
+# A job runs its tasks in the worker while it expects to use less CPU time than this in all.
+_MIN_BULK_SECONDS = 0.01
 
 
 class ScanEngine:
@@ -56,11 +60,20 @@ class ScanEngine:
         self.led_shard_counts = Counter["Scan"]()
         self._scans: MutableMapping[str, Scan] = LRUCache(_RETAINED_SCAN_COUNT)
 
-    def get_scan(self, job: Job, is_costly: bool, *, has_side_effects: bool = False) -> "Scan":
-        """If `is_costly`, the first tasks are small."""
+    def get_scan(
+        self,
+        job: Job,
+        is_costly: bool,
+        *,
+        has_side_effects: bool = False,
+        seconds_per_row: float | None = None,
+    ) -> "Scan":
+        """Unless `seconds_per_row` is known, the first tasks are small, most of all if costly."""
         if job.id not in self._scans:
             estimate = _INITIAL_ARROW_SECONDS_PER_ROW if is_costly else _INITIAL_SECONDS_PER_ROW
-            self._scans[job.id] = Scan(self, job, estimate, has_side_effects)
+            scan = self._scans[job.id] = Scan(self, job, estimate, has_side_effects)
+            if seconds_per_row is not None:
+                scan.record_sample(seconds_per_row)
         return self._scans[job.id]
 
 
@@ -84,9 +97,16 @@ class Scan:
         self.seconds_per_row = seconds_per_row
         self.has_side_effects = has_side_effects
         self._thread_count = job.scheduler.thread_count
+        self._has_sample = False
+
+    def record_sample(self, seconds_per_row: float) -> None:
+        """Concurrent tasks may overwrite each other's sample, which is harmless."""
+        measured = max(seconds_per_row, _MIN_SECONDS_PER_ROW)
+        previous = self.seconds_per_row if self._has_sample else measured
+        self.seconds_per_row, self._has_sample = (previous + measured) / 2, True
 
     def get_batch_cost(self) -> float:
-        return self._thread_count * _TASK_SECONDS / self.seconds_per_row
+        return self._thread_count * self._get_task_seconds() / self.seconds_per_row
 
     def get_min_batch_size(self) -> int:
         return self._thread_count
@@ -106,8 +126,10 @@ class Scan:
         return asyncio.wrap_future(self.job.submit_task(function))
 
     def select_runner(self, extents: ExtentBatch) -> RunFunction:
-        """Return the means to run a function of `extents`: a bulk process, unless they are few."""
-        if self.job.is_short and _compute_cost(extents) * self.seconds_per_row < _MIN_BULK_SECONDS:
+        """Return the means to run a function of `extents`: a bulk process, for a long scan."""
+        job = self.job
+        seconds = _compute_cost(extents) * self.seconds_per_row
+        if job.cpu_seconds + seconds * (len(job.tasks) + job.running_count) < _MIN_BULK_SECONDS:
             return operator.call
         return self.engine.context.bulk.run_repeatable
 
@@ -124,7 +146,9 @@ class Scan:
         if batch.is_offer and self._is_long() and self.job.scheduler.has_queued_tasks():
             raise OverloadedError("the node's scheduler has queued tasks")
         costs = np.array(batch.row_counts, np.int64) + _EXTENT_OVERHEAD_ROWS
-        task_count = max(1, round(int(costs.sum()) * self.seconds_per_row / _TASK_SECONDS))
+        seconds = int(costs.sum()) * self.seconds_per_row
+        round_count = max(1, round(seconds / self._get_task_seconds() / self._thread_count))
+        task_count = min(round_count * self._thread_count, round(seconds / _MIN_SHARE_SECONDS))
         cuts = []
         if task_count > 1:
             task_indices = (costs.cumsum() - costs / 2) * task_count // costs.sum()
@@ -135,6 +159,10 @@ class Scan:
         )
         missing = [position for positions in missing_lists for position in positions]
         return BatchReport(missing, self.seconds_per_row)
+
+    def _get_task_seconds(self) -> float:
+        seconds = _TASK_SECONDS_PER_CORE * self._thread_count if self._has_sample else 0.0
+        return min(max(seconds, _MIN_TASK_SECONDS), _MAX_TASK_SECONDS)
 
     def _is_long(self) -> bool:
         return self.job.cpu_seconds > _LONG_SCAN_SECONDS * self._thread_count
@@ -153,10 +181,7 @@ class Scan:
                 return list(positions)
             halves = positions[: len(positions) // 2], positions[len(positions) // 2 :]
             return [p for half in halves for p in self._scan_extents(batch, half, consume_extents)]
-        seconds = get_thread_cpu_seconds() - start_time
-        measured = max(seconds / _compute_cost(extents), _MIN_SECONDS_PER_ROW)
-        # Concurrent tasks may overwrite each other's sample, which is harmless.
-        self.seconds_per_row = (self.seconds_per_row + measured) / 2
+        self.record_sample((get_thread_cpu_seconds() - start_time) / _compute_cost(extents))
         return []
 
 
@@ -222,7 +247,8 @@ class ShardScan:
         indices = self._indices[positions]
         batch = build_batch(self._manifest, indices, self._start_row, is_offer)
         result = await self._run_batch(node, batch, indices)
-        self._scan.seconds_per_row = result.report.seconds_per_row
+        if node != self._scan.engine.context.config.node:
+            self._scan.record_sample(result.report.seconds_per_row)
         return result
 
     def _describe_unavailable_rows(

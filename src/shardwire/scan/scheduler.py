@@ -1,4 +1,7 @@
-"""Runs a node's CPU work on a fixed pool of threads.
+"""Decides which of a node's tasks run, in one slot for each core and a few spare ones.
+
+A task has a thread of the worker, which a long task uses only to wait for a bulk process. These
+threads have normal priority, because one that waits for a core may hold the GIL.
 
 This is stride scheduling at two levels: the tenant with the lowest virtual time runs a task of its
 job with the lowest virtual time. A task advances both by its CPU time divided by the job's weight.
@@ -8,11 +11,13 @@ The weight decays as the job uses CPU time, so short jobs go first and long ones
 import math
 import threading
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterator, MutableMapping
 from concurrent.futures import Future
 from contextlib import contextmanager
+from contextvars import ContextVar
 from dataclasses import dataclass, field
+from enum import Enum, auto
 from operator import attrgetter
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
@@ -21,7 +26,7 @@ from cachetools import LRUCache
 
 from shardwire.errors import OverloadedError, ShardwireError
 from shardwire.locks import create_short_lock
-from shardwire.threads import get_thread_cpu_seconds, lower_thread_priority
+from shardwire.threads import get_thread_cpu_seconds
 from shardwire.working_memory import Reservation, WorkingMemory
 
 Result = TypeVar("Result")
@@ -42,16 +47,25 @@ _WEIGHT_HALF_LIFE_SECONDS = 0.025
 _SHORT_JOB_SECONDS = 0.02
 # The expected CPU time of a first task, and the limit of a short job with several queued tasks.
 _TASK_SECONDS = 0.005
-# One extent under a costly filter can take seconds. After this time, a spare thread takes the place
-# of such a task's thread, for jobs that have no running task.
+# One extent under a costly filter can take seconds. Once no task has started for this time, a job
+# that has no running task gets a spare slot.
 _OVERRUN_SECONDS = 0.05
-# Spare threads have normal priority, and also run the first tasks of local requests.
-_SPARE_THREAD_COUNT = 8
-# A job leaves this many idle if its tasks overrun, and as many again unless it is a user's command.
+# These also run the first tasks of local requests.
+_SPARE_SLOT_COUNT = 8
+# A job leaves this many free if its tasks overrun, and as many again unless it is a user's command.
 _RESERVED_SPARE_COUNT = 2
 _RETAINED_JOB_COUNT = 4096
 
 _get_virtual_time = attrgetter("virtual_time")
+
+
+class _Slot(Enum):
+    SHARED = auto()
+    SPARE = auto()
+
+
+# None on a thread that runs a short job's task itself.
+_current_slot = ContextVar[_Slot | None]("slot", default=None)
 
 
 class JobCancelledError(ShardwireError):
@@ -79,7 +93,7 @@ class _Tenant:
 class Job:
     """One request's work on this node. Its tasks start in the order of their submission.
 
-    A task should take 1 to 20 ms of CPU time. It must not wait for the network, a MemoryBudget or
+    A task should take 1 to 40 ms of CPU time. It must not wait for the network, a MemoryBudget or
     another task, because that could deadlock the pool. It may call reserve_working_memory.
     """
 
@@ -147,8 +161,7 @@ class Scheduler:
         self.thread_count = thread_count
         self.memory = MemoryBudget(memory_bytes)
         self._working_memory = WorkingMemory(store_budget_bytes)
-        lock = create_short_lock()
-        self._lock, self._spare_wakeup = threading.Condition(lock), threading.Condition(lock)
+        self._lock = threading.Condition(create_short_lock())
         self._start_times: dict[_QueuedTask, float] = {}
         self._inline_slots = threading.Semaphore(thread_count)
         self._tenants = WeakValueDictionary[str, _Tenant]()
@@ -157,7 +170,9 @@ class Scheduler:
         self._recent_jobs: MutableMapping[str, Job] = LRUCache(_RETAINED_JOB_COUNT)
         self._waiting_tenants: list[_Tenant] = []
         self._virtual_time = 0.0
-        self._started_thread_count = self._idle_spare_count = 0
+        self._slot_counts = Counter[_Slot]()
+        self._idle_thread_count = 0
+        self._has_watcher = False
 
     def get_job(self, tenant: str, job_id: str) -> Job:
         """Return the job of a request, such as a ticket's pull. The first call creates it."""
@@ -195,92 +210,88 @@ class Scheduler:
                 job.virtual_time = max(job.virtual_time, tenant.job_virtual_time)
                 tenant.waiting_jobs.append(job)
             job.tasks.append(task)
-            has_spare_thread = self._idle_spare_count > _SPARE_THREAD_COUNT // 2
-            if not (job.is_interactive and len(job.tasks) == 1 and has_spare_thread):
-                self._lock.notify()
-            if job.is_interactive or (self._start_times and not job.running_count):
-                self._spare_wakeup.notify()
-            if (index := self._started_thread_count) == self.thread_count + _SPARE_THREAD_COUNT:
-                return
-            self._started_thread_count += 1
-        wait_for_job = self._wait_for_job if index < self.thread_count else self._wait_as_spare
-        threading.Thread(None, self._run_tasks, "scheduler", [wait_for_job], daemon=True).start()
+            if self._has_free_slot() or job.is_interactive or not self._has_watcher:
+                self._wake_thread()
+
+    def _wake_thread(self) -> None:
+        """The caller holds the lock. The thread wakes another one if more tasks can start."""
+        if self._idle_thread_count:
+            self._lock.notify()
+            return
+        if self._slot_counts.total() >= self.thread_count + _SPARE_SLOT_COUNT:
+            return
+        try:
+            threading.Thread(None, self._run_tasks, "scheduler", daemon=True).start()
+            self._idle_thread_count += 1
+        except RuntimeError:
+            # A running task's thread will take the queued ones.
+            if not self._start_times:
+                raise
 
     @contextmanager
     def _suspend_task(self, job: Job) -> Iterator[None]:
-        """Run the tasks of other jobs on an additional thread, while the calling thread waits."""
-        has_resumed = threading.Event()
-
-        def run_other_tasks() -> None:
-            lower_thread_priority()
-            while not has_resumed.is_set():
-                self._run_next_task(lambda: self._wait_for_job(has_resumed))
-
+        """Give the calling thread's slot to other jobs while it waits."""
+        slot = _current_slot.get()
         with self._lock:
             job.suspended_count += 1
+            self._slot_counts.subtract([slot] if slot else [])
+            self._wake_thread()
         try:
-            threading.Thread(None, run_other_tasks, "scheduler", daemon=True).start()
             yield
         finally:
             with self._lock:
                 job.suspended_count -= 1
-                has_resumed.set()
-                self._lock.notify_all()
+                self._slot_counts.update([slot] if slot else [])
+                self._wake_thread()
 
-    def _run_tasks(self, wait_for_job: Callable[[], Job | None]) -> None:
-        if wait_for_job == self._wait_for_job:
-            lower_thread_priority()
+    def _run_tasks(self) -> None:
         while True:
-            self._run_next_task(wait_for_job)
+            self._run_next_task()
 
-    def _wait_for_job(self, stop_event: threading.Event | None = None) -> Job | None:
-        while stop_event is None or not stop_event.is_set():
-            for tenant in sorted(self._waiting_tenants, key=_get_virtual_time):
-                if jobs := [job for job in tenant.waiting_jobs if not job.suspended_count]:
-                    return min(jobs, key=_get_virtual_time)
-            self._lock.wait()
-        return None
+    def _has_free_slot(self) -> bool:
+        return self._slot_counts[_Slot.SHARED] < self.thread_count
 
-    def _wait_as_spare(self) -> Job:
-        self._idle_spare_count += 1
-        while (job := self._find_urgent_job()) is None:
-            if self._waiting_tenants:
-                self._lock.notify()
-            self._spare_wakeup.wait(_OVERRUN_SECONDS if self._waiting_tenants else None)
-        self._idle_spare_count -= 1
-        if len(job.tenant.waiting_jobs) > 1:
-            # Their tasks may have woken no other thread.
-            self._lock.notify()
-        return job
-
-    def _find_urgent_job(self) -> Job | None:
-        """Return an interactive job, or one that waits although no task has started recently."""
+    def _find_job(self) -> Job | None:
+        """Without a free slot, return an interactive job, or one that waits behind overruns."""
         latest_time = max(self._start_times.values(), default=math.inf)
         is_overrun = time.monotonic() - latest_time > _OVERRUN_SECONDS
         for tenant in sorted(self._waiting_tenants, key=_get_virtual_time):
-            idle_jobs = (job for job in tenant.waiting_jobs if not job.running_count)
-            if jobs := [
-                job
-                for job in idle_jobs
-                if job.is_interactive or (is_overrun and self._may_take_spare(job))
-            ]:
+            jobs = [job for job in tenant.waiting_jobs if not job.suspended_count]
+            if not self._has_free_slot():
+                jobs = [job for job in jobs if self._may_take_spare_slot(job, is_overrun)]
+            if jobs:
                 return min(jobs, key=_get_virtual_time)
         return None
 
-    def _may_take_spare(self, job: Job) -> bool:
-        """A task cannot be preempted, so costly pulls must not occupy every spare thread."""
+    def _may_take_spare_slot(self, job: Job, is_overrun: bool) -> bool:
+        """A task cannot be preempted, so costly pulls must not occupy every spare slot."""
+        free_count = _SPARE_SLOT_COUNT - self._slot_counts[_Slot.SPARE]
+        if job.is_interactive:
+            return free_count > 0
+        if job.running_count or not is_overrun:
+            return False
         is_costly = job.expected_task_seconds > _OVERRUN_SECONDS
         is_bulk = job.tenant.name != LOCAL_TENANT and not job.id.startswith(READ_JOB_PREFIX)
-        unstarted_count = self.thread_count + _SPARE_THREAD_COUNT - self._started_thread_count
-        reserved_count = _RESERVED_SPARE_COUNT * (is_costly + is_bulk)
-        return self._idle_spare_count + unstarted_count > reserved_count
+        return free_count > _RESERVED_SPARE_COUNT * (is_costly + is_bulk)
 
-    def _run_next_task(self, wait_for_job: Callable[[], Job | None]) -> None:
+    def _wait_for_job(self) -> Job:
+        while (job := self._find_job()) is None:
+            # One idle thread looks for overruns while tasks are queued.
+            if self._waiting_tenants and not self._has_watcher:
+                self._has_watcher = True
+                self._lock.wait(_OVERRUN_SECONDS)
+                self._has_watcher = False
+            else:
+                self._lock.wait()
+        return job
+
+    def _run_next_task(self) -> None:
         with self._lock:
-            if (job := wait_for_job()) is None:
-                return
-            tenant = job.tenant
-            task = job.tasks.popleft()
+            job = self._wait_for_job()
+            tenant, task = job.tenant, job.tasks.popleft()
+            _current_slot.set(slot := _Slot.SHARED if self._has_free_slot() else _Slot.SPARE)
+            self._slot_counts[slot] += 1
+            self._idle_thread_count -= 1
             job.running_count += 1
             self._start_times[task] = time.monotonic()
             if not job.tasks:
@@ -290,10 +301,14 @@ class Scheduler:
             # Without this advance charge, all threads that are free would choose the same job.
             charged_seconds = job.expected_task_seconds
             self._advance_virtual_times(job, charged_seconds)
+            if self._waiting_tenants and (not self._has_watcher or self._find_job()):
+                self._wake_thread()
         start_time = get_thread_cpu_seconds()
         _execute_task(job, task)
         self._record_task(job, get_thread_cpu_seconds() - start_time, charged_seconds)
         with self._lock:
+            self._slot_counts[slot] -= 1
+            self._idle_thread_count += 1
             job.running_count -= 1
             del self._start_times[task]
 

@@ -19,6 +19,7 @@ from shardwire.arrays.records import build_close_intent, build_open_intent
 from shardwire.catalog import Catalog, Entry, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
+from shardwire.catalog.group_commit import commit_in_group
 from shardwire.catalog.serialization import encode_compressed_record
 from shardwire.errors import StaleEpochError
 from shardwire.transfer.assignment import list_stripes
@@ -222,6 +223,12 @@ def build_save_checkpoint(record: TransferRecord, checkpoint: Checkpoint) -> Tra
     return Transaction(expected, {key: encode_record(active)})
 
 
+async def save_checkpoint(catalog: Catalog, record: TransferRecord, checkpoint: Checkpoint) -> bool:
+    """Return False, and write nothing, if `record` is no longer current."""
+    transaction = build_save_checkpoint(record, checkpoint)
+    return await commit_in_group(catalog, transaction, is_deferrable=True) is not None
+
+
 def build_change_intents(previous: TransferRecord | None, record: TransferRecord) -> Transaction:
     old_ids, new_ids = (
         previous.list_open_intents() if previous else set(),
@@ -384,7 +391,7 @@ def build_save_record(
 
 
 async def commit_change(catalog: Catalog, record: TransferRecord, change: Transaction) -> int:
-    if (revision := await catalog.commit(change)) is None:
+    if (revision := await commit_in_group(catalog, change)) is None:
         raise StaleEpochError(f"transfer {record.status.id!r} or its array changed concurrently")
     return revision
 

@@ -23,6 +23,7 @@ from shardwire.arrays.range_index import release_range_indexes, select_range_ind
 from shardwire.arrays.records import ArrayState, load_array
 from shardwire.arrays.tags import get_tag_name
 from shardwire.catalog import Transaction, decode_record, encode_record
+from shardwire.catalog.group_commit import commit_in_group
 from shardwire.checksum import compute_checksum
 from shardwire.cluster.call_fence import fence_earlier_attempts
 from shardwire.cluster.release import OWN_RELEASE
@@ -225,7 +226,7 @@ class SourceService:
                 wire_bytes=request.wire_bytes,
                 bytes_per_second=request.bytes_per_second,
             )
-        await context.catalog.commit(release)
+        await commit_in_group(context.catalog, release)
         return Empty()
 
     async def release_job(self, request: Empty, caller: Caller) -> Empty:

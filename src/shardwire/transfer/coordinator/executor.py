@@ -27,7 +27,6 @@ from shardwire.schema import deserialize_schema
 from shardwire.security.principals import Permission
 from shardwire.transfer import records
 from shardwire.transfer.coordinator import events
-from shardwire.transfer.coordinator.checkpoint_writer import get_checkpoint_writer
 from shardwire.transfer.messages import SliceSpec
 from shardwire.transfer.receiver import messages
 from shardwire.transfer.records import TransferRecord
@@ -108,8 +107,7 @@ class Executor:
             case events.AuthorizeOwner():
                 return await self._authorize_owner()
             case events.SaveCheckpoint(_, record, checkpoint):
-                writer = get_checkpoint_writer(context.catalog)
-                return await writer.save_checkpoint(record, checkpoint)
+                return await records.save_checkpoint(context.catalog, record, checkpoint)
             case events.SaveRecord():
                 return await self._save_record(command)
             case events.LoadRecord():
@@ -171,9 +169,6 @@ class Executor:
     async def _save_record(self, command: events.SaveRecord) -> TransferRecord:
         catalog, record, spec = self._context.catalog, command.record, self._spec
         transaction = records.build_change_intents(command.previous, record)
-        if command.previous.is_running and record.status.state == "failed":
-            writer = get_checkpoint_writer(catalog)
-            return await writer.save_abort(record, command.checkpoint, transaction)
         transaction |= command.conditions or Transaction()
         transaction |= await self._build_version_change(command)
         try:

@@ -1,0 +1,52 @@
+"""How the kernel schedules the threads of bulk processes. journal/count.md has each rule's gain."""
+
+import ctypes
+import os
+import platform
+import struct
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+# Beside another program's busy thread, this still gets 39% of the core.
+_NICENESS = 2
+# From Linux 6.12, a waking thread preempts one whose time slice is longer. The default is 3 ms.
+_SLICE_NANOSECONDS = 4_000_000
+_SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}.get(platform.machine())
+_SCHED_ATTR = struct.Struct("IIQiIQQQ")
+
+_libc = ctypes.CDLL(None)
+
+
+def yield_to_commands() -> None:
+    """Let other threads preempt the calling one, and keep it from preempting them when it wakes."""
+    thread_id = threading.get_native_id()
+    niceness = os.getpriority(os.PRIO_PROCESS, thread_id) + _NICENESS
+    with suppress(OSError):
+        os.setpriority(os.PRIO_PROCESS, thread_id, niceness)
+        if os.sched_getscheduler(0) != os.SCHED_OTHER:
+            return
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        if _SCHED_SETATTR is not None:
+            fields = _SCHED_ATTR.size, os.SCHED_BATCH, 0, niceness, 0, _SLICE_NANOSECONDS, 0, 0
+            _libc.syscall(_SCHED_SETATTR, 0, _SCHED_ATTR.pack(*fields), 0)
+
+
+@contextmanager
+def bind_to_core(process_index: int, max_process_count: int) -> Iterator[None]:
+    """Make a thread that waits inside the block wake on a core that only its process uses.
+
+    When many threads wake at once, Linux puts several on one core and leaves others idle. That
+    costs little if there are more cores than processes.
+    """
+    cores = sorted(os.sched_getaffinity(os.getpid()))
+    if not 1 < len(cores) <= max_process_count:
+        yield
+        return
+    with suppress(OSError):
+        os.sched_setaffinity(0, [cores[process_index % len(cores)]])
+    try:
+        yield
+    finally:
+        with suppress(OSError):
+            os.sched_setaffinity(0, os.sched_getaffinity(os.getpid()))
