@@ -104,13 +104,14 @@ def test_stripes_tile_their_parts_and_cover_the_bound(runs, node_count):
 
 @pytest.mark.parametrize(
     ("logical_bytes", "partition", "expected_count"),
-    [(20_000, "bytes", 4), (20_000, "rows", 24), (70_000, "bytes", 24)],
+    [(100, "bytes", 2), (20_000, "bytes", 4), (20_000, "rows", 24), (120_000, "bytes", 24)],
 )
 def test_only_a_small_slice_has_few_holders(logical_bytes, partition, expected_count):
     members, used_nodes = build_plan_inputs(24, 24)[1], set()
-    for name in map(str, range(40)):
+    for name in map(str, range(200)):
         spec = SliceSpec(source_cluster="mother", source_array="a", name=name, partition=partition)
-        parts = plan_parts([[Size(100, logical_bytes, 5000)]], Reuse(), members, members, spec, 2)
+        runs = [[Size(100, logical_bytes, 5000)]]
+        parts = plan_parts(runs, Reuse(), members, members, spec, 2, min_shard_bytes=5000)
         assert_domains_are_distinct(parts, members, 2)
         assert len(compute_reservations(parts)) == expected_count
         used_nodes |= compute_reservations(parts).keys()

@@ -16,7 +16,6 @@ from shardwire.scan.engine import Scan
 from shardwire.transfer.coordinator.executor import Executor
 from shardwire.transfer.service import TransferService
 
-
 # PyDLL keeps the GIL, whose handoffs would distort the timeline.
 libc = ctypes.PyDLL(None)
 

@@ -22,9 +22,6 @@ MARGIN_BYTES = 4 * PAGE_BYTES
 MIN_STRIPE_BYTES = 3_500_000
 # A stripe's end moves by up to this fraction of its rows, so that it cuts no source extent.
 _MAX_SHIFT = 1 / 8
-# Each owner costs a pull about ten calls, so a slice up to this logical size has only a few.
-_MAX_SMALL_SLICE_BYTES = 64 << 10
-_MAX_SMALL_SLICE_OWNER_COUNT = 4
 
 # By slice rows: what a stripe stores as groups (scan/groups.py), or its bound if none fits.
 GroupedSizes = Mapping[tuple[int, int], int]
@@ -119,13 +116,15 @@ class SliceSizes:
         return nearest if is_near else cut
 
 
-def choose_owners(sizes: SliceSizes, usable_nodes: Collection[int], spec: SliceSpec) -> set[int]:
+def choose_owners(
+    sizes: SliceSizes, usable_nodes: Collection[int], spec: SliceSpec, min_shard_bytes: int
+) -> set[int]:
     """Return the nodes among which the slice is divided. Small slices take turns by name."""
     nodes, logical_bytes = sorted(usable_nodes), sum(run.logical_bytes for run in sizes.runs)
-    if spec.partition != "bytes" or logical_bytes > _MAX_SMALL_SLICE_BYTES or not nodes:
+    if spec.partition != "bytes" or not min_shard_bytes or not nodes:
         return set(nodes)
     first = zlib.crc32(spec.name.encode()) % len(nodes)
-    return set([*nodes[first:], *nodes[:first]][:_MAX_SMALL_SLICE_OWNER_COUNT])
+    return set([*nodes[first:], *nodes[:first]][: max(1, logical_bytes // min_shard_bytes)])
 
 
 def assign_parts(

@@ -118,7 +118,8 @@ async def _plan_slice(
         planner = ShufflePlanner(shard_runs, sample, members, capacities, spec, replicas)
         shuffle = planner.plan_shuffle(partitioning, capacities)
         return _describe_shuffle(snapshot, shard_runs, shuffle, free_bytes)
-    parts = plan_parts(shard_runs, Reuse(), members, capacities, spec, replicas)
+    arguments = members, capacities, spec, replicas, context.config.min_shard_bytes
+    parts = plan_parts(shard_runs, Reuse(), *arguments)
     limits = (capacities, members, replicas, False)
     if (fitting := fit_holders(parts, *limits)) is None:
         sizes = await counter.size_stripes(snapshot, list_unsized_stripes(parts, {}), capacities)

@@ -219,6 +219,8 @@ class Attempt(Struct, kw_only=True):
     is_rejected: bool = False
     members: Mapping[int, Member]
     members_revision: int
+    # See NodeConfig.
+    min_shard_bytes: int = 0
     # The start times of the outstanding commands, and the keys whose latest command failed.
     pending: dict[Key, float] = {}
     backoffs: dict[Key, Backoff] = {}

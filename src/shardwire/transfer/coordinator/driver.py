@@ -46,8 +46,9 @@ class Coordinator:
     ) -> None:
         self._membership = membership = context.membership
         self._replicas = record.replicas
+        view = self._get_members(), membership.revision
         self._state = create_state(
-            record, checkpoint, self._get_members(), membership.revision, time.monotonic()
+            record, checkpoint, *view, time.monotonic(), context.config.min_shard_bytes
         )
         self._events = asyncio.Queue[events.Event]()
         self._executor = Executor(context, source, record, self._events.put_nowait)

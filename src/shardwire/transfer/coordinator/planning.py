@@ -131,7 +131,7 @@ def _propose_plan(attempt: Attempt, snapshot: Snapshot, count: SliceCount) -> No
             planner = ShufflePlanner(count.shard_runs, count.sample, *arguments)
             shuffle, parts, *_ = planner.plan_shuffle(record.partitioning, capacities)
         else:
-            parts = plan_parts(count.shard_runs, count.reuse, *arguments)
+            parts = plan_parts(count.shard_runs, count.reuse, *arguments, attempt.min_shard_bytes)
     except DataUnavailableError as error:
         plan.fault = error
         return

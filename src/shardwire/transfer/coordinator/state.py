@@ -100,6 +100,7 @@ def create_state(
     members: Mapping[int, Member],
     members_revision: int,
     now: float,
+    min_shard_bytes: int = 0,
 ) -> Attempt:
     """Return the state of a coordinator that has just written `record` under a new epoch."""
     attempt = Attempt(
@@ -109,6 +110,7 @@ def create_state(
         needs_reload=record.is_replicating,
         members=members,
         members_revision=members_revision,
+        min_shard_bytes=min_shard_bytes,
         inherited=checkpoint,
         timers=Timers(
             start_time=now - checkpoint.elapsed_seconds,

@@ -43,10 +43,11 @@ def plan_parts(
     usable_nodes: Collection[int],
     spec: SliceSpec,
     replicas: int,
+    min_shard_bytes: int = 0,
 ) -> tuple[Part, ...]:
     """Return at least one part for each member, without regard to the nodes' free memory."""
     nodes, sizes, partition = list(members), SliceSizes(shard_runs), spec.partition
-    owners = choose_owners(sizes, usable_nodes, spec)
+    owners = choose_owners(sizes, usable_nodes, spec, min_shard_bytes)
     parts = assign_parts(sizes, nodes, owners, partition)
     row_count = parts[-1].stop
     linked = sorted(chain.from_iterable(match.runs for match in reuse.matches))
