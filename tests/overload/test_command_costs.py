@@ -112,6 +112,9 @@ def test_command_cost(platform, array_name, run_command, max_calls, max_writes, 
     # Recovery needs a change's one commit on two other nodes.
     counts -= Counter({"call cluster.store_commit": 2 * bool(max_writes) * COMMAND_COUNT})
     assert sum_counts(counts, "call") <= max_calls * COMMAND_COUNT + allowance, counts
+    if caller_count == 1:
+        # A commit opens the intent of the caller's next change.
+        max_writes = min(max_writes, 1)
     assert sum_counts(counts, "write") <= max_writes * COMMAND_COUNT + allowance, counts
     assert counts["call query.derive_extent"] <= 1.1 * COMMAND_COUNT, counts
 

@@ -88,6 +88,14 @@ def list_writable_nodes(context: ControlContext) -> list[int]:
     return nodes
 
 
+def choose_append_owner(context: ControlContext, current: Version) -> int:
+    membership, nodes = context.membership, list_writable_nodes(context)
+    limits = choose_shard_limits(context, current.shards)
+    owners = layout.order_append_owners(current.shards, nodes, limits)
+    responsive = (node for node in owners if membership.is_responsive(node, context.rpc.suspects))
+    return next(responsive, owners[0])
+
+
 async def append_staged_shards(
     context: ControlContext, current: Version, appends: Sequence[StagedAppend]
 ) -> Change:
@@ -110,13 +118,8 @@ async def append_inline_rows(
     rows = [_match_inline_rows(current, request) for request in requests]
     row_counts = [part.row_count for part in rows]
     current = extend_schema(current, [request.schema for request in requests])
-    membership, nodes = context.membership, list_writable_nodes(context)
-    limits = choose_shard_limits(context, current.shards)
-    owners = layout.order_append_owners(current.shards, nodes, limits)
-    responsive = (node for node in owners if membership.is_responsive(node, context.rpc.suspects))
-    added = Shard(
-        next(responsive, owners[0]), sum(row_counts), sum(part.logical_bytes for part in rows)
-    )
+    owner = choose_append_owner(context, current)
+    added = Shard(owner, sum(row_counts), sum(part.logical_bytes for part in rows))
     ticket = build_node_ticket(context, current, requests[0].intent_id)
     return Change(
         await assemble_shards(context, ticket, current.shards, [added], rows),

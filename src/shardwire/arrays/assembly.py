@@ -15,21 +15,22 @@ from shardwire.arrays.messages import (
     StagedShard,
     WriteTicket,
 )
+from shardwire.arrays.placement import choose_holders
 from shardwire.cluster.calls import call_any_holder
 from shardwire.cluster.holder_fence import list_drained_holders, loses_domains
-from shardwire.cluster.tasks import run_until_first
+from shardwire.cluster.placement import lacks_manifest_copies
+from shardwire.cluster.tasks import run_all, run_until_first
 from shardwire.context import ControlContext
 from shardwire.errors import (
     DataUnavailableError,
+    InsufficientMemoryError,
     InvalidRequestError,
-    NodeUnreachableError,
     PermissionDeniedError,
 )
 from shardwire.maintenance.jobs import get_peer_caller
 from shardwire.maintenance.repair import repair_all_shards
 from shardwire.model import Shard, Version, generate_id
 
-_CHECK_POLL_SECONDS = 0.25
 # A holder that is restarting returns within these delays.
 _CHECK_RETRY_DELAYS = (0.125, 0.25, 0.5, 1.0, 1.0)
 # Replacing the copies of a larger write costs more than waiting for a silent holder.
@@ -114,16 +115,12 @@ async def find_failed_holders(
             requests[node].manifest_ids.append(proof.shard.manifest_id or "")
     peers = get_peer_caller(context)
 
-    async def wait_for_suspicion(node: int) -> None:
-        while True:
-            await asyncio.sleep(_CHECK_POLL_SECONDS)
-            if peers.is_suspect(node):
-                raise NodeUnreachableError(f"node {node} answers no probe")
-
     async def check_holder(node: int, request: CheckStoreRequest) -> bool:
         call: Awaitable[object] = peers.call_node(node, messages.CHECK_STORE, request)
         try:
-            await (run_until_first(call, wait_for_suspicion(node)) if skips_suspects else call)
+            await (
+                run_until_first(call, peers.raise_on_suspicion([node])) if skips_suspects else call
+            )
         except DataUnavailableError:
             return False
         return True
@@ -163,6 +160,8 @@ async def assemble_shards(
         group_rows = list(rows) if group is groups[-1] else []
         added_count = sum(shard.row_count for shard in group.shards if shard in added_set)
         run = _reserve_run(ticket.array, added_count) if ticket.mode == "append" else None
+        if group_rows and run and (shard := await _extend_shard(context, ticket, group, rows, run)):
+            return [shard]
         try:
             return [
                 await _merge_shards(
@@ -196,6 +195,49 @@ def _reserve_run(array: str, row_count: int) -> tuple[str, int, int]:
     origin, start = _append_origins.get(array) or (generate_id(), 0)
     _append_origins[array] = origin, start + row_count
     return origin, start, start + row_count
+
+
+async def _extend_shard(
+    context: ControlContext,
+    ticket: WriteTicket,
+    group: layout.ShardGroup,
+    rows: Sequence[InlineRows],
+    appended_run: tuple[str, int, int],
+) -> Shard | None:
+    """Add `rows` in one round trip, if the group's only shard can keep its manifest's holders."""
+    shard, peers = group.shards[0], get_peer_caller(context)
+    if len(group.shards) != 2 or shard.node != group.owner:
+        return None
+    members, index = context.membership.list_members(), layout.get_inline_extent_index(group.shards)
+    holders = choose_holders(members, shard.node, index, None, ticket.replicas)
+    nodes = {*holders, *shard.manifest_holders}
+    if (
+        min(len(holders), len(shard.manifest_holders)) < ticket.replicas
+        or lacks_manifest_copies(
+            shard.manifest_holders, {*holders, *shard.extent_holders}, ticket.replicas
+        )
+        or any(peers.is_suspect(node) for node in nodes)
+        or any(member.is_draining and member.node in nodes for member in members)
+    ):
+        return None
+    request = messages.ExtendShardRequest(
+        context.signer.sign(ticket), shard, list(rows), appended_run, holders, generate_id()
+    )
+    calls = run_all(peers.call_node(node, messages.EXTEND_SHARD, request) for node in nodes)
+    try:
+        results = await run_until_first(calls, peers.raise_on_suspicion(nodes))
+    except (DataUnavailableError, InsufficientMemoryError):
+        return None
+    shards = {result.shard for result in results if result.shard}
+    is_consistent = len(shards) == len({result.extent_id for result in results}) == 1
+    return shards.pop() if is_consistent else None
+
+
+async def stage_inline_rows(
+    context: ControlContext, ticket: WriteTicket, owner: int, rows: InlineRows
+) -> Shard:
+    """Store `rows` as a shard of their own."""
+    return await _merge_shards(context, ticket, owner, [], [rows])
 
 
 async def _merge_shards(

@@ -97,11 +97,12 @@ async def commit_successor(
     transaction |= fence or Transaction()
     receipts = {}
     for intent_id, row_count in successor.row_counts.items():
-        receipts[intent_id] = Receipt(
+        receipt = Receipt(
             get_original_id(version.id) if version else None,
             row_count,
             successor.inserted_row_counts.get(intent_id, 0),
         )
+        receipts[intent_id] = intents.add_next_intent(intent_id, receipt)
         transaction |= intents.build_commit_intent(
             state.name, intent_id, intent_revisions[intent_id], receipts[intent_id]
         )

@@ -8,7 +8,7 @@ import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Hashable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache
 from itertools import islice
 from typing import Any, NamedTuple, TypeVar
@@ -26,16 +26,18 @@ from shardwire.arrays.commit import (
     require_version,
 )
 from shardwire.arrays.commit_claims import CommitClaims
+from shardwire.arrays.intents import IntentStates, is_chained
 from shardwire.arrays.messages import MutationRequest, Receipt
 from shardwire.arrays.ordering import apply_change
 from shardwire.arrays.range_index import release_range_indexes
+from shardwire.catalog import Transaction
 from shardwire.context import ControlContext
-from shardwire.errors import ConflictError, InvalidRequestError
-from shardwire.futures import await_shielded
+from shardwire.errors import RETRYABLE_ERRORS, ConflictError, InvalidRequestError, ShardwireError
+from shardwire.futures import await_shielded, ignore_exception
 from shardwire.model import Ordering, Shard, Version, generate_id
 
-# Each change adds two writes to a transaction that can have 120.
-MAX_GROUP_SIZE = 48
+# Each change adds up to three writes to a transaction that can have 120.
+MAX_GROUP_SIZE = 36
 _POLL_SECONDS = 0.05
 _TRANSFER_WAIT_SECONDS = 2.0
 
@@ -70,10 +72,11 @@ class CommitConflictError(Exception):
 class _Entry:
     request: MutationRequest
     build_change: BuildChange[Any]
-    # Read after the request arrived, so no earlier state is a valid base for it.
+    # No earlier state is a valid base for the request.
     state: records.ArrayState
-    intent_revision: int
-    result: asyncio.Future[Receipt]
+    # The read of the array and the intent. It ends before the group commits.
+    read: asyncio.Future[tuple[records.ArrayState, IntentStates]]
+    result: asyncio.Future[Receipt] = field(default_factory=asyncio.Future)
     # Set if `build_change` scans the whole array, for all entries that have an equal function.
     shares_scan: bool = False
     # Set after a batch was invalid, so that only the invalid request fails.
@@ -96,6 +99,14 @@ class CommitQueue:
         """Return the lock that each of the array's groups holds while it commits."""
         return self._locks.setdefault(array, asyncio.Lock())
 
+    async def commit_transaction(self, array: str, transaction: Transaction) -> bool:
+        """Commit a change that is in no group. The caller holds the array's lock."""
+        if await self._context.catalog.commit(transaction | self._claims.build_fence(array)):
+            self._claims.record_commit(array)
+            return True
+        await self._claims.record_conflict(array)
+        return False
+
     def list_queued_intents(self, array: str) -> set[str]:
         return {key for key, entry in self._queues.get(array, {}).items() if entry.caller_count}
 
@@ -116,10 +127,29 @@ class CommitQueue:
             get_batch_builder: Returns a function that replaces `build_change` in this attempt.
                 Its requests form a group of their own.
         """
-        array, intent_id = request.array, request.intent_id
+        catalog, array, intent_id = self._context.catalog, request.array, request.intent_id
         transfer_deadline = time.monotonic() + _TRANSFER_WAIT_SECONDS
+        # Such a change stores its rows during the read, on the version that this node knows.
+        may_speculate = prepare_change is None and is_chained(intent_id)
         while True:
-            state, states = await load_commit_state(self._context.catalog, array, [intent_id])
+            read = asyncio.ensure_future(load_commit_state(catalog, array, [intent_id]))
+            ignore_exception(read)
+            known = records.get_known_state(catalog, array)
+            if may_speculate and known.version and known.version.pending_transfer is None:
+                may_speculate, entry = False, _Entry(request, build_change, known, read)
+                try:
+                    return await self._wait_for_commit(entry)
+                except CommitConflictError:
+                    continue
+                except ShardwireError as error:
+                    # Another state may not have caused the error. A commit's own error is final.
+                    state, states = await read
+                    is_current = state.version_revision == known.version_revision
+                    if isinstance(error, RETRYABLE_ERRORS) or (
+                        is_current and intent_id in states.open_revisions
+                    ):
+                        raise
+            state, states = await await_shielded(read)
             if receipt := states.get_outcome(request):
                 return receipt
             check_version(array, state.version, request.if_version)
@@ -129,26 +159,23 @@ class CommitQueue:
                 continue
             if prepare_change is not None and not await prepare_change(version):
                 continue
-            if array not in self._queues:
-                self._queues[array] = {}
-                self._context.start_task(self._drain_queue(array))
-            revision = states.open_revisions[intent_id]
             batch_builder = get_batch_builder()
-            entry = _Entry(
-                request,
-                batch_builder or build_change,
-                state,
-                revision,
-                asyncio.Future(),
-                shares_scan=batch_builder is not None,
-            )
-            entry = self._queues[array].setdefault(intent_id, entry)
-            entry.caller_count += 1
-            try:
-                with suppress(CommitConflictError):
-                    return await await_shielded(entry.result)
-            finally:
-                entry.caller_count -= 1
+            entry = _Entry(request, batch_builder or build_change, state, read)
+            entry.shares_scan = batch_builder is not None
+            with suppress(CommitConflictError):
+                return await self._wait_for_commit(entry)
+
+    async def _wait_for_commit(self, entry: _Entry) -> Receipt:
+        array = entry.request.array
+        if array not in self._queues:
+            self._queues[array] = {}
+            self._context.start_task(self._drain_queue(array))
+        entry = self._queues[array].setdefault(entry.request.intent_id, entry)
+        entry.caller_count += 1
+        try:
+            return await await_shielded(entry.result)
+        finally:
+            entry.caller_count -= 1
 
     async def _drain_queue(self, array: str) -> None:
         queue = self._queues[array]
@@ -182,7 +209,13 @@ class CommitQueue:
     async def _commit_group(
         self, state: records.ArrayState, group: Sequence[_Entry], successor: Successor
     ) -> dict[str, Receipt]:
-        revisions = {entry.request.intent_id: entry.intent_revision for entry in group}
+        revisions: dict[str, int] = {}
+        for entry in group:
+            latest, states = await entry.read
+            is_stale = latest.version is None or latest.version_revision > state.version_revision
+            if is_stale or not states.open_revisions:
+                raise CommitConflictError
+            revisions |= states.open_revisions
         fence = self._claims.build_fence(state.name)
         receipts = await commit_successor(self._context, state, revisions, successor, fence)
         if not receipts:

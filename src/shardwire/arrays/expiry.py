@@ -24,6 +24,7 @@ from shardwire.arrays.pins import (
 from shardwire.arrays.record_ages import AGES_KEY, RecordAges
 from shardwire.arrays.records import (
     ANNOUNCE_GARBAGE,
+    ANY_ARRAY,
     INTENT_PREFIX,
     RETIRED_PREFIX,
     RETIREMENT_GRACE_SECONDS,
@@ -169,9 +170,13 @@ def _plan_deletions(ages: dict[Entry, float]) -> tuple[list[Transaction], bool]:
             if _is_expired(age, LEASE_TTL_SECONDS):
                 deletions.append(deletion)
         elif entry.key.startswith(INTENT_PREFIX):
-            if _is_expired(age, ttl := decode_record(entry.value, Intent).ttl):
-                deletions.append(deletion | ANNOUNCE_GARBAGE)
-            is_expiry_near |= _is_expired(age + LEASE_RENEWAL_SECONDS, ttl)
+            intent = decode_record(entry.value, Intent)
+            if _is_expired(age, intent.ttl):
+                # One that was opened in advance has probably not been used.
+                deletions.append(
+                    deletion if intent.array == ANY_ARRAY else deletion | ANNOUNCE_GARBAGE
+                )
+            is_expiry_near |= _is_expired(age + LEASE_RENEWAL_SECONDS, intent.ttl)
         elif _is_expired(age, RETIREMENT_GRACE_SECONDS):
             retirement = decode_record(entry.value, Retirement)
             if retirement.version_id not in pinned_version_ids:

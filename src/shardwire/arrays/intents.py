@@ -2,14 +2,21 @@
 
 One transaction deletes the intent and writes its receipt, so a repeated request learns the first
 one's result, and a request that arrives after an abort has no effect.
+
+The commit of a *chained* intent also opens the client's next one, which is valid for any array. A
+change then takes one call and one transaction. Only nodes generate IDs, and each ID is opened by
+one transaction, so no repeated request can open an intent again.
 """
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from shardwire.arrays.messages import LEASE_TTL_SECONDS, MutationRequest, Receipt
+from msgspec.structs import replace
+
+from shardwire.arrays.messages import ABORTED_TEXT, LEASE_TTL_SECONDS, MutationRequest, Receipt
 from shardwire.arrays.records import (
     ANNOUNCE_GARBAGE,
+    ANY_ARRAY,
     Intent,
     build_close_intent,
     build_open_intent,
@@ -23,6 +30,7 @@ from shardwire.model import generate_id
 from shardwire.rpc.protocol import ErrorMessage
 
 _MAX_CAUSE_LENGTH = 1024
+_CHAINED_SUFFIX = "0" * 8
 
 
 @dataclass
@@ -47,9 +55,24 @@ def _get_cause_key(intent: MutationRequest) -> str:
     return f"{_get_receipt_key(intent.array, intent.intent_id)}/{intent.call_id}"
 
 
-async def create_intent(catalog: Catalog, array: str) -> MutationRequest:
+def is_chained(intent_id: str) -> bool:
+    return intent_id.endswith(_CHAINED_SUFFIX)
+
+
+def _generate_chained_id() -> str:
+    return generate_id()[len(_CHAINED_SUFFIX) :] + _CHAINED_SUFFIX
+
+
+def add_next_intent(intent_id: str, receipt: Receipt) -> Receipt:
+    """Return the receipt with which `intent_id` commits."""
+    if not is_chained(intent_id):
+        return receipt
+    return replace(receipt, next_intent_id=_generate_chained_id())
+
+
+async def create_intent(catalog: Catalog, array: str, is_chained: bool = False) -> MutationRequest:
     """Every attempt gets a new ID, so a delayed duplicate cannot reopen a closed intent."""
-    intent_id = generate_id()
+    intent_id = _generate_chained_id() if is_chained else generate_id()
     try:
         await catalog.commit(build_open_intent(intent_id, array, LEASE_TTL_SECONDS))
     except OutcomeUnknownError as error:
@@ -69,13 +92,15 @@ async def load_intents(catalog: Catalog, array: str, intent_ids: Sequence[str]) 
         elif entry is not None:
             intent = decode_record(entry.value, Intent)
             # An intent without a ttl belongs to a transfer, which users cannot close this way.
-            if intent.array == array and intent.ttl is not None:
+            if intent.array in (array, ANY_ARRAY) and intent.ttl is not None:
                 states.open_revisions[intent_id] = entry.revision
     return states
 
 
 def build_commit_intent(array: str, intent_id: str, revision: int, receipt: Receipt) -> Transaction:
     record = Transaction(puts={_get_receipt_key(array, intent_id): encode_record(receipt)})
+    if receipt.next_intent_id is not None:
+        record |= build_open_intent(receipt.next_intent_id, ANY_ARRAY, LEASE_TTL_SECONDS)
     return build_close_intent(intent_id, revision) | record
 
 
@@ -102,9 +127,7 @@ async def load_abort_cause(catalog: Catalog, intent: MutationRequest) -> ErrorMe
 
 
 def build_aborted_error(array: str) -> DataUnavailableError:
-    return DataUnavailableError(
-        f"the change to array {array!r} was aborted, or expired because it was not renewed"
-    )
+    return DataUnavailableError(f"the change to array {array!r} {ABORTED_TEXT}")
 
 
 class ReceiptExpiry:

@@ -35,6 +35,11 @@ def choose_extent_bytes(shard_bytes: float, column_count: int, min_bytes: int) -
     return min(max(shard_bytes / _EXTENTS_PER_LARGE_SHARD, extent_bytes), MAX_EXTENT_BYTES)
 
 
+def get_inline_extent_index(shards: Sequence[Shard]) -> int:
+    """Consecutive small extents have the same holders, and so reuse their connections."""
+    return sum(shard.logical_bytes for shard in shards) // MIN_EXTENT_BYTES
+
+
 def partition_sizes(sizes: Sequence[int], part_count: int) -> list[slice]:
     """Cut `sizes` into `part_count` consecutive slices with about equal sums."""
     offsets = [0, *accumulate(sizes)]

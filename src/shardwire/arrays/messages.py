@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 from shardwire.cluster.members import Member
 from shardwire.column_spec import ColumnSpecs
 from shardwire.limits import MAX_NAME_LENGTH
-from shardwire.model import Extent, Ordering, Shard, Version
+from shardwire.model import Extent, NodeAddress, Ordering, Shard, Version
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.scan.messages import SignedShard
 from shardwire.subset import KeySet, Subset
@@ -24,6 +24,7 @@ RowRange = tuple[int, int]
 LEASE_TTL_SECONDS = 20.0
 LEASE_RENEWAL_SECONDS = 4.0
 RECEIPT_TTL_SECONDS = 300.0
+ABORTED_TEXT = "was aborted, or expired because it was not renewed"
 MAX_STAGED_SHARD_COUNT = 8192
 # An append up to this size is one control request. A full commit group of them fits in one extent.
 MAX_INLINE_ROWS = 2048
@@ -32,6 +33,11 @@ MAX_INLINE_BYTES = 128 << 10
 
 class ArrayRequest(Struct, frozen=True):
     array: str
+
+
+class OpenIntentRequest(ArrayRequest, frozen=True):
+    # Whether its commit is to open the caller's next intent.
+    is_chained: bool = False
 
 
 class DescribeRequest(ArrayRequest, frozen=True):
@@ -80,6 +86,10 @@ class Receipt(Struct, frozen=True):
     row_count: int
     # How many of those rows an upsert has inserted.
     inserted_row_count: int = 0
+    # The intent that the commit has opened for the caller's next change.
+    next_intent_id: str | None = None
+    # The node to which the array's changes are forwarded. It is not stored.
+    commit_node: NodeAddress | None = None
 
 
 class AbortResponse(Struct, frozen=True):
@@ -236,6 +246,24 @@ class MergeShardsRequest(WriteStep, frozen=True):
     moves_rows: bool = False
 
 
+class ExtendShardRequest(Struct, frozen=True):
+    """Each holder builds the same extent and manifest, and stores its part."""
+
+    ticket: bytes
+    shard: Shard
+    rows: list[InlineRows]
+    appended_run: tuple[str, int, int]
+    extent_holders: tuple[int, ...]
+    nonce: str
+
+
+class ExtendedShard(Struct, frozen=True):
+    # Both IDs depend on the contents.
+    extent_id: str
+    # None from a node that does not hold the manifest.
+    shard: Shard | None
+
+
 class OpenReadRequest(Struct, frozen=True):
     array: str
     columns: ColumnSpecs | None = None
@@ -294,7 +322,7 @@ DESCRIBE_SOURCE_ARRAY = Endpoint(
 OPEN_READ = Endpoint("arrays.open_read", OpenReadRequest, ReadPlan, Access.USER)
 PIN_READ = Endpoint("arrays.pin_read", ReadPinRequest, Empty, Access.USER)
 CLOSE_READ = Endpoint("arrays.close_read", ReadPinRequest, Empty, Access.USER)
-OPEN_INTENT = Endpoint("arrays.open_intent", ArrayRequest, MutationRequest, Access.USER)
+OPEN_INTENT = Endpoint("arrays.open_intent", OpenIntentRequest, MutationRequest, Access.USER)
 OPEN_WRITE = Endpoint("arrays.open_write", OpenWriteRequest, WritePlan, Access.USER)
 RENEW_INTENT = Endpoint("arrays.renew_intent", MutationRequest, MemberList, Access.USER)
 RENEW_LEASE = Endpoint("arrays.renew_lease", RenewLeaseRequest, MemberList, Access.USER)
@@ -309,4 +337,5 @@ MOVE_EXTENT = Endpoint("arrays.move_extent", MoveExtentRequest, StagedExtent, Ac
 DISCARD_EXTENT = Endpoint("arrays.discard_extent", DiscardExtentRequest, Empty, Access.USER)
 SAVE_SHARD = Endpoint("arrays.save_shard", SaveShardRequest, StagedShard, Access.USER)
 CHECK_STORE = Endpoint("arrays.check_store", CheckStoreRequest, Empty, Access.NODE)
+EXTEND_SHARD = Endpoint("arrays.extend_shard", ExtendShardRequest, ExtendedShard, Access.NODE)
 MERGE_SHARDS = Endpoint("arrays.merge_shards", MergeShardsRequest, Shard, Access.NODE)

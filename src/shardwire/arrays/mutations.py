@@ -7,9 +7,11 @@ from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from shardwire.arrays import intents
 from shardwire.arrays.access import authorize_array, build_not_found_error
-from shardwire.arrays.commit_routing import Mutation, get_commit_router
+from shardwire.arrays.commit_routing import Mutation, choose_commit_node, get_commit_router
 from shardwire.arrays.leases import get_lease
 from shardwire.arrays.messages import CommitWriteRequest, MutationRequest, Receipt, WriteTicket
 from shardwire.arrays.pins import Pin, list_pins
@@ -145,7 +147,8 @@ def register_mutation(
         lease, intent_key = get_lease(context), get_intent_key(request.intent_id)
         try:
             with lease.hold_record(intent_key):
-                return await admit_mutation(request, caller)
+                receipt = await admit_mutation(request, caller)
+            return replace(receipt, commit_node=choose_commit_node(context, request.array))
         except RETRYABLE_ERRORS:
             lease.renew_record(intent_key)
             raise

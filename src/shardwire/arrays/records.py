@@ -34,6 +34,9 @@ INTENT_PREFIX = "intents/"
 GARBAGE_KEY = "garbage-announced"
 ANNOUNCE_GARBAGE = Transaction(puts={GARBAGE_KEY: b""})
 
+# The `array` of an intent that a commit has opened in advance.
+ANY_ARRAY = ""
+
 # How long a retired version stays readable without a pin.
 RETIREMENT_GRACE_SECONDS = 2.0
 

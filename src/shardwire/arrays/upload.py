@@ -35,6 +35,13 @@ _MAX_ROUND_COUNT = 7
 StoreExtent = Callable[[PutExtentRequest, Sequence[Block]], StagedExtent]
 
 
+def build_put_request(
+    ticket: bytes, blocks: Sequence[Block], nonce: str, is_temporary: bool = False
+) -> PutExtentRequest:
+    sizes, checksums = list(map(len, blocks)), list(map(compute_checksum, blocks))
+    return PutExtentRequest(ticket, nonce, get_row_count(blocks[0]), sizes, checksums, is_temporary)
+
+
 class Uploader:
     """Thread-safe. Nodes that fail a call are avoided for a few seconds."""
 
@@ -82,11 +89,8 @@ class Uploader:
         Another node replaces a full one. That applies to `owner` and `preferred_nodes` only with
         `skips_full_nodes`.
         """
-        sizes = [len(block) for block in blocks]
-        checksums = [compute_checksum(block) for block in blocks]
-        request = PutExtentRequest(
-            self._ticket, generate_id(), get_row_count(blocks[0]), sizes, checksums, is_temporary
-        )
+        request = build_put_request(self._ticket, blocks, generate_id(), is_temporary)
+        sizes = request.block_sizes
         copies: dict[int, StagedExtent] = {}
         errors: dict[int, Exception] = {}
         avoided = {node for node in self._members if self._is_suspect(node)}

@@ -78,6 +78,7 @@ async def _commit_request(
                     raise
                 continue
             revision = states.open_revisions[intent_id]
+            receipt = intents.add_next_intent(intent_id, receipt)
             transaction |= intents.build_commit_intent(array, intent_id, revision, receipt)
             transaction |= records.build_compare_state(state)
             if await catalog.commit(records.limit_index_entries(transaction)):

@@ -16,7 +16,7 @@ from shardwire.arrays.received_blocks import (
     validate_inline_rows,
     verify_checksums,
 )
-from shardwire.arrays.upload import Uploader
+from shardwire.arrays.upload import Uploader, build_put_request
 from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
 from shardwire.encoding import (
@@ -114,10 +114,8 @@ class ExtentWriter:
                     replace(e, is_misplaced=request.owner not in e.holders) for e in parts[index]
                 ]
         if request.rows:
-            pieces = [validate_inline_rows(rows, ticket) for rows in request.rows]
-            blocks = gather_blocks([(p, None) for p in pieces]) if len(pieces) > 1 else pieces[0]
-            # Consecutive small extents have the same holders, and so reuse their connections.
-            index = sum(shard.logical_bytes for shard in request.shards) // layout.MIN_EXTENT_BYTES
+            blocks = _gather_inline_rows(request.rows, ticket)
+            index = layout.get_inline_extent_index(request.shards)
             uploader = create_uploader(context, ticket, _INLINE_TIMEOUT_SECONDS)
             staged = uploader.upload_extent(blocks, request.owner, index, skips_full_nodes=True)
             parts.append([staged.extent])
@@ -125,6 +123,31 @@ class ExtentWriter:
             parts = assign_lineage(parts, *request.appended_run)
         manifest = build_manifest(*parts)
         return save_manifest(context, ticket.intent_id, request.owner, manifest, ticket.replicas)
+
+    def extend_shard(
+        self, request: messages.ExtendShardRequest, call: DataCall
+    ) -> messages.ExtendedShard:
+        context, shard, node = self._context, request.shard, self._context.config.node
+        ticket = verify_ticket(context, request.ticket, call.caller)
+        blocks = _gather_inline_rows(request.rows, ticket)
+        put = build_put_request(request.ticket, blocks, request.nonce)
+        if node in request.extent_holders:
+            extent = _store_extent(context, ticket, put, blocks).extent
+        else:
+            extent = _describe_extent(ticket, put, blocks, ())
+        if node not in shard.manifest_holders:
+            return messages.ExtendedShard(extent.id, None)
+        added = [replace(extent, holders=request.extent_holders)]
+        parts = assign_lineage([load_manifest(context, shard), added], *request.appended_run)
+        extended = save_manifest(
+            context,
+            ticket.intent_id,
+            shard.node,
+            build_manifest(*parts),
+            ticket.replicas,
+            planned_holders=shard.manifest_holders,
+        )
+        return messages.ExtendedShard(extent.id, extended)
 
     def authorize_payload(
         self, request: messages.PutExtentRequest | messages.SaveShardRequest, caller: Caller
@@ -177,9 +200,6 @@ def _store_extent(
     is_from_user: bool = False,
 ) -> StagedExtent:
     schema, sizes = deserialize_schema(ticket.schema), request.block_sizes
-    # The client cannot choose the ID, so it cannot address another write's objects.
-    identity = (ticket.intent_id, request.nonce, request.checksums, request.is_temporary)
-    extent_id = hashlib.sha256(msgspec.msgpack.encode(identity)).hexdigest()[:32]
     _refuse_if_draining(context)
     if ticket.is_background:
         _check_background_share(context, ticket)
@@ -190,22 +210,35 @@ def _store_extent(
         validate_blocks(received, request.row_count, schema)
         if is_from_user:
             check_user_values(received, schema)
-        logical_bytes, bounds = (
-            sum(map(get_logical_bytes, received)),
-            measure_block_bounds(received),
-        )
+        extent = _describe_extent(ticket, request, received, (context.config.node,))
         for block, source in zip(allocation.blocks, received, strict=True):
             block[:] = source
         metadata = _TEMPORARY_METADATA if request.is_temporary else b""
-        context.store.seal(allocation, extent_id, request.checksums, metadata)
+        context.store.seal(allocation, extent.id, request.checksums, metadata)
     # A drain that began meanwhile may have listed the store without this extent.
     _refuse_if_draining(context)
-    holders = (context.config.node,)
-    extent = Extent(extent_id, request.row_count, logical_bytes, sum(sizes), holders, bounds)
     proof = ExtentProof(ticket.intent_id, extent, context.store.incarnation, request.is_temporary)
     usage = context.store.get_usage()
     load = usage.used_bytes + usage.reserved_bytes, usage.budget_bytes - usage.headroom_bytes
     return StagedExtent(extent, [context.signer.sign(proof)], load)
+
+
+def _describe_extent(
+    ticket: WriteTicket,
+    request: messages.PutExtentRequest,
+    blocks: Sequence[Block],
+    holders: tuple[int, ...],
+) -> Extent:
+    # The client cannot choose the ID, so it cannot address another write's objects.
+    identity = (ticket.intent_id, request.nonce, request.checksums, request.is_temporary)
+    extent_id = hashlib.sha256(msgspec.msgpack.encode(identity)).hexdigest()[:32]
+    sizes = sum(map(get_logical_bytes, blocks)), sum(request.block_sizes)
+    return Extent(extent_id, request.row_count, *sizes, holders, measure_block_bounds(blocks))
+
+
+def _gather_inline_rows(rows: Sequence[messages.InlineRows], ticket: WriteTicket) -> list[Block]:
+    pieces = [validate_inline_rows(each, ticket) for each in rows]
+    return gather_blocks([(piece, None) for piece in pieces]) if len(pieces) > 1 else pieces[0]
 
 
 def _refuse_if_draining(context: WorkerContext) -> None:
@@ -239,4 +272,5 @@ def register_worker(context: WorkerContext) -> None:
     server.register(messages.DISCARD_EXTENT, writer.discard_extent)
     server.register(messages.SAVE_SHARD, writer.save_shard, writer.authorize_payload)
     server.register(messages.CHECK_STORE, writer.check_store)
+    server.register(messages.EXTEND_SHARD, writer.extend_shard)
     server.register(messages.MERGE_SHARDS, writer.merge_shards)

@@ -51,9 +51,11 @@ class WriteService:
         self._append_staged_shards = partial(append_staged_shards, context)
         self._append_inline_rows = partial(append_inline_rows, context)
 
-    async def open_intent(self, request: ArrayRequest, caller: Caller) -> MutationRequest:
+    async def open_intent(
+        self, request: messages.OpenIntentRequest, caller: Caller
+    ) -> MutationRequest:
         await authorize_array(self._context, caller, "write", request.array)
-        return await intents.create_intent(self._context.catalog, request.array)
+        return await intents.create_intent(self._context.catalog, request.array, request.is_chained)
 
     async def open_write(
         self, request: messages.OpenWriteRequest, caller: Caller
@@ -238,6 +240,10 @@ def verify_write_ticket(
     ticket = context.signer.verify(signed, WriteTicket)
     if (ticket.array, ticket.intent_id) != (request.array, request.intent_id):
         raise PermissionDeniedError("the write ticket belongs to another write")
+    return add_categories(ticket, schema)
+
+
+def add_categories(ticket: WriteTicket, schema: bytes | None) -> WriteTicket:
     if schema is None or schema == ticket.schema:
         return ticket
     validate_schema(deserialize_schema(schema))

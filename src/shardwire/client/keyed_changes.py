@@ -1,15 +1,18 @@
 """Stages the rows of an upsert, or the keys of a delete, and commits the change."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 
 import pyarrow as pa
 
 from shardwire.arrays.compatibility import check_schemas_match, get_plain_form
-from shardwire.arrays.messages import Receipt
+from shardwire.arrays.messages import MAX_INLINE_BYTES, Receipt
+from shardwire.client.dictionaries import DictionaryRecorder
 from shardwire.client.session import Session
 from shardwire.client.sources import Source, align_types
 from shardwire.client.splitting import measure_batches
-from shardwire.client.writing import OpenWrite
+from shardwire.client.writing import OpenWrite, encode_inline_rows
+from shardwire.errors import InsufficientMemoryError, InvalidRequestError
 from shardwire.limits import MAX_KEY_BYTES, MAX_KEY_COUNT, check_limit, validate_name
 from shardwire.query import messages
 from shardwire.schema import deserialize_schema, serialize_schema
@@ -28,7 +31,34 @@ def commit_rows(
     validate_name("array", name)
     on = None if on is None else tuple(on)
     request = messages.OpenRowsRequest(name, serialize_schema(source.schema), on, if_version)
+    endpoint = messages.DELETE_KEYS if on is None else messages.UPSERT
+    build_request = partial(
+        messages.MutateRowsRequest,
+        name,
+        on=on or (),
+        where=where,
+        timeout=min(session.timeout, messages.MAX_TIMEOUT_SECONDS),
+        if_version=if_version,
+    )
+    schema_key = name, request.schema, on
+    schema = session.changes.get_row_schema(schema_key)
+    if prepared := schema and _prepare_inline_rows(source, schema, converts_types=on is not None):
+        recorded_schema, inline = prepared
+        try:
+            return session.run_mutation(
+                name,
+                endpoint,
+                lambda intent_id: build_request(
+                    intent_id, b"", None, recorded_schema, inline=inline
+                ),
+            )
+        except InsufficientMemoryError:
+            pass  # A staged change waits for memory to be freed.
+        except InvalidRequestError as error:
+            if messages.STALE_SCHEMA_TEXT not in str(error):
+                raise
     plan = session.control.call(messages.OPEN_ROWS, request)
+    session.changes.set_row_schema(schema_key, plan.schema)
     with OpenWrite(session, plan, if_version) as write:
         if on is not None:
             source = align_types(source, deserialize_schema(plan.schema))
@@ -40,22 +70,30 @@ def commit_rows(
             list(batches) if isinstance(source.batches, list) else batches
         )
         [shard] = write.stager.stage_shards(plan.owners[:1], [recorded])
-        receipt = session.commit_intent(
-            messages.DELETE_KEYS if on is None else messages.UPSERT,
-            messages.MutateRowsRequest(
-                name,
-                plan.intent.intent_id,
-                plan.ticket,
-                shard,
-                serialize_schema(write.recorder.schema),
-                on or (),
-                where,
-                min(session.timeout, messages.MAX_TIMEOUT_SECONDS),
-                if_version=if_version,
-            ),
-        )
+        schema = serialize_schema(write.recorder.schema)
+        commit = build_request(plan.intent.intent_id, plan.ticket, shard, schema)
+        receipt = session.commit_intent(endpoint, commit)
         write.stop_renewal()
         return receipt
+
+
+def _prepare_inline_rows(
+    source: Source, row_schema: bytes, converts_types: bool
+) -> tuple[bytes, messages.InlineUpload] | None:
+    """Return the schema with the rows' categories, and the rows, if one request can take them."""
+    batches, schema = source.batches, deserialize_schema(row_schema)
+    if not isinstance(batches, list) or measure_batches(batches) > MAX_INLINE_BYTES:
+        return None
+    recorder = DictionaryRecorder(schema, is_append=True)
+    try:
+        if converts_types:
+            batches = list(_convert_batches(batches, source.schema, schema))
+        if (rows := encode_inline_rows(recorder.record_batches(batches))) is None:
+            return None
+    except InvalidRequestError:
+        # `row_schema` may be stale.
+        return None
+    return serialize_schema(recorder.schema), messages.InlineUpload(row_schema, rows)
 
 
 def delete_keys(

@@ -9,7 +9,8 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from shardwire.arrays import messages
-from shardwire.arrays.messages import ArrayRequest, MutationRequest, Receipt
+from shardwire.arrays.messages import MutationRequest, Receipt
+from shardwire.client.change_cache import ChangeCache
 from shardwire.client.lease import ClientLease
 from shardwire.client.receipt_timer import ReceiptTimer
 from shardwire.errors import DataUnavailableError, OutcomeUnknownError, ShardwireError
@@ -22,6 +23,7 @@ from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.endpoint import Endpoint
 
 Mutation = TypeVar("Mutation", bound=MutationRequest)
+_Clients = tuple[ControlClient, DataClient, ClientLease, ChangeCache]
 
 # The caller waits this long for the release of an intent or a pin. The lease then retries it.
 RELEASE_TIMEOUT_SECONDS = 3.0
@@ -34,7 +36,7 @@ class Session:
         self.timeout = timeout
         self._addresses = addresses
         self._credentials = credentials
-        self._clients_by_pid: dict[int, tuple[ControlClient, DataClient, ClientLease]] = {}
+        self._clients_by_pid: dict[int, _Clients] = {}
         self._get_clients()
 
     @property
@@ -49,7 +51,11 @@ class Session:
     def lease(self) -> ClientLease:
         return self._get_clients()[2]
 
-    def _get_clients(self) -> tuple[ControlClient, DataClient, ClientLease]:
+    @property
+    def changes(self) -> ChangeCache:
+        return self._get_clients()[3]
+
+    def _get_clients(self) -> _Clients:
         """A forked process must not use the TLS connections that it shares with its parent."""
         pid = os.getpid()
         if pid not in self._clients_by_pid:
@@ -63,7 +69,9 @@ class Session:
                 suspects=data.suspects,
                 sheddable_names=(QUERY.name, messages.OPEN_INTENT.name, messages.LIST_ARRAYS.name),
             )
-            self._clients_by_pid.setdefault(pid, (control, data, ClientLease(control)))
+            self._clients_by_pid.setdefault(
+                pid, (control, data, ClientLease(control), ChangeCache())
+            )
         return self._clients_by_pid[pid]
 
     def close(self) -> None:
@@ -79,9 +87,10 @@ class Session:
         with suppress(ShardwireError):
             self.lease.release_record(messages.CLOSE_READ, request, RELEASE_TIMEOUT_SECONDS)
 
-    def open_intent(self, array: str) -> str:
+    def open_intent(self, array: str, is_chained: bool = False) -> str:
         validate_name("array", array)
-        return self.control.call(messages.OPEN_INTENT, ArrayRequest(array)).intent_id
+        request = messages.OpenIntentRequest(array, is_chained)
+        return self.control.call(messages.OPEN_INTENT, request).intent_id
 
     def run_mutation(
         self,
@@ -89,9 +98,23 @@ class Session:
         endpoint: Endpoint[Mutation, Receipt],
         build_request: Callable[[str], Mutation],
     ) -> Receipt:
-        """Open an intent, and commit the request that `build_request` returns for its ID."""
-        start_time = time.monotonic()
-        return self.commit_intent(endpoint, build_request(self.open_intent(array)), start_time)
+        """Commit the request that `build_request` returns for the ID of an open intent."""
+        validate_name("array", array)
+        start_time, changes, receipt = time.monotonic(), self.changes, None
+        if intent_id := changes.take_intent():
+            try:
+                receipt = self.commit_intent(endpoint, build_request(intent_id), start_time)
+            except DataUnavailableError as error:
+                # A recovery, or a suspension of this process, can outlast the intent.
+                if type(error) is not DataUnavailableError or messages.ABORTED_TEXT not in str(
+                    error
+                ):
+                    raise
+        if receipt is None:
+            intent_id = self.open_intent(array, changes.has_recent_change())
+            receipt = self.commit_intent(endpoint, build_request(intent_id), start_time)
+        changes.record_commit(array, receipt, start_time)
+        return receipt
 
     def commit_intent(
         self,
@@ -101,7 +124,7 @@ class Session:
     ) -> Receipt:
         """Send a mutation. Any error but OutcomeUnknownError means that it never takes effect."""
         timer = ReceiptTimer()
-        request = replace(request, suspects=self.data.suspects.list_keys(), call_id=generate_id())
+        request = replace(request, call_id=generate_id())
         stop_renewal = self.lease.hold_record(MutationRequest(request.array, request.intent_id))
         try:
             return self._resolve_mutation(endpoint, request, command_time)
@@ -120,8 +143,18 @@ class Session:
     def _resolve_mutation(
         self, endpoint: Endpoint[Mutation, Receipt], request: Mutation, command_time: float | None
     ) -> Receipt:
+        def add_suspects() -> Mutation:
+            return replace(request, suspects=self.data.suspects.list_keys())
+
         try:
-            return self.control.call(endpoint, request, is_mutation=True, start_time=command_time)
+            return self.control.call(
+                endpoint,
+                add_suspects(),
+                is_mutation=True,
+                start_time=command_time,
+                preferred_address=self.changes.get_commit_node(request.array),
+                rebuild_request=add_suspects,
+            )
         except OutcomeUnknownError as error:
             try:
                 receipt = self.abort_intent(request)

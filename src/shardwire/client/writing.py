@@ -154,7 +154,7 @@ def write_array(
         plan = plan or check_write(session, name, mode, replicas, if_version)
         source = align_types(source, _get_array_schema(plan))
     require_schema(source)
-    if mode == "append" and (rows := _encode_inline_rows(source.batches)):
+    if mode == "append" and (rows := encode_inline_rows(source.batches)):
         # A staged write waits for memory to be freed, and knows the array's categories.
         with suppress(InsufficientMemoryError, InvalidRequestError):
             recorder = DictionaryRecorder(source.schema)
@@ -186,7 +186,7 @@ def _get_array_schema(plan: messages.WritePlan) -> pa.Schema | None:
     return deserialize_schema(plan.schema) if plan.mode == "append" else None
 
 
-def _encode_inline_rows(batches: Iterable[pa.RecordBatch]) -> messages.InlineRows | None:
+def encode_inline_rows(batches: Iterable[pa.RecordBatch]) -> messages.InlineRows | None:
     """Return None unless the rows are in memory and fit in one control request."""
     if not isinstance(batches, list):
         return None

@@ -6,10 +6,10 @@ probed, and a slow call is neither repeated nor sent to another holder.
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 from msgspec import Struct
 
@@ -59,7 +59,8 @@ class _Peer:
 class PeerCaller:
     """Belongs to one event loop, of a worker or a control process."""
 
-    def __init__(self, rpc: AsyncClient, members: MemberView) -> None:
+    def __init__(self, rpc: AsyncClient, members: MemberView, own_node: int = 0) -> None:
+        self.own_node = own_node
         self._rpc = rpc
         self._members = members
         self._peers: dict[NodeAddress, _Peer] = {}
@@ -69,6 +70,13 @@ class PeerCaller:
     def is_suspect(self, node: int) -> bool:
         """Suspicion only changes the order in which holders are asked."""
         return not self._members.is_responsive(node, self._rpc.suspects)
+
+    def add_suspect(self, node: int) -> None:
+        if member := self._members.get_member(node):
+            self._rpc.suspects.add(member.address)
+
+    def list_nodes(self) -> list[int]:
+        return [member.node for member in self._members.list_members()]
 
     def is_dead(self, node: int) -> bool:
         return not self._members.is_alive(node)
@@ -81,6 +89,13 @@ class PeerCaller:
         if self.is_suspect(node):
             return False
         return self._answer_times.get(self._members.get_address(node), 0.0) > start_time
+
+    async def raise_on_suspicion(self, nodes: Collection[int]) -> NoReturn:
+        """Run this beside calls to `nodes` that have an alternative."""
+        while True:
+            await asyncio.sleep(2 * TICK_SECONDS)
+            if silent_nodes := sorted(filter(self.is_suspect, nodes)):
+                raise NodeUnreachableError(f"nodes {silent_nodes} answer no probe")
 
     async def call_node(
         self, node: int, endpoint: Endpoint[Request, Response], request: Request

@@ -58,14 +58,38 @@ async def has_running_repair(catalog: Catalog) -> bool:
     return any(decode_record(e.value, _HeldIntent).priority == Priority.REPAIR for e in entries)
 
 
-class ExclusiveIntent:
+class IntentFence:
+    """Lets any node commit for the holder that has `token`."""
+
+    def __init__(self, catalog: Catalog, intent_id: str, token: str) -> None:
+        self.id, self.token = intent_id, token
+        self._key = get_intent_key(intent_id)
+        self._catalog = catalog
+
+    async def load_fence(self) -> Transaction:
+        """Return a comparison that holds until the next renewal, expiry or takeover."""
+        entry = await self._catalog.get(self._key)
+        if entry is None or decode_record(entry.value, _HeldIntent).token != self.token:
+            raise ConflictError(f"intent {self.id!r} expired, or was taken over")
+        return Transaction({self._key: entry.revision})
+
+    async def load_copy_fence(self, member_revision: int) -> Transaction:
+        """Also require the members' revision from before the copies were made.
+
+        A target that has restarted since may have lost them, and reported that it lacks nothing.
+        """
+        fence, change = await asyncio.gather(self.load_fence(), self._catalog.get(CHANGE_KEY))
+        if (change.revision if change else ABSENT) != member_revision:
+            raise build_members_changed_error()
+        return fence | Transaction({CHANGE_KEY: member_revision})
+
+
+class ExclusiveIntent(IntentFence):
     def __init__(
         self, catalog: Catalog, intent_id: str, array: str, priority: Priority, holder: str = ""
     ) -> None:
-        self.id = intent_id
-        self._key = get_intent_key(intent_id)
-        self._catalog = catalog
-        self._record = _HeldIntent(array, _TTL_SECONDS, holder, priority, generate_id())
+        super().__init__(catalog, intent_id, generate_id())
+        self._record = _HeldIntent(array, _TTL_SECONDS, holder, priority, self.token)
         self._value = encode_record(self._record)
 
     async def open(self) -> None:
@@ -82,23 +106,6 @@ class ExclusiveIntent:
             expected = {self._key: entry.revision if entry else ABSENT}
             if await self._catalog.transact(expected, {self._key: self._value}):
                 return
-
-    async def load_fence(self) -> Transaction:
-        """Return a comparison that holds until the next renewal, expiry or takeover."""
-        entry = await self._catalog.get(self._key)
-        if entry is None or entry.value != self._value:
-            raise ConflictError(f"intent {self.id!r} expired, or was taken over")
-        return Transaction({self._key: entry.revision})
-
-    async def load_copy_fence(self, member_revision: int) -> Transaction:
-        """Also require the members' revision from before the copies were made.
-
-        A target that has restarted since may have lost them, and reported that it lacks nothing.
-        """
-        fence, change = await asyncio.gather(self.load_fence(), self._catalog.get(CHANGE_KEY))
-        if (change.revision if change else ABSENT) != member_revision:
-            raise build_members_changed_error()
-        return fence | Transaction({CHANGE_KEY: member_revision})
 
     async def renew_during(
         self, work: Awaitable[Result], check: Callable[[], None] = lambda: None

@@ -154,20 +154,23 @@ def save_manifest(
     replicas: int,
     *,
     replaced_id: str | None = None,
+    planned_holders: tuple[int, ...] = (),
 ) -> Shard:
     """Store the manifest of a shard that `node` owns, here and on holders of its extents.
 
     `replaced_id` names a manifest that lists the same extents with other holders.
+    With `planned_holders`, each of them makes this call, and stores only its own copy.
     """
     if not extents:
         return Shard(node)
     manifest = build_manifest(extents)
     blocks = dict(enumerate(encode_manifest(manifest)))
-    if replaced_id is None:
-        manifest_id = generate_id()
-    else:
-        digest = hashlib.sha256(blocks[0].data).hexdigest()[:32]
+    digest = hashlib.sha256(blocks[0].data).hexdigest()[:32]
+    if replaced_id is not None:
         manifest_id = f"{get_original_id(replaced_id)}+{digest}"
+    else:
+        # A planned manifest has a new extent, so its digest is unique.
+        manifest_id = digest if planned_holders else generate_id()
     base = _cache.get(manifest.base_id or "") or Manifest()
     base_page_ids = {page.id for page in base.pages}
     changed_blocks = {
@@ -188,7 +191,9 @@ def save_manifest(
         write_blocks(None, blocks)
 
     holder_sets = manifest.list_holder_sets()
-    holders = _write_copies(context, write_copy, node, holder_sets, replicas)
+    if planned_holders:
+        write_copy(context.config.node, 0.0)
+    holders = planned_holders or _write_copies(context, write_copy, node, holder_sets, replicas)
     _cache.put(manifest_id, Manifest(_cache.intern_pages(manifest.pages), manifest_id))
     domain_digest = verify_holder_sets(holder_sets, map_domains(context.directory.list_members()))
     return replace(manifest.describe_shard(node, manifest_id, holders), domain_digest=domain_digest)

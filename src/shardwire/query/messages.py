@@ -8,6 +8,7 @@ from shardwire.arrays.messages import (
     MAX_STAGED_SHARD_COUNT,
     MUTATION_ACCESS,
     Identifier,
+    InlineRows,
     MutationRequest,
     Receipt,
     StagedShard,
@@ -144,14 +145,25 @@ class OpenRowsRequest(Struct, frozen=True):
     if_version: VersionName | None = None
 
 
+STALE_SCHEMA_TEXT = "no longer has the schema of the inline rows"
+
+
+class InlineUpload(Struct, frozen=True):
+    # The result of an earlier OpenRowsRequest. The request fails unless it would be the same now.
+    schema: bytes
+    rows: InlineRows
+
+
 class MutateRowsRequest(MutationRequest, frozen=True):
+    # Both are unused with `inline`.
     ticket: bytes
-    staged: StagedShard
+    staged: StagedShard | None
     # The ticket's schema, with the categories that the rows have added to its metadata.
     schema: bytes
     on: tuple[str, ...]
     where: str | None
     timeout: Timeout = 60.0
+    inline: InlineUpload | None = None
 
 
 class RunQueryRequest(Struct, frozen=True):

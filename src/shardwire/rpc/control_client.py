@@ -5,7 +5,7 @@ import os
 import random
 import ssl
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from http import HTTPStatus
@@ -45,6 +45,8 @@ _MAX_RETRY_DELAY_SECONDS = 0.5
 _RETRY_INTERVAL_SECONDS = 0.02
 # One node may be partitioned from the catalog. If this many are, the catalog has no quorum.
 _MAX_CATALOG_FAILURES = 3
+# A client may be unable to reach some nodes at all, and each attempt could cost a timeout.
+_PREFERENCE_RETRY_SECONDS = 60.0
 _DISCOVERY_INTERVAL_SECONDS = 30.0
 _DISCOVERY_RETRY_DELAY_SECONDS = 1.0
 _DISCOVERY_TIMEOUT_SECONDS = 0.5
@@ -71,6 +73,8 @@ class _Call:
     # Set if the process may give up this call.
     commands: ProcessCommands | None = None
     pool: ControlPool | None = None
+    preferred_address: NodeAddress | None = None
+    rebuild_body: Callable[[], bytes] | None = None
 
     def get_shedder(self) -> ProcessCommands | None:
         """A change that may have taken effect is never shed: its caller needs the outcome."""
@@ -119,6 +123,8 @@ class ControlClient:
         self._address = random.choice(self._addresses)
         # The node that this client left because of its refusal, which a partition can cause.
         self._refusing_address: NodeAddress | None = None
+        # When each preferred address last failed.
+        self._preference_failures: dict[NodeAddress, float] = {}
         self._credentials = credentials
         self._timeout = timeout
         self._next_retry_time = 0.0
@@ -148,12 +154,15 @@ class ControlClient:
         is_mutation: bool = False,
         start_time: float | None = None,
         max_inactivity_timeout: float = math.inf,
+        preferred_address: NodeAddress | None = None,
+        rebuild_request: Callable[[], Request] | None = None,
     ) -> Response:
         """Call `endpoint` on any node, retrying for at most `timeout` seconds.
 
         With is_mutation=True, raises OutcomeUnknownError if an attempt may have taken effect
         and no later attempt got an answer. `start_time` is that of the command, if this call is not
-        its first.
+        its first. Only the first attempt goes to `preferred_address`. The later ones send the
+        result of `rebuild_request`.
         """
         body = protocol.encode_json(request)
         check_limit("request size in bytes", len(body), MAX_REQUEST_BYTES)
@@ -163,6 +172,12 @@ class ControlClient:
         )
         call.max_inactivity_timeout = max_inactivity_timeout
         call.start_time = start_time or call.start_time
+        if preferred_address is not None and preferred_address not in self._suspects:
+            failure_time = self._preference_failures.get(preferred_address, -math.inf)
+            if time.monotonic() > failure_time + _PREFERENCE_RETRY_SECONDS:
+                call.preferred_address = preferred_address
+        if rebuild_request is not None:
+            call.rebuild_body = lambda: protocol.encode_json(rebuild_request())
         if endpoint.name in self._sheddable_names or start_time is not None:
             call.commands = commands_by_cluster[self._address.cluster]
             call.commands.add_command(call)
@@ -204,8 +219,12 @@ class ControlClient:
         refusal: ShardwireError | None = None
         unconfirmed_error: ShardwireError | None = None
         while True:
-            address = self._address
+            address = call.preferred_address or self._address
             try:
+                if call.preferred_address is not None:
+                    return self._attempt_preferred(address, call)
+                if failed and call.rebuild_body is not None:
+                    call.body = call.rebuild_body()
                 return self._attempt_call(address, call)
             except VersionMismatchError as error:
                 # One node may have missed an upgrade.
@@ -260,6 +279,16 @@ class ControlClient:
                 ):
                     return content
                 raise
+
+    def _attempt_preferred(self, address: NodeAddress, call: _Call) -> bytes:
+        call.preferred_address = None
+        try:
+            return self._attempt_call(address, call)
+        except (CatalogUnavailableError, NodeUnreachableError, OutcomeUnknownError):
+            self._preference_failures[address] = time.monotonic()
+            # The next node would otherwise forward the request to this one.
+            self._suspects.add(address)
+            raise
 
     def _record_refusal(self, address: NodeAddress, call: _Call) -> None:
         if not call.was_refused:
