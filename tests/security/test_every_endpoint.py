@@ -26,10 +26,9 @@ TABLE = pa.table({"value": np.random.default_rng(1).random(50_000)})
 # Only the cluster's own nodes may call these.
 NODE_ONLY = [
     "arrays.check_store",
+    "arrays.extend_shard",
     "arrays.merge_shards",
     "discard_links",
-    "arrays.resume_commits",
-    "arrays.pause_commits",
     "backups.begin",
     "backups.check_group",
     "backups.check_objects",
@@ -46,6 +45,7 @@ NODE_ONLY = [
     "backups.save_shard",
     "backups.write_record",
     "cluster.collect_usage",
+    "cluster.relay_calls",
     "cluster.get_recovery_evidence",
     "cluster.get_worker_usage",
     "cluster.get_catalog_report",
@@ -89,6 +89,7 @@ NODE_ONLY = [
     "maintenance.measure_shard",
     "maintenance.rebase",
     "maintenance.relocate",
+    "maintenance.replace_shards",
     "maintenance.wait_for_store",
     "manifests.read",
     "manifests.read_holdings",

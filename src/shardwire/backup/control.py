@@ -64,7 +64,7 @@ def register_control(context: ControlContext) -> None:
 
     async def list_backups(request: messages.ListRequest, caller: Caller) -> _Response:
         async def list_readable_backups() -> list[Backup]:
-            inventory = await load_inventory(context, None)
+            inventory = await load_inventory(context, None, skips_silent_nodes=True)
             locations = [
                 location
                 for location in inventory.locations

@@ -41,7 +41,8 @@ def check_group(context: WorkerContext, request: CheckGroupRequest, lease: Lease
     holders = {request.keys.id: request.keys.holders} if request.keys else {}
     if (shard := request.shard) is not None:
         try:
-            holders = load_saved_holders(context, request.array, shard)
+            silent_nodes = set(shard.manifest_holders) - {each.node for each in request.members}
+            holders = load_saved_holders(context, request.array, shard, silent_nodes)
         except CorruptDataError as error:
             holders = {shard.manifest_id or "": shard.manifest_holders}
             request = replace(request, draining_node=None)
@@ -62,6 +63,7 @@ class _GroupCheck:
         holders: dict[str, tuple[int, ...]],
     ) -> None:
         self._request = request
+        self._node = context.config.node
         self._holders = holders
         self._members = {member.node: member for member in request.members}
         self._remaining_nodes = [m.node for m in request.members if not m.is_draining]
@@ -106,7 +108,13 @@ class _GroupCheck:
     def _find_copies(self) -> None:
         found, holders = self._found, self._holders
         found.exclude_nodes({n for nodes in holders.values() for n in nodes} - self._members.keys())
-        found.run_on_holders(holders)
+        if self._request.prefers_local_copy:
+            found.run_round((self._node, key) for key in holders)
+            holders = {
+                key: nodes for key, nodes in holders.items() if not found.confirmed_nodes[key]
+            }
+        if holders:
+            found.run_on_holders(holders)
         # Copies may have been added on other nodes, or the directories may have moved.
         pending = sorted(holders)
         for node in self._members:

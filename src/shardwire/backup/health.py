@@ -65,10 +65,19 @@ async def check_files(
     *,
     adds_copies: bool = False,
     draining_node: int | None = None,
+    prefers_local_copy: bool = False,
 ) -> Health:
     """Look for `copy_count` copies of each object file on `nodes`."""
     members = tuple(member for member in context.membership.list_members() if member.node in nodes)
-    options = check, members, copy_count, generate_id(), adds_copies, draining_node
+    options = (
+        check,
+        members,
+        copy_count,
+        generate_id(),
+        adds_copies,
+        draining_node,
+        prefers_local_copy,
+    )
 
     async def check_group(shard: Shard | None) -> GroupReport:
         keys = None if shard else record.keys
@@ -106,7 +115,13 @@ async def check_backup(
     members = [m for m in context.membership.list_members() if m.node not in redundant_nodes]
     required = count_required_copies(members, record.version.replicas) if counts_copies else 1
     health = await check_files(
-        context, location.backup_id, record, inventory.nodes, check, required
+        context,
+        location.backup_id,
+        record,
+        inventory.nodes,
+        check,
+        required,
+        prefers_local_copy=not counts_copies,
     )
     if (copy_count := count_copies(members, location.nodes)) < required and not health.missing_copy:
         health = health._replace(

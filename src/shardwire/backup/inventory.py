@@ -18,6 +18,7 @@ from shardwire.backup.ownership import (
 )
 from shardwire.backup.tombstones import load_tombstones
 from shardwire.catalog import Transaction
+from shardwire.cluster.fan_out import collect_answers
 from shardwire.cluster.tasks import run_all
 from shardwire.context import ControlContext
 from shardwire.errors import (
@@ -28,7 +29,7 @@ from shardwire.errors import (
     NodeUnreachableError,
     ShardwireError,
 )
-from shardwire.maintenance.jobs import Request, Result, run_job
+from shardwire.maintenance.jobs import Request, Result, get_fan_out, get_peer_caller, run_job
 from shardwire.maintenance.messages import JobResponse
 from shardwire.model import generate_id
 from shardwire.rpc.endpoint import Endpoint
@@ -78,13 +79,14 @@ async def collect_results(
     endpoint: Endpoint[Request, JobResponse[Result]],
     request: Request,
     nodes: Iterable[int] | None = None,
+    skips_silent_nodes: bool = False,
 ) -> tuple[dict[int, Result], dict[int, ShardwireError]]:
     """Return the result or the error of each node. The default is all members."""
     results, errors = {}, dict[int, ShardwireError]()
 
     async def run_on_node(node: int) -> None:
         try:
-            results[node] = await run_job(context, [node], endpoint, request)
+            results[node] = await run_job(context, [node], endpoint, request, get_fan_out(context))
         except (DataUnavailableError, InvalidRequestError) as error:
             errors[node] = error
 
@@ -95,7 +97,12 @@ async def collect_results(
         for member in members:
             if not member.is_alive:
                 errors[member.node] = NodeUnreachableError("it is unreachable")
-    await run_all(map(run_on_node, nodes))
+    calls = {node: run_on_node(node) for node in nodes}
+    if skips_silent_nodes:
+        for node in calls.keys() - await collect_answers(get_peer_caller(context), calls):
+            errors[node] = NodeUnreachableError("it answers no probe")
+    else:
+        await run_all(calls.values())
     return results, errors
 
 
@@ -115,9 +122,11 @@ async def run_on_nodes(
     return results
 
 
-async def load_inventory(context: ControlContext, array: str | None) -> Inventory:
+async def load_inventory(
+    context: ControlContext, array: str | None, skips_silent_nodes: bool = False
+) -> Inventory:
     """Like collect_inventory, but raise for a misconfigured node, or if no node answers."""
-    inventory = await collect_inventory(context, array)
+    inventory = await collect_inventory(context, array, skips_silent_nodes)
     for error in inventory.node_errors.values():
         if isinstance(error, InvalidRequestError):
             raise error
@@ -126,9 +135,13 @@ async def load_inventory(context: ControlContext, array: str | None) -> Inventor
     return inventory
 
 
-async def collect_inventory(context: ControlContext, array: str | None) -> Inventory:
+async def collect_inventory(
+    context: ControlContext, array: str | None, skips_silent_nodes: bool = False
+) -> Inventory:
     request = messages.DirectoryRequest(array, generate_id())
-    listings, errors = await collect_results(context, messages.LIST_DIRECTORY, request)
+    listings, errors = await collect_results(
+        context, messages.LIST_DIRECTORY, request, None, skips_silent_nodes
+    )
     entries = {node: {each.backup_id: each for each in listings[node]} for node in listings}
     record_nodes = defaultdict[tuple[str, Backup], set[int]](set)
     for node, listing in listings.items():

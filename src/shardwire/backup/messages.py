@@ -163,6 +163,8 @@ class CheckGroupRequest(BackupRequest, frozen=True):
     adds_copies: bool
     # If set, only the files of this node are checked.
     draining_node: int | None
+    # If set, other nodes are asked only for the files that the callee lacks.
+    prefers_local_copy: bool = False
 
 
 class GroupReport(Struct, frozen=True):

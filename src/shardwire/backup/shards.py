@@ -1,7 +1,7 @@
 """Directs the nodes that save or load the objects of one shard."""
 
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import partial
 
 import numpy as np
@@ -57,10 +57,10 @@ def _list_holders(shard: Shard, manifest: Manifest) -> dict[str, tuple[int, ...]
 
 
 def load_saved_holders(
-    context: WorkerContext, array: str, shard: Shard
+    context: WorkerContext, array: str, shard: Shard, silent_nodes: Collection[int] = ()
 ) -> dict[str, tuple[int, ...]]:
     """Return the holders that each object of a saved shard had during its backup."""
-    return _list_holders(shard, _fetch_saved_manifest(context, array, shard))
+    return _list_holders(shard, _fetch_saved_manifest(context, array, shard, silent_nodes))
 
 
 def measure_shard(
@@ -193,11 +193,18 @@ def _list_section(
     return list(manifest)[start:stop]
 
 
-def _fetch_saved_manifest(context: WorkerContext, array: str, shard: Shard) -> Manifest:
+def _fetch_saved_manifest(
+    context: WorkerContext, array: str, shard: Shard, silent_nodes: Collection[int] = ()
+) -> Manifest:
     manifest_id = shard.manifest_id or ""
     members = sorted(
         context.directory.list_members(),
-        key=lambda member: (not member.is_alive, member.node not in shard.manifest_holders),
+        key=lambda member: (
+            # This node may share a directory with the holders.
+            member.node != context.config.node,
+            not member.is_alive or member.node in silent_nodes,
+            member.node not in shard.manifest_holders,
+        ),
     )
     # A drain may have moved the file to any node.
     blocks = fetch_first_copy(context, [member.node for member in members], array, manifest_id)

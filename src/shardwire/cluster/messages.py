@@ -57,8 +57,6 @@ class NodeProbeRequest(Struct, frozen=True):
 class UsageRequest(Struct, frozen=True):
     # A node refreshes its view of the members if that is older.
     view_revision: int
-    # The nodes whose workers the callee asks.
-    addresses: list[NodeAddress]
 
 
 class WorkerReport(Struct, frozen=True):
@@ -66,14 +64,12 @@ class WorkerReport(Struct, frozen=True):
     view_revision: int
     traffic: Traffic
     has_deleted_files: bool = False
+    # Whether the node has a large and intact store, which it is still comparing with the catalog.
+    is_checking_store: bool = False
 
 
 class RefreshRequest(Struct, frozen=True):
     checks_store: bool
-
-
-class UsageReport(Struct, frozen=True):
-    nodes: dict[int, NodeUsage]
 
 
 class NodeRequest(Struct, frozen=True):
@@ -126,7 +122,8 @@ PING = Endpoint("cluster.ping", Empty, Release, Access.NODE)
 GET_RELEASE = Endpoint("cluster.get_release", Empty, Release, Access.NODE)
 PING_WORKER = Endpoint("cluster.ping_worker", Empty, Empty, Access.NODE)
 PROBE_NODE = Endpoint("cluster.probe_node", NodeProbeRequest, Empty, Access.NODE)
-COLLECT_USAGE = Endpoint("cluster.collect_usage", UsageRequest, UsageReport, Access.NODE)
+# Like GET_WORKER_USAGE, but the node first brings its view and its check of the store up to date.
+COLLECT_USAGE = Endpoint("cluster.collect_usage", UsageRequest, WorkerReport, Access.NODE)
 GET_WORKER_USAGE = Endpoint("cluster.get_worker_usage", Empty, WorkerReport, Access.NODE)
 REFRESH_NODE = Endpoint("cluster.refresh_node", RefreshRequest, Empty, Access.NODE)
 SAVE_CHECKPOINT = Endpoint("cluster.save_checkpoint", Empty, SavedCheckpoint, Access.NODE)

@@ -7,6 +7,7 @@ from functools import cache, partial
 from typing import TypeVar
 
 from shardwire.cluster.calls import PeerCaller
+from shardwire.cluster.fan_out import FanOut
 from shardwire.cluster.jobs import JobTable
 from shardwire.context import ControlContext, WorkerContext
 from shardwire.errors import ConflictError, NodeUnreachableError
@@ -79,7 +80,12 @@ def run_nested_job(
 
 @cache
 def get_peer_caller(context: ControlContext) -> PeerCaller:
-    return PeerCaller(context.rpc, context.membership)
+    return PeerCaller(context.rpc, context.membership, context.config.node)
+
+
+@cache
+def get_fan_out(context: ControlContext) -> FanOut:
+    return FanOut(get_peer_caller(context))
 
 
 async def run_job(
@@ -87,13 +93,14 @@ async def run_job(
     nodes: Iterable[int],
     endpoint: Endpoint[Request, JobResponse[Result]],
     request: Request,
+    caller: FanOut | None = None,
 ) -> Result:
-    """Run a job on the first of `nodes` that stays reachable. Live nodes go first."""
-    membership, last_error = context.membership, NodeUnreachableError("no node is available")
-    for node in sorted(nodes, key=lambda node: not membership.is_alive(node)):
+    """Run a job on the first of `nodes` that stays reachable. Suspects go last."""
+    peers, last_error = get_peer_caller(context), NodeUnreachableError("no node is available")
+    for node in sorted(nodes, key=lambda node: (peers.is_dead(node), peers.is_suspect(node))):
         try:
             while True:
-                response = await get_peer_caller(context).call_node(node, endpoint, request)
+                response = await (caller or peers).call_node(node, endpoint, request)
                 if response.result is not None:
                     return response.result
         except NodeUnreachableError as error:

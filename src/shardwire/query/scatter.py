@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager, suppress
 from itertools import accumulate
 
 from shardwire.cluster.calls import PeerCaller, call_any_holder
+from shardwire.cluster.fan_out import FanOut
 from shardwire.errors import (
     DataUnavailableError,
     OverloadedError,
@@ -30,6 +31,7 @@ class Scatter:
     def __init__(self, peers: PeerCaller, version: Version, row_filter: Filter | None) -> None:
         self.scan_id = generate_id()
         self.peers = peers
+        self._fan_out = FanOut(peers)
         self._unfinished_call_counts = Counter[int]()
         shards = version.shards
         start_rows = accumulate((shard.row_count for shard in shards), initial=0)
@@ -62,7 +64,7 @@ class Scatter:
     ) -> Response:
         """Unless `finish_call` follows, the node is told to drop its work and its results."""
         self._unfinished_call_counts[node] += 1
-        return await self.peers.call_node(node, endpoint, request)
+        return await self._fan_out.call_node(node, endpoint, request)
 
     def finish_call(self, node: int) -> None:
         self._unfinished_call_counts[node] -= 1
@@ -102,4 +104,4 @@ class Scatter:
     async def _cancel_scan(self, node: int) -> None:
         # Best effort: the node also stops when the call's connection closes.
         with suppress(ShardwireError):
-            await self.peers.call_node(node, CANCEL_SCAN, CancelScanRequest(self.scan_id))
+            await self._fan_out.call_node(node, CANCEL_SCAN, CancelScanRequest(self.scan_id))

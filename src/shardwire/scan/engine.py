@@ -54,7 +54,9 @@ class ScanEngine:
     def __init__(self, context: WorkerContext) -> None:
         self.context = context
         self.peers = PeerCaller(
-            AsyncClient(context.credentials, context.rpc.suspects), context.directory
+            AsyncClient(context.credentials, context.rpc.suspects),
+            context.directory,
+            context.config.node,
         )
         # The number of shards that this node leads for each scan, in order of arrival.
         self.led_shard_counts = Counter["Scan"]()
