@@ -148,7 +148,9 @@ def test_colocation_follows_moved_partitions(change):
     with shardwire.LocalPlatform({"mother": 1, "lab": 3}, catalog="etcd") as platform:
         mother, lab = platform.connect("mother"), platform.connect("lab")
         mother.write("readings", build_readings(1_500_000))
-        lab.pull("mother", "readings", partition_by=["id"]).wait(60, replicated=True)
+        # Rebalancing moves a partition's first copy only if it has no other.
+        options = {"partition_by": ["id"], "replicas": 1 if change == "add" else 2}
+        lab.pull("mother", "readings", **options).wait(60, replicated=True)
         original_nodes = list_first_nodes(lab, "readings")
         if change == "add":
             platform.add_node("lab")

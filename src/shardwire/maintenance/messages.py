@@ -155,6 +155,8 @@ class RelocateRequest(_Attempt, frozen=True):
     moves: tuple[Move, ...] = ()
     # The extents that background work repairs, each with the preferred nodes for its new copies.
     targets: tuple[tuple[str, tuple[int, ...]], ...] = ()
+    # The next owner of a partition, which comes first among the holders of each extent.
+    successor: int | None = None
 
 
 class RebaseRequest(_Attempt, frozen=True):

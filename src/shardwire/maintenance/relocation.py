@@ -157,6 +157,7 @@ class _Relocation:
         replacements = {}
         for index, extent in self._extents.items():
             holders = _order_holders(extent.holders, self._holders[index], request.replicas)
+            holders = tuple(sorted(holders, key=lambda node: node != request.successor))
             if set(holders) != set(extent.holders):
                 replacements[index] = [replace(extent, holders=holders)]
         manifest_copy_count = len(set(shard.manifest_holders) - request.excluded_nodes)
@@ -170,7 +171,9 @@ class _Relocation:
             or needs_manifest_copy(shard, request.replicas)
         ):
             return replace(shard, domain_digest=domain_digest)
-        owner = self._context.directory.get_member(shard.node)
+        owner = self._context.directory.get_member(
+            shard.node if request.successor is None else request.successor
+        )
         replicas = request.replicas
         if request.is_background and not request.moves:
             domain_count = count_writable_domains(self._context.directory.list_members())
@@ -178,7 +181,7 @@ class _Relocation:
         relocated = save_manifest(
             self._context,
             request.intent_id,
-            self._context.config.node if owner is None or owner.is_draining else shard.node,
+            self._context.config.node if owner is None or owner.is_draining else owner.node,
             self._manifest.replace_extents(replacements),
             replicas,
             replaced_id=None if request.moves else shard.manifest_id,

@@ -12,6 +12,7 @@ from contextlib import asynccontextmanager, suppress
 
 from shardwire.arrays.layout import MIN_EXTENT_BYTES
 from shardwire.arrays.records import get_namespace
+from shardwire.checksum import compute_checksum
 from shardwire.cluster.domains import (
     Domains,
     count_writable_domains,
@@ -44,6 +45,8 @@ from shardwire.store.budget import compute_headroom
 
 # The nodes within this utilization of the mean share the work, so that many links carry it.
 MAX_EXCESS_UTILIZATION = 0.03
+# The most to which a whole partition may fill a node.
+_MAX_UTILIZATION = 0.85
 # Covers a worker's restart. A plan without that node gives its share to the other nodes.
 MAX_USAGE_WAIT_SECONDS = 10.0
 
@@ -68,12 +71,28 @@ class TargetChooser:
     def has_members(self, members: Sequence[Member]) -> bool:
         return members == list(self._members.values())
 
+    def choose_successor(self, request: DeficitRequest, partition: int | None) -> int | None:
+        """Return the node for all rows of a partition that has lost its owner, if they fit.
+
+        It depends on the partition's index and not on its array, which keeps arrays colocated.
+        """
+        shard = request.shard
+        if partition is None or shard.node not in request.excluded_nodes:
+            return None
+        nodes = (
+            member.node
+            for member in self._candidates
+            if self.loads.get_utilization(member.node, shard.stored_bytes) < _MAX_UTILIZATION
+        )
+        return min(nodes, key=lambda n: compute_checksum(b"%d %d" % (partition, n)), default=None)
+
     def assign_targets(
         self,
         request: DeficitRequest,
         deficits: Sequence[Copy],
         shared_bytes: Mapping[str, Mapping[str, int]],
         targets: Targets,
+        successor: int | None = None,
     ) -> Counter[int]:
         """Add `deficits` to `targets`, and return the bytes that this adds to each node.
 
@@ -94,6 +113,7 @@ class TargetChooser:
                 if node in self.loads
                 and self.loads.get_utilization(node, copy.stored_bytes - byte_count) < 1
             ]
+            preferred += [] if successor is None else [members[successor]]
             nodes = place_copies(preferred, request.replicas, holders)
             holders += [members[node] for node in nodes]
             others = place_copies(
@@ -163,19 +183,30 @@ class RepairPlanner:
         )
         deficits: dict[Shard, list[Copy]] = dict(zip(requests, found, strict=True))
         shared_bytes = await self._measure_sharing(found)
-        targets, shard_targets = self._targets, {}
+        targets, shard_targets, successors = self._targets, {}, {}
+        partitions = {
+            shard: index
+            for version in versions
+            if version.ordering.partition_by
+            for index, indices in enumerate(version.list_published_shards())
+            for shard in version.shards[indices]
+        }
         try:
             async with self._lock:
                 if any(found):
                     await self._wait_for_usage()
                 pending_bytes = self._pending_bytes[namespace] = Counter()
                 for shard, request in requests.items():
+                    successors[shard] = self._chooser.choose_successor(
+                        request, partitions.get(shard)
+                    )
                     pending_bytes += await asyncio.to_thread(
                         self._chooser.assign_targets,
                         request,
                         deficits[shard],
                         shared_bytes,
                         targets,
+                        successors[shard],
                     )
                     # Another version can list the same extents with other holders.
                     shard_targets[shard] = tuple(
@@ -189,6 +220,7 @@ class RepairPlanner:
                     request.excluded_nodes,
                     is_background=True,
                     targets=shard_targets[shard],
+                    successor=successors[shard],
                 )
                 for shard, request in requests.items()
                 # With too few domains, a relocation that adds no copy would repeat in every round.

@@ -53,8 +53,12 @@ def plan_moves(
     groups: Mapping[Shard, Sequence[HolderGroup]],
     movable_shards: Iterable[Shard],
     nodes: Mapping[int, NodeCapacity],
+    partitions: Collection[Shard] = (),
 ) -> dict[Shard, list[Move]]:
-    """Return one round. Each move lowers the sum of the squared deviations, so rounds end."""
+    """Return one round. Each move lowers the sum of the squared deviations, so rounds end.
+
+    The first copy of each of `partitions` stays on its node. An only copy moves as a whole.
+    """
     shares, excess = measure_deviations((g for each in groups.values() for g in each), nodes)
     limits = {node: STOP_TOLERANCE * share for node, share in shares.items()}
     if all(abs(excess[node]) <= limits[node] for node in nodes):
@@ -67,8 +71,10 @@ def plan_moves(
         if all(node in nodes for node in group.holders)
     ]
     unit_counts = [
-        min(group.extent_count, math.ceil(group.stored_bytes / unit_bytes))
-        for _, group in candidates
+        1
+        if shard in partitions and len(group.holders) == 1
+        else min(group.extent_count, math.ceil(group.stored_bytes / unit_bytes))
+        for shard, group in candidates
     ]
     order = [index for index, count in enumerate(unit_counts) for _ in range(count)]
     # Every array and shard contributes in proportion to its size.
@@ -78,9 +84,10 @@ def plan_moves(
     for index in order:
         if not allowances:
             break
-        group = candidates[index][1]
+        shard, group = candidates[index]
         size = group.stored_bytes // unit_counts[index]
-        source = max(group.holders, key=excess.__getitem__)
+        sources = group.holders[shard in partitions :] or group.holders
+        source = max(sources, key=excess.__getitem__)
         domains = {nodes[node].failure_domain for node in group.holders if node != source}
         targets = [
             node

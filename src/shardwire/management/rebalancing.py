@@ -9,6 +9,7 @@ import time
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -205,12 +206,13 @@ class Rebalancer:
             for shard in version.shards
             if self._groups.get(shard) and not needs_repair(shard, version.replicas, usable_nodes)
         ]
-        moves = await asyncio.to_thread(balance.plan_moves, self._groups, movable, nodes)
+        partitions = {s for each in versions if each.ordering.partition_by for s in each.shards}
+        plan_moves = partial(balance.plan_moves, self._groups, partitions=partitions)
+        moves = await asyncio.to_thread(plan_moves, movable, nodes)
         if not moves:
             # Memory may become free, and the other shards movable.
             unlimited = {n: c._replace(allowance_bytes=c.budget_bytes) for n, c in nodes.items()}
-            groups = self._groups
-            return not await asyncio.to_thread(balance.plan_moves, groups, groups, unlimited)
+            return not await asyncio.to_thread(plan_moves, self._groups, unlimited)
         affected = defaultdict[str, list[Version]](list)
         for version in versions:
             if not moves.keys().isdisjoint(version.shards):
