@@ -45,6 +45,9 @@ The object owns a pin. An unpickled copy takes another in a thread, since a sche
 unpickling, and all copies in a process share it. The original outlives its last pickling by 5 s. Reads
 share the object's pin: a pin and its release took 9 ms, of 56 ms for a selective read.
 
+An idle Dask scheduler kept the pin of a finished computation for ever: it logs the last 1,000 messages to
+each worker, tasks included. The plugin clears those logs once it has forgotten such tasks.
+
 A pickle holds the user's token. A credential for one version would be safer, but the cluster has no such
 principal.
 

@@ -33,6 +33,7 @@ with require_extra("dask"):
 if TYPE_CHECKING:
     from shardwire.client.staged_write import ShardResult, WriteHandle
 
+_CLEARING_DELAY_SECONDS = 1.0
 _CASTABLE_KINDS = (
     lambda data_type: pa.types.is_integer(data_type) or pa.types.is_floating(data_type),
     lambda data_type: pa.types.is_timestamp(data_type) and data_type.tz is None,
@@ -60,8 +61,8 @@ def read_array(
 ) -> dd.DataFrame:
     """Return a frame of one version, with one partition for each entry of `list_partitions`.
 
-    The version stays pinned while the frame, or a task of it, exists in any process. If a
-    distributed client exists at this call, tasks prefer the hosts that store their rows.
+    The version stays pinned while the frame, or a task of it, exists in any process. On a
+    distributed scheduler, tasks prefer the hosts that store their rows.
     """
     pinned = PinnedVersion.open(client, name, version)
     try:
@@ -70,9 +71,8 @@ def read_array(
     except BaseException:
         pinned.close()
         raise
-    is_distributed = _register_plugin()
     ranges = [
-        _RowRange(each.rows, _resolve_host(each.hosts[0]) if is_distributed and each.hosts else ())
+        _RowRange(each.rows, _resolve_host(each.hosts[0]) if each.hosts else ())
         for each in partitions
     ] or [_RowRange(range(0), ())]
     divisions = None
@@ -122,6 +122,13 @@ class _PartitionReader:
             frame.index = pd.RangeIndex.from_range(row_range.rows)
         return frame
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """A scheduler unpickles a graph before it runs its plugins."""
+        self.__dict__.update(state)
+        for scheduler in list(distributed.Scheduler._instances):
+            if _SchedulerPlugin.name not in scheduler.plugins:
+                scheduler.add_plugin(_SchedulerPlugin(scheduler))
+
     def __dask_tokenize__(self) -> str:
         return self._pinned.identity
 
@@ -135,36 +142,43 @@ def _resolve_host(host: str) -> tuple[str, ...]:
         return (host,)
 
 
-def _register_plugin() -> bool:
-    try:
-        scheduler_client = distributed.get_client()
-    except ValueError:
-        return False
-    if scheduler_client.asynchronous:
-        return False
-    scheduler_client.register_plugin(_LocalityPlugin())
-    return True
-
-
-class _LocalityPlugin(distributed.SchedulerPlugin):  # type: ignore[misc]
+class _SchedulerPlugin(distributed.SchedulerPlugin):  # type: ignore[misc]
     """Data frames ignore annotations, so the scheduler finds the row ranges in fused tasks."""
 
-    name = "shardwire-locality"
-    idempotent = True
+    name = "shardwire"
 
-    def list_worker_hosts(self, scheduler: Any) -> set[str]:
-        return {worker.host for worker in scheduler.workers.values()}
+    def __init__(self, scheduler: Any) -> None:
+        self._scheduler = scheduler
+        self._keys: set[Any] = set()
+        self._is_clearing_due = False
+
+    def list_worker_hosts(self) -> set[str]:
+        return {worker.host for worker in self._scheduler.workers.values()}
 
     def update_graph(self, scheduler: Any, *, tasks: list[Any], **arguments: Any) -> None:
-        worker_hosts = self.list_worker_hosts(scheduler)
+        worker_hosts = self.list_worker_hosts()
         for state in map(scheduler.tasks.__getitem__, tasks):
-            if state.dependencies or state.host_restrictions or state.worker_restrictions:
+            if (row_range := next(_find_row_ranges(state.run_spec), None)) is None:
                 continue
-            row_range = next(_find_row_ranges(state.run_spec), None)
-            hosts = worker_hosts.intersection(row_range.hosts if row_range else ())
+            self._keys.add(state.key)
+            hosts = worker_hosts.intersection(row_range.hosts)
+            is_free = not (state.host_restrictions or state.worker_restrictions)
             # A restriction exempts a task from queuing, so set only one that excludes a worker.
-            if hosts and hosts != worker_hosts:
+            if is_free and hosts and hosts != worker_hosts:
                 state.host_restrictions, state.loose_restrictions = hosts, True
+
+    def transition(self, key: Any, start: str, finish: str, *args: Any, **kwargs: Any) -> None:
+        if finish == "forgotten" and key in self._keys:
+            self._keys.remove(key)
+            if not self._is_clearing_due:
+                self._is_clearing_due = True
+                self._scheduler.loop.call_later(_CLEARING_DELAY_SECONDS, self._clear_message_logs)
+
+    def _clear_message_logs(self) -> None:
+        """The log of the last messages to each worker would keep their tasks, and so the pin."""
+        self._is_clearing_due = False
+        for stream in self._scheduler.stream_comms.values():
+            stream.recent_message_log.clear()
 
 
 def _find_row_ranges(value: object) -> Iterator[_RowRange]:

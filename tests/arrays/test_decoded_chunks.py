@@ -5,6 +5,7 @@ import subprocess
 import sys
 from contextlib import contextmanager
 
+import numpy as np
 import pyarrow as pa
 import pytest
 
@@ -12,6 +13,7 @@ import shardwire
 from shardwire.client import chunk_decoding, reading
 from shardwire.sample_data import generate_events
 from shardwire.scan import decoded_chunks
+from tests.defects.test_core_histories import corrupt_values
 from tests.engines.tables import generate_table
 
 
@@ -110,6 +112,20 @@ def test_changed_payload_is_fetched_again(lab, array_name, monkeypatch):
     with decode_on_nodes():
         assert lab.read(array_name).read_all() == table
     assert changed_sizes[0] > table.nbytes
+
+
+def test_corrupt_block_is_read_from_another_holder():
+    values = np.random.default_rng(0).integers(0, 2**64, 100_000, np.uint64)
+    # Blocks store offsets from their minimum, so this keeps the low 7 bytes unchanged.
+    values[::1000], values[1::1000] = 0, 2**63
+    table = pa.table({"x": values})
+    with shardwire.LocalPlatform({"lab": 2}) as platform:
+        client = platform.connect("lab")
+        client.write_shards("numbers", [table, table[:0]])
+        assert corrupt_values(platform.get_node("lab", 0), values[[502]]) == 1
+
+        with decode_on_nodes():
+            assert client.read("numbers").read_all() == table
 
 
 def test_only_a_read_after_a_large_one_imports_numba(platform, lab, array_name):

@@ -132,14 +132,16 @@ def test_scheduler_keeps_the_pin_while_it_can_recompute(lab, array_name, schedul
     assert is_pinned(lab, array_name)
     assert frame["event_id"].sum().compute() == sum(range(len(EVENTS)))
 
+    del frame
+    wait_until(lambda: not is_pinned(lab, array_name))
+
 
 def test_tasks_prefer_their_hosts(lab, array_name, cluster, scheduler_client, monkeypatch):
     write_thirds(lab, array_name, EVENTS)
     frame = read_array(lab, array_name)
     hosts = [each.hosts[0] for each in lab.list_partitions(array_name)]
     # The workers are on none of these hosts, so the tasks also show that they can run elsewhere.
-    plugin = cluster.scheduler.plugins["shardwire-locality"]
-    monkeypatch.setattr(plugin, "list_worker_hosts", lambda scheduler: set(hosts))
+    monkeypatch.setattr(shardwire.dask._SchedulerPlugin, "list_worker_hosts", lambda _: set(hosts))
 
     persisted = (frame["channel"] + 1).persist()
     distributed.wait(persisted)
