@@ -46,7 +46,8 @@ unpickling, and all copies in a process share it. The original outlives its last
 share the object's pin: a pin and its release took 9 ms, of 56 ms for a selective read.
 
 An idle Dask scheduler kept the pin of a finished computation for ever: it logs the last 1,000 messages to
-each worker, tasks included. The plugin clears those logs once it has forgotten such tasks.
+each worker, tasks included. After a failed task, the state of the forgotten read task stayed reachable too.
+The plugin clears both once the scheduler has forgotten such tasks.
 
 A pickle holds the user's token. A credential for one version would be safer, but the cluster has no such
 principal.

@@ -170,6 +170,8 @@ class _SchedulerPlugin(distributed.SchedulerPlugin):  # type: ignore[misc]
     def transition(self, key: Any, start: str, finish: str, *args: Any, **kwargs: Any) -> None:
         if finish == "forgotten" and key in self._keys:
             self._keys.remove(key)
+            # The scheduler's statistics can keep the state of a task whose dependent has failed.
+            self._scheduler.tasks[key].run_spec = None
             if not self._is_clearing_due:
                 self._is_clearing_due = True
                 self._scheduler.loop.call_later(_CLEARING_DELAY_SECONDS, self._clear_message_logs)

@@ -1,4 +1,5 @@
 import gc
+from contextlib import suppress
 from decimal import Decimal
 
 import dask.dataframe as dd
@@ -133,6 +134,16 @@ def test_scheduler_keeps_the_pin_while_it_can_recompute(lab, array_name, schedul
     assert frame["event_id"].sum().compute() == sum(range(len(EVENTS)))
 
     del frame
+    wait_until(lambda: not is_pinned(lab, array_name))
+
+
+def test_failed_computation_releases_the_pin(lab, array_name, scheduler_client):
+    write_thirds(lab, array_name, EVENTS)
+
+    with suppress(ZeroDivisionError):
+        read_array(lab, array_name).map_partitions(lambda partition: 1 / 0, meta={}).compute()
+        pytest.fail("the computation succeeded")
+
     wait_until(lambda: not is_pinned(lab, array_name))
 
 
