@@ -221,6 +221,18 @@ def test_huge_strings_among_short_ones_give_small_boundaries():
     assert sample_counts.max() <= 11
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_long_strings_with_common_prefixes(seed):
+    rng, values = np.random.default_rng(seed), [b""]
+    for _ in range(3000):
+        base = values[rng.integers(len(values))]
+        added = rng.choice(np.uint8([0, 1, 255]), rng.choice([0, 1, 2, 7, 40])).tobytes()
+        values.append(base[: len(base) - rng.integers(2)] + added)
+    keys = pa.array(values, mask=rng.random(len(values)) < 0.05)
+    order = RowOrder(sort_keys=(SortKey(0, bool(seed % 2)),))
+    check_reordering(build_batches(3, key=keys), order)
+
+
 def test_strings_that_differ_in_trailing_zero_bytes():
     values = [b"a" + b"\0" * count for count in (9, 0, 8, 1, 7, 0, 16)] + [b"", None, b"\xff"]
     for is_descending in (False, True):

@@ -9,15 +9,18 @@ import numpy as np
 from shardwire.encoding.bits import (
     allocate_words,
     borrow_unaligned,
+    get_bit_length,
     make_mask,
+    measure_common_prefix,
     shift_right,
-    signed,
     subtract_wrapping,
     unsigned,
 )
 from shardwire.encoding.jit import Bytes, Indices, Words, kernel, subroutine
 
 _SEARCH_BATCH_SIZE = 256
+# Of the count of up to seven bytes, which tells a string's end from a zero byte.
+_LENGTH_BITS = 3
 
 
 @subroutine
@@ -28,19 +31,62 @@ def _swap_bytes(word: int) -> int:
     return word << 32 | shift_right(word, 32)
 
 
+@subroutine
+def _read_word(source: Words, start: int, length: int) -> int:
+    """Return the first eight of length bytes as a big-endian word, padded with zeros."""
+    return _swap_bytes(source[unsigned(start)] & make_mask(8 * length))
+
+
 @kernel
 def read_string_words(text: Bytes, offsets: Words, start: int, words: Words) -> None:
-    """Write bytes start to start + 8 of each string as a big-endian word, padded with zeros."""
+    """Write the word at byte start of each string. text is padded."""
     source = borrow_unaligned(text)
     for row in range(len(words)):
-        length = min(max(offsets[row + 1] - offsets[row] - start, 0), 8)
-        address, word = min(offsets[row] + start, offsets[row + 1]), 0
-        if address + 8 <= len(text):
-            word = source[unsigned(address)] & make_mask(8 * length)
-        else:
-            for index in range(length):
-                word |= signed(text[address + index]) << 8 * index
-        words[row] = _swap_bytes(word)
+        address = min(offsets[row] + start, offsets[row + 1])
+        words[row] = _read_word(source, address, offsets[row + 1] - address)
+
+
+@kernel
+def pack_string_bytes(
+    text: Bytes,
+    offsets: Words,
+    depths: Words,
+    rows: Indices,
+    slots: Indices,
+    index_bits: int,
+    packed: Words,
+    is_distinct: Bytes,
+) -> int:
+    """Like pack_key_bits, with the first bytes in which the strings of each group differ.
+
+    Those of row r are equal before depths[r], which advances. A group of equal strings is removed,
+    and only its first slot stays distinct. Returns the number of rows that remain.
+    """
+    source, count, start = borrow_unaligned(text), 0, 0
+    byte_count = (64 - index_bits - get_bit_length(packed[-1]) - _LENGTH_BITS) >> 3
+    while start < len(rows):
+        group, first, stop = packed[start], rows[start], start + 1
+        depth = depths[first]
+        common = max_length = offsets[first + 1] - offsets[first] - depth
+        while stop < len(rows) and packed[stop] == group:
+            address = offsets[rows[stop]] + depth
+            length = offsets[rows[stop] + 1] - address
+            max_length, common, stop = max(max_length, length), min(common, length), stop + 1
+            common = measure_common_prefix(source, offsets[first] + depth, source, address, common)
+        for index in range(start, stop):
+            if common == max_length:
+                is_distinct[slots[index]] = index == start
+                continue
+            row = rows[index]
+            address = offsets[row] + depth + common
+            length = min(offsets[row + 1] - address, byte_count)
+            word = shift_right(_read_word(source, address, length), 64 - 8 * byte_count)
+            word = (group << 8 * byte_count | word) << _LENGTH_BITS | length
+            packed[count], depths[row] = word << index_bits | count, depth + common + length
+            rows[count], slots[count] = row, slots[index]
+            count += 1
+        start = stop
+    return count
 
 
 @kernel

@@ -8,22 +8,25 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from shardwire.encoding import sort_keys as kernels
-from shardwire.encoding.jit import Indices, Words
+from shardwire.encoding.bits import PADDING_BYTES
+from shardwire.encoding.jit import Bytes, Indices, Words
 from shardwire.expressions.data_types import view_physical_values
+from shardwire.limits import check_limit
 from shardwire.schema import has_string_blocks
 
 # A column's chunks. Those of strings are large_binary, or dictionaries of it without null entries.
 Column = Sequence[pa.Array]
 _Mask = NDArray[np.bool_]
 
-# Strings that differ in more words than this, or are longer, are replaced by their ranks.
-_MAX_STRING_WORDS, _MAX_STRING_BYTES = 5, 128
+# If a string is longer than this, all are replaced by their ranks.
+_MAX_STRING_BYTES = 24
 # So are dictionaries with this many rows for each entry.
 _MIN_ROWS_PER_RANKED_ENTRY = 8
+# A word then holds a group, a byte and an index.
+_MAX_RANKED_COUNT = 1 << 27
 
 
 class Keys(NamedTuple):
@@ -159,7 +162,7 @@ def _list_decimal_fields(chunks: Column, is_missing: _Mask | None) -> list[_Fiel
 def _list_string_fields(chunks: Column, is_missing: _Mask | None) -> list[_Field]:
     """The fields are computed for dictionary entries where there are any, and then repeated."""
     parts = [getattr(chunk, "dictionary", chunk) for chunk in chunks]
-    entries, codes = parts[0] if len(parts) == 1 else pa.concat_arrays(parts), None
+    (offsets, text), codes = _join_strings(parts), None
     if any(isinstance(chunk, pa.DictionaryArray) for chunk in chunks):
         starts = np.cumsum([0, *map(len, parts[:-1])])
         codes = _concatenate(
@@ -169,49 +172,51 @@ def _list_string_fields(chunks: Column, is_missing: _Mask | None) -> list[_Field
             ]
         )
         codes = _fill_missing(codes, is_missing)
-    is_ranked = codes is not None and len(codes) >= _MIN_ROWS_PER_RANKED_ENTRY * len(entries)
-    if not is_ranked and (fields := _list_byte_fields(entries, codes, is_missing)) is not None:
-        return fields
-    encoded = entries.fill_null(b"").dictionary_encode()
-    ranks = _rank_strings(encoded.dictionary)[_view_codes(encoded)]
-    return _list_range_fields(ranks if codes is None else ranks[codes], is_missing)
+
+    def select_rows(values: NDArray[Any]) -> NDArray[Any]:
+        return _fill_missing(values, is_missing) if codes is None else values[codes]
+
+    lengths, fields = np.diff(offsets), []
+    has_few_entries = codes is not None and len(codes) >= _MIN_ROWS_PER_RANKED_ENTRY * len(lengths)
+    if has_few_entries or (max_length := int(lengths.max())) > _MAX_STRING_BYTES:
+        return _list_range_fields(select_rows(_rank_strings(offsets, text)), None)
+    for start in range(0, max_length, 8):
+        kernels.read_string_words(text, offsets, start, words := np.empty(len(lengths), np.int64))
+        words = select_rows(words)
+        varying = int(np.bitwise_or.reduce(words) ^ np.bitwise_and.reduce(words)) % 2**64
+        while varying:
+            stop = varying.bit_length()
+            shift = (varying ^ (1 << stop) - 1).bit_length()
+            fields.append(_Field(words, 0, shift, stop - shift))
+            varying &= (1 << shift) - 1
+    return fields + _list_range_fields(select_rows(lengths), None)
 
 
 def _view_codes(array: pa.DictionaryArray) -> NDArray[Any]:
     return view_physical_values(array.indices)
 
 
-def _list_byte_fields(
-    entries: pa.Array, codes: Words | None = None, is_missing: _Mask | None = None
-) -> list[_Field] | None:
-    """Return the bits in which the strings' bytes differ and their lengths, unless too many do."""
-    _, offset_buffer, text_buffer = entries.buffers()
-    offsets = np.frombuffer(offset_buffer, np.int64, len(entries) + 1, 8 * entries.offset)
-    text = np.frombuffer(text_buffer or b"", np.uint8)
-
-    def select_rows(values: Words) -> Words:
-        return _fill_missing(values, is_missing) if codes is None else values[codes]
-
-    lengths, fields, word_count = select_rows(np.diff(offsets)), [], 0
-    if (max_length := int(lengths.max())) > _MAX_STRING_BYTES:
-        return None
-    for start in range(0, max_length, 8):
-        kernels.read_string_words(text, offsets, start, words := np.empty(len(entries), np.int64))
-        words = select_rows(words)
-        varying = int(np.bitwise_or.reduce(words) ^ np.bitwise_and.reduce(words)) % 2**64
-        if (word_count := word_count + (varying > 0)) > _MAX_STRING_WORDS:
-            return None
-        while varying:
-            stop = varying.bit_length()
-            shift = (varying ^ (1 << stop) - 1).bit_length()
-            fields.append(_Field(words, 0, shift, stop - shift))
-            varying &= (1 << shift) - 1
-    return fields + _list_range_fields(lengths, None)
+def _join_strings(parts: Sequence[pa.Array]) -> tuple[Words, Bytes]:
+    """Return the offsets and the padded text."""
+    joined = pa.concat_arrays([*parts, pa.array([bytes(PADDING_BYTES)], pa.large_binary())])
+    _, offsets, text = joined.buffers()
+    return np.frombuffer(offsets, np.int64, len(joined)), np.frombuffer(text, np.uint8)
 
 
-def _rank_strings(distinct: pa.Array) -> NDArray[Any]:
-    if (fields := _list_byte_fields(distinct)) is not None:
-        ranks = np.empty(len(distinct), np.int32)
-        ranks[sort_keys(_pack_fields(fields, len(distinct)))] = np.arange(len(distinct))
-        return ranks
-    return np.asarray(pc.rank(distinct))
+def _rank_strings(offsets: Words, text: Bytes) -> Indices:
+    """Return dense ranks. Like sort_keys, but each round skips what a group has in common."""
+    rows = np.arange(len(offsets) - 1, dtype=np.int32)
+    check_limit("count of the strings to sort at once", len(rows), _MAX_RANKED_COUNT)
+    slots, order, ties = rows.copy(), rows.copy(), np.empty_like(rows)
+    packed, depths = np.zeros((2, len(rows)), np.int64)
+    is_distinct = np.ones(len(rows), np.uint8)
+    while len(rows):
+        index_bits = (len(rows) - 1).bit_length()
+        arguments = (depths, rows, slots, index_bits, packed, is_distinct)
+        packed = packed[: kernels.pack_string_bytes(text, offsets, *arguments)]
+        packed.view(np.uint64).sort()
+        count = kernels.record_sorted_rows(packed, index_bits, rows, slots, order, ties)
+        rows, ties, packed = ties[:count], rows, packed[:count]
+    ranks = np.empty_like(order)
+    ranks[order] = is_distinct.cumsum(dtype=np.int32)
+    return ranks
