@@ -216,6 +216,8 @@ def _store_elements(values: Words, first: int, positions: Indices, fields: Any) 
 @cached_subroutine
 def _store_fields(values: Words, first: int, positions: Indices, width: int, fields: Words) -> None:
     """Store at least the low width bits of a column's values from index first."""
+    if width == 0:
+        return
     if width <= 16:
         _store_elements(values, first, positions, borrow_as(fields, np.uint16))
     elif width <= 32:
@@ -242,7 +244,9 @@ def _load_fields(
     fields: Words, first: int, indices: Indices, low: int, width: int, values: Words
 ) -> None:
     """Fill values from the fields at indices, or else from index first. None is below low."""
-    if width <= 16:
+    if width == 0:
+        fill_elements(values, low)
+    elif width <= 16:
         _load_elements(borrow_as(fields, np.uint16), first, indices, low, 0xFFFF, values)
     elif width <= 32:
         _load_elements(borrow_as(fields, np.uint32), first, indices, low, 0xFFFFFFFF, values)
@@ -438,7 +442,9 @@ def _prune_dictionary(
     fill_elements(is_used, 0)
     for code in range(len(lengths) if keeps_all else 0):
         is_used[code >> 6] |= 1 << (code & 63)
-    for index in range(len(codes)):
+    if len(lengths) == 1 and len(codes):
+        is_used[0], prefix_bytes = 1, len(codes) * lengths[0]
+    for index in range(len(codes) if len(lengths) > 1 else 0):
         code = codes[index]
         prefix_bytes += lengths[unsigned(code)]
         # A test is faster than a store, which the next load of the word would wait for.
@@ -468,12 +474,12 @@ def _permute_strings(
         block = get_block(table, extent, column)
         flags &= block[FLAGS] if dictionary_bytes <= MAX_KEPT_DICTIONARY_BYTES else 0
         has_suffixes |= get_stream(block, SUFFIX_TEXT)[COUNT] > 0
-    width, tile = get_range_width(0, len(entry_lengths)), workspace.tile
+    width, tile = get_range_width(0, len(entry_lengths) - 1), workspace.tile
     suffix_fields, done = workspace.fields[workspace.input_bounds[-1] :], 0
     for extent in range(len(table.entries)):
         block = get_block(table, extent, column)
         stream = get_stream(block, VALUES)
-        for start in range(0, stream[COUNT], TILE_SIZE):
+        for start in range(0, stream[COUNT] if width else 0, TILE_SIZE):
             codes = read_tiles(stream, start, tile[:TILE_SIZE])
             for index in range(len(codes) if len(table.entries) > 1 else 0):
                 codes[index] = united_codes[unsigned(codes[index])]

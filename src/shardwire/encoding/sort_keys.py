@@ -17,10 +17,21 @@ from shardwire.encoding.bits import (
     unsigned,
 )
 from shardwire.encoding.jit import Bytes, Indices, Words, kernel, subroutine
+from shardwire.encoding.layout import VALUES, get_stream
+from shardwire.encoding.streams import read_tiles
+from shardwire.encoding.tables import BlockTable, get_block
 
 _SEARCH_BATCH_SIZE = 256
 # Of the count of up to seven bytes, which tells a string's end from a zero byte.
 _LENGTH_BITS = 3
+
+
+@kernel
+def read_integers(table: BlockTable, column: int, values: Words) -> None:
+    """Write the values of a column of all extents, whose blocks have one limb and no nulls."""
+    for extent in range(len(table.entries)):
+        stream = get_stream(get_block(table, extent, column), VALUES)
+        values = values[len(read_tiles(stream, 0, values)) :]
 
 
 @subroutine

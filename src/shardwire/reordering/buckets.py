@@ -4,7 +4,9 @@ A boundary is a partition, sort keys and a rank, and is the lowest possible row 
 rank cuts runs of equal keys. A partition's first bucket needs no boundary.
 """
 
+from bisect import bisect_right
 from collections.abc import Mapping
+from itertools import accumulate, chain, pairwise
 
 import numpy as np
 import pyarrow as pa
@@ -91,16 +93,20 @@ def assign_buckets(
 
 
 def _hash_rows(columns: Mapping[int, Column], row_count: int, order: RowOrder) -> Indices:
-    partitions, start = np.zeros(row_count, np.int32), 0
-    for chunks in zip(*(columns[index] for index in order.partition_indices), strict=True):
-        # A slice keeps the hashes in the cache, but would hash a whole dictionary again.
-        has_dictionary = any(isinstance(chunk, pa.DictionaryArray) for chunk in chunks)
-        step = row_count if has_dictionary else _HASHED_ROW_COUNT
-        for first in range(0, len(chunks[0]), step or 1):
-            parts = [chunk.slice(first, step) for chunk in chunks]
-            hashes = hash_columns(parts, len(parts[0])).to_numpy().view(np.int64)
-            reduce_hashes(hashes, order.partition_count, partitions[start:])
-            start += len(hashes)
+    partitions = np.zeros(row_count, np.int32)
+    keys = [columns[index] for index in order.partition_indices]
+    offsets = [list(accumulate(map(len, chunks), initial=0)) for chunks in keys]
+    cuts = set(chain(*offsets))
+    # Slices keep the hashes in the cache, but would each hash a whole dictionary.
+    if keys and not any(isinstance(chunk, pa.DictionaryArray) for chunk in chain(*keys)):
+        cuts.update(range(0, row_count, _HASHED_ROW_COUNT))
+    for start, stop in pairwise(sorted(cuts)):
+        parts = []
+        for chunks, starts in zip(keys, offsets, strict=True):
+            index = bisect_right(starts, start) - 1
+            parts.append(chunks[index].slice(start - starts[index], stop - start))
+        hashes = hash_columns(parts, stop - start).to_numpy().view(np.int64)
+        reduce_hashes(hashes, order.partition_count, partitions[start:])
     return partitions
 
 

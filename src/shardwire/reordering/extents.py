@@ -12,10 +12,10 @@ import pyarrow as pa
 from shardwire.encoding import BlockTable, copy_verified_blocks, list_blocks
 from shardwire.encoding.arrow import decode_blocks, has_dictionary
 from shardwire.encoding.jit import Words
-from shardwire.encoding.layout import ROW_COUNT, TEXT_BYTES, VALUE_BITS
+from shardwire.encoding.layout import NULL_COUNT, ROW_COUNT, TEXT_BYTES, VALUE_BITS
 from shardwire.encoding.measure import MAX_MERGED_ROWS
 from shardwire.encoding.permutation import Allocator, Permutation, permute_rows, read_headers
-from shardwire.encoding.sort_keys import assign_bucket_positions, count_bucket_rows
+from shardwire.encoding.sort_keys import assign_bucket_positions, count_bucket_rows, read_integers
 from shardwire.reordering import keys
 from shardwire.reordering.buckets import Buckets, assign_buckets
 from shardwire.reordering.order import RowOrder, SortKey
@@ -23,7 +23,7 @@ from shardwire.schema import has_string_blocks
 
 MAX_EXTENT_LOGICAL_BYTES = 64 << 20
 _DICTIONARY_TYPE = pa.dictionary(pa.int32(), pa.large_binary())
-_WORKING_BYTES_PER_ROW, _WORKING_COPY_COUNT = 96, 4
+_WORKING_BYTES_PER_ROW, _STORED_COPY_COUNT, _KEY_COPY_COUNT = 80, 4, 3
 
 
 class Extents(NamedTuple):
@@ -70,9 +70,10 @@ def sort_rows(
     return _build_extents(table, order, np.array([sorted_by.row_count]), allocate)
 
 
-def estimate_working_bytes(row_count: int, stored_bytes: int) -> int:
-    """Return the private memory of split_rows or sort_rows, unless the keys are long strings."""
-    return _WORKING_BYTES_PER_ROW * row_count + _WORKING_COPY_COUNT * stored_bytes
+def estimate_working_bytes(row_count: int, stored_bytes: int, key_bytes: int) -> int:
+    """Return the private memory of split_rows or sort_rows. `key_bytes` is a logical size."""
+    copied_bytes = _STORED_COPY_COUNT * stored_bytes + _KEY_COPY_COUNT * key_bytes
+    return _WORKING_BYTES_PER_ROW * row_count + copied_bytes
 
 
 def _count_rows(table: BlockTable) -> int:
@@ -82,15 +83,22 @@ def _count_rows(table: BlockTable) -> int:
 def _decode_columns(
     table: BlockTable, schema: pa.Schema, indices: Iterable[int]
 ) -> dict[int, keys.Column]:
-    columns: dict[int, keys.Column] = {}
-    for index in indices:
-        data_type = schema.field(index).type
-        blocks = list_blocks(BlockTable(table.memory, table.entries[None, :, index]), 0)
-        types = [data_type] * len(blocks)
-        if has_string_blocks(data_type):
-            types = [_DICTIONARY_TYPE if has_dictionary(b) else pa.large_binary() for b in blocks]
-        columns[index] = decode_blocks(blocks, types)
-    return columns
+    return {index: _decode_column(table, index, schema.field(index).type) for index in indices}
+
+
+def _decode_column(table: BlockTable, index: int, data_type: pa.DataType) -> keys.Column:
+    column = BlockTable(table.memory, table.entries[None, :, index])
+    headers = read_headers(column)[0]
+    is_integer = pa.types.is_integer(data_type) or pa.types.is_timestamp(data_type)
+    if is_integer and not headers[:, NULL_COUNT].any():
+        # This spares the most common keys a narrowing, a concatenation and a widening.
+        read_integers(table, index, values := np.empty(headers[:, ROW_COUNT].sum(), np.int64))
+        return [pa.array(values).view(data_type if data_type.bit_width == 64 else pa.int64())]
+    blocks = list_blocks(column, 0)
+    types = [data_type] * len(blocks)
+    if has_string_blocks(data_type):
+        types = [_DICTIONARY_TYPE if has_dictionary(each) else pa.large_binary() for each in blocks]
+    return decode_blocks(blocks, types)
 
 
 def _build_extents(

@@ -72,6 +72,8 @@ class SliceSample(Struct, frozen=True):
     bucket_row_count: int
     row_bytes: float
     column_count: int
+    # The mean logical size of a row's keys.
+    key_bytes: float = 0.0
 
 
 class BucketSizesRequest(Struct, frozen=True):

@@ -84,13 +84,14 @@ class ShufflePlanner:
         )
         task_row_count = int(min(max(batch_row_count, max_row_counts.max()), total.row_count))
         task_bytes = int(task_row_count * row_bytes)
+        key_bytes = int(task_row_count * sample.key_bytes)
         self._plan = ShufflePlan(
             order=sample.order,
             buckets=sample.buckets,
             batch_row_count=batch_row_count,
             row_bytes=row_bytes,
             extent_bytes=self._extent_bytes,
-            task_bytes=task_bytes + estimate_working_bytes(task_row_count, task_bytes),
+            task_bytes=task_bytes + estimate_working_bytes(task_row_count, task_bytes, key_bytes),
         )
         parts = plan_parts(shard_runs, Reuse(), members, usable_nodes, spec, replicas)
         self._staged = map_stripes(parts, self._stage_stripe)

@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from shardwire.arrays.placement import is_writable
 from shardwire.context import ControlContext, WorkerContext
-from shardwire.encoding import decode_batches, validate_blocks
+from shardwire.encoding import decode_batches, get_logical_bytes, validate_blocks
 from shardwire.encoding.arrow import get_format
 from shardwire.encoding.layout import STRING
 from shardwire.errors import CorruptDataError, DataUnavailableError
@@ -146,7 +146,9 @@ def sample_slice(context: WorkerContext, request: SliceSampleRequest, lease: Lea
     for index in samples[0].computed_indices if samples else ():
         row_bytes += get_format(schema.field(index).type)[1] / 8
     sizes = (request.stride, request.bucket_row_count, row_bytes, len(schema))
-    return SliceSample(order, buckets, sample_counts, *sizes)
+    blocks = (np.frombuffer(block, np.uint8) for part in parts for block in part.blocks)
+    key_bytes = sum(map(get_logical_bytes, blocks)) / max(sum(sample_counts), 1)
+    return SliceSample(order, buckets, sample_counts, *sizes, key_bytes)
 
 
 def _cut_buckets(
