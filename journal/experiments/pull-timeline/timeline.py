@@ -76,6 +76,8 @@ def measure_pulls(platform, arguments, trace_path):
                 options = {"where": f"{where} AND {index} = {index}"}
             start_time = time.monotonic()
             status = lab.pull("mother", "source", name="result", **options).wait(60)
+            if index == -4:
+                first_seconds = time.monotonic() - start_time
             runs += [(time.monotonic() - start_time, start_time, status)] * (index >= 0)
             lab.get_transfer(status.id).wait(60, replicated=True)
             lab.drop("result")
@@ -91,6 +93,7 @@ def measure_pulls(platform, arguments, trace_path):
         print(
             f"{share}: {1e3 * seconds:.1f} ms ({1e3 * runs[0][0]:.1f} to {1e3 * runs[-1][0]:.1f})",
             *phases,
+            f"first={1e3 * first_seconds:.0f}",
         )
 
 

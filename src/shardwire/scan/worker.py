@@ -1,7 +1,7 @@
 """Data-port handlers that count shards and serve chunks."""
 
 import threading
-from collections.abc import Awaitable, MutableMapping
+from collections.abc import Awaitable, Hashable, MutableMapping
 
 from cachetools import LRUCache, TTLCache
 
@@ -61,7 +61,7 @@ class ScanService:
         budget_bytes = max(
             _MIN_COUNTER_BUDGET_BYTES, context.config.memory_bytes * _COUNTER_MEMORY_SHARE
         )
-        self._counters: MutableMapping[tuple[str, str | None, int], ShardCounter] = TTLCache(
+        self._counters: MutableMapping[Hashable, ShardCounter] = TTLCache(
             budget_bytes,
             ttl=60,
             getsizeof=lambda counter: _measure_counter(counter, budget_bytes),
@@ -140,15 +140,14 @@ class ScanService:
             return await counter.poll_count(request)
         finally:
             # The cache measures a counter only when it is inserted.
-            key = selection.ticket.id, request.shard.shard.manifest_id, request.lost_row_count
-            self._counters[key] = counter
+            self._counters[_get_key(selection, request.shard, request.lost_row_count)] = counter
 
     def _get_counter(
         self, selection: Selection, signed: messages.SignedShard, lost_row_count: int = 0
     ) -> ShardCounter | None:
-        if (manifest_id := signed.shard.manifest_id) is None:
+        if signed.shard.manifest_id is None:
             return None
-        key = selection.ticket.id, manifest_id, lost_row_count
+        key = _get_key(selection, signed, lost_row_count)
         counter = self._counters.get(key) or ShardCounter(self._engine, selection, signed)
         self._counters[key] = counter
         return counter
@@ -199,6 +198,12 @@ class ScanService:
             raise PermissionDeniedError("the source's operator cancelled this transfer")
         self._context.authorizer.recheck_read_grant(caller, selection.ticket.array)
         return selection
+
+
+def _get_key(selection: Selection, signed: messages.SignedShard, lost_row_count: int) -> Hashable:
+    """A count that began before the pin may be of another version, with other row indices."""
+    ticket = selection.ticket
+    return ticket.id, ticket.version_id, signed.shard.manifest_id, lost_row_count
 
 
 def _measure_counter(counter: ShardCounter, budget_bytes: float) -> float:

@@ -37,6 +37,22 @@ _MAX_INLINE_PIECE_COUNT = 32
 _RUNS_PER_PART = 128
 
 
+def build_count_requests(snapshot: Snapshot, destination_node_count: int) -> list[CountRequest]:
+    """Return the request that starts the count of each shard."""
+    owners = {each.shard.node for each in snapshot.shards if each.shard.row_count}
+    run_count = _RUNS_PER_PART * (destination_node_count - 1) // max(1, len(snapshot.shards))
+    return [
+        CountRequest(
+            snapshot.ticket,
+            shard,
+            max_piece_count=_MAX_INLINE_PIECE_COUNT,
+            max_run_count=min(max(run_count, MIN_RUN_COUNT), MAX_RUN_COUNT),
+            has_idle_holders=2 * len(owners) < len(snapshot.addresses),
+        )
+        for shard in snapshot.shards
+    ]
+
+
 class SliceCounter:
     """Counts a snapshot's selected rows. After an error, the next call resumes."""
 
@@ -54,9 +70,8 @@ class SliceCounter:
     async def count_shards(self, snapshot: Snapshot) -> list[tuple[Size, ...]]:
         """Return each shard's runs of selected rows, up to `snapshot.limit` rows in all."""
         indices, limit = range(len(snapshot.shards)), snapshot.limit
-        owners = {each.shard.node for each in snapshot.shards if each.shard.row_count}
-        is_narrow = 2 * len(owners) < len(snapshot.addresses)
-        tasks = [asyncio.create_task(self._count_shard(snapshot, i, is_narrow)) for i in indices]
+        requests = build_count_requests(snapshot, len(self._context.membership.list_members()))
+        tasks = [asyncio.create_task(self._count_shard(snapshot, i, requests[i])) for i in indices]
         shard_runs: list[tuple[Size, ...]] = [()] * len(tasks)
         try:
             row_count = 0
@@ -102,19 +117,10 @@ class SliceCounter:
         return sizes
 
     async def _count_shard(
-        self, snapshot: Snapshot, index: int, has_idle_holders: bool
+        self, snapshot: Snapshot, index: int, request: CountRequest
     ) -> tuple[Size, ...]:
         shard = snapshot.shards[index]
         if shard.shard.row_count and shard not in self._runs:
-            cut_count = len(self._context.membership.list_members()) - 1
-            run_count = _RUNS_PER_PART * cut_count // len(snapshot.shards)
-            request = CountRequest(
-                snapshot.ticket,
-                shard,
-                max_piece_count=_MAX_INLINE_PIECE_COUNT,
-                max_run_count=min(max(run_count, MIN_RUN_COUNT), MAX_RUN_COUNT),
-                has_idle_holders=has_idle_holders,
-            )
             response = await self._request_count(snapshot, index, request)
             self._runs[shard], self.pieces[shard] = response.runs, response.pieces
         return self._runs.get(shard, ())

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from contextlib import suppress
 from functools import cache, partial
 
 from msgspec import to_builtins
@@ -35,6 +36,7 @@ from shardwire.errors import (
     OverloadedError,
     PermissionDeniedError,
     PinReleasedError,
+    ShardwireError,
 )
 from shardwire.expressions import Filter, compile_filter
 from shardwire.expressions.projection import ResolvedColumns, resolve_projection
@@ -48,7 +50,15 @@ from shardwire.manifest.partition_pruning import list_excluded_partitions
 from shardwire.manifest.pruning import list_excluded_shards
 from shardwire.model import Shard, Version
 from shardwire.rpc.endpoint import Access, Caller, Empty
-from shardwire.scan.messages import REVOKE_TICKET, RevokeRequest, ScanTicket, SignedShard
+from shardwire.scan.fetch import get_count_timeout
+from shardwire.scan.messages import (
+    COUNT_SHARD,
+    REVOKE_TICKET,
+    CountRequest,
+    RevokeRequest,
+    ScanTicket,
+    SignedShard,
+)
 from shardwire.scan.tickets import sign_shards
 from shardwire.schema import cache_by_schema_size, deserialize_schema
 from shardwire.transfer import messages
@@ -62,6 +72,7 @@ from shardwire.transfer.messages import DestinationLimits, PinRequest, Snapshot
 from shardwire.transfer.redundancy import list_critical_domains
 from shardwire.transfer.shared_call import SharedCall
 from shardwire.transfer.shuffle.arguments import resolve_order
+from shardwire.transfer.slice_counter import build_count_requests
 
 _LIMITS_PREFIX = "destination-limits/"
 _MAX_PIN_KEY_LENGTH = 512
@@ -72,6 +83,8 @@ _MAX_INLINE_FILTER_LENGTH = 256
 # Below the shortest timeout of a destination's call.
 _MAX_COMPILATION_WAIT_SECONDS = 0.4
 _COMPILATION_TTL_SECONDS = 5.0
+# The early count of a smaller shard, or of more shards, would cost more time than it saves.
+_MIN_EARLY_ROW_COUNT, _MAX_EARLY_SHARD_COUNT = 1 << 20, 32
 
 
 @cache_by_schema_size(lambda schema, columns, where: schema, 64)
@@ -211,6 +224,39 @@ class SourceService:
             critical_domains=critical_domains,
             damaged_shards=damaged_shards,
         )
+
+    async def start_count(self, request: messages.StartCountRequest, caller: Caller) -> Empty:
+        """Count the current version while the pull is recorded and pinned, and keep the results.
+
+        The destination's own requests find them. Those also report every error.
+        """
+        context, pin = self._context, _build_pin(request.pin, caller)
+        if not _compiles_inline(pin) or pin.subset.keys is not None:
+            return Empty()
+        is_allowed, limits, state = await asyncio.gather(
+            context.authorizer.is_allowed(caller, "read", pin.array),
+            self._load_limits(pin.holder),
+            load_array(context.catalog, pin.array),
+        )
+        if not is_allowed or limits.max_transfers is not None or state.version is None:
+            return Empty()
+        with suppress(ShardwireError):
+            snapshot = await self._build_snapshot(pin, state.version, limits, 0)
+            counts = build_count_requests(snapshot, request.destination_node_count)
+            counts = [each for each in counts if each.shard.shard.row_count >= _MIN_EARLY_ROW_COUNT]
+            if len(counts) <= _MAX_EARLY_SHARD_COUNT:
+                await asyncio.gather(*map(self._request_count, counts), return_exceptions=True)
+        return Empty()
+
+    async def _request_count(self, request: CountRequest) -> None:
+        membership = self._context.membership
+        for node in [*filter(membership.is_alive, request.shard.shard.manifest_holders)][:1]:
+            await self._context.rpc.call_data(
+                membership.get_address(node),
+                COUNT_SHARD,
+                replace(request, max_piece_count=0),
+                timeout=get_count_timeout(0),
+            )
 
     async def unpin_snapshot(self, request: messages.UnpinRequest, caller: Caller) -> Empty:
         context, pin_id = self._context, _get_pin_id(caller, request.pin_key)
@@ -430,6 +476,7 @@ class SourceService:
 def register_source(context: ControlContext) -> None:
     service = SourceService(context)
     context.server.register(messages.PIN_SNAPSHOT, service.pin_snapshot)
+    context.server.register(messages.START_COUNT, service.start_count)
     context.server.register(messages.UNPIN_SNAPSHOT, service.unpin_snapshot)
     context.server.register(messages.RELEASE_JOB, service.release_job)
     context.server.register(messages.LIST_QUEUE, service.list_queue)

@@ -18,6 +18,7 @@ from shardwire.errors import (
     ShardwireError,
     VersionMismatchError,
 )
+from shardwire.futures import ignore_exception
 from shardwire.model import NodeAddress
 from shardwire.rpc.async_client import is_trust_rejection
 from shardwire.rpc.endpoint import Empty, Endpoint, Request, Response
@@ -26,9 +27,11 @@ from shardwire.transfer.messages import (
     LIST_QUEUE,
     MAX_JOB_PIN_TTL_SECONDS,
     PIN_SNAPSHOT,
+    START_COUNT,
     UNPIN_SNAPSHOT,
     PinRequest,
     Snapshot,
+    StartCountRequest,
     UnpinRequest,
 )
 from shardwire.transfer.relay import call_source
@@ -55,6 +58,7 @@ class SourceClient:
         self._queue = SharedCall(
             lambda: self._call_control(LIST_QUEUE, Empty()), _MAX_QUEUE_PAUSE_SECONDS
         )
+        self._count_call: asyncio.Task[Empty] | None = None
         self.suspects = Suspects()
         # The position at which the latest new pull entered the source's queue.
         self.queue_length = 0
@@ -77,6 +81,22 @@ class SourceClient:
         if request.version_id is None:
             self.queue_length = snapshot.queue_position
         return snapshot
+
+    def start_count(self, request: PinRequest) -> None:
+        """Let the source count ahead of `request`, for one pull at a time. A failure is ignored."""
+        context = self._context
+        if self._failure_count or not (self._count_call is None or self._count_call.done()):
+            return
+        self._address = self._choose_address()
+        message = StartCountRequest(request, len(context.membership.list_members()))
+        call = context.rpc.call_control(self._address, START_COUNT, message, timeout=1.0)
+        self._count_call = asyncio.create_task(call)
+        ignore_exception(self._count_call)
+
+    def _choose_address(self) -> NodeAddress:
+        return self._address or random.choice(
+            self._context.config.get_peer_addresses(self._cluster)
+        )
 
     async def fetch_queue_position(self, pin_key: str) -> int:
         """Return 0 if the pin's turn has come, or it is gone. All queued pulls share one call."""
@@ -128,7 +148,7 @@ class SourceClient:
     ) -> Response:
         # The peers can change while the node runs.
         seeds = self._context.config.get_peer_addresses(self._cluster)
-        self._address = address = self._address or random.choice(seeds)
+        self._address = address = self._choose_address()
         timeout = min(1.0 + self._failure_count / 2, 3.0)
         start_time = time.monotonic()
         may_relay = self._failure_count >= _RELAY_FAILURE_COUNT
