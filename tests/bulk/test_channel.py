@@ -1,13 +1,19 @@
+import gc
+import os
 import socket
 import threading
+import time
 from contextlib import suppress
 
 import numpy as np
 import pytest
 
 from shardwire.bulk.channel import Callback, Channel, ChannelClosedError
+from shardwire.bulk.shared_memory import attach_shared_memory, create_shared_memory
 from shardwire.encoding.tables import BlockTable, build_entries
 from shardwire.errors import InsufficientMemoryError
+from shardwire.threads import get_thread_cpu_seconds
+from shardwire.working_memory import Reservation, WorkingMemory, reserve_working_memory
 
 ENTRIES = build_entries(np.array([[8]]))
 
@@ -63,3 +69,51 @@ def test_socket_is_closed_at_the_other_end_before_the_call_returns(channel):
     with receiver:
         receiver.setblocking(False)
         assert [receiver.recv(10), receiver.recv(10)] == [b"text", b""]
+
+
+def write_byte(shared, value):
+    shared.buffer[0] = value
+
+
+def test_shared_memory_is_passed_by_reference_and_freed_with_its_owner(channel):
+    shared = create_shared_memory(4096)
+    channel.call_function(write_byte, shared, 7)
+    other_mapping = attach_shared_memory(shared.descriptor, shared.key)
+    assert shared.buffer[0] == 7
+
+    del shared
+    gc.collect()
+
+    assert os.fstat(other_mapping.descriptor).st_blocks == 0
+
+
+def run_in_turns(run_task, report):
+    results = []
+    for index in range(2):
+        run_task(Callback(lambda index=index: results.append(index)))
+    return report(results)
+
+
+def test_callbacks_stay_valid_after_a_nested_call(channel):
+    arguments = Callback(lambda function: function()), Callback(tuple)
+
+    assert channel.call_function(run_in_turns, *arguments) == (0, 1)
+
+
+def use_resources(byte_count, cpu_seconds):
+    reserve_working_memory(byte_count)
+    end_time = time.thread_time() + cpu_seconds
+    while time.thread_time() < end_time:
+        pass
+
+
+def test_caller_is_charged_with_cpu_time_and_working_memory(channel):
+    working_memory, start_seconds = WorkingMemory(0), get_thread_cpu_seconds()
+    free_bytes = working_memory.free_bytes
+
+    with Reservation(working_memory, None):
+        channel.call_function(use_resources, 5 << 20, 0.05)
+        assert working_memory.free_bytes == free_bytes - (5 << 20)
+
+    assert working_memory.free_bytes == free_bytes
+    assert get_thread_cpu_seconds() - start_seconds >= 0.05
