@@ -15,7 +15,6 @@ from shardwire.transfer.coordinator import (
     holdings,
     replication,
     reservations,
-    shuffling,
     state,
 )
 from shardwire.transfer.records import TransferRecord
@@ -50,11 +49,8 @@ def test_schedules_that_partition_or_sort_have_no_violation(shares_domains):
     assert outcomes["replicated"] > outcomes["failed"] > 0
 
 
-def test_simulation_detects_staged_rows_that_keep_the_memory_of_copies(monkeypatch):
-    monkeypatch.setattr(shuffling, "_list_surplus_starts", lambda *_: frozenset())
-    with pytest.raises(AssertionError, match="is active after the last fault"):
-        for seed in SEEDS:
-            run_schedule(seed, is_shuffle=True)
+def test_lost_partitions_are_rebuilt_within_the_reservation():
+    assert run_schedule(141, is_shuffle=True) == "replicated"
 
 
 def test_schedules_with_a_loose_bound_have_no_violation(monkeypatch):

@@ -52,11 +52,11 @@ class SampleRequest(Struct, frozen=True):
 class SamplePart(Struct, frozen=True, array_like=True):
     # An int64 for each row.
     ranks: bytes
-    blocks: list[bytes]
+    blocks: tuple[bytes, ...]
 
 
 class ShardSample(Struct, frozen=True):
-    parts: list[SamplePart]
+    parts: tuple[SamplePart, ...]
     # Describes the columns that are not in `computed_indices`.
     summary: ColumnSummary
     computed_indices: tuple[int, ...]
@@ -65,6 +65,11 @@ class ShardSample(Struct, frozen=True):
 class SampleResponse(Struct, frozen=True):
     # None until the sample is complete.
     sample: ShardSample | None
+    is_progressing: bool
+
+    @property
+    def is_complete(self) -> bool:
+        return self.sample is not None
 
 
 class SampleExtentsRequest(Struct, frozen=True):
@@ -137,7 +142,7 @@ async def sample_shard(
         await ShardScan(scan, manifest, *arguments).run(selection.ticket.array)
     columns = enumerate(selection.ticket.columns)
     computed_indices = tuple(index for index, column in columns if not isinstance(column, int))
-    return ShardSample(parts, merge_summaries(summaries), computed_indices)
+    return ShardSample(tuple(parts), merge_summaries(summaries), computed_indices)
 
 
 async def sample_extents(
@@ -184,7 +189,7 @@ def _sample_lease(
     blocks = [block.tobytes() for block in list_blocks(gather_extent(*pieces), 0)]
     stored_indices = [output for output in lease.outputs if isinstance(output, int)]
     summary = summarize_columns(take_columns(stored_indices)) if stored_indices else ColumnSummary()
-    return SamplePart(np.concatenate(ranks).tobytes(), blocks), summary
+    return SamplePart(np.concatenate(ranks).tobytes(), tuple(blocks)), summary
 
 
 def _thin_selections(selections: Selections, positions: list[Words]) -> Selections:

@@ -109,9 +109,8 @@ class ScanService:
             return await sampling.sample_shard(self._engine, selection, counter, request)
 
         async def poll_sample() -> sampling.SampleResponse:
-            return sampling.SampleResponse(
-                await self._samples.poll_job(request, sample_after_count)
-            )
+            sample = await self._samples.poll_job(request, sample_after_count)
+            return sampling.SampleResponse(sample, selection.job.is_busy)
 
         return poll_sample()
 

@@ -113,8 +113,7 @@ async def _plan_slice(
         n: free_bytes[n] for n, m in members.items() if n in free_bytes and is_writable(m)
     }
     if partitioning is not None:
-        suspects = frozenset(counter.suspects)
-        sample = await fetch_sample(context, snapshot, shard_runs, spec, partitioning, suspects)
+        sample = await fetch_sample(context, snapshot, shard_runs, spec, partitioning, counter)
         planner = ShufflePlanner(shard_runs, sample, members, capacities, spec, replicas)
         shuffle = planner.plan_shuffle(partitioning, capacities)
         return _describe_shuffle(snapshot, shard_runs, shuffle, free_bytes)

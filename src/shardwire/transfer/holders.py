@@ -25,11 +25,17 @@ def get_reserved_bytes(stripe: Stripe) -> int:
 
 
 def compute_reservations(parts: Sequence[Part]) -> Counter[int]:
-    reservations = Counter[int]()
-    for stripe in list_stripes(parts):
-        # The other holders of a staged stripe use the memory of copies that do not exist yet.
-        for node in stripe.holders[:1] if stripe.is_staged else stripe.holders:
-            reservations[node] += get_reserved_bytes(stripe)
+    reservations, standby_bytes = Counter[int](), Counter[int]()
+    for part in parts:
+        sizes = Counter[int]()
+        for stripe in part.stripes:
+            sizes.update(dict.fromkeys(stripe.holders, get_reserved_bytes(stripe)))
+        if part.is_staged:
+            # Only its owner stages a part. The other holders can replace any one owner.
+            standby_bytes |= Counter({n: size for n, size in sizes.items() if n != part.node})
+            sizes = Counter({n: size for n, size in sizes.items() if n == part.node})
+        reservations.update(sizes)
+    reservations.update(standby_bytes)
     reservations.update({part.node: part.working_bytes for part in parts if part.working_bytes})
     return Counter({node: size + _MANIFEST_BYTES for node, size in reservations.items()})
 

@@ -16,6 +16,7 @@ from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Access, Caller, Endpoint, Request, Response
 from shardwire.scan.key_messages import RELEASE_KEYS, STAGE_KEYS
 from shardwire.scan.messages import COUNT_SHARD
+from shardwire.scan.sampling import SAMPLE_SHARD
 from shardwire.transfer.messages import LIST_QUEUE, PIN_SNAPSHOT, UNPIN_SNAPSHOT
 
 # A direct call that succeeds within this time is not duplicated.
@@ -33,6 +34,7 @@ def _build_relay_endpoint(endpoint: Endpoint[Any, Any]) -> Endpoint[Any, Any]:
 
 
 RELAY_COUNT_SHARD = _build_relay_endpoint(COUNT_SHARD)
+RELAY_SAMPLE_SHARD = _build_relay_endpoint(SAMPLE_SHARD)
 RELAY_PIN_SNAPSHOT = _build_relay_endpoint(PIN_SNAPSHOT)
 RELAY_UNPIN_SNAPSHOT = _build_relay_endpoint(UNPIN_SNAPSHOT)
 RELAY_LIST_QUEUE = _build_relay_endpoint(LIST_QUEUE)
@@ -41,6 +43,7 @@ RELAY_RELEASE_KEYS = _build_relay_endpoint(RELEASE_KEYS)
 # All are idempotent, because the direct and the relayed call can both arrive.
 _RELAY_ENDPOINTS: dict[Endpoint[Any, Any], Endpoint[Any, Any]] = {
     COUNT_SHARD: RELAY_COUNT_SHARD,
+    SAMPLE_SHARD: RELAY_SAMPLE_SHARD,
     PIN_SNAPSHOT: RELAY_PIN_SNAPSHOT,
     UNPIN_SNAPSHOT: RELAY_UNPIN_SNAPSHOT,
     LIST_QUEUE: RELAY_LIST_QUEUE,
@@ -56,7 +59,7 @@ def _call_directly(
     request: Request,
     timeout: float,
 ) -> Awaitable[Response]:
-    if endpoint.name == COUNT_SHARD.name:
+    if endpoint.name in (COUNT_SHARD.name, SAMPLE_SHARD.name):
         return context.rpc.call_data(address, endpoint, request, timeout=timeout)
     return context.rpc.call_control(address, endpoint, request, timeout=timeout)
 

@@ -3,7 +3,8 @@
 import asyncio
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
-from itertools import accumulate
+from itertools import accumulate, pairwise
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -14,6 +15,7 @@ from shardwire.errors import (
     NodeUnreachableError,
 )
 from shardwire.planning import intersect_range
+from shardwire.rpc.endpoint import Endpoint
 from shardwire.scan.fetch import get_count_timeout
 from shardwire.scan.messages import (
     COUNT_SHARD,
@@ -26,6 +28,7 @@ from shardwire.scan.messages import (
     Size,
 )
 from shardwire.scan.pieces import sum_sizes
+from shardwire.scan.sampling import SAMPLE_SHARD, SampleRequest, SampleResponse, ShardSample
 from shardwire.transfer.assignment import GroupedSizes, count_shard_rows
 from shardwire.transfer.messages import Snapshot
 from shardwire.transfer.receiver.messages import Stripe
@@ -35,6 +38,9 @@ from shardwire.transfer.relay import call_source
 _MAX_INLINE_PIECE_COUNT = 32
 # A part's size is interpolated within its first and last run, so these must be small shares of it.
 _RUNS_PER_PART = 128
+
+Request = TypeVar("Request", CountRequest, SampleRequest)
+Response = TypeVar("Response", CountResponse, SampleResponse)
 
 
 def build_count_requests(snapshot: Snapshot, destination_node_count: int) -> list[CountRequest]:
@@ -92,6 +98,19 @@ class SliceCounter:
             await asyncio.gather(*tasks, return_exceptions=True)
         return shard_runs
 
+    async def sample_shards(
+        self, snapshot: Snapshot, row_counts: Sequence[int], stride: int, columns: Sequence[int]
+    ) -> list[ShardSample]:
+        """`row_counts` has the selected rows of each shard."""
+        bounds = zip(snapshot.shards, pairwise(accumulate(row_counts, initial=0)), strict=True)
+        responses = await run_all(
+            self._poll_shard(snapshot, index, SAMPLE_SHARD, request)
+            for index, (shard, ranks) in enumerate(bounds)
+            for request in [SampleRequest(snapshot.ticket, shard, *ranks, stride, tuple(columns))]
+            if row_counts[index]
+        )
+        return [response.sample for response in responses if response.sample]
+
     async def size_stripes(
         self, snapshot: Snapshot, stripes: Sequence[Stripe], capacities: Mapping[int, int]
     ) -> GroupedSizes:
@@ -145,6 +164,15 @@ class SliceCounter:
     async def _request_count(
         self, snapshot: Snapshot, index: int, request: CountRequest
     ) -> CountResponse:
+        return await self._poll_shard(snapshot, index, COUNT_SHARD, request)
+
+    async def _poll_shard(
+        self,
+        snapshot: Snapshot,
+        index: int,
+        endpoint: Endpoint[Request, Response],
+        request: Request,
+    ) -> Response:
         """Poll the holders of the shard's manifest, one after another, until one has completed."""
         addresses = {address.node: address for address in snapshot.addresses}
         holders = [node for node in request.shard.shard.manifest_holders if node in addresses]
@@ -157,7 +185,7 @@ class SliceCounter:
             try:
                 while True:
                     response, _ = await call_source(
-                        self._context, addresses[node], COUNT_SHARD, request, timeout, may_relay
+                        self._context, addresses[node], endpoint, request, timeout, may_relay
                     )
                     if response.is_complete or response.is_progressing:
                         self._record_progress(0.0)

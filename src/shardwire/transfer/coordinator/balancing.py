@@ -84,7 +84,7 @@ def _move_stripes(
         status = attempt.get_status(node)
         is_started = stripe.start in status.arriving_row_counts or status.get_row_count(stripe) > 0
         may_restart = is_started and node == stripe.holders[0] and _is_own_limit(status)
-        # Only the owner has reserved a staged stripe, and colocation relies on the owner's output.
+        # A shuffle has memory to replace only one node, and colocation relies on the owners.
         if stripe.reuse or attempt.record.shuffle or (is_started and not may_restart):
             return None
         seconds = estimate_seconds(helper, [*queues[helper], stripe])

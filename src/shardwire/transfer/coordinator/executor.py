@@ -143,7 +143,7 @@ class Executor:
         pieces, suspects = dict(counter.pieces), frozenset(counter.suspects)
         sample = None
         if command.takes_sample and (partitioning := self._record.partitioning):
-            arguments = (snapshot, runs, self._spec, partitioning, suspects)
+            arguments = (snapshot, runs, self._spec, partitioning, counter)
             sample = await fetch_sample(self._context, *arguments)
         return events.SliceCount(snapshot.layout, runs, pieces, suspects, reuse, sample)
 

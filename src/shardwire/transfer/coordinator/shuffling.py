@@ -39,7 +39,7 @@ def build_tasks(
 
 
 def _list_surplus_starts(attempt: Attempt, node: int) -> frozenset[int]:
-    """A node stages another's stripe in the memory of its own copies, so it must free it."""
+    """A node has memory for the stripes of only one other owner, so it must free them."""
     holdings, pullers = attempt.delivery.holdings, attempt.delivery.pullers
 
     def is_needed(start: int) -> bool:

@@ -3,11 +3,11 @@
 from msgspec import Struct
 
 from shardwire.maintenance.messages import JobResponse
-from shardwire.model import NodeAddress, Shard
+from shardwire.model import Shard
 from shardwire.reordering import Buckets, RowOrder
 from shardwire.rpc.endpoint import Access, Endpoint
 from shardwire.scan.chunks import ChunkOptions, ObjectRequest
-from shardwire.scan.messages import SignedShard
+from shardwire.scan.sampling import ShardSample
 
 # Every node has this much working memory beside its store's budget.
 _UNBUDGETED_BYTES = 128 << 20
@@ -51,16 +51,13 @@ class ShufflePlan(Struct, frozen=True, kw_only=True):
         return max(0, task_count * self.task_bytes - _UNBUDGETED_BYTES)
 
 
-class SliceSampleRequest(Struct, frozen=True, kw_only=True):
-    ticket: bytes
+class SliceSampleRequest(Struct, frozen=True):
     schema: bytes
-    shards: tuple[SignedShard, ...]
-    row_counts: tuple[int, ...]
-    addresses: tuple[NodeAddress, ...]
-    suspects: frozenset[int]
     order: RowOrder
+    row_count: int
     stride: int
     bucket_row_count: int
+    samples: tuple[ShardSample, ...]
 
 
 class SliceSample(Struct, frozen=True):
@@ -106,7 +103,9 @@ class FragmentListing(Struct, frozen=True, array_like=True):
     core_count: int
 
 
-SAMPLE_SLICE = Endpoint("sample_slice", SliceSampleRequest, JobResponse[SliceSample], Access.NODE)
+CHOOSE_BUCKETS = Endpoint(
+    "choose_buckets", SliceSampleRequest, JobResponse[SliceSample], Access.NODE
+)
 LOCATE_PARTITIONS = Endpoint(
     "locate_partitions", PartitionShards, JobResponse[PartitionNodes], Access.NODE
 )

@@ -1,20 +1,19 @@
-"""Chooses the buckets from a sample of the slice's keys. One destination worker does that."""
+"""Chooses the buckets from a sample of the slice's keys. A destination worker sorts it."""
 
 import math
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
-from itertools import accumulate, chain
+from itertools import chain
 
 import numpy as np
 import pyarrow as pa
 
 from shardwire.arrays.placement import is_writable
-from shardwire.context import ControlContext, WorkerContext
+from shardwire.context import ControlContext
 from shardwire.encoding import decode_batches, get_logical_bytes, validate_blocks
 from shardwire.encoding.arrow import get_format
 from shardwire.encoding.layout import STRING
-from shardwire.errors import CorruptDataError, DataUnavailableError
-from shardwire.maintenance.jobs import Lease, run_job
+from shardwire.errors import CorruptDataError
+from shardwire.maintenance.jobs import run_job
 from shardwire.reordering import (
     Buckets,
     RowOrder,
@@ -22,16 +21,11 @@ from shardwire.reordering import (
     estimate_shuffled_row_bytes,
     merge_summaries,
 )
-from shardwire.scan.fetch import get_count_timeout
-from shardwire.scan.holders import try_holders
 from shardwire.scan.messages import Size
 from shardwire.scan.pieces import sum_sizes
 from shardwire.scan.sampling import (
     MAX_SAMPLE_ROW_COUNT,
-    SAMPLE_SHARD,
     SamplePart,
-    SampleRequest,
-    ShardSample,
     list_sample_ranks,
 )
 from shardwire.schema import deserialize_schema, has_string_blocks
@@ -39,11 +33,12 @@ from shardwire.transfer.assignment import count_shard_rows
 from shardwire.transfer.messages import SliceSpec, Snapshot
 from shardwire.transfer.shuffle.arguments import resolve_order
 from shardwire.transfer.shuffle.messages import (
-    SAMPLE_SLICE,
+    CHOOSE_BUCKETS,
     Partitioning,
     SliceSample,
     SliceSampleRequest,
 )
+from shardwire.transfer.slice_counter import SliceCounter
 
 # With the sample's error, a bucket then still fits in one extent.
 _BUCKET_ROW_COUNT = 460_000
@@ -56,7 +51,6 @@ _BUCKET_COUNT_RANGE = (256, 2048)
 _MIN_SAMPLE_ROW_COUNT, _SAMPLES_PER_BUCKET = 1 << 15, 96
 _MAX_SAMPLE_BYTES = 32 << 20
 _BUCKETS_PER_WEIGHT = 16
-_MAX_CALL_COUNT = 32
 
 
 def choose_bucket_row_count(total: Size, column_count: int, multiple: int) -> int:
@@ -85,7 +79,7 @@ async def fetch_sample(
     shard_runs: Sequence[Sequence[Size]],
     spec: SliceSpec,
     partitioning: Partitioning,
-    suspects: frozenset[int],
+    counter: SliceCounter,
 ) -> SliceSample:
     total, schema = sum_sizes([*chain(*shard_runs)]), deserialize_schema(snapshot.schema)
     order = resolve_order(snapshot.schema, spec, partitioning.partition_count)
@@ -96,52 +90,19 @@ async def fetch_sample(
         multiple *= _BUCKETS_PER_WEIGHT
     multiple = min(multiple, total.logical_bytes // max(1, context.config.min_shard_bytes))
     bucket_row_count = choose_bucket_row_count(total, len(schema), max(1, multiple))
-    request = SliceSampleRequest(
-        ticket=snapshot.ticket,
-        schema=snapshot.schema,
-        shards=snapshot.shards,
-        row_counts=count_shard_rows(shard_runs),
-        addresses=snapshot.addresses,
-        suspects=suspects.union(snapshot.suspects),
-        order=order,
-        stride=choose_stride(total, schema, order, bucket_row_count),
-        bucket_row_count=bucket_row_count,
-    )
-    others = [member.node for member in members if member.is_alive]
-    *nodes, last_node = [*dict.fromkeys([context.config.node, *others])][:2]
-    try:
-        return await run_job(context, nodes, SAMPLE_SLICE, request)
-    except DataUnavailableError:
-        # Only this node's link to the source may be lost.
-        return await run_job(context, [last_node], SAMPLE_SLICE, request)
+    stride = choose_stride(total, schema, order, bucket_row_count)
+    row_counts = count_shard_rows(shard_runs)
+    samples = await counter.sample_shards(snapshot, row_counts, stride, order.key_indices)
+    sizes = (total.row_count, stride, bucket_row_count)
+    request = SliceSampleRequest(snapshot.schema, order, *sizes, tuple(samples))
+    nodes = dict.fromkeys([context.config.node, *(member.node for member in members)])
+    return await run_job(context, nodes, CHOOSE_BUCKETS, request)
 
 
-def sample_slice(context: WorkerContext, request: SliceSampleRequest, lease: Lease) -> SliceSample:
-    addresses = {address.node: address for address in request.addresses}
-    offsets, suspects = [0, *accumulate(request.row_counts)], set(request.suspects)
-    order, schema = request.order, deserialize_schema(request.schema)
-
-    def sample_shard(index: int) -> ShardSample:
-        shard, ranks = request.shards[index], offsets[index : index + 2]
-        arguments = (request.stride, tuple(order.key_indices), tuple(request.suspects))
-        message = SampleRequest(request.ticket, shard, ranks[0], ranks[1], *arguments)
-
-        def poll_holder(node: int) -> ShardSample:
-            timeout = get_count_timeout(node in request.suspects)
-            while True:
-                lease.require_valid()
-                reply, _ = context.rpc.call(addresses[node], SAMPLE_SHARD, message, timeout=timeout)
-                if reply.sample is not None:
-                    return reply.sample
-
-        holders = [node for node in shard.shard.manifest_holders if node in addresses]
-        return try_holders(holders, suspects, poll_holder)
-
-    indices = [index for index, row_count in enumerate(request.row_counts) if row_count]
-    with ThreadPoolExecutor(_MAX_CALL_COUNT, "sample") as pool:
-        samples = list(pool.map(sample_shard, indices))
-    parts = [part for sample in samples for part in sample.parts]
-    buckets, sample_counts = context.bulk.run_repeatable(_cut_buckets, request, parts)
+def evaluate_sample(request: SliceSampleRequest) -> SliceSample:
+    schema, order, samples = deserialize_schema(request.schema), request.order, request.samples
+    parts = [part for each in samples for part in each.parts]
+    buckets, sample_counts = _cut_buckets(request, parts)
     row_bytes = estimate_shuffled_row_bytes(merge_summaries(each.summary for each in samples))
     for index in samples[0].computed_indices if samples else ():
         row_bytes += get_format(schema.field(index).type)[1] / 8
@@ -168,7 +129,7 @@ def _cut_buckets(
         batches += decode_batches(blocks, plain_schema)
     # The parts arrive in any order, and two holders may have sampled the same extent.
     ranks, positions = np.unique(ranks, return_index=True)
-    expected_ranks = list_sample_ranks(0, sum(request.row_counts), request.stride)
+    expected_ranks = list_sample_ranks(0, request.row_count, request.stride)
     if not np.array_equal(ranks, expected_ranks):
         raise CorruptDataError(f"the sample has {len(ranks)} rows, not {len(expected_ranks)}")
     keys = pa.Table.from_batches(batches, plain_schema).take(positions)

@@ -32,16 +32,16 @@ from shardwire.transfer.receiver.messages import Assignment, ReceiverStatus, Shu
 from shardwire.transfer.shuffle.colocation import locate_partitions
 from shardwire.transfer.shuffle.exchange import Exchange, serve_fragments
 from shardwire.transfer.shuffle.messages import (
+    CHOOSE_BUCKETS,
     FETCH_FRAGMENTS,
     LOCATE_PARTITIONS,
     MEASURE_BUCKETS,
-    SAMPLE_SLICE,
     BucketSizes,
     BucketSizesRequest,
     FragmentListing,
     FragmentRequest,
 )
-from shardwire.transfer.shuffle.sampling import sample_slice
+from shardwire.transfer.shuffle.sampling import evaluate_sample
 from shardwire.transfer.shuffle.staging import (
     Batch,
     StagedRows,
@@ -282,4 +282,8 @@ def register_shuffle(context: WorkerContext, get_work: Callable[[str], ShuffleWo
     # Each node has at most one request for each of its tasks.
     context.server.register_stream(FETCH_FRAGMENTS, send_fragments)
     register_job(context, LOCATE_PARTITIONS, partial(locate_partitions, context))
-    register_job(context, SAMPLE_SLICE, partial(sample_slice, context))
+    register_job(
+        context,
+        CHOOSE_BUCKETS,
+        lambda request, _: context.bulk.run_repeatable(evaluate_sample, request),
+    )
