@@ -44,13 +44,22 @@ def test_probe_decides_whether_an_idle_link_is_still_fast(probed_rate, expected_
     link = Link(2)
     receive_payloads(link, 2e9, 0, 1)
     link.end_idle_period()
-    assert link.needs_probe
+    assert link.needs_probe(1 << 20) and not link.needs_probe(1000)
 
     link.record_probe(probed_rate)
     link.end_idle_period()
 
     assert link.plan.stream_count == expected_count
-    assert link.needs_probe == (link.plan.window_bytes is None) == (expected_count == 8)
+    assert link.needs_probe(1 << 20) == (link.plan.window_bytes is None) == (expected_count == 8)
+
+
+def test_only_a_large_transfer_probes_an_unknown_link():
+    link = Link(2)
+    link.end_idle_period()
+    assert link.needs_probe(1 << 30) and not link.needs_probe(1 << 20)
+    link.record_probe(1e9)
+    assert link.plan.stream_count == 8
+    assert not link.needs_probe(1 << 30)
 
 
 def test_paused_sender_does_not_make_the_link_slow():

@@ -113,6 +113,12 @@ class BulkPool:
                 cause = error
         raise OverloadedError(f"a task has failed {_MAX_ATTEMPT_COUNT} times: {cause}")
 
+    def start_processes(self, count: int) -> None:
+        """Have this many soon. A long call keeps its process, so they should not start late."""
+        with self._lock:
+            for _ in range(min(count, self._max_process_count) - len(self._processes)):
+                self._start_process()
+
     def select_for(self, byte_count: int) -> "BulkPool | None":
         """Return the pool, unless work on `byte_count` bytes costs less than a call."""
         return self if byte_count >= MIN_BULK_BYTES else None

@@ -18,7 +18,7 @@ from shardwire.maintenance.messages import (
 from shardwire.manifest.storage import fetch_blocks
 from shardwire.rpc.data_client import CallHandle
 from shardwire.rpc.endpoint import Access, Endpoint
-from shardwire.scan.chunks import ObjectRequest
+from shardwire.scan.chunks import COALESCED_BYTES, ObjectRequest
 from shardwire.scan.fetch_pool import FetchJob, FetchPool, Step
 from shardwire.scan.holders import try_holders
 from shardwire.scan.receiving import FETCH_TIMEOUT_SECONDS, Landing, fetch_chunks, probe_link
@@ -178,8 +178,8 @@ class _CopyJob(FetchJob):
     def _store_object(self, copy: Copy, source: int, is_compressed: bool) -> None:
         context, object_id = self._context, copy.object_id
         address = context.directory.get_address(source)
-        if not copy.is_manifest:
-            probe_link(context.rpc, address, self.link)
+        # Further objects follow, so each counts as large enough to flood the link.
+        probe_link(context.rpc, address, self.link, 0 if copy.is_manifest else COALESCED_BYTES)
         plan, uses_headroom = self.link.plan, self._may_use_headroom()
         with Landing(context.store, self._intent_id, uses_headroom=uses_headroom) as landing:
             [chunk] = fetch_chunks(

@@ -5,6 +5,7 @@
   probe first confirms that it is still fast, because those streams would flood a slow one.
 - `plan_streams` is a pure function of it. Nothing ramps up.
 - Before the first measurement, the link counts as slow, and one small chunk measures it.
+  A large transfer starts with a probe instead, which needs no kernel.
 """
 
 import math
@@ -23,7 +24,9 @@ _TARGET_CHUNK_SECONDS = 0.05
 # A restart loses the unsealed chunks, so this bound takes precedence on a very slow link.
 MAX_CHUNK_SECONDS = 1.0
 # A pull of this size cannot flood a link.
-SMALL_CHUNK_BYTES = 512 << 10
+_SMALL_CHUNK_BYTES = 512 << 10
+# Beside this, a probe wastes little of a slow link.
+_MIN_PROBED_BYTES = 32 << 20
 # This many bytes cannot all have waited in a slow link's socket buffers.
 _MIN_RAISING_BYTES = 1 << 20
 _SAMPLE_SECONDS = 0.25
@@ -95,13 +98,13 @@ def plan_streams(path: Path) -> StreamPlan:
     seconds = _TARGET_QUEUE_SECONDS + _WINDOW_ROUND_TRIP_COUNT * path.round_trip_seconds
     window_bytes = max(int(path.stream_rate * seconds), _MIN_WINDOW_BYTES)
     if path.rate is None:
-        return StreamPlan(1, 1, SMALL_CHUNK_BYTES, 0, window_bytes, Compression(MAX_EFFORT))
+        return StreamPlan(1, 1, _SMALL_CHUNK_BYTES, 0, window_bytes, Compression(MAX_EFFORT))
     stream_count = min(
         math.ceil(1 + math.sqrt(path.rate / _BASE_RATE) + path.rate / _MIN_CORE_RATE),
         compute_max_streams(core_count, path.round_trip_seconds),
     )
     rate, is_slow = min(path.rate, path.cap), path.rate < _MAX_SLOW_RATE
-    max_bytes = max(rate * MAX_CHUNK_SECONDS, SMALL_CHUNK_BYTES)
+    max_bytes = max(rate * MAX_CHUNK_SECONDS, _SMALL_CHUNK_BYTES)
     chunk_bytes = int(min(max(rate * _TARGET_CHUNK_SECONDS, _MIN_CHUNK_BYTES), max_bytes))
     if is_slow or path.cap < path.rate:
         # A sender's socket shows neither a cap nor, behind a small window, a slow link.
@@ -137,8 +140,8 @@ class Link:
     def __init__(self, core_count: int) -> None:
         self.path = Path(core_count)
         self.plan = plan_streams(self.path)
-        # Whether the link was fast before it became idle. One thread at a time probes it.
-        self.needs_probe = False
+        # Whether the link was fast or unknown when it became idle. One thread at a time probes it.
+        self._is_unconfirmed = False
         self.probe_lock = threading.Lock()
         self._lock = create_short_lock()
         self._min_round_trip_seconds = math.inf
@@ -148,13 +151,18 @@ class Link:
     def end_idle_period(self) -> None:
         """The route, its rate and its load may differ now."""
         self._min_round_trip_seconds = math.inf
-        self.needs_probe = self.plan.window_bytes is None
+        self._is_unconfirmed = self.path.rate is None or self.plan.window_bytes is None
+
+    def needs_probe(self, byte_count: float) -> bool:
+        """Return whether a probe should precede a transfer of `byte_count` bytes."""
+        min_bytes = _MIN_PROBED_BYTES if self.path.rate is None else _SMALL_CHUNK_BYTES
+        return self._is_unconfirmed and byte_count > min_bytes
 
     def record_probe(self, rate: float | None) -> None:
         """None says that the probe has measured nothing. A small chunk then does."""
         with self._lock:
-            self.needs_probe = False
-            if rate is None or rate < _MAX_SLOW_RATE:
+            self._is_unconfirmed = False
+            if rate is None or rate < _MAX_SLOW_RATE or self.path.rate is None:
                 self.path = self.path._replace(rate=rate, stream_rate=rate or _BASE_RATE)
                 self.plan = plan_streams(self.path)
 

@@ -160,15 +160,21 @@ def fetch_chunks(
     return chunks
 
 
-def probe_link(client: DataClient, address: NodeAddress, link: Link, ticket: bytes = b"") -> None:
-    """Return once the link's plan is safe to use. On a fast link that takes a millisecond."""
+def probe_link(
+    client: DataClient, address: NodeAddress, link: Link, byte_count: int, ticket: bytes = b""
+) -> None:
+    """Return once the link's plan suits a transfer of `byte_count` bytes."""
+    if not link.needs_probe(byte_count):
+        return
     with link.probe_lock:
-        if not link.needs_probe:
+        if not link.needs_probe(byte_count):
             return
-        rate, request = None, ProbeRequest(ticket)
+        rate, request, handle = None, ProbeRequest(ticket), CallHandle(link.plan.window_bytes)
         with (
             suppress(ShardwireError),
-            client.open_call(address, PROBE_LINK, request, timeout=_PROBE_TIMEOUT_SECONDS) as call,
+            client.open_call(
+                address, PROBE_LINK, request, timeout=_PROBE_TIMEOUT_SECONDS, handle=handle
+            ) as call,
         ):
             if call.payload_size == PROBE_BYTES:
                 start_time = time.monotonic()

@@ -13,7 +13,6 @@ from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.chunk_reader import Chunk
 from shardwire.scan.chunks import MAX_STREAM_CHUNK_COUNT, ObjectRequest
 from shardwire.scan.fetch_pool import FetchJob, Step
-from shardwire.scan.link import SMALL_CHUNK_BYTES
 from shardwire.scan.receiving import Landing, fetch_chunks, probe_link
 from shardwire.transfer.receiver.assembly import fetch_extents
 from shardwire.transfer.receiver.ledger import LedgerEntry, build_copy_entry
@@ -180,8 +179,8 @@ class CopyJob(FetchJob):
         reception, context = self._reception, self._reception.context
         start = copy.source.stripe.start
         extents = fetch_extents(context, reception.intent_id, copy.source, node)
-        if sum(extent.stored_bytes for extent in extents) > SMALL_CHUNK_BYTES:
-            probe_link(context.rpc, context.directory.get_address(node), self.link)
+        byte_count = sum(extent.stored_bytes for extent in extents)
+        probe_link(context.rpc, context.directory.get_address(node), self.link, byte_count)
         starts = accumulate((extent.row_count for extent in extents), initial=start)
         entries = list(map(build_copy_entry, starts, extents))
         with reception.ledger.lock:

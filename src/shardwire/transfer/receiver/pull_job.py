@@ -27,7 +27,7 @@ from shardwire.scan.chunks import ChunkRequest, StreamHeader
 from shardwire.scan.claims import ChunkClaims
 from shardwire.scan.fetch import list_pieces
 from shardwire.scan.fetch_pool import FetchJob, Step
-from shardwire.scan.link import MAX_CHUNK_SECONDS, SMALL_CHUNK_BYTES, StreamPlan
+from shardwire.scan.link import MAX_CHUNK_SECONDS, StreamPlan
 from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count, select_pieces, slice_pieces
 from shardwire.scan.receiving import Landing, fetch_chunks, probe_link
@@ -56,6 +56,9 @@ from shardwire.transfer.reuse.links import get_linker
 from shardwire.transfer.reuse.messages import AdoptRequest
 
 logger = logging.getLogger(__name__)
+
+# Receiving this much takes longer than starting a process.
+_BYTES_PER_PROCESS = 16 << 20
 
 
 @dataclass(eq=False)
@@ -270,6 +273,9 @@ class PullJob(FetchJob):
 
     def _find_missing_rows(self) -> None:
         stripes = self.stripes
+        if self.link.path.rate is None or self.link.plan.window_bytes is None:
+            byte_count = sum(stripe.stored_bytes for stripe in stripes)
+            self._reception.context.bulk.start_processes(byte_count // _BYTES_PER_PROCESS)
         self._adopt_links(stripes)
         self._missing = self._reception.ledger.list_missing_rows(each.start for each in stripes)
         self._run_step(partial(self._start_listings, stripes))
@@ -391,12 +397,11 @@ class PullJob(FetchJob):
         self._scheduler = ChunkScheduler(tasks, *options)
 
     def _probe_link(self, pieces: Sequence[Piece]) -> None:
-        if sum([piece.stored_bytes for piece in pieces]) <= SMALL_CHUNK_BYTES:
-            return
+        byte_count = sum([piece.stored_bytes for piece in pieces])
         nodes = [node for node in pieces[0].holders if node in self._addresses]
         if (node := min(nodes, key=self._suspects.__contains__, default=None)) is not None:
             client = self._reception.context.rpc
-            probe_link(client, self._addresses[node], self.link, self.source.ticket)
+            probe_link(client, self._addresses[node], self.link, byte_count, self.source.ticket)
 
     def _run_stream(
         self, scheduler: ChunkScheduler, stream: _Stream, fetches: list[Fetch], plan: StreamPlan
