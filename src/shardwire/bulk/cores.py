@@ -5,7 +5,7 @@ import os
 import platform
 import struct
 import threading
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 
 # Beside another program's busy thread, this still gets 39% of the core.
@@ -16,6 +16,13 @@ _SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}.get(platform.machine())
 _SCHED_ATTR = struct.Struct("IIQiIQQQ")
 
 _libc = ctypes.CDLL(None)
+
+
+class _Binding(threading.local):
+    core: int | None = None
+
+
+_binding = _Binding()
 
 
 def yield_to_commands() -> None:
@@ -33,20 +40,26 @@ def yield_to_commands() -> None:
 
 
 @contextmanager
-def bind_to_core(process_index: int, max_process_count: int) -> Iterator[None]:
-    """Make a thread that waits inside the block wake on a core that only its process uses.
+def bind_to_core(core_index: int, max_process_count: int) -> Iterator[None]:
+    """Keep the calling thread on one core inside the block, which may be nested.
 
     When many threads wake at once, Linux puts several on one core and leaves others idle. That
-    costs little if there are more cores than processes.
+    costs little if there are more cores than processes, and the node may then share them.
     """
     cores = sorted(os.sched_getaffinity(os.getpid()))
     if not 1 < len(cores) <= max_process_count:
         yield
         return
-    with suppress(OSError):
-        os.sched_setaffinity(0, [cores[process_index % len(cores)]])
+    outer_core, _binding.core = _binding.core, cores[core_index % len(cores)]
+    _set_affinity([_binding.core])
     try:
         yield
     finally:
-        with suppress(OSError):
-            os.sched_setaffinity(0, os.sched_getaffinity(os.getpid()))
+        _binding.core = outer_core
+        _set_affinity(os.sched_getaffinity(os.getpid()) if outer_core is None else [outer_core])
+
+
+def _set_affinity(cores: Collection[int]) -> None:
+    """Unlike os.sched_setaffinity, this releases the GIL while the thread moves."""
+    mask = sum(1 << core for core in cores).to_bytes(8 * (max(cores) // 64 + 1), "little")
+    _libc.sched_setaffinity(0, ctypes.c_size_t(len(mask)), mask)

@@ -10,6 +10,7 @@
 - No call waits for a process to start. Until one has, functions run on the calling thread.
 """
 
+import itertools
 import logging
 import operator
 import os
@@ -19,11 +20,12 @@ import socket
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass, field
 from typing import Any, Protocol, TypeVar
 
 from shardwire.bulk.channel import Channel, ChannelClosedError
+from shardwire.bulk.cores import bind_to_core
 from shardwire.bulk.fork_server import ForkServer
 from shardwire.bulk.process import ProcessSettings
 from shardwire.errors import OverloadedError
@@ -41,6 +43,10 @@ _PING_SECONDS = 0.25
 _MAX_MISSED_PING_COUNT = 3
 _IDLE_SECONDS = 60.0
 _MAX_ATTEMPT_COUNT = 4
+# Waiting threads only pass messages, under the GIL. On one core its handoffs need no wakeup of
+# another, which may be busy until its next tick. journal/streams.md has the gain by core count.
+_WORKER_CORE_INDEX = -1
+_MIN_BOUND_CORE_COUNT = 6
 
 
 class RunFunction(Protocol):
@@ -73,6 +79,9 @@ class BulkPool:
         self._fork_server = fork_server
         self._store = store
         self._max_process_count = max_process_count
+        self._bound_core_count = max_process_count * (max_process_count >= _MIN_BOUND_CORE_COUNT)
+        self._core_indices = itertools.count()
+        store.set_commit_context(self._bind_to_next_core)
         self._lock = create_short_lock()
         # By the descriptor of the control socket, in the order of their start.
         self._processes: dict[int, _Process] = {}
@@ -95,7 +104,8 @@ class BulkPool:
         try:
             if (channel := self._acquire_channel(process)) is None:
                 return function(*arguments)
-            result: Result = channel.call_function(function, *arguments)
+            with bind_to_core(_WORKER_CORE_INDEX, self._bound_core_count):
+                result: Result = channel.call_function(function, *arguments)
             return result
         except ChannelClosedError as error:
             self._kill_process(process)
@@ -142,6 +152,10 @@ class BulkPool:
             yield
         finally:
             self._is_suspended = False
+
+    def _bind_to_next_core(self) -> AbstractContextManager[None]:
+        """Zeroing fresh pages needs no GIL, so it must not stay on the waiting threads' core."""
+        return bind_to_core(next(self._core_indices), self._bound_core_count)
 
     def _acquire_process(self, is_link_bound: bool) -> _Process | None:
         with self._lock:

@@ -49,6 +49,7 @@ def _serve_calls(channel: Channel, settings: ProcessSettings) -> None:
     yield_to_commands()
     with channel.stream, suppress(ChannelClosedError, ConnectionError):
         while True:
+            # The thread wakes on a core that only its process uses.
             with bind_to_core(settings.process_index, settings.max_process_count):
                 channel.stream.recv(1, socket.MSG_PEEK)
             channel.serve_call()

@@ -40,7 +40,7 @@ _BASE_RATE = 4e6
 # What a core sends of a sparse slice at a high effort.
 _MIN_CORE_RATE = 32e6
 # Compression takes longer than a reader that waits less than this. The mean spans about that size.
-_MIN_WAIT_SECONDS_PER_BYTE = 0.5e-9
+_MIN_WAIT_SECONDS_PER_BYTE = 1e-9
 _WAIT_SAMPLE_BYTES = 32 << 20
 # A stream moves one socket buffer in each round trip, so a long path needs more streams.
 _ROUND_TRIP_SECONDS_PER_STREAM = 0.00025

@@ -2,7 +2,8 @@
 
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from contextlib import AbstractContextManager, nullcontext
 
 from shardwire.errors import InsufficientMemoryError
 from shardwire.locks import create_short_lock, yield_to_waiters
@@ -32,6 +33,7 @@ class Arena:
         The first `retained_bytes` are committed in the background and stay resident while free.
         """
         self._retained_bytes = retained_bytes - retained_bytes % HUGE_PAGE_BYTES
+        self.create_commit_context: Callable[[], AbstractContextManager[None]] = nullcontext
         self._segment = segment
         self._lock = create_short_lock()
         bounds = [0, *(bound for used in used_ranges for bound in used)]
@@ -140,14 +142,18 @@ class Arena:
             if huge_stop > self._segment.file_size:
                 self._segment.resize(huge_stop)
             self._write_ranges.append((start, stop))
-        if not is_resident and size >= _MIN_HUGE_ALLOCATION_BYTES:
-            self._segment.request_huge_pages(huge_start, huge_stop)
+        if is_resident or size < _MIN_HUGE_ALLOCATION_BYTES:
+            # Residency is only a hint. This call is what rules out SIGBUS.
+            is_committed = self._segment.commit_pages(start, stop)
+        else:
+            with self.create_commit_context():
+                self._segment.request_huge_pages(huge_start, huge_stop)
+                is_committed = self._segment.commit_pages(start, stop)
             with self._lock:
                 for excess in self._free.intersect(huge_start, huge_stop):
                     self._resident.add(*excess)
                 self._schedule_trim()
-        # Residency is only a hint. This call is what rules out SIGBUS.
-        if self._segment.commit_pages(start, stop):
+        if is_committed:
             return start
         self.finish_write([(start, stop)])
         self.free([(start, stop)])

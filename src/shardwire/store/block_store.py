@@ -9,7 +9,7 @@ import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
@@ -114,6 +114,12 @@ class BlockStore:
         """Return those of the segment and the directory lock, if another process can use them."""
         descriptor = self._segment.get_descriptor()
         return None if descriptor is None else [descriptor, self._directory_descriptor]
+
+    def set_commit_context(
+        self, create_context: Callable[[], AbstractContextManager[None]]
+    ) -> None:
+        """An allocating thread enters such a context while it commits many fresh pages."""
+        self._arena.create_commit_context = create_context
 
     def has_deleted_files(self) -> bool:
         """Return whether a restart would find no objects, although they are still readable."""
