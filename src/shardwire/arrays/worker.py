@@ -1,7 +1,7 @@
 """Data-port handlers that store, move and merge the extents of open writes."""
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from functools import partial
 
@@ -17,12 +17,15 @@ from shardwire.arrays.received_blocks import (
     verify_checksums,
 )
 from shardwire.arrays.upload import Uploader, build_put_request
+from shardwire.bulk.channel import Callback
 from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
 from shardwire.encoding import (
     Block,
+    BlockTable,
     gather_blocks,
     get_logical_bytes,
+    list_blocks,
     validate_blocks,
 )
 from shardwire.errors import (
@@ -39,12 +42,16 @@ from shardwire.manifest.table import build_manifest
 from shardwire.model import Extent, Shard
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
+from shardwire.rpc.request_payloads import PayloadSource
 from shardwire.schema import deserialize_schema
+from shardwire.store.lazy_allocation import LazyAllocation
 
 _TEMPORARY_METADATA = b"temporary"
 _MOVE_TIMEOUT_SECONDS = 30.0
 # The array's other writers wait for an inline upload.
 _INLINE_TIMEOUT_SECONDS = 4.0
+
+_Allocate = Callable[[], BlockTable]
 
 
 class ExtentWriter:
@@ -59,8 +66,33 @@ class ExtentWriter:
                 f"an extent needs {len(schema)} blocks and 1 to {layout.MAX_EXTENT_ROWS} rows, "
                 f"got {len(sizes)} blocks and row_count={request.row_count}"
             )
-        blocks, is_from_user = split_payload(call.payload, sizes), call.caller.kind is Access.USER
-        return _store_extent(self._context, ticket, request, blocks, is_from_user)
+        return _store_extent(
+            self._context, ticket, request, partial(self._receive_extent, ticket, request, call)
+        )
+
+    def _receive_extent(
+        self,
+        ticket: WriteTicket,
+        request: messages.PutExtentRequest,
+        call: DataCall,
+        allocate: _Allocate,
+    ) -> Extent:
+        def allocate_if_allowed() -> BlockTable:
+            # The payload may have taken long to arrive.
+            self.authorize_payload(request, call.caller)
+            if call.is_abandoned():
+                raise DataUnavailableError("the writer has disconnected")
+            return allocate()
+
+        def read_payload(source: PayloadSource, charge_bytes: Callable[[int], None]) -> Extent:
+            bulk = self._context.bulk.select_for(source.size)
+            arguments = (ticket, request, is_from_user, Callback(allocate_if_allowed), source)
+            receive_blocks = partial(_receive_blocks, *arguments, Callback(charge_bytes))
+            return receive_blocks() if bulk is None else bulk.run(receive_blocks)
+
+        assert call.unread_payload is not None
+        is_from_user = call.caller.kind is Access.USER
+        return call.unread_payload.run_reader(read_payload)
 
     def move_extent(self, request: messages.MoveExtentRequest, call: DataCall) -> StagedExtent:
         ticket = verify_ticket(self._context, request.ticket, call.caller)
@@ -132,7 +164,7 @@ class ExtentWriter:
         blocks = _gather_inline_rows(request.rows, ticket)
         put = build_put_request(request.ticket, blocks, request.nonce)
         if node in request.extent_holders:
-            extent = _store_extent(context, ticket, put, blocks).extent
+            extent = _store_local_extent(context, ticket, put, blocks).extent
         else:
             extent = _describe_extent(ticket, put, blocks, ())
         if node not in shard.manifest_holders:
@@ -188,39 +220,76 @@ def save_staged_shard(
 
 def create_uploader(context: WorkerContext, ticket: WriteTicket, timeout: float) -> Uploader:
     members, signed_ticket = context.directory.list_members(), context.signer.sign(ticket)
-    local_stores = {context.config.node: partial(_store_extent, context, ticket)}
+    local_stores = {context.config.node: partial(_store_local_extent, context, ticket)}
     return Uploader(context.rpc, members, signed_ticket, ticket.replicas, timeout, local_stores)
+
+
+def _store_local_extent(
+    context: WorkerContext,
+    ticket: WriteTicket,
+    request: messages.PutExtentRequest,
+    blocks: Sequence[Block],
+) -> StagedExtent:
+    return _store_extent(
+        context, ticket, request, partial(_write_blocks, ticket, request, False, blocks)
+    )
 
 
 def _store_extent(
     context: WorkerContext,
     ticket: WriteTicket,
     request: messages.PutExtentRequest,
-    received: Sequence[Block],
-    is_from_user: bool = False,
+    write_blocks: Callable[[_Allocate], Extent],
 ) -> StagedExtent:
-    schema, sizes = deserialize_schema(ticket.schema), request.block_sizes
-    _refuse_if_draining(context)
-    if ticket.is_background:
-        _check_background_share(context, ticket)
-    # Validation copies each block. Until it is written, the allocation's memory covers that.
-    with context.store.allocate(ticket.intent_id, sizes, ticket.uses_headroom) as allocation:
-        # The private blocks decide the bounds. The checksums expose a later change in the store.
-        verify_checksums(received, request.checksums)
-        validate_blocks(received, request.row_count, schema)
-        if is_from_user:
-            check_user_values(received, schema)
-        extent = _describe_extent(ticket, request, received, (context.config.node,))
-        for block, source in zip(allocation.blocks, received, strict=True):
-            block[:] = source
+    with LazyAllocation(context.store, ticket.intent_id, ticket.uses_headroom) as target:
+
+        def allocate_table() -> BlockTable:
+            _refuse_if_draining(context)
+            if ticket.is_background:
+                _check_background_share(context, ticket)
+            return target.allocate_table(request.block_sizes)
+
+        extent = replace(write_blocks(allocate_table), holders=(context.config.node,))
         metadata = _TEMPORARY_METADATA if request.is_temporary else b""
-        context.store.seal(allocation, extent.id, request.checksums, metadata)
+        context.store.seal(target.allocation, extent.id, request.checksums, metadata)
     # A drain that began meanwhile may have listed the store without this extent.
     _refuse_if_draining(context)
     proof = ExtentProof(ticket.intent_id, extent, context.store.incarnation, request.is_temporary)
     usage = context.store.get_usage()
     load = usage.used_bytes + usage.reserved_bytes, usage.budget_bytes - usage.headroom_bytes
     return StagedExtent(extent, [context.signer.sign(proof)], load)
+
+
+def _receive_blocks(
+    ticket: WriteTicket,
+    request: messages.PutExtentRequest,
+    is_from_user: bool,
+    allocate: _Allocate,
+    source: PayloadSource,
+    charge_bytes: Callable[[int], None],
+) -> Extent:
+    blocks = split_payload(source.receive_bytes(charge_bytes), request.block_sizes)
+    return _write_blocks(ticket, request, is_from_user, blocks, allocate)
+
+
+def _write_blocks(
+    ticket: WriteTicket,
+    request: messages.PutExtentRequest,
+    is_from_user: bool,
+    blocks: Sequence[Block],
+    allocate: _Allocate,
+) -> Extent:
+    """Return an extent without holders. This can run in a bulk process."""
+    # Validation copies each block. Until it is written, the allocation's memory covers that.
+    schema, table = deserialize_schema(ticket.schema), allocate()
+    # The private blocks decide the bounds. The checksums expose a later change in the store.
+    verify_checksums(blocks, request.checksums)
+    validate_blocks(blocks, request.row_count, schema)
+    if is_from_user:
+        check_user_values(blocks, schema)
+    for target, block in zip(list_blocks(table, 0), blocks, strict=True):
+        target[:] = block
+    return _describe_extent(ticket, request, blocks, ())
 
 
 def _describe_extent(
@@ -267,7 +336,7 @@ def _combine_proofs(ticket: WriteTicket, proofs: Sequence[ExtentProof]) -> Exten
 
 def register_worker(context: WorkerContext) -> None:
     writer, server = ExtentWriter(context), context.server
-    server.register(messages.PUT_EXTENT, writer.put_extent, writer.authorize_payload)
+    server.register_reader(messages.PUT_EXTENT, writer.put_extent, writer.authorize_payload)
     server.register(messages.MOVE_EXTENT, writer.move_extent)
     server.register(messages.DISCARD_EXTENT, writer.discard_extent)
     server.register(messages.SAVE_SHARD, writer.save_shard, writer.authorize_payload)

@@ -4,7 +4,6 @@ import asyncio
 import math
 import socket
 import threading
-import traceback
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -17,12 +16,11 @@ import uvloop
 from shardwire import limits
 from shardwire.errors import InvalidRequestError, PermissionDeniedError, ShardwireError
 from shardwire.rpc.admission import CallerBudget, ConnectionTable, PayloadBudget
-from shardwire.rpc.buffers import Buffer, allocate_view
+from shardwire.rpc.buffers import Buffer
 from shardwire.rpc.data_listener import AcceptedConnection, DataListener
 from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint, Request, Response
 from shardwire.rpc.frames import FAILURE, SUCCESS, Frame
 from shardwire.rpc.node_credentials import NodeCredentials
-from shardwire.rpc.payload import LARGE_SEGMENT_BYTES, PayloadReader
 from shardwire.rpc.protocol import (
     AUTHENTICATE,
     TokenMessage,
@@ -30,6 +28,7 @@ from shardwire.rpc.protocol import (
     decode_msgpack,
     describe_error,
 )
+from shardwire.rpc.request_payloads import PayloadSource, RequestPayload
 from shardwire.rpc.sockets import create_listener, is_connected
 from shardwire.rpc.streams import Stream
 
@@ -53,6 +52,8 @@ class DataCall:
     reply_payload: list[Buffer] = field(default_factory=list)
     # Continues the response. It raises OSError unless it has sent its last record.
     send_records: Callable[[Stream], None] | None = None
+    # Replaces `payload` for a handler of `register_reader`.
+    unread_payload: RequestPayload | None = None
 
     def is_abandoned(self) -> bool:
         """Return whether the caller has disconnected. Valid until the reply has been sent."""
@@ -73,6 +74,7 @@ class DataServer:
         self._handlers: dict[str, Callable[[Any, DataCall], Any]] = {}
         self._async_names: set[str] = set()
         self._stream_names: set[str] = set()
+        self._reader_names: set[str] = set()
         self._stream_connections: set[AcceptedConnection] = set()
         self._thread_limit = _MIN_THREAD_LIMIT + 4 * core_count
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -98,6 +100,16 @@ class DataServer:
         self._handlers[endpoint.name] = handler
         if authorize_payload is not None:
             self._payload_authorizers[endpoint.name] = authorize_payload
+
+    def register_reader(
+        self,
+        endpoint: Endpoint[Request, Response],
+        handler: Callable[[Request, DataCall], Response],
+        authorize_payload: Callable[[Request, Caller], object],
+    ) -> None:
+        """Register a handler that gets `DataCall.unread_payload`, to lend to another process."""
+        self.register(endpoint, handler, authorize_payload)
+        self._reader_names.add(endpoint.name)
 
     def register_stream(
         self,
@@ -143,21 +155,27 @@ class DataServer:
                 # The offset of the next frame is unknown, so the connection cannot be reused.
                 connection.send_frame(FAILURE, describe_error("frame", error))
                 return False
-            reader = connection.open_payload(frame)
+            stream = Stream(connection.stream, frame.payload_key, connection.timeout)
+            source, payload = PayloadSource(stream, frame.payload_size), None
             try:
                 caller = self._authenticate(connection, frame)
                 request = self._decode_request(frame, caller)
                 if frame.payload_size and caller.kind is not Access.NODE:
                     self._admit_payload(frame, request, caller, resources)
-                payload = self._receive_payload(reader, caller, resources)
                 call = DataCall(
-                    caller, payload, resources, connection.stream, connection.send_heartbeat
+                    caller, memoryview(b""), resources, connection.stream, connection.send_heartbeat
                 )
+                if frame.payload_size or frame.name in self._reader_names:
+                    payload = RequestPayload(source, self._payload_budget, caller, resources)
+                    if frame.name in self._reader_names:
+                        call.unread_payload = payload
+                    else:
+                        call.payload = payload.run_reader(PayloadSource.receive_bytes)
             except ShardwireError as error:
-                # The frames hold the part of the payload that has arrived.
-                traceback.clear_frames(error.__traceback__)
-                # The caller reads the error only after it has sent its whole payload.
-                reader.discard()
+                if payload is None:
+                    source.open_reader().discard()
+                else:
+                    payload.discard_rest()
                 connection.send_frame(FAILURE, describe_error(frame.name, error))
                 return connection.caller is not None
             if call.is_abandoned():
@@ -221,23 +239,6 @@ class DataServer:
         authorize_payload(request, caller)
         resources.enter_context(self._caller_payloads.reserve_bytes(caller, frame.payload_size))
 
-    def _receive_payload(
-        self, reader: PayloadReader, caller: Caller, resources: ExitStack
-    ) -> memoryview:
-        size = reader.remaining_bytes
-        if not size:
-            return memoryview(b"")
-        self._payload_budget.check_size(size)
-        payload = allocate_view(size)
-        with ExitStack() as charges:
-            # Only bytes that have arrived take memory, so only they count against other callers.
-            for offset in range(0, size, LARGE_SEGMENT_BYTES):
-                reader.read_into(segment := payload[offset : offset + LARGE_SEGMENT_BYTES])
-                self._payload_budget.acquire(caller, len(segment))
-                charges.callback(self._payload_budget.release, caller, len(segment))
-            resources.push(charges.pop_all())
-        return payload
-
     def _start_handler(
         self,
         connection: AcceptedConnection,
@@ -277,6 +278,8 @@ def _send_response(
     try:
         response = get_response()
     except Exception as error:
+        if call.unread_payload is not None:
+            call.unread_payload.discard_rest()
         connection.send_frame(FAILURE, describe_error(name, error))
         return
     try:
