@@ -134,7 +134,7 @@ def test_refusal_in_a_bulk_process_reaches_the_writer(platform, client, table):
     rng = np.random.default_rng(0)
     text = pa.array([rng.bytes(100) for _ in range(100_000)]).view(pa.string())
 
-    with pytest.raises(shardwire.InvalidRequestError, match="UTF-?8"):
+    with pytest.raises(shardwire.InvalidRequestError, match="not valid UTF-8"):
         client.write("rows", pa.table({"text": text}), mode="replace")
 
     assert_rows_equal(client, table)
