@@ -24,7 +24,7 @@ from benchmarks.processes import create_process_pool, pin_nodes
 from benchmarks.repartitioning import systems
 from benchmarks.repartitioning.oracle import PartitionOracle
 from benchmarks.results import Run
-from benchmarks.runner import INITIAL_LINK_MBIT, measure_run
+from benchmarks.runner import INITIAL_LINK_MBIT, is_warm, measure_run
 from benchmarks.shardwire_system import DESTINATION_CLUSTER, SOURCE_CLUSTER, ShardwireSystem
 from benchmarks.slices import SLICES, build_predicate
 from benchmarks.transfer import parse_node_counts
@@ -54,7 +54,8 @@ def build_parser() -> argparse.ArgumentParser:
     parser.add_argument("--slice", choices=slices, default="scattered-30")
     parser.add_argument("--keys", nargs="+", choices=KEYS, default=list(KEYS))
     parser.add_argument("--systems", nargs="+", default=["*"], help=f"globs of {SYSTEMS}")
-    parser.add_argument("--warmups", type=int, default=3)
+    parser.add_argument("--trials", type=int, default=3, help="runs that choose a peer's variant")
+    parser.add_argument("--warmups", type=int, default=10, help="at most; they end when stable")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: random")
     return parser
@@ -136,14 +137,19 @@ def run_benchmark(stack: ExitStack, arguments: argparse.Namespace) -> None:
 
     for kind in arguments.keys:
         run = partial(run_system, KEYS[kind])
-        warmups = {name: [run(name) for _ in range(max(arguments.warmups, 1))] for name in names}
+        warmups = {name: [run(name) for _ in range(arguments.trials)] for name in names}
         runs: dict[str, list[Run]] = {name: [] for name in select_fastest(warmups)}
+        for name in runs:
+            while len(warmups[name]) < arguments.warmups:
+                if is_warm(warmups[name], plain_oracle.logical_bytes):
+                    break
+                warmups[name].append(run(name))
         for name in [*runs] * arguments.runs:
             runs[name].append(run(name))
         print(f"{kind} key, {plain_oracle.logical_bytes / 1e9:.2f} GB, seed {arguments.seed}")
         print(format_runs(runs), flush=True)
         slower = [f"{n} {min(r.seconds for r in warmups[n]):.2f}" for n in names if n not in runs]
-        print(f"Best warm-up of slower variants: {', '.join(slower) or 'none'}", flush=True)
+        print(f"Best trial of slower variants: {', '.join(slower) or 'none'}", flush=True)
 
 
 def main() -> None:
