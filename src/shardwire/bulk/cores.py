@@ -8,8 +8,8 @@ import threading
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 
-# Beside another program's busy thread, this still gets 39% of the core.
-_NICENESS = 2
+# Beside another program's busy thread, this still gets a third of the core.
+_NICENESS = 3
 # From Linux 6.12, a waking thread preempts one whose time slice is longer. The default is 3 ms.
 _SLICE_NANOSECONDS = 4_000_000
 _SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}.get(platform.machine())

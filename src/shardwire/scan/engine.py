@@ -129,9 +129,12 @@ class Scan:
 
     def select_runner(self, extents: ExtentBatch) -> RunFunction:
         """Return the means to run a function of `extents`: a bulk process, for a long scan."""
-        job = self.job
-        seconds = _compute_cost(extents) * self.seconds_per_row
-        if job.cpu_seconds + seconds * (len(job.tasks) + job.running_count) < _MIN_BULK_SECONDS:
+        task_count = len(self.job.tasks) + self.job.running_count
+        seconds = self.seconds_per_row * _compute_cost(extents) * task_count
+        if task_count == len(extents.ids) == 1 and not self._has_sample:
+            # A lookup by key reads little of its extent, which the first estimate cannot know.
+            seconds = 0.0
+        if self.job.cpu_seconds + seconds < _MIN_BULK_SECONDS:
             return operator.call
         return self.engine.context.bulk.run_repeatable
 
