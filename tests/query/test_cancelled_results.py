@@ -16,7 +16,7 @@ def test_state_that_is_built_during_the_cancellation_is_released():
     results = ResultStore(SimpleNamespace(address="holder"), memory)
     query = _Query.__new__(_Query)
     query._service = SimpleNamespace(results=results)
-    query._job = SimpleNamespace(array="events")
+    query._job, query._holds_result = SimpleNamespace(array="events"), False
     query._get_scan = lambda: SimpleNamespace(job=job, run_task=asyncio.to_thread)
 
     def build_table_and_cancel():
