@@ -98,3 +98,19 @@ def test_small_array_survives_the_loss_of_both_holders_in_turn():
 def test_negative_min_shard_bytes_is_refused():
     with pytest.raises(shardwire.InvalidRequestError, match="min_shard_bytes=-1"):
         shardwire.LocalPlatform({"lab": 1}, min_shard_bytes=-1)
+
+
+def test_size_decides_the_shard_count_of_a_pull_and_of_its_refreshes(mother, array_name):
+    name, row_count = f"{array_name}_slice", 0
+    mother.write(array_name, build_table(0))
+    for added_count, expected_count in [(100, 1), (2 * ROWS_PER_SHARD, 2), (ROWS_PER_SHARD * 9, 4)]:
+        mother.write(array_name, build_table(added_count, row_count), mode="append")
+        transfer = (
+            mother.refresh(name) if row_count else mother.pull("mother", array_name, name=name)
+        )
+        transfer.wait(60, replicated=True)
+        row_count += added_count
+
+        shards = mother.describe(name).shards
+        assert len({shard.node for shard in shards if shard.stop > shard.start}) == expected_count
+        assert mother.read(name).read_all().equals(build_table(row_count))
