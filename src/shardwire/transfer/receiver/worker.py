@@ -29,7 +29,7 @@ from shardwire.transfer.receiver.messages import (
     PollResponse,
 )
 from shardwire.transfer.reuse.matching import register_reuse
-from shardwire.transfer.shuffle.work import ShuffleWork, register_shuffle
+from shardwire.transfer.shuffle.work import ShuffleWork, get_max_task_count, register_shuffle
 
 # Longer than a takeover. The ledger outlives the jobs, so a later coordinator still resumes.
 _MAX_POLL_GAP_SECONDS = 15.0
@@ -41,7 +41,7 @@ class Receiver:
         self._context = context
         # One pool bounds the threads of all pulls and their copies.
         self._pool = FetchPool(context.config.core_count)
-        self._shuffle_pool = ThreadPoolExecutor(context.config.core_count + 1, "shuffle")
+        self._shuffle_pool = ThreadPoolExecutor(get_max_task_count(context), "shuffle")
         self._lock = create_short_lock()
         # By intent ID.
         self._work: dict[str, AssignedWork] = {}

@@ -49,8 +49,15 @@ from shardwire.transfer.shuffle.staging import (
     split_extents,
 )
 
+_FETCHING_TASK_COUNT = 4
+
 # The first row of a task identifies it.
 _Task = tuple[int, Callable[[CallHandle], None]]
+
+
+def get_max_task_count(context: WorkerContext) -> int:
+    """A task fetches from one node at a time, so the link needs several beside those that sort."""
+    return context.config.core_count + _FETCHING_TASK_COUNT
 
 
 class ShuffleWork(AssignedWork):
@@ -164,13 +171,17 @@ class ShuffleWork(AssignedWork):
                 with suppress(DataUnavailableError):
                     listed = list_tasks(tasks, stripe)
                     self._queue += (task for task in listed if task[0] not in self._running)
+            if offsets := tasks.plan.offsets:
+                # The smallest buckets go last, so that all cores finish together.
+                sizes = dict(zip(offsets, np.diff(offsets).tolist(), strict=False))
+                self._queue = deque(sorted(self._queue, key=lambda task: -sizes.get(task[0], 0)))
             if not stripes and not self._completion.done():
                 self._completion.set_result(None)
             self._start_tasks()
 
     def _start_tasks(self) -> None:
         """The reservation covers one task. Further ones run while the node has free memory."""
-        while self._queue and len(self._running) <= self._context.config.core_count:
+        while self._queue and len(self._running) < get_max_task_count(self._context):
             get_bytes = self._get_tasks().plan.get_budget_bytes
             extra_bytes = get_bytes(len(self._running) + 1) - get_bytes(1)
             if extra_bytes and extra_bytes > self._context.store.get_available_bytes():
