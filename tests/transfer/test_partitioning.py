@@ -1,6 +1,7 @@
 """Pulls with partition_by and sort_by deliver the rows, in the order, that DuckDB computes."""
 
 from collections import Counter
+from contextlib import suppress
 
 import duckdb
 import numpy as np
@@ -10,7 +11,7 @@ import pytest
 
 import shardwire
 from tests.polling import wait_until
-from tests.transfer.shuffles import assert_order, build_readings
+from tests.transfer.shuffles import assert_order, build_readings, compute_partitions, order_rows
 from tests.transfer.support import assert_array_equal, build_noise
 
 ROW_COUNT = 60_000
@@ -277,3 +278,55 @@ def test_invalid_arguments_leave_no_transfer(clusters, options, message):
             call("mother", "readings", **options)
 
     assert len(clusters.lab.list_transfers()) == transfer_count
+
+
+KEY_TYPES = [
+    *(pa.bool_(), pa.uint8(), pa.uint64(), pa.float16(), pa.float32(), pa.decimal128(22, 2)),
+    *(pa.decimal256(50, 0), pa.date32(), pa.timestamp("ns", "UTC"), pa.time64("us")),
+    *(pa.duration("s"), pa.large_string(), pa.string_view(), pa.binary(), pa.binary(16), pa.uuid()),
+    *(pa.dictionary(pa.int8(), pa.string()), pa.null()),
+]
+
+
+def build_keys(codes, data_type):
+    """The order of the values is that of `codes`, which are in [0, 100) or null."""
+    if data_type == pa.null():
+        return pa.nulls(len(codes))
+    if data_type == pa.uuid():
+        return pa.ExtensionArray.from_storage(data_type, build_keys(codes, pa.binary(16)))
+    with suppress(pa.ArrowException):
+        if pa.types.is_primitive(data_type) or pa.types.is_decimal(data_type):
+            return codes.cast(pa.int32() if data_type == pa.date32() else pa.int64()).cast(
+                data_type
+            )
+    return pc.utf8_lpad(codes.cast(pa.string()), 16, "0").cast(data_type)
+
+
+def test_every_key_type(clusters):
+    random = np.random.default_rng(3)
+    codes = pa.array(random.integers(0, 100, ROW_COUNT), mask=random.random(ROW_COUNT) < 0.1)
+    columns = {str(data_type): build_keys(codes, data_type) for data_type in KEY_TYPES}
+    lists = pa.ListArray.from_arrays(np.arange(ROW_COUNT + 1), codes)
+    clusters.mother.write("readings", pa.table(columns | {"id": range(ROW_COUNT), "list": lists}))
+
+    for name, keys in columns.items():
+        ranks = {"bool": pc.not_equal(codes, 0), "null": codes.take([0] * ROW_COUNT)}.get(
+            name, codes
+        )
+        partitions = compute_partitions(pa.table({"key": keys}), ["key"], 3)
+        oracle = pa.table({"rank": ranks, "id": range(ROW_COUNT), "list": lists})
+        expected = order_rows(oracle, partitions, [("rank", "descending")]).drop_columns("rank")
+        options = {"partition_by": [name], "partition_count": 3, "sort_by": [(name, "descending")]}
+        pull_readings(clusters, columns=[name, "id", "list"], replace=True, **options)
+        assert clusters.lab.read("readings", columns=["id", "list"]).read_all() == expected, name
+
+
+def test_wide_rows_and_long_keys(clusters):
+    random = np.random.default_rng(4)
+    columns = {f"c{index}": random.integers(0, 1 << 20, 3000) for index in range(1500)}
+    columns["text"] = ["x" * 30_000 + str(code) for code in random.integers(0, 50, 3000)]
+    clusters.mother.write("readings", table := pa.table(columns))
+
+    for options in ({"partition_by": ["text"]}, {"sort_by": ["text", "c7"]}):
+        pull_readings(clusters, replace=True, **options)
+        assert_order(clusters.lab, "readings", table, **options)
