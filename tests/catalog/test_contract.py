@@ -167,3 +167,12 @@ async def test_only_reads_that_start_together_share_a_request(catalog, monkeypat
     assert (await catalog.get("a")).value == b"new"
     assert [(await task).value for task in earlier] == [b"old", b"other"]
     assert snapshots.qsize() == 1
+
+
+async def test_count_keys_shares_a_request_with_other_reads(catalog):
+    await catalog.transact({}, dict.fromkeys(["a/1", "a/2", "a0", "b/1"], b"value"))
+
+    counts = asyncio.gather(*map(catalog.count_keys, ["a/", "b/", "c/"]))
+    counts, entry = await asyncio.gather(counts, catalog.get("a0"))
+
+    assert (counts, entry.value) == ([2, 1, 0], b"value")

@@ -10,6 +10,7 @@ import urllib3
 import shardwire
 from shardwire.catalog import Transaction
 from shardwire.catalog.backend import KeyRange
+from shardwire.catalog.etcd_space import CompactionPolicy
 from shardwire.catalog.factory import create_backend
 from shardwire.errors import CatalogUnavailableError
 from shardwire.local import etcd as local_etcd
@@ -58,3 +59,11 @@ def test_full_catalog_shows_its_alarm_and_recovers_once_there_is_space(monkeypat
         wait_until(lambda: get_health(platform).status == 200)
         client.write("after", {"x": [3]})
         assert client.read("before").read_all().to_pydict() == {"x": [1, 2]}
+
+
+def test_large_database_is_compacted_only_after_it_has_grown():
+    policy, mebibytes = CompactionPolicy(), [2, 2, 100, 105, 80, 85, 91, 91, 10, 10]
+
+    decisions = [policy.decide_compaction(size << 20) for size in mebibytes]
+
+    assert decisions == [True, True, True, False, False, False, True, False, True, True]

@@ -10,7 +10,6 @@ from shardwire.model import Version
 from shardwire.rpc.endpoint import Caller
 from shardwire.security.principals import Permission
 
-_MAX_SUGGESTION_CANDIDATE_COUNT = 1000
 _IGNORED_SUFFIX_LENGTH = 3
 
 
@@ -40,10 +39,11 @@ async def build_not_found_error(
     context: ControlContext, caller: Caller, array: str
 ) -> ArrayNotFoundError:
     # In a large catalog, a candidate must start like the name.
-    names = await records.list_array_names(context.catalog, _MAX_SUGGESTION_CANDIDATE_COUNT)
-    if len(names) == _MAX_SUGGESTION_CANDIDATE_COUNT:
+    if (names := await records.list_few_array_names(context.catalog)) is None:
         prefix = array[: max(1, len(array) - _IGNORED_SUFFIX_LENGTH)]
-        names = await records.list_array_names(context.catalog, len(names), prefix)
+        names = await records.list_array_names(
+            context.catalog, records.MAX_LISTED_NAME_COUNT, prefix
+        )
     is_allowed = partial(context.authorizer.is_allowed, caller, "read")
     suggestion = suggest_name(array, [name for name in names if await is_allowed(name)])
     return ArrayNotFoundError(f"array {array!r} does not exist{suggestion}")

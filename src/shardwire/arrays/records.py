@@ -12,9 +12,9 @@ catalog/version_index.py has the keys that list the versions by holder.
 
 import dataclasses
 import hashlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, MutableMapping, Sequence
 
-from cachetools import LRUCache
+from cachetools import LRUCache, TTLCache
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -39,6 +39,8 @@ ANY_ARRAY = ""
 
 # How long a retired version stays readable without a pin.
 RETIREMENT_GRACE_SECONDS = 2.0
+
+MAX_LISTED_NAME_COUNT = 1000
 
 # More holders than this would take too many of a transaction's writes.
 _MAX_NODE_ENTRY_COUNT = 32
@@ -74,6 +76,7 @@ class ArrayState(Struct, frozen=True):
 
 # By catalog epoch and array name. An unchanged version record is not transferred again.
 _known_states: LRUCache[tuple[str, str], ArrayState] = LRUCache(256)
+_large_catalogs: MutableMapping[Catalog, None] = TTLCache(16, 3600)
 # The IDs of the versions that this process has tried to publish.
 _proposed_ids: LRUCache[str, None] = LRUCache(4096)
 
@@ -167,6 +170,18 @@ async def list_array_names(catalog: Catalog, limit: int, prefix: str = "") -> li
     keys = replace(build_prefix_range(ARRAY_PREFIX + prefix, keys_only=True), limit=limit)
     (entries,) = (await catalog.read([keys])).ranges
     return [entry.key.removeprefix(ARRAY_PREFIX) for entry in entries]
+
+
+async def list_few_array_names(catalog: Catalog) -> list[str] | None:
+    """Return all names, or None if they are many. etcd visits every key whatever the limit."""
+    if catalog not in _large_catalogs:
+        if (
+            len(names := await list_array_names(catalog, MAX_LISTED_NAME_COUNT + 1))
+            <= MAX_LISTED_NAME_COUNT
+        ):
+            return names
+        _large_catalogs[catalog] = None
+    return None
 
 
 async def load_changed_arrays(catalog: Catalog, revision: int) -> list[ArrayState] | None:

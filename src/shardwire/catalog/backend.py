@@ -75,6 +75,8 @@ class KeyRange(Struct, frozen=True):
     limit: int | None = None
     # Sorts by descending revision instead of by key, before `limit` applies.
     newest_first: bool = False
+    # The result is one entry, whose value is the number of keys in decimal.
+    counts_keys: bool = False
 
 
 def get_prefix_stop(prefix: str) -> str:
@@ -84,6 +86,10 @@ def get_prefix_stop(prefix: str) -> str:
 
 def build_prefix_range(prefix: str, keys_only: bool = False) -> KeyRange:
     return KeyRange(prefix, get_prefix_stop(prefix), keys_only)
+
+
+def build_count_entry(key_range: KeyRange, key_count: int) -> Entry:
+    return Entry(key_range.start, b"%d" % key_count, ABSENT)
 
 
 class ReadResult(Struct, frozen=True):

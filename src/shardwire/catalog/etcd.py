@@ -79,7 +79,7 @@ class EtcdBackend:
 
     async def read(self, ranges: Sequence[KeyRange]) -> ReadResult:
         request = EtcdRequest(encode_read(ranges), _compute_deadline())
-        return decode_response(await self._client.send(request)).build_snapshot()
+        return decode_response(await self._client.send(request)).build_snapshot(ranges)
 
     async def commit(self, transaction: Transaction) -> int | None:
         """History may fill the quota between two reclamations, and must not fail a write."""

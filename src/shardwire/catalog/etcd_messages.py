@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct, json
 
-from shardwire.catalog.backend import Entry, KeyRange, ReadResult, Transaction
+from shardwire.catalog.backend import Entry, KeyRange, ReadResult, Transaction, build_count_entry
 
 TRANSACTION_PATH = "kv/txn"
 
@@ -21,6 +21,7 @@ class _KeyValue(Struct, gc=False):
 
 class _RangeResponse(Struct):
     kvs: tuple[_KeyValue, ...] = ()
+    count: int = 0
 
 
 class _OperationResponse(Struct):
@@ -32,13 +33,18 @@ class TransactionResponse(Struct):
     succeeded: bool = False
     responses: tuple[_OperationResponse, ...] = ()
 
-    def build_snapshot(self) -> ReadResult:
+    def build_snapshot(self, requested: Sequence[KeyRange] = ()) -> ReadResult:
         """The result has a list of entries for each read in the branch that ran."""
+        results = [
+            each.response_range for each in self.responses if each.response_range is not None
+        ]
         ranges = [
             [Entry(item.key.decode(), item.value, item.mod_revision) for item in result.kvs]
-            for response in self.responses
-            if (result := response.response_range) is not None
+            for result in results
         ]
+        for index, key_range in enumerate(requested):
+            if key_range.counts_keys:
+                ranges[index] = [build_count_entry(key_range, results[index].count)]
         return ReadResult(self.header.revision, ranges)
 
 
@@ -71,6 +77,7 @@ def _build_read(key_range: KeyRange) -> object:
         "sort_order": key_range.newest_first and "DESCEND",
         "sort_target": key_range.newest_first and "MOD",
         "keys_only": key_range.keys_only,
+        "count_only": key_range.counts_keys,
         "min_mod_revision": key_range.min_revision,
     }
     return {"request_range": {name: value for name, value in fields.items() if value}}

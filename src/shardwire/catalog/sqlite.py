@@ -15,6 +15,7 @@ from shardwire.catalog.backend import (
     KeyRange,
     ReadResult,
     Transaction,
+    build_count_entry,
 )
 from shardwire.errors import CatalogUnavailableError
 
@@ -147,6 +148,10 @@ def _read_snapshot(connection: sqlite3.Connection, ranges: Sequence[KeyRange]) -
 
 
 def _read_range(connection: sqlite3.Connection, key_range: KeyRange) -> list[Entry]:
+    if key_range.counts_keys:
+        query = "SELECT count(*) FROM entries WHERE key >= ? AND key < ? AND key != ''"
+        (key_count,) = connection.execute(query, (key_range.start, key_range.stop)).fetchone()
+        return [build_count_entry(key_range, key_count)]
     value_column = "x''" if key_range.keys_only else "value"
     stop_operator = "<=" if key_range.stop is None else "<"
     rows = connection.execute(

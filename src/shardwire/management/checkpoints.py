@@ -6,7 +6,7 @@ import time
 from collections.abc import Sequence
 from itertools import islice
 
-from shardwire.arrays.records import list_array_names
+from shardwire.arrays.records import MAX_LISTED_NAME_COUNT, list_few_array_names
 from shardwire.catalog.checkpoint import load_coverage, publish_checkpoint
 from shardwire.cluster.members import Member
 from shardwire.cluster.messages import SAVE_CHECKPOINT
@@ -27,7 +27,6 @@ _SAVE_TIMEOUT_SECONDS = 60.0
 # A large catalog is copied less often, so that copying takes about 1% of the time.
 _IDLE_FACTOR = 100
 _MAX_DELAY_SECONDS = 300.0
-_MAX_LISTED_NAME_COUNT = 1000
 
 
 class CheckpointScheduler:
@@ -35,7 +34,6 @@ class CheckpointScheduler:
         self._context = context
         self._next_time = 0.0
         self._view_revision = 0
-        self._first_names: list[str] = []
 
     async def save_checkpoints(self) -> None:
         context = self._context
@@ -58,11 +56,10 @@ class CheckpointScheduler:
         coverage = await load_coverage(catalog)
         await get_missed_commits(self._context).publish_versions()
         # A recovery without a checkpoint reports these arrays. Of many, each node names its own.
-        if len(self._first_names) < _MAX_LISTED_NAME_COUNT:
-            self._first_names = await list_array_names(catalog, _MAX_LISTED_NAME_COUNT)
-        names = self._first_names
-        if len(names) == _MAX_LISTED_NAME_COUNT:
-            names = get_collection_loop(self._context).list_arrays()
+        names = get_collection_loop(self._context).list_arrays()
+        if len(names) <= MAX_LISTED_NAME_COUNT:
+            all_names = await list_few_array_names(catalog)
+            names = names if all_names is None else all_names
         await catalog.commit_log.truncate(*coverage, names)
 
 

@@ -1,5 +1,6 @@
 """One node's Prometheus metrics. Only the leader measures the cluster-wide ones."""
 
+import asyncio
 from contextlib import suppress
 
 from msgspec.structs import asdict
@@ -112,10 +113,7 @@ class NodeMetrics(Collector):
     async def _measure_cluster(self) -> dict[str, int]:
         context = self._context
         status = await collect_status(context)
-        key_counts = {
-            name: len([None async for _ in context.catalog.scan_prefix(prefix, keys_only=True)])
-            for name, prefix in _COUNTED_PREFIXES.items()
-        }
+        counts = await asyncio.gather(*map(context.catalog.count_keys, _COUNTED_PREFIXES.values()))
         return {
             "cluster_nodes": len(status.nodes),
             "cluster_live_nodes": sum(node.is_alive for node in status.nodes),
@@ -123,4 +121,4 @@ class NodeMetrics(Collector):
             "cluster_under_replicated_bytes": status.under_replicated_bytes,
             "cluster_lost_rows": status.lost_row_count,
             "cluster_unavailable_rows": status.unavailable_row_count,
-        } | key_counts
+        } | dict(zip(_COUNTED_PREFIXES, counts, strict=True))

@@ -3,17 +3,32 @@
 import asyncio
 import time
 from collections.abc import Iterable, Mapping
+from dataclasses import replace
+from itertools import islice
 
 import msgspec
 from cachetools import LRUCache
 from msgspec import Struct
 
+from shardwire.arrays.records import (
+    get_version_key,
+    list_array_names,
+    list_few_array_names,
+    load_array,
+    load_version,
+)
 from shardwire.arrays.tags import get_tag_name
+from shardwire.catalog import Catalog
 from shardwire.cluster.messages import ClusterStatus
 from shardwire.context import ControlContext
 from shardwire.errors import CatalogUnavailableError
 from shardwire.maintenance.losses.messages import Losses, count_rows
-from shardwire.maintenance.snapshot import CatalogSnapshot, get_snapshot_reader
+from shardwire.maintenance.snapshot import (
+    CatalogSnapshot,
+    VersionRecord,
+    get_snapshot_reader,
+    list_groups,
+)
 from shardwire.management.status import collect_status_and_losses
 from shardwire.rpc.endpoint import Caller
 from shardwire.transfer.messages import (
@@ -34,6 +49,7 @@ from shardwire.transfer.source import describe_pin
 _CATALOG_TIMEOUT_SECONDS = 2.0
 _MAX_CANDIDATE_COUNT = 100
 _MAX_FINISHED_COUNT = 20
+_PARTIAL_ARRAY_COUNT = 100
 
 
 class ArraySummary(Struct, frozen=True, kw_only=True):
@@ -66,6 +82,8 @@ class Overview(Struct, frozen=True):
     # Both are None unless the caller administers the cluster.
     pins: list[PinUsage] | None
     retained_bytes: int | None
+    # Whether `arrays` is only a part of a large catalog.
+    has_more_arrays: bool
 
 
 class OverviewPage:
@@ -80,12 +98,19 @@ class OverviewPage:
         (status, losses), transfers = await asyncio.gather(
             collect_status_and_losses(context), self._list_transfers(caller)
         )
-        snapshot = await get_snapshot_reader(context.catalog, None).read_snapshot()
+        has_more_arrays = await list_few_array_names(context.catalog) is None
+        snapshot = await (
+            _read_partial_snapshot(context.catalog, losses)
+            if has_more_arrays
+            else get_snapshot_reader(context.catalog, None).read_snapshot()
+        )
         arrays = await _list_arrays(context, caller, snapshot, losses)
         pins = retained_bytes = None
         if await context.authorizer.is_allowed(caller, "admin", "*"):
             pins, retained_bytes = _summarize_pins(snapshot)
-        return msgspec.json.encode(Overview(status, arrays, transfers, pins, retained_bytes))
+        return msgspec.json.encode(
+            Overview(status, arrays, transfers, pins, retained_bytes, has_more_arrays)
+        )
 
     async def _list_transfers(self, caller: Caller) -> list[TransferSummary]:
         """Return the running transfers, oldest first, then the finished ones, latest first."""
@@ -129,6 +154,27 @@ async def _require_catalog(context: ControlContext) -> None:
             f"node {context.config.node} cannot read the catalog; check etcd and its quorum. "
             f"Cause: {detail}"
         ) from None
+
+
+async def _read_partial_snapshot(catalog: Catalog, losses: Mapping[str, Losses]) -> CatalogSnapshot:
+    """Read the first arrays by name, those with losses and those that readers or transfers pin."""
+    snapshot = await get_snapshot_reader(catalog, list_groups(())).read_snapshot()
+    pins = [pin for each in snapshot.pins.values() for pin in each if not get_tag_name(pin)]
+    names = {
+        *await list_array_names(catalog, _PARTIAL_ARRAY_COUNT),
+        *islice((name for name, each in losses.items() if each != Losses()), _PARTIAL_ARRAY_COUNT),
+        *(pin.array for pin in pins),
+    }
+    states = await asyncio.gather(*(load_array(catalog, name) for name in names))
+    pinned = {(pin.array, pin.version_id) for pin in pins}
+    found = await asyncio.gather(*(load_version(catalog, *each) for each in pinned))
+    found += [(state.version, state.version_revision) for state in states if state.version]
+    records = {
+        get_version_key(version.array, version.id): VersionRecord(version, revision)
+        for version, revision in filter(None, found)
+    }
+    current_keys = {get_version_key(s.name, s.version.id) for s in states if s.version}
+    return replace(snapshot, records=records, retired_keys=frozenset(records.keys() - current_keys))
 
 
 async def _list_arrays(

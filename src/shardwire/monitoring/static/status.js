@@ -302,7 +302,7 @@ function renderTransfer({ status: transfer, is_running, activity }) {
   }));
 }
 
-function renderOverview({ status, arrays, transfers, pins, retained_bytes }) {
+function renderOverview({ status, arrays, transfers, pins, retained_bytes, has_more_arrays }) {
   document.title = `${status.cluster} · Shardwire`;
   document.querySelector("main").hidden = false;
   document.getElementById("outbound").hidden = pins === null;
@@ -312,6 +312,7 @@ function renderOverview({ status, arrays, transfers, pins, retained_bytes }) {
   setContent("summary", ...renderSummary(status, retained_bytes));
   setContent("nodes", ...status.nodes.map(renderNode));
   setContent("arrays", renderArrays(arrays));
+  document.getElementById("more-arrays").hidden = !has_more_arrays;
 
   const running = transfers.filter((transfer) => transfer.is_running);
   const finished = transfers.filter((transfer) => !transfer.is_running);
