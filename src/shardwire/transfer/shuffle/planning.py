@@ -39,7 +39,7 @@ from shardwire.transfer.shuffle.messages import (
 # A block's header, and those of its streams.
 _BLOCK_OVERHEAD_BYTES = 160
 # A batch grows by up to this factor, until each of its fragments has this many rows.
-_MAX_BATCH_FACTOR, _FRAGMENT_ROW_COUNT = 4, 2048
+_MAX_BATCH_FACTOR, _FRAGMENT_ROW_COUNT = 2, 2048
 
 
 class Shuffle(NamedTuple):
@@ -75,12 +75,11 @@ class ShufflePlanner:
         row_bytes = min(sample.row_bytes, max_row_bytes)
         row_bytes = max(row_bytes, total.stored_bytes / max(1, total.row_count))
         self._sizes = max_row_counts * row_bytes + self._extent_bytes * (max_row_counts > 0)
-        batch_row_count = int(
-            np.clip(
-                len(counts) * _FRAGMENT_ROW_COUNT,
-                sample.bucket_row_count,
-                _MAX_BATCH_FACTOR * sample.bucket_row_count,
-            )
+        parts = plan_parts(shard_runs, Reuse(), members, usable_nodes, spec, replicas)
+        batch_row_count = min(
+            max(len(counts) * _FRAGMENT_ROW_COUNT, sample.bucket_row_count),
+            _MAX_BATCH_FACTOR * sample.bucket_row_count,
+            max((stripe.row_count for stripe in list_stripes(parts)), default=1),
         )
         task_row_count = int(min(max(batch_row_count, max_row_counts.max()), total.row_count))
         task_bytes = int(task_row_count * row_bytes)
@@ -93,7 +92,6 @@ class ShufflePlanner:
             extent_bytes=self._extent_bytes,
             task_bytes=task_bytes + estimate_working_bytes(task_row_count, task_bytes, key_bytes),
         )
-        parts = plan_parts(shard_runs, Reuse(), members, usable_nodes, spec, replicas)
         self._staged = map_stripes(parts, self._stage_stripe)
 
     def plan_shuffle(

@@ -42,7 +42,7 @@ from shardwire.transfer.slice_counter import SliceCounter
 
 # With the sample's error, a bucket then still fits in one extent.
 _BUCKET_ROW_COUNT = 460_000
-_BUCKET_LOGICAL_BYTES = 64 << 20
+_BUCKET_LOGICAL_BYTES, _BUCKET_STORED_BYTES = 56 << 20, 16 << 20
 # There are about as many batches as buckets, and a fragment for each pair. So the buckets of a
 # large slice grow until a fragment has this size, and this much for each column.
 _MIN_FRAGMENT_BYTES, _MIN_BLOCK_BYTES = 64 << 10, 2 << 10
@@ -56,6 +56,7 @@ _BUCKETS_PER_WEIGHT = 16
 def choose_bucket_row_count(total: Size, column_count: int, multiple: int) -> int:
     """A partition with all rows then has a multiple of `multiple` buckets."""
     count = max(total.row_count / _BUCKET_ROW_COUNT, total.logical_bytes / _BUCKET_LOGICAL_BYTES)
+    count = max(count, total.stored_bytes / _BUCKET_STORED_BYTES)
     fragment_bytes = max(_MIN_FRAGMENT_BYTES, _MIN_BLOCK_BYTES * column_count)
     max_count = np.clip(math.sqrt(total.stored_bytes / fragment_bytes), *_BUCKET_COUNT_RANGE)
     count = math.ceil(min(count, max_count) / multiple) * multiple
@@ -103,7 +104,10 @@ def evaluate_sample(request: SliceSampleRequest) -> SliceSample:
     schema, order, samples = deserialize_schema(request.schema), request.order, request.samples
     parts = [part for each in samples for part in each.parts]
     buckets, sample_counts = _cut_buckets(request, parts)
-    row_bytes = estimate_shuffled_row_bytes(merge_summaries(each.summary for each in samples))
+    # Each extent has its own dictionaries, so the rows of small buckets are larger.
+    extent_row_count = request.row_count / max(1, sum(map(bool, sample_counts)))
+    summary = merge_summaries(each.summary for each in samples)
+    row_bytes = estimate_shuffled_row_bytes(summary, extent_row_count)
     for index in samples[0].computed_indices if samples else ():
         row_bytes += get_format(schema.field(index).type)[1] / 8
     sizes = (request.stride, request.bucket_row_count, row_bytes, len(schema))
