@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from shardwire.rpc.sockets import has_queued_packets
+from shardwire.rpc.sockets import has_queued_packets, is_waiting_for_receiver
 from shardwire.scan import admission
 from shardwire.scan.admission import MAX_SILENCE_SECONDS, FairGate, SenderBusyError, Slot
 from shardwire.scan.bandwidth import BandwidthLimiter, ThrottledError
@@ -120,3 +120,33 @@ def test_an_idle_connection_has_no_queue():
         sender.sendall(bytes(10_000))
         receiver.recv(10_000, socket.MSG_WAITALL)
         wait_until(lambda: not has_queued_packets(sender))
+
+
+@pytest.fixture
+def connection():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as sender,
+        listener.accept()[0] as receiver,
+    ):
+        yield sender, receiver
+
+
+def test_a_stream_whose_receiver_asks_for_no_further_chunk_is_waiting(connection):
+    sender, receiver = connection
+    sender.sendall(bytes(10_000))
+    wait_until(lambda: is_waiting_for_receiver(sender))
+    receiver.sendall(b"1")
+    sender.recv(1)
+    assert not is_waiting_for_receiver(sender)
+
+
+def test_a_revocation_breaks_only_the_streams_of_its_ticket(connection):
+    (sender, receiver), gate = connection, FairGate(1)
+    with gate.acquire_slot(Slot("lab", "revoked", sender)):
+        gate.abort_slots("other")
+        sender.sendall(b"1")
+        gate.abort_slots("revoked")
+        with pytest.raises(BrokenPipeError):
+            sender.sendall(b"2")
+    assert receiver.recv(2, socket.MSG_WAITALL) == b"1"

@@ -22,6 +22,7 @@ _MEMINFO_WMEM_ALLOC = struct.Struct("8xI")
 _TCP_ESTABLISHED = 1
 _TCP_INFO_STATE = struct.Struct("B")
 _TCP_INFO_UNACKED = struct.Struct("24xI")
+_TCP_INFO_LAST_DATA_RECEIVED = struct.Struct("52xI")
 _TCP_INFO_RTT = struct.Struct("68xI")
 _TCP_INFO_ADVERTISED_MSS = struct.Struct("84xI")
 _TCP_INFO_BYTES_RECEIVED = struct.Struct("128xQ")
@@ -30,6 +31,7 @@ _TCP_INFO_MIN_RTT = struct.Struct("148xI")
 _TCP_INFO_SEND_WINDOW = struct.Struct("228xI")
 # The segment size, smoothed round-trip time, congestion window and unsent bytes.
 _TCP_INFO_BACKLOG = struct.Struct("16xI48xI8xI60xI")
+_MAX_ANSWER_MILLISECONDS = 1000
 _MIN_OPEN_WINDOW_BYTES = 128 << 10
 # An acknowledgement is charged only a few bytes.
 _MIN_PACKET_MEMORY_BYTES = 1024
@@ -164,8 +166,12 @@ def has_queued_packets(stream: socket.socket) -> bool:
 
 
 def is_waiting_for_receiver(stream: socket.socket) -> bool:
-    """Return whether bytes are unsent although the link has none of this stream's packets."""
-    return has_unsent_bytes(stream) and not has_queued_packets(stream)
+    """Return whether the link has none of this stream's packets, although it has more to send.
+
+    A stream whose bytes all fit in the buffers waits for the index of its next chunk instead.
+    """
+    is_silent = _get_tcp_info(stream, _TCP_INFO_LAST_DATA_RECEIVED) > _MAX_ANSWER_MILLISECONDS
+    return (is_silent or has_unsent_bytes(stream)) and not has_queued_packets(stream)
 
 
 def abort_socket(stream: socket.socket) -> None:

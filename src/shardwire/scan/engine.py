@@ -136,7 +136,6 @@ class Scan:
             seconds = 0.0
         if self.job.cpu_seconds + seconds < _MIN_BULK_SECONDS:
             return operator.call
-        self.engine.context.bulk.join_shared_core()
         return self.engine.context.bulk.run_repeatable
 
     async def run_batch(
