@@ -37,7 +37,49 @@ and failover are the same operation as before: a task becomes pending again.
 consecutive chunks, so it has one tail, and its size is at most 1/256 of the free memory. A store that
 is nearly full therefore allocates each chunk exactly, as before.
 
-RESULTS
+## Each change
+
+Seconds for the stream phase, or for the whole pull, with 30% of `events`. The kernels and the count
+changed in the same hours, so only the figures within one row compare.
+
+| Change | Machine, cores | Before | After |
+|---|---|---|---|
+| Equal shares, claims, regions, no ramp | Xeon, 4 + 4; stream | 0.541 | 0.386 (prototype 0.319) |
+| The same | Source worker's CPU, with the count | 0.241 | 0.057 |
+| Ledger entries built in the bulk process, one index write for each report, the first region allocated ahead | Destination worker's CPU | 0.124 | 0.066 |
+| One stream for each core, not one more | Xeon, 4 + 4; pull | 0.358 | 0.341 |
+| The same, against 12 and 16 streams | EPYC, 8 + 8; pull | 0.463, 0.454 | 0.426 |
+| Processes started with the pull, and a probe for an unknown link | Xeon, 4 + 4; first pull | 0.506; all streams in one process | 0.463 |
+| Each worker's threads on one core | EPYC, 16 + 16; pull | 0.289 | 0.248 |
+| The same | EPYC, 8 + 8; pull | 0.330 | 0.315 |
+
+## Handoffs of the GIL
+
+On the Xeon the streams then ran at the prototype's speed, but not on the idle EPYC with 16 + 16 cores.
+There the senders started 3.4 ms apart, although a request costs the worker under 1 ms, and the
+receiver's threads spent 752 ms waiting to seal, for 58 ms of CPU time. I infer this cause: a release of
+the GIL wakes one waiter, and the others sleep on. That waiter wakes on a core that a bulk thread has,
+and runs at the next tick, 4 ms later. So I had first blamed the wrong thing, the ledger's lock: a polling
+lock changed nothing.
+
+| Variant, whole pull, medians of five | 16 + 16, 30% | 7.5% | 8 + 8, 30% | 7.5% |
+|---|---|---|---|---|
+| None | 0.289 | 0.199 | 0.330 | 0.214 |
+| A switch interval of 0.3 ms | 0.349 | 0.222 | 0.331 | 0.217 |
+| Bulk threads at nice 10, not 2 | 0.287 | 0.185 | 0.324 | 0.205 |
+| Bulk threads in `SCHED_IDLE`, which other programs would starve | 0.265 | 0.176 | 0.320 | 0.211 |
+| Reports every 300 ms, not 40 | 0.279 | 0.204 | 0.332 | 0.204 |
+| The source worker on one core | 0.280 | 0.165 | 0.331 | 0.195 |
+| The destination worker on one core | 0.269 | 0.189 | 0.316 | 0.203 |
+| **Both** | 0.248 | 0.177 | 0.315 | 0.205 |
+| Both, and one stream fewer | 0.242 | 0.170 | 0.334 | 0.208 |
+
+With both, the wait to seal fell from 752 to 38 ms. A whole worker cannot stay on one core, because it
+also runs short scans and zeroes pages. Binding a thread only during its call to a bulk process kept
+the destination's gain and lost the source's: its CPU time was 0.094 s, against 0.058 s, probably because
+each call moved the thread. So the threads of streams and counts stay on the shared core until they get other work.
+
+FINAL
 
 ## The link
 
