@@ -97,8 +97,9 @@ error, headers and margins.
 
 ## Limits
 
-- The sample counts rows, not bytes. If one key has much larger rows than others, its node gets more than
-  its share and than its reservation, and the pull can fail after rows have moved.
+- The sample counts rows, not bytes, because row sizes would need the string blocks verified again. If
+  the fragments show that an owner has 25% more bytes than its rows suggest, the buckets are assigned and
+  reserved again. So such a slice is refused only after staging, and its buckets can be large.
 - The sample is not charged to a bandwidth cap. It is about 32,000 keys, and at most 56 MiB a shard.
 - A slow node keeps its buckets, so it sets the time.
 - Each partition costs a task, a manifest and a share of every transition. On two nodes, 96, 300 and 1,000

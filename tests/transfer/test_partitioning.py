@@ -330,3 +330,41 @@ def test_wide_rows_and_long_keys(clusters):
     for options in ({"partition_by": ["text"]}, {"sort_by": ["text", "c7"]}):
         pull_readings(clusters, replace=True, **options)
         assert_order(clusters.lab, "readings", table, **options)
+
+
+def build_uneven_rows(large_keys):
+    """Each of 24 keys has 2,000 rows. Those of `large_keys` store 2,000 bytes each."""
+    random, keys = np.random.default_rng(5), np.arange(48_000) % 24
+    return pa.table({"key": keys, "data": [random.bytes(2000 * (k in large_keys)) for k in keys]})
+
+
+def test_nodes_balance_by_bytes_if_row_sizes_depend_on_the_key(clusters):
+    clusters.mother.write("readings", build_uneven_rows([]))
+    options = {"partition_by": ["key"], "partition_count": 96}
+    pull_readings(clusters, **options)
+    first_node_rows = (p.rows for p in clusters.lab.list_partitions("readings") if p.nodes[0] == 0)
+    keys = pa.concat_tables(
+        clusters.lab.read("readings", rows=r).read_all() for r in first_node_rows
+    )
+    table = build_uneven_rows(set(keys["key"].to_pylist()))
+    clusters.mother.write("readings", table, mode="replace")
+
+    pull_readings(clusters, "uneven", **options)
+
+    assert_order(clusters.lab, "uneven", table, **options)
+    sizes = Counter()
+    for partition in clusters.lab.list_partitions("uneven"):
+        sizes[partition.nodes[0]] += partition.logical_bytes
+    assert max(sizes.values()) < 0.5 * sizes.total()
+
+
+def test_partition_of_large_rows_fails_once_it_is_measured():
+    with shardwire.LocalPlatform({"mother": 4, "lab": 6}, node_memory_bytes=32 << 20) as platform:
+        table = build_uneven_rows(range(8))
+        table = table.append_column("is_large", pc.less(table["key"], 8))
+        platform.connect("mother").write("readings", table, replicas=1)
+        lab = platform.connect("lab")
+        transfer = lab.pull("mother", "readings", partition_by=["is_large"], replicas=1)
+
+        with pytest.raises(shardwire.InsufficientMemoryError, match="larger rows than others"):
+            transfer.wait(30)

@@ -40,7 +40,7 @@ from shardwire.transfer.reuse.messages import Reuse
 from shardwire.transfer.reuse.parts import plan_parts
 from shardwire.transfer.reuse.search import ShardRuns
 from shardwire.transfer.shuffle.messages import Partitioning
-from shardwire.transfer.shuffle.planning import Shuffle, ShufflePlanner
+from shardwire.transfer.shuffle.planning import Shuffle, create_planner
 from shardwire.transfer.shuffle.sampling import fetch_sample
 from shardwire.transfer.slice_counter import SliceCounter
 from shardwire.transfer.source_client import SourceClient
@@ -114,7 +114,7 @@ async def _plan_slice(
     }
     if partitioning is not None:
         sample = await fetch_sample(context, snapshot, shard_runs, spec, partitioning, counter)
-        planner = ShufflePlanner(shard_runs, sample, members, capacities, spec, replicas)
+        planner = create_planner(shard_runs, sample, members, capacities, spec, replicas)
         shuffle = planner.plan_shuffle(partitioning, capacities)
         return _describe_shuffle(snapshot, shard_runs, shuffle, free_bytes)
     arguments = members, capacities, spec, replicas, context.config.min_shard_bytes

@@ -90,6 +90,8 @@ class Source:
         self.critical_domains = frozenset()
         # The results of draw_buckets, if the pull partitions or sorts.
         self.sample, self.bucket_row_counts = None, []
+        # How much larger the first bucket's fragments seem, so that the buckets are assigned again.
+        self.first_bucket_factor = 1
 
     def has_pin(self, now):
         if self.pin is not None and now > self.renewal_time + self.pin.ttl:

@@ -16,6 +16,7 @@ from shardwire.transfer.coordinator.attempt import Attempt
 from shardwire.transfer.coordinator.state import apply_events, continue_checkpoint, create_state
 from shardwire.transfer.receiver.messages import MIN_POLL_SECONDS
 from shardwire.transfer.reuse.messages import LinkedRun, Match, Reuse
+from shardwire.transfer.shuffle.messages import BucketSizes
 from tests.transfer.simulation.model import ROW_BYTES, count_runs
 from tests.transfer.simulation.receivers import Receivers
 
@@ -271,7 +272,9 @@ class Platform:
             case events.MeasureBuckets(_, requests):
                 for node, request in requests.items():
                     self.receivers.require_staged(node, request.starts)
-                return [source.bucket_row_counts]
+                row_counts = source.bucket_row_counts
+                first, *others = (count * ROW_BYTES for count in row_counts)
+                return [BucketSizes(row_counts, [first * source.first_bucket_factor, *others])]
             case events.CountSlice(_, snapshot, finds_reuse, takes_sample):
                 reuse = self._link_base() if finds_reuse else Reuse()
                 runs, sample = count_runs(snapshot), source.sample if takes_sample else None

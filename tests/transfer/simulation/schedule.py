@@ -13,7 +13,7 @@ from shardwire.transfer.reuse.layout import TOLERANCE
 from shardwire.transfer.reuse.messages import Reuse
 from shardwire.transfer.reuse.parts import plan_parts
 from shardwire.transfer.shuffle.messages import Partitioning
-from shardwire.transfer.shuffle.planning import ShufflePlanner
+from shardwire.transfer.shuffle.planning import create_planner
 from tests.transfer.simulation import faults
 from tests.transfer.simulation.model import ROW_BYTES, Catalog, Source, draw_buckets
 from tests.transfer.simulation.platform import CALL_TIMEOUT_SECONDS, WATCH_SECONDS, Platform
@@ -57,6 +57,7 @@ class Schedule:
         if shares_domains:
             source.critical_domains = frozenset(m.failure_domain for m in catalog.members.values())
         self.memory_share = random.choice([0.05, 0.7, 0.95, 1.0])
+        source.first_bucket_factor = 8 if self.memory_share < 0.1 else 1
         workers = [Worker(size) for size in self._compute_budgets(catalog.members, source)]
         self.stream_seconds = random.choice([0.05, 1.0, 2.5])
         rows_per_second = max(1, sum(row_counts)) / node_count / self.stream_seconds
@@ -87,7 +88,7 @@ class Schedule:
         spec, replicas = self.record.status.request, self.record.replicas
         parts = plan_parts(runs, Reuse(), members, members, spec, replicas)
         if source.sample:
-            planner = ShufflePlanner(runs, source.sample, members, members, spec, replicas)
+            planner = create_planner(runs, source.sample, members, members, spec, replicas)
             parts = planner.plan_shuffle(self.record.partitioning, None).parts
         sizes = list(map(compute_reservations(parts).__getitem__, members))
         if self.record.status.request.replace:

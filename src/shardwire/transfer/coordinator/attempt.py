@@ -2,7 +2,7 @@
 
 import copy
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from msgspec import Struct, field
@@ -25,6 +25,7 @@ from shardwire.transfer.receiver.messages import (
     VerifiedStripe,
 )
 from shardwire.transfer.records import Checkpoint, TransferRecord
+from shardwire.transfer.shuffle.messages import BucketSizes
 
 RETRY_SECONDS = 0.1
 # The interval at which the pin, the reservations and the owner's grants are confirmed.
@@ -139,7 +140,7 @@ class Pinning(Struct):
 class Planning(Struct):
     count: SliceCount | None = None
     grouped_sizes: GroupedSizes = {}
-    bucket_row_counts: Sequence[int] | None = None
+    bucket_sizes: BucketSizes | None = None
     # The record that will be saved once its reservations are granted.
     proposal: TransferRecord | None = None
     next_time: float = -math.inf

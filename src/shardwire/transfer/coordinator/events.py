@@ -121,7 +121,7 @@ class SizeStripes(Command, frozen=True):
 
 
 class MeasureBuckets(Command, frozen=True):
-    """Returns, for each request, the row count of each bucket."""
+    """Returns the BucketSizes of each request."""
 
     requests: Mapping[int, BucketSizesRequest]
 

@@ -103,7 +103,7 @@ class Executor:
                 return await self._counter.size_stripes(snapshot, stripes, capacities)
             case events.MeasureBuckets(_, requests):
                 calls = (call_worker(context, n, MEASURE_BUCKETS, r) for n, r in requests.items())
-                return [sizes.row_counts for sizes in await run_all(calls)]
+                return await run_all(calls)
             case events.AuthorizeOwner():
                 return await self._authorize_owner()
             case events.SaveCheckpoint(_, record, checkpoint):

@@ -2,6 +2,7 @@
 
 import math
 import zlib
+from contextlib import suppress
 from functools import partial
 from itertools import chain
 
@@ -31,13 +32,24 @@ from shardwire.transfer.coordinator.attempt import (
 )
 from shardwire.transfer.coordinator.events import COUNT_KEY, RECORD_KEY, SliceCount
 from shardwire.transfer.coordinator.holdings import list_usable_holders
-from shardwire.transfer.holders import Parts, add_holders, compute_free_bytes, fit_holders
+from shardwire.transfer.holders import (
+    Parts,
+    add_holders,
+    compute_free_bytes,
+    compute_reservations,
+    fit_holders,
+)
 from shardwire.transfer.messages import SliceSpec, Snapshot
 from shardwire.transfer.receiver.messages import MAX_POLL_SECONDS, Stripe
 from shardwire.transfer.records import TransferRecord
 from shardwire.transfer.reuse.parts import plan_parts
-from shardwire.transfer.shuffle.messages import Partitioning
-from shardwire.transfer.shuffle.planning import ShufflePlanner
+from shardwire.transfer.shuffle.messages import BucketSizes, Partitioning, ShufflePlan
+from shardwire.transfer.shuffle.planning import (
+    ShufflePlanner,
+    correct_estimates,
+    create_planner,
+    locate_buckets,
+)
 
 _MAX_REFUSAL_COUNT = 5
 
@@ -128,7 +140,7 @@ def _propose_plan(attempt: Attempt, snapshot: Snapshot, count: SliceCount) -> No
         arguments = (attempt.members, nodes, _resolve_weights(attempt), record.replicas)
         if count.sample and record.partitioning:
             _require_owners(attempt, record.partitioning, nodes)
-            planner = ShufflePlanner(count.shard_runs, count.sample, *arguments)
+            planner = create_planner(count.shard_runs, count.sample, *arguments)
             shuffle, parts, *_ = planner.plan_shuffle(record.partitioning, capacities)
         else:
             parts = plan_parts(count.shard_runs, count.reuse, *arguments, attempt.min_shard_bytes)
@@ -164,6 +176,30 @@ def _propose_plan(attempt: Attempt, snapshot: Snapshot, count: SliceCount) -> No
     )
     reservations.apply_plan(attempt)
     _review_proposal(attempt, attempt.plan.proposal)
+
+
+def plan_outputs(attempt: Attempt, plan: ShufflePlan, measured: BucketSizes) -> None:
+    """Record the rows of a shuffle's output stripes, after any correction of their nodes."""
+    record, nodes, shuffle = attempt.record, _list_usable_nodes(attempt), None
+    corrected = correct_estimates(plan, record.parts, measured, record.status.request)
+    capacities = reservations.get_capacities(attempt, nodes)
+    if corrected and record.partitioning and capacities:
+        staged = record.parts[len(record.output_parts) :]
+        arguments = (attempt.members, capacities, _resolve_weights(attempt), record.replicas)
+        with suppress(DataUnavailableError):
+            planner = ShufflePlanner(corrected[0], staged, corrected[1], *arguments)
+            shuffle = planner.plan_shuffle(record.partitioning, capacities)
+    # A node that is only restarting may have the memory that is missing.
+    if shuffle and not shuffle.fits and len(capacities) == len(attempt.members):
+        attempt.failure = InsufficientMemoryError(
+            f"some keys have larger rows than others, so the slice needs "
+            f"{compute_reservations(shuffle.parts).total()} bytes at its peak and does not fit; "
+            f"its largest partition has {shuffle.plan.largest_partition_bytes} bytes"
+        )
+        return
+    plan, parts = shuffle[:2] if shuffle and shuffle.fits else (plan, record.parts)
+    plan, parts = locate_buckets(plan, parts, measured.row_counts, parts is not record.parts)
+    _save_plan(attempt, replace(record, shuffle=plan, parts=parts))
 
 
 def _review_proposal(attempt: Attempt, proposal: TransferRecord) -> None:

@@ -7,16 +7,16 @@ nodes stage, so a lost node's share is received again at once, before and after 
 from collections import defaultdict
 from collections.abc import Sequence
 
+import numpy as np
 from msgspec.structs import replace
 
 from shardwire.transfer.assignment import list_stripes
-from shardwire.transfer.coordinator import events, reporting
+from shardwire.transfer.coordinator import events, planning
 from shardwire.transfer.coordinator.attempt import Attempt, Holdings
 from shardwire.transfer.coordinator.events import MEASURE_KEY, RECORD_KEY
 from shardwire.transfer.messages import Snapshot
 from shardwire.transfer.receiver.messages import ShuffleTasks, Stripe
-from shardwire.transfer.shuffle.messages import BucketSizesRequest
-from shardwire.transfer.shuffle.planning import locate_buckets
+from shardwire.transfer.shuffle.messages import BucketSizes, BucketSizesRequest
 
 
 def omit_blocked_stripes(attempt: Attempt, holdings: Holdings) -> Holdings:
@@ -57,15 +57,14 @@ def _list_surplus_starts(attempt: Attempt, node: int) -> frozenset[int]:
 
 def finish_staging(attempt: Attempt, holdings: Holdings) -> None:
     """Once every staged stripe is complete, record the rows of each bucket."""
-    record, row_counts = attempt.record, attempt.plan.bucket_row_counts
+    record, sizes = attempt.record, attempt.plan.bucket_sizes
     if record.shuffle is None or not record.is_staging:
         return
-    if row_counts is not None and attempt.can_issue(RECORD_KEY):
-        plan, parts = locate_buckets(record.shuffle, record.parts, row_counts)
+    if sizes is not None and attempt.can_issue(RECORD_KEY):
         attempt.finish_phase("stage")
-        reporting.save_record(attempt, replace(record, shuffle=plan, parts=parts))
+        planning.plan_outputs(attempt, record.shuffle, sizes)
     is_staged = not any(stripe.is_staged for stripe in holdings.missing)
-    if row_counts is None and is_staged and attempt.can_issue(MEASURE_KEY):
+    if sizes is None and is_staged and attempt.can_issue(MEASURE_KEY):
         starts, bucket_count = defaultdict(list), len(record.shuffle.buckets.partitions)
         for stripe in list_stripes(part for part in record.parts if part.is_staged):
             starts[holdings.verified[stripe.start].nodes[0]].append(stripe.start)
@@ -76,8 +75,9 @@ def finish_staging(attempt: Attempt, holdings: Holdings) -> None:
         attempt.issue_command(events.MeasureBuckets(MEASURE_KEY, requests))
 
 
-def record_buckets(attempt: Attempt, command: events.Command, replies: list[list[int]]) -> None:
+def record_buckets(attempt: Attempt, command: events.Command, replies: list[BucketSizes]) -> None:
     plan = attempt.record.shuffle
     zeros = [0] * len(plan.buckets.partitions if plan else ())
-    attempt.plan.bucket_row_counts = [*map(sum, zip(zeros, *replies, strict=True))]
+    totals = np.sum([(zeros, zeros), *((r.row_counts, r.stored_bytes) for r in replies)], axis=0)
+    attempt.plan.bucket_sizes = BucketSizes(*totals.tolist())
     attempt.record_step("measured")

@@ -82,6 +82,8 @@ class BucketSizesRequest(Struct, frozen=True):
 
 class BucketSizes(Struct, frozen=True):
     row_counts: list[int]
+    # Of the fragments.
+    stored_bytes: list[int]
 
 
 class FragmentRequest(Struct, frozen=True, array_like=True):

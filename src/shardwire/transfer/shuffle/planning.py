@@ -23,13 +23,20 @@ from shardwire.cluster.members import Member
 from shardwire.reordering import estimate_working_bytes
 from shardwire.scan.messages import Size
 from shardwire.scan.pieces import sum_sizes
-from shardwire.transfer.assignment import MARGIN_BYTES, compute_weights, list_stripes, map_stripes
+from shardwire.transfer.assignment import (
+    MARGIN_BYTES,
+    MIN_STRIPE_BYTES,
+    compute_weights,
+    list_stripes,
+    map_stripes,
+)
 from shardwire.transfer.holders import Parts, compute_reservations, fit_holders, place_evenly
 from shardwire.transfer.messages import SliceSpec
 from shardwire.transfer.receiver.messages import Part, Stripe
 from shardwire.transfer.reuse.messages import Reuse
 from shardwire.transfer.reuse.parts import plan_parts
 from shardwire.transfer.shuffle.messages import (
+    BucketSizes,
     Partitioning,
     PartitionNodes,
     ShufflePlan,
@@ -40,6 +47,8 @@ from shardwire.transfer.shuffle.messages import (
 _BLOCK_OVERHEAD_BYTES = 160
 # A batch grows by up to this factor, until each of its fragments has this many rows.
 _MAX_BATCH_FACTOR, _FRAGMENT_ROW_COUNT = 2, 2048
+# The buckets are assigned again if an owner's are this much larger than their row counts suggest.
+_MAX_SIZE_FACTOR = 1.25
 
 
 class Shuffle(NamedTuple):
@@ -50,80 +59,125 @@ class Shuffle(NamedTuple):
     fits: bool
 
 
+class BucketEstimates(NamedTuple):
+    row_counts: NDArray[np.float64]
+    # What the nodes get equal shares of, and the bytes that they reserve.
+    costs: NDArray[np.float64]
+    sizes: NDArray[np.float64]
+
+
+def create_planner(
+    shard_runs: Sequence[Sequence[Size]],
+    sample: SliceSample,
+    members: Mapping[int, Member],
+    usable_nodes: Collection[int],
+    spec: SliceSpec,
+    replicas: int,
+) -> "ShufflePlanner":
+    """Estimate the buckets from the sample, and plan the staging."""
+    total, counts = sum_sizes([*chain(*shard_runs)]), np.array(sample.sample_counts, float)
+    extent_bytes = sample.column_count * _BLOCK_OVERHEAD_BYTES
+    row_counts = (counts if counts.any() else counts + 1) * total.row_count
+    row_counts /= counts.sum() or len(counts)
+    # One standard deviation for each bucket is several for the sum of a node's buckets.
+    errors = np.sqrt((counts + 1) * sample.stride * (sample.stride - 1))
+    max_row_counts = np.minimum(row_counts + errors, total.row_count)
+    max_row_bytes = total.logical_bytes / max(1, total.row_count) + sample.column_count / 8
+    row_bytes = min(sample.row_bytes, max_row_bytes)
+    row_bytes = max(row_bytes, total.stored_bytes / max(1, total.row_count))
+    parts = plan_parts(shard_runs, Reuse(), members, usable_nodes, spec, replicas)
+    batch_row_count = min(
+        max(len(counts) * _FRAGMENT_ROW_COUNT, sample.bucket_row_count),
+        _MAX_BATCH_FACTOR * sample.bucket_row_count,
+        max((stripe.row_count for stripe in list_stripes(parts)), default=1),
+    )
+    task_row_count = int(min(max(batch_row_count, max_row_counts.max()), total.row_count))
+    task_bytes, key_bytes = int(task_row_count * row_bytes), int(task_row_count * sample.key_bytes)
+    plan = ShufflePlan(
+        order=sample.order,
+        buckets=sample.buckets,
+        batch_row_count=batch_row_count,
+        row_bytes=row_bytes,
+        extent_bytes=extent_bytes,
+        task_bytes=task_bytes + estimate_working_bytes(task_row_count, task_bytes, key_bytes),
+    )
+
+    def stage_stripe(stripe: Stripe) -> Stripe:
+        batch_count = math.ceil(stripe.row_count / batch_row_count)
+        fragment_count = min(stripe.row_count, batch_count * len(counts))
+        size = int(stripe.row_count * row_bytes) + fragment_count * extent_bytes + MARGIN_BYTES
+        return replace(stripe, stored_bytes=max(stripe.stored_bytes, size), is_staged=True)
+
+    sizes = max_row_counts * row_bytes + extent_bytes * (max_row_counts > 0)
+    estimates = BucketEstimates(row_counts, row_counts, sizes)
+    staged = map_stripes(parts, stage_stripe)
+    return ShufflePlanner(plan, staged, estimates, members, usable_nodes, spec, replicas)
+
+
+def correct_estimates(
+    plan: ShufflePlan, parts: Parts, measured: BucketSizes, spec: SliceSpec
+) -> tuple[ShufflePlan, BucketEstimates] | None:
+    """A sample counts only rows. Return None unless an owner's rows are much larger than others."""
+    row_counts, sizes = np.array(measured.row_counts, float), np.array(measured.stored_bytes, float)
+    expected = row_counts * plan.row_bytes
+    # The fragments give the proportions. Their headers make their total larger than the result's.
+    sizes = np.maximum(sizes * expected.sum() / max(1.0, sizes.sum()), np.minimum(sizes, expected))
+    excess_bytes = defaultdict[int, float](float)
+    for part in filter(lambda part: not part.is_staged, parts):
+        buckets = slice(part.start - parts[-1].stop, part.stop - parts[-1].stop)
+        excess_bytes[part.node] += (sizes[buckets] - _MAX_SIZE_FACTOR * expected[buckets]).sum()
+    if max(excess_bytes.values()) < MIN_STRIPE_BYTES:
+        return None
+    largest = int(sizes.argmax())
+    task_bytes = int(sizes[largest])
+    task_bytes += estimate_working_bytes(int(row_counts[largest]), task_bytes, 0)
+    costs = sizes if spec.partition == "bytes" else row_counts
+    estimates = BucketEstimates(row_counts, costs, sizes + plan.extent_bytes)
+    return replace(plan, task_bytes=max(plan.task_bytes, task_bytes)), estimates
+
+
 class ShufflePlanner:
+    """Assigns the buckets to nodes. The staged parts are given."""
+
     def __init__(
         self,
-        shard_runs: Sequence[Sequence[Size]],
-        sample: SliceSample,
+        plan: ShufflePlan,
+        staged: Parts,
+        estimates: BucketEstimates,
         members: Mapping[int, Member],
         usable_nodes: Collection[int],
         spec: SliceSpec,
         replicas: int,
     ) -> None:
-        total, counts = sum_sizes([*chain(*shard_runs)]), np.array(sample.sample_counts, float)
-        self._sample, self._row_count, column_count = sample, total.row_count, sample.column_count
+        self._plan, self._staged, self._row_count = plan, staged, staged[-1].stop
+        self._row_counts, self._costs, self._sizes = estimates
         self._members, self._usable_nodes, self._replicas = members, usable_nodes, replicas
         weights = compute_weights(list(members), usable_nodes, spec.partition)
         self._weights = {node: w for node, w in zip(members, weights, strict=True) if w}
-        self._extent_bytes = column_count * _BLOCK_OVERHEAD_BYTES
-        self._row_counts = (counts if counts.any() else counts + 1) * total.row_count
-        self._row_counts /= counts.sum() or len(counts)
-        # One standard deviation for each bucket is several for the sum of a node's buckets.
-        errors = np.sqrt((counts + 1) * sample.stride * (sample.stride - 1))
-        max_row_counts = np.minimum(self._row_counts + errors, total.row_count)
-        max_row_bytes = total.logical_bytes / max(1, total.row_count) + column_count / 8
-        row_bytes = min(sample.row_bytes, max_row_bytes)
-        row_bytes = max(row_bytes, total.stored_bytes / max(1, total.row_count))
-        self._sizes = max_row_counts * row_bytes + self._extent_bytes * (max_row_counts > 0)
-        parts = plan_parts(shard_runs, Reuse(), members, usable_nodes, spec, replicas)
-        batch_row_count = min(
-            max(len(counts) * _FRAGMENT_ROW_COUNT, sample.bucket_row_count),
-            _MAX_BATCH_FACTOR * sample.bucket_row_count,
-            max((stripe.row_count for stripe in list_stripes(parts)), default=1),
-        )
-        task_row_count = int(min(max(batch_row_count, max_row_counts.max()), total.row_count))
-        task_bytes = int(task_row_count * row_bytes)
-        key_bytes = int(task_row_count * sample.key_bytes)
-        self._plan = ShufflePlan(
-            order=sample.order,
-            buckets=sample.buckets,
-            batch_row_count=batch_row_count,
-            row_bytes=row_bytes,
-            extent_bytes=self._extent_bytes,
-            task_bytes=task_bytes + estimate_working_bytes(task_row_count, task_bytes, key_bytes),
-        )
-        self._staged = map_stripes(parts, self._stage_stripe)
 
     def plan_shuffle(
         self, partitioning: Partitioning, capacities: Mapping[int, int] | None
     ) -> Shuffle:
         """Without `capacities`, the copies are spread evenly."""
-        if not self._sample.order.partition_indices:
+        if not self._plan.order.partition_indices:
             return self._place_copies(self._divide_buckets(), capacities)
         shuffle = self._place_copies(self._assign_partitions(partitioning.nodes), capacities)
         if shuffle.fits or capacities is None or not partitioning.may_reassign:
             return shuffle
         return self._place_copies(self._assign_partitions(()), capacities)
 
-    def _stage_stripe(self, stripe: Stripe) -> Stripe:
-        batch_count = math.ceil(stripe.row_count / self._plan.batch_row_count)
-        fragment_count = min(stripe.row_count, batch_count * len(self._sizes))
-        size = stripe.row_count * self._plan.row_bytes + fragment_count * self._extent_bytes
-        size = max(stripe.stored_bytes, int(size) + MARGIN_BYTES)
-        return replace(stripe, stored_bytes=size, is_staged=True)
-
     def _divide_buckets(self) -> list[tuple[int, range]]:
         """Give each member a range of a sorted array, in proportion to its weight."""
         shares = np.cumsum([self._weights.get(node, 0.0) for node in self._members])
-        sizes = self._row_counts + 1
+        sizes = self._costs + 1
         middles = (sizes.cumsum() - sizes / 2) / sizes.sum()
         cuts = [0, *middles.searchsorted(shares / shares[-1]).tolist()]
         return list(zip(self._members, map(range, cuts, cuts[1:]), strict=True))
 
     def _assign_partitions(self, nodes: PartitionNodes) -> list[tuple[int, range]]:
-        counts = (len([*group]) for _, group in groupby(self._sample.buckets.partitions))
+        counts = (len([*group]) for _, group in groupby(self._plan.buckets.partitions))
         ranges = [range(*bounds) for bounds in pairwise([0, *accumulate(counts)])]
-        sizes = [self._row_counts[each.start : each.stop].sum() for each in ranges]
+        sizes = [self._costs[each.start : each.stop].sum() for each in ranges]
         usable = ([node for node in each if node in self._usable_nodes] for each in nodes)
         fixed = {index: each[0] for index, each in enumerate(usable) if each}
         return list(zip(assign_partitions(sizes, self._weights, fixed), ranges, strict=True))
@@ -164,7 +218,7 @@ class ShufflePlanner:
         stripes = {stripe.start: stripe for stripe in list_stripes(placed)}
         row_offsets = np.rint(np.concatenate([[0], self._row_counts.cumsum()])).astype(int).tolist()
         row_counts = [row_offsets[each.stop] - row_offsets[each.start] for _, each in owned]
-        largest_bytes = int(max(row_counts) * self._plan.row_bytes)
+        largest_bytes = int(max(self._sizes[each.start : each.stop].sum() for _, each in owned))
         return Shuffle(
             replace(self._plan, largest_partition_bytes=largest_bytes),
             (*map_stripes(parts, lambda stripe: stripes[stripe.start]), *staged),
@@ -206,7 +260,7 @@ def _pad(sizes: NDArray[np.float64]) -> int:
 
 
 def locate_buckets(
-    plan: ShufflePlan, parts: Parts, row_counts: Sequence[int]
+    plan: ShufflePlan, parts: Parts, row_counts: Sequence[int], has_exact_sizes: bool
 ) -> tuple[ShufflePlan, Parts]:
     """Give the output stripes their rows, and drop those that have none."""
     row_count = parts[-1].stop
@@ -216,6 +270,7 @@ def locate_buckets(
     def locate_stripe(stripe: Stripe) -> Stripe:
         first, last = stripe.start - row_count, stripe.stop - row_count
         size = _pad(stored_bytes[first:last] + plan.extent_bytes)
+        size = stripe.stored_bytes if has_exact_sizes else size
         return replace(stripe, start=offsets[first], stop=offsets[last], stored_bytes=size)
 
     def locate_part(part: Part) -> Part:

@@ -153,11 +153,11 @@ class StagedRows:
         }
 
     def measure_buckets(self, starts: Iterable[int], bucket_count: int) -> BucketSizes:
-        row_counts = np.zeros(bucket_count, np.int64)
+        sizes = np.zeros((bucket_count, 2), np.int64)
         for batch in self._list_batches(starts):
-            buckets, fragment_row_counts, _ = batch.list_fragments()
-            np.add.at(row_counts, buckets, fragment_row_counts)
-        return BucketSizes(row_counts.tolist())
+            fragments = batch.list_fragments()
+            np.add.at(sizes, fragments[0], fragments[1:].T)
+        return BucketSizes(*sizes.T.tolist())
 
     def open_fragments(self, request: FragmentRequest, resources: ExitStack) -> Fragments:
         """Return the bucket's fragments, which are valid until `resources` closes."""
