@@ -29,6 +29,8 @@ Other work shared the machine, so differences of a few percent mean nothing.
 
 ## Limits
 
+[Streams](streams.md) have since replaced the tuner, and removed the cost without shaping.
+
 The rule costs 12% without shaping, where it still compresses some parts. Probably a receiver's short
 stall looks like a busy link. A wider tolerance loses more than that at 5 Gbit/s.
 
