@@ -53,7 +53,7 @@ At 30%, the count takes 0.08 to 0.14 s and the stream 0.32 to 0.39 s. The source
 
 ## Limits
 
-[Streams](streams.md) continue from here.
+[Streams](streams.md) and [the count](count.md) continue from here.
 
 The count, filters, computed columns, merges, writes, backups and long scans still run in the worker.
 The tuner and the fetch pool remain for slow links and caps; see [sender-effort.md](sender-effort.md).

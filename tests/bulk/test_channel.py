@@ -75,13 +75,16 @@ def write_byte(shared, value):
     shared.buffer[0] = value
 
 
-def test_shared_memory_is_passed_by_reference_and_freed_with_its_owner(channel):
+def test_shared_memory_is_passed_by_reference_and_freed_with_its_last_view(channel):
     shared = create_shared_memory(4096)
     channel.call_function(write_byte, shared, 7)
     other_mapping = attach_shared_memory(shared.descriptor, shared.key)
-    assert shared.buffer[0] == 7
+    view = np.frombuffer(shared.buffer, np.uint8)
 
     del shared
+    gc.collect()
+    assert view[0] == 7
+    del view
     gc.collect()
 
     assert os.fstat(other_mapping.descriptor).st_blocks == 0

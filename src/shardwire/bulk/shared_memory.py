@@ -11,13 +11,17 @@ _RETAINED_MAPPING_COUNT = 16
 
 
 class SharedMemory:
-    """An anonymous file. Its pages are freed with the worker's object, whoever still maps it."""
+    """An anonymous file. Its pages are freed with the worker's last view, whoever still maps it."""
 
     def __init__(self, descriptor: int, key: bytes) -> None:
         """Takes ownership of `descriptor`. `key` identifies the file in all processes."""
         self.descriptor, self.key = descriptor, key
-        weakref.finalize(self, os.close, descriptor)
-        self.buffer = mmap.mmap(descriptor, 0)
+        try:
+            self.buffer = mmap.mmap(descriptor, 0)
+        except OSError:
+            os.close(descriptor)
+            raise
+        self.finalizer = weakref.finalize(self.buffer, os.close, descriptor)
 
 
 def create_shared_memory(byte_count: int) -> SharedMemory:
@@ -25,8 +29,15 @@ def create_shared_memory(byte_count: int) -> SharedMemory:
     descriptor = os.memfd_create("shardwire")
     os.ftruncate(descriptor, byte_count)
     memory = SharedMemory(descriptor, os.urandom(16))
-    weakref.finalize(memory, memory.buffer.madvise, mmap.MADV_REMOVE)
+    memory.finalizer.detach()
+    weakref.finalize(memory.buffer, _free_file, descriptor)
     return memory
+
+
+def _free_file(descriptor: int) -> None:
+    """A later access through another mapping raises SIGBUS, instead of reading zeros."""
+    os.ftruncate(descriptor, 0)
+    os.close(descriptor)
 
 
 _mappings = LRUCache[bytes, SharedMemory](_RETAINED_MAPPING_COUNT)
