@@ -77,20 +77,22 @@ def compact_rows(client: shardwire.Client, names: list[str], column: str, limit:
             time.sleep(0.05)
 
 
-def check_rows(client: shardwire.Client, names: list[str], table: pa.Table) -> None:
-    expected = compute_digest(table.to_batches())
-    if any(compute_digest(client.read(name)) != expected for name in names):
-        raise AssertionError("the stored rows differ from the written rows")
+def check_rows(client: shardwire.Client, name: str, table: pa.Table) -> None:
+    if compute_digest(client.read(name)) != compute_digest(table.to_batches()):
+        raise AssertionError(f"the rows of {name=} differ from the written rows")
 
 
 def run_steps(platform: shardwire.LocalPlatform, arguments: argparse.Namespace, connection) -> None:
     definition, client = TABLES[arguments.table], platform.connect("lab")
     row_count = int(4096 * BATCH_BYTES / definition.generate_batch(0, 0, 4096).nbytes)
     batch_count = round(arguments.gigabytes * 1e9 / BATCH_BYTES / arguments.writers)
-    table = pa.Table.from_batches(
-        definition.generate_batch(1, index * row_count, row_count) for index in range(batch_count)
-    )
     names = [f"rows_{index}" for index in range(arguments.writers)]
+    # A restore would share the blocks of equal arrays.
+    starts = np.arange(len(names) * batch_count).reshape(len(names), -1) * row_count
+    tables = {
+        name: pa.Table.from_batches(definition.generate_batch(1, each, row_count) for each in rows)
+        for name, rows in zip(names, starts.tolist(), strict=True)
+    }
     measure = partial(measure_step, platform.list_nodes("lab"), connection)
     client.write("small", pa.table({"x": range(100)}))
     connection.send(True)
@@ -101,7 +103,7 @@ def run_steps(platform: shardwire.LocalPlatform, arguments: argparse.Namespace, 
         with ThreadPoolExecutor(len(names)) as pool:
             list(pool.map(function, names))
 
-    measure("write", lambda: run_for_all(lambda name: client.write(name, table)))
+    measure("write", lambda: run_for_all(lambda name: client.write(name, tables[name])))
     measure("read", lambda: run_for_all(lambda name: sum(map(len, client.read(name)))))
     measure("backup", lambda: run_for_all(client.create_backup))
     measure("verify", lambda: run_for_all(client.verify_backup))
@@ -109,10 +111,11 @@ def run_steps(platform: shardwire.LocalPlatform, arguments: argparse.Namespace, 
     while any(node.used_bytes > 1e6 for node in client.get_status().nodes):
         time.sleep(0.1)
     measure("restore", lambda: run_for_all(client.restore_backup))
-    check_rows(client, names, table)
+    run_for_all(lambda name: check_rows(client, name, tables[name]))
     column, limit = definition.scatter_column, definition.scatter_limit // 2
     measure("compact", lambda: compact_rows(client, names, column, limit))
-    check_rows(client, names, table.filter(pc.field(column) < limit))
+    is_kept = pc.field(column) < limit
+    run_for_all(lambda name: check_rows(client, name, tables[name].filter(is_kept)))
 
 
 def main() -> None:
