@@ -101,14 +101,14 @@ class VersionCache(Generic[Value]):
             if group in groups and not is_needed(group, name)
         ]
 
-    async def poll_changes(self) -> None:
+    async def poll_changes(self, ranges: Sequence[KeyRange]) -> ReadResult:
         """Read the new stamps, and dismiss the arrays of earlier ones that are in no group."""
         pending = [name for name in self._stale if name not in self._arrays]
         while True:
             names = self._take_batch(pending)
-            await self._read_arrays(names, [], lists_versions=False)
+            result, _ = await self._read_arrays(names, ranges, lists_versions=False)
             if self._needs_reset or not (pending := pending[len(names) :]):
-                return
+                return result
 
     async def update_records(
         self,
@@ -211,12 +211,14 @@ class VersionCache(Generic[Value]):
                 for name, entries in listed.items():
                     self._set_versions(name, entries)
                 return
-            found: dict[str, tuple[Group, ...]] = dict.fromkeys(self._arrays, ())
+            found: dict[str, tuple[Group, ...]] = {}
             for group in self._groups:
                 for entry in await self._scan_prefix(get_entry_key(group, ""), keys_only=True):
                     name = entry.key.rpartition("/")[2]
                     found[name] = (*found.get(name, ()), group)
             self._stale = found | self._stale
+            for name in self._arrays.keys() - self._stale.keys():
+                self._set_versions(name, [])
         except BaseException:
             self._needs_reset = True
             raise

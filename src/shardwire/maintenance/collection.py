@@ -105,9 +105,7 @@ class CollectionLoop:
         return self._reader.versions.list_arrays()
 
     async def poll_catalog(self) -> None:
-        snapshot, _ = await asyncio.gather(
-            self._context.catalog.read([KeyRange(GARBAGE_KEY)]), self._reader.poll_changes()
-        )
+        snapshot = await self._reader.poll_changes([KeyRange(GARBAGE_KEY)])
         announced_revision = max((entry.revision for entry in snapshot.ranges[0]), default=0)
         if announced_revision != self._announced_revision:
             # The first pass finds the garbage, which retired versions protect until the second.

@@ -1,7 +1,7 @@
 """Snapshots of the catalog's pins and intents, and of the versions in some index groups."""
 
 import asyncio
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 
@@ -24,7 +24,7 @@ from shardwire.arrays.records import (
 from shardwire.arrays.version_cache import VersionCache
 from shardwire.arrays.version_records import decode_version
 from shardwire.catalog import Catalog, Entry, decode_record
-from shardwire.catalog.backend import ReadResult, build_prefix_range
+from shardwire.catalog.backend import KeyRange, ReadResult, build_prefix_range
 from shardwire.catalog.version_index import DEFICIENT, HAS_KEYS, WIDE, Group
 from shardwire.cluster.domains import Domains, compute_domain_digest, may_lack_domains
 from shardwire.maintenance.health import get_holders
@@ -97,10 +97,12 @@ class SnapshotReader:
         self._slices: dict[bytes, PinSlice] = {}
         self._lock = asyncio.Lock()
 
-    async def poll_changes(self) -> None:
-        if not self._lock.locked():
-            async with self._lock:
-                await self.versions.poll_changes()
+    async def poll_changes(self, ranges: Sequence[KeyRange] = ()) -> ReadResult:
+        """Read `ranges`, in one request with the stamps unless a snapshot is being read."""
+        if self._lock.locked():
+            return await self._catalog.read(ranges)
+        async with self._lock:
+            return await self.versions.poll_changes(ranges)
 
     async def read_snapshot(self, includes_expiring: bool = False) -> CatalogSnapshot:
         """With `includes_expiring`, `records` has the retired versions without a pin too."""
