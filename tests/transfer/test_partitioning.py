@@ -368,3 +368,17 @@ def test_partition_of_large_rows_fails_once_it_is_measured():
 
         with pytest.raises(shardwire.InsufficientMemoryError, match="larger rows than others"):
             transfer.wait(30)
+
+
+def test_colocation_needs_a_grant_on_the_other_array(clusters):
+    clusters.mother.write("readings", build_readings(100))
+    pull_readings(clusters, "secret", partition_by=["id"])
+    token = clusters.lab.create_user("analyst")
+    clusters.lab.grant_access("write", "readings", user="analyst")
+    options = {"partition_by": ["id"], "colocate_with": "secret"}
+
+    with clusters.platform.connect("lab", token=token) as analyst:
+        with pytest.raises(shardwire.PermissionDeniedError, match="secret"):
+            analyst.pull("mother", "readings", **options)
+        clusters.lab.grant_access("read", "secret", user="analyst")
+        assert analyst.pull("mother", "readings", **options).wait(60).row_count == 100

@@ -161,3 +161,20 @@ def test_cancellation_frees_the_staged_rows(clusters):
 
     assert clusters.lab.list_arrays() == []
     wait_until(lambda: not any(node.used_bytes for node in clusters.lab.get_status().nodes))
+
+
+@pytest.mark.requires_root
+def test_other_nodes_build_the_buckets_of_two_that_lose_their_link():
+    options = {"link_mbit": 1000, "core_count": 1, "poll_interval_scale": 1}
+    with shardwire.LocalPlatform({"mother": 1, "lab": 4}, **options) as platform:
+        mother, lab, table = *map(platform.connect, ["mother", "lab"]), build_readings(200_000)
+        mother.write("readings", table)
+        with throttle_transfers(mother):
+            transfer = lab.pull("mother", "readings", stall_timeout=20, **OPTIONS)
+            nodes = [(transfer.last_status.coordinator + shift) % 4 for shift in (1, 2)]
+            platform.network.cut(*([platform.get_node("lab", n).host.index] for n in nodes))
+
+            transfer.wait(90)
+
+        platform.network.heal()
+        assert_order(lab, "readings", table, partition_count=16, **OPTIONS)
