@@ -2,6 +2,7 @@
 
 from collections import Counter
 from contextlib import suppress
+from dataclasses import replace
 
 import duckdb
 import numpy as np
@@ -376,9 +377,22 @@ def test_colocation_needs_a_grant_on_the_other_array(clusters):
     token = clusters.lab.create_user("analyst")
     clusters.lab.grant_access("write", "readings", user="analyst")
     options = {"partition_by": ["id"], "colocate_with": "secret"}
+    credentials = replace(clusters.platform.get_credentials("lab"), token=token)
 
-    with clusters.platform.connect("lab", token=token) as analyst:
+    with clusters.platform.connect("lab", credentials=credentials) as analyst:
         with pytest.raises(shardwire.PermissionDeniedError, match="secret"):
             analyst.pull("mother", "readings", **options)
         clusters.lab.grant_access("read", "secret", user="analyst")
         assert analyst.pull("mother", "readings", **options).wait(60).row_count == 100
+
+
+def test_repeated_pull_joins_although_the_other_array_is_gone(clusters):
+    clusters.mother.write("readings", build_readings(100))
+    pull_readings(clusters, "other", partition_by=["id"])
+    options = {"partition_by": ["id"], "colocate_with": "other"}
+    status = pull_readings(clusters, transfer_id="colocated", **options)
+    clusters.lab.drop("other")
+
+    assert pull_readings(clusters, transfer_id="colocated", **options) == status
+    with pytest.raises(shardwire.ArrayNotFoundError, match="other"):
+        pull_readings(clusters, "second", **options)

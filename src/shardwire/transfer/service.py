@@ -300,7 +300,7 @@ class TransferService:
         conditions = Transaction(expected) | await fence_earlier_attempts(self._context.catalog)
         try:
             return await self._start_attempt(request, caller, None, conditions)
-        except (StaleEpochError, InvalidRequestError):
+        except (StaleEpochError, InvalidRequestError, ArrayNotFoundError):
             return None
 
     async def _start_attempt(
