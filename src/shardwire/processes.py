@@ -1,4 +1,4 @@
-"""Linux calls that name, observe and end a node's processes."""
+"""Linux calls that name, observe and end a node's processes, and give them shared memory."""
 
 import ctypes
 import os
@@ -11,16 +11,25 @@ BULK_PROCESS_NAME = "shardwire-bulk"
 FORK_SERVER_NAME = "shardwire-fork"
 
 _PR_SET_PDEATHSIG, _PR_SET_NAME = 1, 15
+_MFD_CLOEXEC = 1
 # Indices in /proc/PID/stat, after the command name.
 _STATE_INDEX, _NICENESS_INDEX = 0, 16
 
-_libc = ctypes.CDLL(None)
+_libc = ctypes.CDLL(None, use_errno=True)
 
 
 def exit_with_parent(parent_pid: int) -> bool:
     """Have this process killed when its parent exits. Return False if the parent already has."""
     _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
     return os.getppid() == parent_pid
+
+
+def create_memory_file(name: str) -> int:
+    """Return a descriptor that is not inheritable. Some builds of Python lack os.memfd_create."""
+    descriptor: int = _libc.memfd_create(name.encode(), _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), "memfd_create failed")
+    return descriptor
 
 
 def set_process_name(name: str) -> None:

@@ -5,12 +5,14 @@ import shutil
 from base64 import b64decode
 from collections import defaultdict
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
 import shardwire
 from shardwire.catalog import decode_record, encode_record
 from shardwire.catalog.identity import MEMBER_PREFIX
+from shardwire.catalog.state_files import load_state_file
 from tests.cluster.catalog_histories import FaultyCluster, read_ids_by_array, requires_etcd
 from tests.compatibility.generate_histories import HISTORY_DIRECTORY, map_node_paths, start_platform
 from tests.compatibility.test_releases import extract_archive, replace_view_addresses
@@ -38,6 +40,14 @@ def load_etcd(etcd, dump, configs):
         assert int(response["header"]["revision"]) == revision
 
 
+def replace_boot_ids(configs):
+    """A commit log is complete only until a reboot, and the upgrade has none."""
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text()
+    for config in configs:
+        for path in Path(config.state_directory).glob("catalog-*/origin"):
+            path.write_bytes(encode_record(load_state_file(path, dict) | {"boot_id": boot_id}))
+
+
 @contextmanager
 def upgrade_cluster(name, directory):
     extract_archive(HISTORY_DIRECTORY / f"{name}.tar.xz", directory)
@@ -49,6 +59,7 @@ def upgrade_cluster(name, directory):
             shutil.rmtree(path)
             shutil.move(directory / member_name, path)
         replace_view_addresses(configs)
+        replace_boot_ids(configs)
         load_etcd(cluster.etcd, json.loads((directory / "etcd.json").read_text()), configs)
         cluster.start_nodes(0, 1)
         yield cluster

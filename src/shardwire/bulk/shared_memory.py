@@ -7,6 +7,8 @@ import weakref
 
 from cachetools import LRUCache
 
+from shardwire.processes import create_memory_file
+
 _RETAINED_MAPPING_COUNT = 16
 
 
@@ -26,7 +28,7 @@ class SharedMemory:
 
 def create_shared_memory(byte_count: int) -> SharedMemory:
     """The memory is zeroed, and a page is allocated at its first access."""
-    descriptor = os.memfd_create("shardwire")
+    descriptor = create_memory_file("shardwire")
     os.ftruncate(descriptor, byte_count)
     memory = SharedMemory(descriptor, os.urandom(16))
     memory.finalizer.detach()

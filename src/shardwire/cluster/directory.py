@@ -1,6 +1,5 @@
 """The worker's view of the cluster, which its control process maintains in shared memory."""
 
-import ctypes
 import os
 import struct
 from collections.abc import Mapping
@@ -11,6 +10,7 @@ from shardwire.cluster.members import Member, MemberView
 from shardwire.config import NodeConfig
 from shardwire.errors import NodeUnreachableError
 from shardwire.locks import create_short_lock
+from shardwire.processes import create_memory_file
 
 # The first byte says whether the node has passed the release check.
 _HEADER_OFFSET = 1
@@ -19,10 +19,8 @@ _HEADER = struct.Struct("<QQ")
 
 
 def create_view_file() -> int:
-    """Return an inheritable descriptor. Some builds of Python lack os.memfd_create."""
-    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(b"members", 0)
-    if descriptor < 0:
-        raise OSError(ctypes.get_errno(), "memfd_create failed")
+    """Return an inheritable descriptor."""
+    os.set_inheritable(descriptor := create_memory_file("members"), True)
     return descriptor
 
 

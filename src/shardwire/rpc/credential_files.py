@@ -1,15 +1,13 @@
 """The contents of a node's credential files, which outlast changes to those files."""
 
-import ctypes
 import ssl
 
 from msgspec import Struct
 
 from shardwire.config import NodeConfig
 from shardwire.errors import InvalidRequestError
+from shardwire.processes import create_memory_file
 from shardwire.rpc.credentials import read_credential
-
-_MFD_CLOEXEC = 1
 
 
 class CertificateFiles(Struct, frozen=True):
@@ -23,13 +21,9 @@ class CertificateFiles(Struct, frozen=True):
         return f"CertificateFiles(clusters={list(self.bundles)})"
 
     def load_key_pair(self, context: ssl.SSLContext, config: NodeConfig) -> None:
-        """The ssl module reads keys only from paths, and some builds lack os.memfd_create."""
+        """The ssl module reads keys only from paths."""
         try:
-            descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(
-                b"key-pair", _MFD_CLOEXEC
-            )
-            if descriptor < 0:
-                raise OSError(ctypes.get_errno(), "memfd_create failed")
+            descriptor = create_memory_file("key-pair")
             with open(descriptor, "w", encoding="latin-1") as file:
                 file.write(f"{self.certificate}\n{self.key}\n")
                 file.flush()
