@@ -19,6 +19,8 @@ from shardwire.client.sources import convert_data
 from shardwire.column_spec import bind_column_times, describe_columns
 from shardwire.errors import InvalidRequestError
 from shardwire.extras import require_extra
+from shardwire.files.common_types import find_common_type
+from shardwire.leaves import map_leaf_types
 from shardwire.statement_time import bind_time
 
 with require_extra("dask"):
@@ -208,7 +210,8 @@ def write_array(
 
     Args:
         schema: The column types. By default they follow from the frame's dtypes, and those of
-            object columns from the first partition that has a value for them.
+            object columns from the first partition that has a value for them, or from all
+            partitions if the values are lists or dicts.
     """
     if not isinstance(frame, dd.DataFrame):
         raise InvalidRequestError(f"frame must be a Dask DataFrame, not {type(frame).__name__}")
@@ -234,20 +237,25 @@ def _infer_schema(frame: dd.DataFrame, partitions: list[Any]) -> pa.Schema:
             data_type = pa.dictionary(pa.int32(), field.type.value_type, field.type.ordered)
             schema = schema.set(index, field.with_type(data_type))
     get_schema = dask.delayed(lambda partition: _convert_frame(partition).schema)
+    indices = [index for index, data_type in enumerate(schema.types) if data_type == pa.null()]
     for sample in (partitions[:1], partitions[1:]):
-        if pa.null() in schema.types:
+        # Any partition can have the first element of a list, or lists of another length.
+        if any(schema[i].type == pa.null() or schema[i].type.num_fields for i in indices):
             for found in dask.compute(*map(get_schema, sample)):
-                schema = pa.schema(map(partial(_resolve_null_type, found), schema), schema.metadata)
+                for index in indices:
+                    schema = schema.set(index, _resolve_object_type(found, schema[index]))
     return schema
 
 
-def _resolve_null_type(found: pa.Schema, field: pa.Field) -> pa.Field:
-    if field.type != pa.null() or field.name not in found.names:
+def _resolve_object_type(found: pa.Schema, field: pa.Field) -> pa.Field:
+    if not (field.type == pa.null() or field.type.num_fields) or field.name not in found.names:
         return field
-    data_type = found.field(field.name).type
-    if pa.types.is_decimal128(data_type):
-        data_type = pa.decimal128(38, data_type.scale)
-    return field.with_type(data_type)
+    data_type = map_leaf_types(_widen_decimal, found.field(field.name).type)
+    return field.with_type(find_common_type(field.type, data_type) or field.type)
+
+
+def _widen_decimal(data_type: pa.DataType) -> pa.DataType:
+    return pa.decimal128(38, data_type.scale) if pa.types.is_decimal128(data_type) else data_type
 
 
 def _adopt_types(schema: pa.Schema, stored: pa.Schema) -> pa.Schema:
@@ -283,6 +291,13 @@ def _cast_exactly(column: pa.ChunkedArray, data_type: pa.DataType) -> pa.Chunked
         return column
     if column.null_count == len(column):
         return pa.chunked_array([pa.nulls(len(column), data_type)])
+    if column.type.num_fields and data_type.num_fields:
+        # Its module imports the kernels, which readers do not need.
+        from shardwire.arrays.widening import convert_exactly
+
+        with suppress(InvalidRequestError):
+            field = pa.field("", data_type)
+            return pa.chunked_array([convert_exactly(each, field) for each in column.chunks])
     if not any(is_kind(column.type) and is_kind(data_type) for is_kind in _CASTABLE_KINDS):
         return column
     with suppress(pa.ArrowException):

@@ -36,7 +36,7 @@ def scan_array(client: Client, name: str, *, version: str | None = None) -> pl.L
 class _ArraySource:
     def __init__(self, pinned: PinnedVersion) -> None:
         self._pinned = pinned
-        self.schema = pl.DataFrame(pinned.description.schema.empty_table()).schema
+        self.schema = pl.DataFrame(pa.Table.from_batches([], pinned.description.schema)).schema
 
     def __call__(
         self,

@@ -13,6 +13,7 @@ import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
 from shardwire.foreign_metadata import remove_stale_metadata
+from shardwire.leaves import NESTED_TYPES, map_leaf_types
 from shardwire.limits import (
     MAX_COLUMN_COUNT,
     MAX_COLUMN_NAME_BYTES,
@@ -51,11 +52,6 @@ _STRING_TYPE_IDS = frozenset(
     )
 )
 
-_NESTED_TYPES = (
-    *(pa.ListType, pa.LargeListType, pa.ListViewType, pa.LargeListViewType, pa.FixedSizeListType),
-    *(pa.StructType, pa.MapType),
-)
-
 
 def is_string_type(data_type: pa.DataType) -> bool:
     """Return whether data_type is string or binary, in plain, large, view or dictionary form."""
@@ -70,7 +66,7 @@ def is_vector_type(data_type: pa.DataType) -> bool:
 
 def is_nested_type(data_type: pa.DataType) -> bool:
     """Return whether data_type is a struct, a map, or a list other than a vector."""
-    return isinstance(data_type, _NESTED_TYPES) and not is_vector_type(data_type)
+    return isinstance(data_type, NESTED_TYPES) and not is_vector_type(data_type)
 
 
 def list_child_fields(data_type: pa.DataType) -> list[pa.Field]:
@@ -85,7 +81,8 @@ def replace_child_types(data_type: pa.DataType, child_types: Sequence[pa.DataTyp
     if isinstance(data_type, pa.StructType):
         return pa.struct(zip(data_type.names, child_types, strict=True))
     if isinstance(data_type, pa.MapType):
-        return pa.map_(*child_types)
+        # Arrow infers null keys for maps without entries, but refuses to build that type.
+        return data_type if child_types[0] == pa.null() else pa.map_(*child_types)
     return pa.list_(child_types[0], getattr(data_type, "list_size", -1))
 
 
@@ -104,9 +101,13 @@ def has_same_structure(source: pa.DataType, target: pa.DataType) -> bool:
 def replace_json_types(schema: pa.Schema) -> pa.Schema:
     """JSON is stored as its text."""
     for index, data_type in enumerate(schema.types):
-        if isinstance(data_type, pa.JsonType):
-            schema = schema.set(index, schema.field(index).with_type(data_type.storage_type))
+        if (stored_type := replace_json_leaves(data_type)) != data_type:
+            schema = schema.set(index, schema.field(index).with_type(stored_type))
     return schema
+
+
+def replace_json_leaves(data_type: pa.DataType) -> pa.DataType:
+    return map_leaf_types(lambda t: t.storage_type if isinstance(t, pa.JsonType) else t, data_type)
 
 
 def _is_number_type(data_type: pa.DataType) -> bool:

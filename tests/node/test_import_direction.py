@@ -12,8 +12,8 @@ LAYERS = [
     *("store", "bulk", "rpc", "catalog", "cluster", "security"),
     *("manifest", "scan", "arrays", "maintenance"),
     *("transfer", "query", "backup", "management", "monitoring"),
-    *("node", "client", "dask", "polars"),
-    *("files", "flight_gateway", "local", "jobs", "cli", "__init__", "__main__"),
+    *("node", "client", "files", "dask", "polars"),
+    *("flight_gateway", "local", "jobs", "cli", "__init__", "__main__"),
 ]
 # A write replaces the copies that were lost while it was staged.
 EXCEPTIONS = {("arrays/assembly.py", "maintenance")}

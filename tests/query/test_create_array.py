@@ -21,6 +21,10 @@ PULLED_QUERIES = [
     "SELECT channel - 1 AS value, value AS channel FROM events WHERE value > 500",
     "SELECT sensor_id AS s, value FROM events ORDER BY s DESC, 2, sensor_id",
     "SELECT 1 AS one, NULL::INT AS nothing, now() > event_time AS is_past FROM events LIMIT 7",
+    "SELECT sensor_id + 1 AS s FROM events WHERE " + " OR ".join(f"s = {i}" for i in range(40)),
+    "SELECT sensor_id + 1 AS s, channel FROM events WHERE is_alarm AND value > 0 OR "
+    + " OR ".join(f"(s = {i} AND CHANNEL = {i % 3})" for i in range(40))
+    + " ORDER BY s",
 ]
 WRITTEN_QUERIES = [
     "SELECT site, channel, count(*) AS n, max(value) FROM events GROUP BY ALL ORDER BY 1, 2",

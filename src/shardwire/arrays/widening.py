@@ -7,6 +7,7 @@ import pyarrow as pa
 
 from shardwire.arrays.categories import has_order
 from shardwire.arrays.compatibility import format_extension, get_plain_form
+from shardwire.encoding.nested import convert_nested
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions.data_types import (
     Kind,
@@ -15,7 +16,7 @@ from shardwire.expressions.data_types import (
     get_physical_range,
     get_unit,
 )
-from shardwire.schema import has_same_structure, is_string_type, list_child_fields
+from shardwire.schema import has_same_structure, is_nested_type, is_string_type, list_child_fields
 
 
 def check_widening(field: pa.Field, target: pa.DataType) -> None:
@@ -41,10 +42,15 @@ def has_equal_blocks(source: pa.DataType, target: pa.DataType) -> bool:
     """Return whether a column that is widened from `source` to `target` keeps its blocks."""
     if pa.types.is_decimal(source) and pa.types.is_decimal(target):
         return bool((source.bit_width, source.scale) == (target.bit_width, target.scale))
-    return bool(source == target) or (is_string_type(source) and is_string_type(target))
+    return bool(get_plain_form(source) == get_plain_form(target))
 
 
 def cast_values(values: pa.Array, target: pa.DataType) -> pa.Array:
+    if is_nested_type(values.type):
+        # Arrow refuses to cast most views and dictionaries, and corrupts list views.
+        values = convert_nested(values, get_plain_form(values.type))
+    if is_nested_type(target):
+        return convert_nested(values.cast(get_plain_form(target)), target)
     if pa.types.is_integer(values.type) and pa.types.is_decimal(target):
         # Arrow converts integers only to a type that has the digits of their whole width.
         values = values.cast(pa.decimal128(20, 0))
@@ -58,11 +64,13 @@ def convert_exactly(values: pa.Array, field: pa.Field) -> pa.Array:
         return pa.nulls(len(values), target)
     message = f"column {field.name!r} has type {source}, expected {target}"
     is_number = {get_kind(get_compute_type(each)) for each in (source, target)} == {Kind.NUMBER}
-    if not (is_number or is_widening(source, target) or is_widening(target, source)):
+    source = get_plain_form(source)
+    is_wider = is_widening(source, get_plain_form(target))
+    if not (is_number or is_wider or is_widening(get_plain_form(target), source)):
         raise InvalidRequestError(message)
     with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
         converted = cast_values(values, target)
-        if _has_equal_values(cast_values(converted, source), values):
+        if is_wider or _has_equal_values(*(cast_values(a, source) for a in (converted, values))):
             return converted
     raise InvalidRequestError(f"{message}, which cannot hold all its values exactly")
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
+from copy import deepcopy
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from itertools import chain
@@ -41,6 +42,7 @@ _OBJECT_KINDS: dict[str, Any] = {
     "dict": dict,
 }
 _TIME_KINDS = {"datetime", "date", "time", "timedelta"}
+_MUTABLE_TYPES = (np.ndarray, bytearray, list, dict)
 _NULL_TYPE_NAMES = {"NoneType", "NAType", "NaTType", "MaskedConstant"}
 # Polars exports objects as their addresses, and 128-bit integers in a private format.
 _NON_ARROW_POLARS_TYPES = {"Object", "Int128", "UInt128"}
@@ -60,6 +62,14 @@ def has_arrow_form(polars_type: Any) -> bool:
     return type(polars_type).__name__ not in _NON_ARROW_POLARS_TYPES
 
 
+def collect_values(values: Any) -> Any:
+    """Return the items of an iterator as a list, and any other column as it is."""
+    if not isinstance(values, Iterator):
+        return values
+    # The producer may refill one container.
+    return [deepcopy(v) if isinstance(v, _MUTABLE_TYPES) else v for v in consume_stream(values)]
+
+
 def convert_column(name: str, values: Any) -> pa.Array | pa.ChunkedArray:
     if isinstance(values, str | bytes | bytearray | Mapping):
         # Arrow would make one row of each character, byte or key.
@@ -68,11 +78,7 @@ def convert_column(name: str, values: Any) -> pa.Array | pa.ChunkedArray:
         )
     if isinstance(values, pa.Array | pa.ChunkedArray):
         return values
-    if isinstance(values, Iterator):
-        # The producer may refill one vector.
-        values = [
-            v.copy() if isinstance(v, np.ndarray | bytearray) else v for v in consume_stream(values)
-        ]
+    values = collect_values(values)
     try:
         return _convert_values(values)
     except CONVERSION_ERRORS as error:
@@ -219,6 +225,16 @@ def _convert_dicts(values: list[Any]) -> pa.Array:
         raise ValueError(f"its dicts have {len(names):,} different keys: pass an Arrow map array")
     fields = [_combine_chunks(_convert_objects([d.get(name) for d in dicts])) for name in names]
     return pa.StructArray.from_arrays(fields, names, mask=is_null)
+
+
+def remove_added_keys(value: Any, given: Any) -> Any:
+    """`value` was read from the conversion of `given`, whose dicts got each other's keys."""
+    if isinstance(given, dict) and (isinstance(value, dict) or not given):
+        return {key: remove_added_keys(value[key], item) for key, item in given.items()}
+    if isinstance(value, list | tuple) and isinstance(given, list | tuple | dict | np.ndarray):
+        items = given.items() if isinstance(given, dict) else given
+        return type(value)(map(remove_added_keys, value, items))
+    return value
 
 
 def _has_vectors(values: list[Any]) -> bool:

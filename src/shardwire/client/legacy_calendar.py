@@ -8,18 +8,23 @@ import json
 import re
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from functools import partial
+from itertools import chain, repeat
+from typing import Any
 
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
+from shardwire.leaves import list_leaf_types, map_leaves
 
 _SPARK_SCHEMA_KEY = b"org.apache.spark.sql.parquet.row.metadata"
 _SPARK_VERSION_KEY = b"org.apache.spark.version"
 _SPARK_ZONE_KEY = b"org.apache.spark.timeZone"
 _SPARK_DATE_KEY = b"org.apache.spark.legacyDateTime"
 _SPARK_INT96_KEY = b"org.apache.spark.legacyINT96"
+_SPARK_CHILD_KEYS = ("elementType", "keyType", "valueType", "sqlType")
 _HIVE_DATE_KEY = b"writer.date.proleptic"
 _MARKER_KEYS = (_SPARK_VERSION_KEY, _SPARK_DATE_KEY, _SPARK_INT96_KEY, _HIVE_DATE_KEY)
 _UTC_NAMES = (b"UTC", b"Etc/UTC", b"GMT", b"Z")
@@ -36,7 +41,7 @@ class CalendarConverter:
         metadata = schema.metadata or {}
         self._zone = metadata.get(_SPARK_ZONE_KEY) or metadata.get(b"writer.time.zone")
         self._has_markers = not metadata.keys().isdisjoint(_MARKER_KEYS)
-        self._names = _list_legacy_columns(schema) if self._has_markers else []
+        self._legacy_leaves = _find_legacy_leaves(schema) if self._has_markers else {}
         # The markers would make the next reader convert the values again.
         kept = {key: value for key, value in metadata.items() if key not in _MARKER_KEYS}
         self.schema = schema.with_metadata(kept) if self._has_markers else schema
@@ -45,13 +50,15 @@ class CalendarConverter:
         return map(self._convert_batch, batches) if self._has_markers else iter(batches)
 
     def _convert_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
-        for name in self._names:
+        for name, flags in self._legacy_leaves.items():
             if (index := batch.schema.get_field_index(name)) >= 0:
-                values = self._convert_column(name, batch[index])
+                values = map_leaves(partial(self._convert_leaf, name, iter(flags)), batch[index])
                 batch = batch.set_column(index, batch.schema.field(index), values)
         return batch.replace_schema_metadata(self.schema.metadata)
 
-    def _convert_column(self, name: str, values: pa.Array) -> pa.Array:
+    def _convert_leaf(self, name: str, legacy_flags: Iterator[bool], values: pa.Array) -> pa.Array:
+        if not next(legacy_flags):
+            return values
         is_date = values.type == pa.date32()
         ticks_per_day = 1 if is_date else 86_400 * _TICKS_PER_SECOND[values.type.unit]
         integers = values.view(pa.int32() if is_date else pa.int64())
@@ -71,25 +78,39 @@ class CalendarConverter:
         return pa.array(ticks, integers.type, mask=is_null).view(values.type)
 
 
-def _list_legacy_columns(schema: pa.Schema) -> list[str]:
+def _find_legacy_leaves(schema: pa.Schema) -> dict[str, list[bool]]:
+    """Return, for each column with a legacy leaf, which of its leaves are."""
     metadata = schema.metadata
     numbers = re.findall(rb"\d+", metadata.get(_SPARK_VERSION_KEY, b""))
     version = tuple(map(int, numbers[:2])) or (3, 1)
     is_legacy_hive = metadata.get(_HIVE_DATE_KEY) == b"false"
     has_legacy_dates = is_legacy_hive or version < (3, 0) or _SPARK_DATE_KEY in metadata
     has_legacy_int96 = version < (3, 1) or _SPARK_INT96_KEY in metadata
-    # Arrow reads both INT96 and Spark's local times, which are never legacy, without a zone.
-    local_names = set()
-    with suppress(ValueError, LookupError, TypeError):
+    spark_types = {}
+    with suppress(ValueError, LookupError, TypeError, RecursionError):
         fields = json.loads(metadata[_SPARK_SCHEMA_KEY])["fields"]
-        local_names = {field["name"] for field in fields if field["type"] == "timestamp_ntz"}
+        spark_types = {field["name"]: _list_spark_leaves(field["type"]) for field in fields}
 
-    def is_legacy(field: pa.Field) -> bool:
-        if pa.types.is_timestamp(field.type) and not field.type.tz:
-            return has_legacy_int96 and field.name not in local_names
-        return has_legacy_dates and (pa.types.is_timestamp(field.type) or field.type == pa.date32())
+    def is_legacy(data_type: pa.DataType, spark_type: str) -> bool:
+        # Arrow reads both INT96 and Spark's local times, which are never legacy, without a zone.
+        if pa.types.is_timestamp(data_type) and not data_type.tz:
+            return has_legacy_int96 and spark_type != "timestamp_ntz"
+        return has_legacy_dates and (pa.types.is_timestamp(data_type) or data_type == pa.date32())
 
-    return [field.name for field in schema if is_legacy(field)]
+    legacy_leaves = {}
+    for field in schema:
+        spark_leaves = chain(spark_types.get(field.name, ()), repeat(""))
+        if any(flags := list(map(is_legacy, list_leaf_types(field.type), spark_leaves))):
+            legacy_leaves[field.name] = flags
+    return legacy_leaves
+
+
+def _list_spark_leaves(spark_type: Any) -> list[str]:
+    if isinstance(spark_type, str):
+        return [spark_type]
+    children = [field["type"] for field in spark_type["fields"]] if "fields" in spark_type else []
+    children += (spark_type[key] for key in _SPARK_CHILD_KEYS if key in spark_type)
+    return [leaf for child in children for leaf in _list_spark_leaves(child)]
 
 
 def _rebase_days(days: npt.NDArray[np.int64]) -> npt.NDArray[np.int64]:

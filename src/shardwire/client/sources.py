@@ -10,14 +10,16 @@ from typing import Any
 
 import pyarrow as pa
 
-from shardwire.arrays.compatibility import check_schemas_match
+from shardwire.arrays.compatibility import check_schemas_match, get_plain_form
 from shardwire.client.arguments import RangeIndexOption
 from shardwire.client.columns import (
     CONVERSION_ERRORS,
+    collect_values,
     convert_column,
     get_package,
     has_arrow_form,
     has_base_class,
+    remove_added_keys,
 )
 from shardwire.client.duckdb_checks import check_duckdb_batches
 from shardwire.client.lazy_sources import (
@@ -46,6 +48,8 @@ class Source:
     estimated_bytes: int = 0
     # Whether null, decimal and nested columns got their types from these rows' Python objects.
     has_inferred_types: bool = False
+    # Those objects, by column name.
+    objects: Mapping[str, Any] | None = None
 
 
 # An iterable without items. `align_types` gives it any schema.
@@ -63,16 +67,21 @@ def align_types(source: Source, schema: pa.Schema | None) -> Source:
     for index, field in enumerate(source.schema):
         expected = expected_fields.get(field.name, field)
         is_decimal = pa.types.is_decimal(field.type) and pa.types.is_decimal(expected.type)
-        if field.type == expected.type:
+        types = field.type, expected.type
+        is_nested = all(t.num_fields for t in types) and any(map(is_nested_type, types))
+        if get_plain_form(field.type) == get_plain_form(expected.type):
             continue
         if field.type == pa.null():
             table = table.set_column(
                 index, expected.with_nullable(True), pa.nulls(len(table), expected.type)
             )
-        elif is_decimal or (field.type.num_fields and is_nested_type(expected.type)):
+        elif is_decimal or is_nested:
             # Unlike a cast, this detects every overflow. The schema check then names the column.
             with suppress(pa.ArrowInvalid, pa.ArrowTypeError, OverflowError):
-                column = pa.array(values := table[index].to_pylist(), expected.type)
+                values = table[index].to_pylist()
+                if isinstance(objects := (source.objects or {}).get(field.name), Iterable):
+                    values = list(map(remove_added_keys, values, objects))
+                column = pa.array(values, expected.type)
                 if not (is_decimal or _has_same_objects(values, column.to_pylist())):
                     continue
                 table = table.set_column(index, field.with_type(expected.type), column)
@@ -181,14 +190,15 @@ def _convert_json_columns(source: Source) -> Source:
 def _convert_input(
     data: Any, may_be_empty: bool, expected: pa.Schema | None, labeler: RangeLabeler
 ) -> Source:
-    has_objects = isinstance(data, Mapping) or _is_data_frame(data, "pandas")
+    objects = None
     try:
         if isinstance(data, Mapping):
-            data = pa.table({name: convert_column(name, data[name]) for name in data})
+            objects = {name: collect_values(data[name]) for name in data}
+            data = pa.table({name: convert_column(name, objects[name]) for name in objects})
         elif isinstance(data, pa.RecordBatch):
             data = pa.Table.from_batches([data])
         elif _is_data_frame(data, "pandas"):
-            data = _convert_pandas_frame(data)
+            data, objects = _convert_pandas_frame(data)
         elif _is_data_frame(data, "polars"):
             data = _convert_polars_frame(data)
         elif isinstance(data, pa.ChunkedArray) or has_base_class(data, "polars", "Series"):
@@ -198,13 +208,15 @@ def _convert_input(
         elif is_lazy_frame(data):
             data = iterate_frames(data)
         if isinstance(data, pa.Table):
-            types = data.schema.types if has_objects else []
+            types = data.schema.types if objects else []
             is_inferred = any(
                 t == pa.null() or pa.types.is_decimal(t) or t.num_fields for t in types
             )
             calendar = CalendarConverter(data.schema)
             batches = list(calendar.convert_batches(_list_batches(data)))
-            source = Source(calendar.schema, batches, has_inferred_types=is_inferred)
+            source = Source(
+                calendar.schema, batches, has_inferred_types=is_inferred, objects=objects
+            )
             return _resolve_ranges(_convert_json_columns(source), labeler)
         if hasattr(data, "__arrow_c_stream__"):
             return _resolve_ranges(_convert_json_columns(_convert_stream(data)), labeler)
@@ -226,12 +238,13 @@ def _flatten_struct_column(data: Any) -> Any:
     return pa.table(column.flatten(), schema=pa.schema(fields))
 
 
-def _convert_pandas_frame(frame: Any) -> pa.Table:
+def _convert_pandas_frame(frame: Any) -> tuple[pa.Table, dict[str, Any]]:
+    """Return also the series of each column."""
     # An unnamed integer index holds only row numbers, for example after a filter.
     is_positional = frame.index.names == [None] and frame.index.dtype.kind in "iu"
     schema = pa.Table.from_pandas(frame.iloc[:0], preserve_index=not is_positional).schema
     levels = map(frame.index.get_level_values, range(0 if is_positional else frame.index.nlevels))
-    series = chain((values for _, values in frame.items()), levels)
+    series = [*(values for _, values in frame.items()), *levels]
     columns = list(map(convert_column, schema.names, series))
     metadata = schema.pandas_metadata
     for entry, column in zip(metadata["columns"], columns, strict=True):
@@ -242,7 +255,8 @@ def _convert_pandas_frame(frame: Any) -> pa.Table:
             entry["numpy_type"] = "object"
     if frame.columns.inferred_type != "string":
         metadata["column_indexes"] = _describe_labels(frame)
-    return pa.table(columns, names=schema.names, metadata={"pandas": json.dumps(metadata)})
+    table = pa.table(columns, names=schema.names, metadata={"pandas": json.dumps(metadata)})
+    return table, dict(zip(schema.names, series, strict=True))
 
 
 def _is_dtype_name(name: str) -> bool:

@@ -8,7 +8,7 @@ from weakref import WeakValueDictionary
 import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
-from shardwire.schema import is_nested_type
+from shardwire.schema import is_nested_type, is_supported_type
 
 _MAX_RETAINED_STREAM_COUNT = 256
 _LARGE_FORMS = {pa.string_view().id: pa.large_string(), pa.binary_view().id: pa.large_binary()}
@@ -82,7 +82,7 @@ class BatchCopier:
 
 
 def _copy_array(array: pa.Array) -> pa.Array:
-    if is_nested_type(array.type):
+    if is_nested_type(array.type) and is_supported_type(array.type):
         # The kernels take long to import. A concatenation would share inner views and dictionaries.
         from shardwire.encoding.nested import convert_nested
 

@@ -225,7 +225,7 @@ class ExpressionParser(TokenReader):
             return exp.Literal(this=self.read_token().text, is_string=is_string)
         if token.literal_list:
             self.read_token()
-            return build_list_node(token.literal_list)
+            return self.record_span(build_list_node(token.literal_list), token)
         if token.keyword == "(":
             with self._enter_parentheses():
                 node = exp.Paren(this=self.parse_expression())

@@ -5,9 +5,11 @@ import pyarrow as pa
 from shardwire.arrays.compatibility import get_plain_form
 from shardwire.schema import (
     has_same_structure,
+    is_nested_type,
     is_vector_type,
     list_child_fields,
     replace_child_types,
+    replace_json_leaves,
 )
 
 _TIME_UNITS = ("s", "ms", "us", "ns")
@@ -129,6 +131,11 @@ def convert_column(values: pa.Array, field: pa.Field) -> pa.Array:
     if values.null_count == len(values):
         return pa.nulls(len(values), field.type)
     try:
+        if is_nested_type(field.type):
+            # Its module imports the SQL parser, which other loads do not need.
+            from shardwire.arrays.widening import cast_values
+
+            return cast_values(values.view(replace_json_leaves(values.type)), field.type)
         is_decimal = pa.types.is_decimal(field.type)
         return _convert_decimals(values, field.type) if is_decimal else values.cast(field.type)
     except pa.ArrowInvalid as error:

@@ -9,6 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from shardwire.client.parallel import prefetch_items
+from shardwire.leaves import iterate_leaves
 
 _BATCH_BYTES = 16 << 20
 _MAX_BATCH_ROWS = 131_072
@@ -79,12 +80,13 @@ def _check_single_file(path: Path, metadata: pq.FileMetaData) -> None:
 
 
 def _list_int96_columns(metadata: pq.FileMetaData, columns: Collection[str] | None) -> list[str]:
-    names = (column.path for column in metadata.schema if column.physical_type == "INT96")
-    return [
-        name
-        for name in names
-        if (columns is None or name in columns) and name in metadata.schema.to_arrow_schema().names
-    ]
+    paths = [column.path for column in metadata.schema if column.physical_type == "INT96"]
+    # Both a name and the path of a leaf can have dots.
+    prefixes = {
+        path.rsplit(".", count)[0] for path in paths for count in range(path.count(".") + 1)
+    }
+    names = metadata.schema.to_arrow_schema().names if paths else ()
+    return [name for name in names if name in prefixes and (columns is None or name in columns)]
 
 
 def find_inexact_int96_columns(path: Path, columns: Collection[str] | None) -> dict[str, str]:
@@ -99,15 +101,21 @@ def find_inexact_int96_columns(path: Path, columns: Collection[str] | None) -> d
     )
     for batches in zip(*readers, strict=True):
         for name in names:
-            milliseconds, microseconds, nanoseconds = (
-                batch[name].drop_null().view(pa.int64()).to_numpy() for batch in batches
-            )
-            is_truncated = microseconds * 1000 != nanoseconds
-            if (is_truncated | (microseconds // 1000 != milliseconds)).any():
-                inexact.setdefault("us", name)
-            if (nanoseconds // 10**6 != milliseconds).any():
-                inexact.setdefault("ns", name)
+            for leaves in zip(*(iterate_leaves(batch[name]) for batch in batches), strict=True):
+                # Only the type of an INT96 leaf depends on the unit.
+                if leaves[0].type != leaves[1].type:
+                    inexact = dict.fromkeys(_iterate_inexact_units(*leaves), name) | inexact
     return inexact
+
+
+def _iterate_inexact_units(*readings: pa.Array) -> Iterator[str]:
+    milliseconds, microseconds, nanoseconds = (
+        each.drop_null().view(pa.int64()).to_numpy() for each in readings
+    )
+    if ((microseconds * 1000 != nanoseconds) | (microseconds // 1000 != milliseconds)).any():
+        yield "us"
+    if (nanoseconds // 10**6 != milliseconds).any():
+        yield "ns"
 
 
 def sample_column(path: Path, name: str) -> Iterator[pa.Array] | None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import pyarrow as pa
@@ -13,6 +14,7 @@ from shardwire.files.formats import COMPRESSION_CODECS, DELIMITERS, MAX_CSV_ROW_
 from shardwire.files.output_file import is_special_file, open_output
 from shardwire.files.parquet_concatenation import concatenate_parquet, serialize_parquet
 from shardwire.host_limits import count_cores
+from shardwire.leaves import list_leaf_types, map_leaf_types, map_leaves
 
 # Each thread holds one row group or batch.
 _MAX_THREAD_COUNT = 12
@@ -32,13 +34,11 @@ _VIEW_REPLACEMENTS = {pa.string_view(): pa.string(), pa.binary_view(): pa.binary
 
 def write_file(reader: pa.RecordBatchReader, path: Path | None, file_format: FileFormat) -> None:
     """Write to `path`, or to standard output if it is None. A failure leaves `path` unchanged."""
-    fields = [field.with_type(_replace_view_dictionary(field.type)) for field in reader.schema]
-    decodable_schema = pa.schema(fields)
-    fields = [field.with_type(_get_output_type(field, file_format)) for field in fields]
+    fields = [field.with_type(_get_output_type(field, file_format)) for field in reader.schema]
     schema = pa.schema(fields, reader.schema.metadata)
     group_bytes = _choose_row_group_bytes(schema) if file_format == FileFormat.PARQUET else 0
     tables = (
-        table if table.schema == schema else table.cast(decodable_schema).cast(schema)
+        table if table.schema == schema else _convert_table(table, schema)
         for table in _group_batches(reader, group_bytes)
         # Only the stream format can store the dictionaries of an empty batch.
         if table.num_rows or file_format == FileFormat.ARROW_STREAM
@@ -63,6 +63,20 @@ def write_file(reader: pa.RecordBatchReader, path: Path | None, file_format: Fil
         raise InvalidRequestError(f"cannot write the format {file_format}: {error}") from None
 
 
+def _convert_table(table: pa.Table, schema: pa.Schema) -> pa.Table:
+    def convert_leaf(types: Iterator[pa.DataType], values: pa.Array) -> pa.Array:
+        return values.cast(_replace_view_dictionary(values.type)).cast(next(types))
+
+    def convert_column(column: pa.ChunkedArray, data_type: pa.DataType) -> pa.ChunkedArray:
+        if column.type == data_type:
+            return column
+        types = list_leaf_types(data_type)
+        chunks = [map_leaves(partial(convert_leaf, iter(types)), each) for each in column.chunks]
+        return pa.chunked_array(chunks, data_type)
+
+    return pa.table(list(map(convert_column, table.columns, schema.types)), schema=schema)
+
+
 def _replace_view_dictionary(data_type: pa.DataType) -> pa.DataType:
     """Arrow cannot decode a dictionary of views, which is the type of a Polars categorical."""
     if pa.types.is_dictionary(data_type) and data_type.value_type in _VIEW_REPLACEMENTS:
@@ -72,19 +86,30 @@ def _replace_view_dictionary(data_type: pa.DataType) -> pa.DataType:
 
 
 def _get_output_type(field: pa.Field, file_format: FileFormat) -> pa.DataType:
-    data_type = field.type
-    if file_format == FileFormat.PARQUET and pa.types.is_decimal(data_type):
-        return _get_parquet_decimal_type(field)
-    if file_format in (FileFormat.PARQUET, FileFormat.ARROW_STREAM):
+    is_nested = pa.types.is_nested(field.type)
+    if file_format in DELIMITERS and is_nested:
+        raise _build_csv_error(field, f"the type {field.type}")
+    # The Parquet writer cannot slice the views inside a list or struct.
+    keeps_views = (
+        not is_nested if file_format == FileFormat.PARQUET else file_format not in DELIMITERS
+    )
+
+    def get_leaf_type(data_type: pa.DataType) -> pa.DataType:
+        data_type = _replace_view_dictionary(data_type)
+        if file_format == FileFormat.PARQUET and pa.types.is_decimal(data_type):
+            return _get_parquet_decimal_type(field.with_type(data_type))
+        # The Arrow file format cannot hold a different dictionary for each batch, and in Parquet
+        # the merged dictionary of a row group can overflow the index type of a nested one.
+        keeps_dictionary = file_format == FileFormat.ARROW_STREAM or (
+            file_format == FileFormat.PARQUET and not is_nested
+        )
+        if pa.types.is_dictionary(data_type) and not keeps_dictionary:
+            data_type = data_type.value_type
+        if data_type in _VIEW_REPLACEMENTS and not keeps_views:
+            return pa.large_string() if data_type == pa.string_view() else pa.large_binary()
         return data_type
-    # The Arrow file format cannot hold a different dictionary for each batch.
-    if pa.types.is_dictionary(data_type):
-        data_type = data_type.value_type
-    if file_format in DELIMITERS and pa.types.is_nested(data_type):
-        raise _build_csv_error(field, f"the type {data_type}")
-    if file_format in DELIMITERS and data_type in _VIEW_REPLACEMENTS:
-        return pa.large_string() if data_type == pa.string_view() else pa.large_binary()
-    return data_type
+
+    return map_leaf_types(get_leaf_type, field.type)
 
 
 def _get_parquet_decimal_type(field: pa.Field) -> pa.DataType:

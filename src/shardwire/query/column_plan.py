@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from shardwire.arrays import column_changes
 from shardwire.arrays.column_changes import ColumnMap
-from shardwire.arrays.compatibility import match_staged_columns
+from shardwire.arrays.compatibility import get_plain_form, match_staged_columns
 from shardwire.arrays.null_blocks import encode_nulls
 from shardwire.arrays.widening import cast_values, has_equal_blocks
 from shardwire.encoding import (
@@ -94,7 +94,7 @@ def widen_block(
         return block
     if pa.types.is_null(field.type):
         return encode_nulls(target, get_row_count(block))
-    values = decode_column(block, field.type)
+    values = decode_column(block, get_plain_form(field.type))
     with report_evaluation_errors(f"column {field.name!r} as {target}"):
         return encode_column(
             cast_values(values if sources is None else values.take(sources), target)

@@ -40,7 +40,7 @@ from shardwire.query.extent_plan import ExtentPlan, RewrittenBlocks, Steps
 from shardwire.query.keyed_plan import UpsertPlan
 from shardwire.query.messages import Mutation
 from shardwire.query.patching import replace_rows
-from shardwire.schema import deserialize_schema, is_string_type
+from shardwire.schema import deserialize_schema, is_nested_type, is_string_type
 
 
 class MutationPlan(ExtentPlan):
@@ -113,8 +113,8 @@ class MutationPlan(ExtentPlan):
                     values = replace_rows(all_rows.get_column(index), indices, values)
                 if pa.types.is_float16(field.type):
                     values = convert_array(values, field.type)
-                elif not is_string_type(field.type):
-                    # All forms of a string type have the same blocks.
+                elif not (is_string_type(field.type) or is_nested_type(field.type)):
+                    # All forms of a string or nested type have the same blocks.
                     values = values.cast(field.type)
                 replacements[index] = encode_column(values)
             byte_count += len(replacements[index])

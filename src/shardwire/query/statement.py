@@ -11,6 +11,7 @@ from shardwire.column_spec import quote_name
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions.columns import ColumnResolver
 from shardwire.expressions.grammar import SPAN_KEY
+from shardwire.expressions.literal_lists import split_literal_list
 from shardwire.expressions.parsing import (
     format_sql,
     parse_sql,
@@ -141,6 +142,11 @@ class _Scope:
             for column, resolved in replacements
             if SPAN_KEY in column.meta and column != resolved
         }
+        # The columns of a run of equalities have no spans, so the whole run is written again.
+        for column, resolved in replacements:
+            if isinstance(resolved.parent, exp.Tuple) and column != resolved:
+                run = cast(exp.In, resolved.parent.parent)
+                texts[run.meta[SPAN_KEY]] = f" {_format_equality_run(run)}"
         pieces, (offset, end) = [], span
         for (start, stop), text in sorted(texts.items()):
             pieces += [self._sql[offset:start], text]
@@ -268,6 +274,14 @@ class _Scope:
         )
         check_limit("length of the expanded aliases", self.copied_length, 4 * MAX_QUERY_LENGTH)
         return output.copy()
+
+
+def _format_equality_run(run: exp.In) -> str:
+    operands = [(f"({get_source_text(node)})", values) for node, values in split_literal_list(run)]
+    if len(operands) == 1:
+        return f"{operands[0][0]} IN ({', '.join(operands[0][1])})"
+    equalities = ([f"{text} = {value}" for value in values] for text, values in operands)
+    return " OR ".join(map(" AND ".join, zip(*equalities, strict=True)))
 
 
 def _build_column(name: str) -> exp.Expr:

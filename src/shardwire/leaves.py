@@ -1,0 +1,76 @@
+"""Visits the leaves of lists, structs and maps, in preorder. Any other type is its own leaf."""
+
+from collections.abc import Callable, Iterator
+
+import pyarrow as pa
+
+_LIST_FACTORIES = {
+    pa.ListType: pa.list_,
+    pa.LargeListType: pa.large_list,
+    pa.ListViewType: pa.list_view,
+    pa.LargeListViewType: pa.large_list_view,
+}
+NESTED_TYPES = (*_LIST_FACTORIES, pa.FixedSizeListType, pa.StructType, pa.MapType)
+
+
+def _list_fields(data_type: pa.DataType) -> list[pa.Field]:
+    """A map has one, the struct of its entries."""
+    return list(map(data_type.field, range(data_type.num_fields)))
+
+
+def _build_parent_type(data_type: pa.DataType, child_types: list[pa.DataType]) -> pa.DataType:
+    fields = list(map(pa.Field.with_type, _list_fields(data_type), child_types))
+    if isinstance(data_type, pa.StructType):
+        return pa.struct(fields)
+    if isinstance(data_type, pa.MapType):
+        return pa.map_(*child_types[0], data_type.keys_sorted)
+    if isinstance(data_type, pa.FixedSizeListType):
+        return pa.list_(fields[0], data_type.list_size)
+    return _LIST_FACTORIES[type(data_type)](fields[0])
+
+
+def list_leaf_types(data_type: pa.DataType) -> list[pa.DataType]:
+    if not isinstance(data_type, NESTED_TYPES):
+        return [data_type]
+    return [leaf for field in _list_fields(data_type) for leaf in list_leaf_types(field.type)]
+
+
+def map_leaf_types(
+    convert_type: Callable[[pa.DataType], pa.DataType], data_type: pa.DataType
+) -> pa.DataType:
+    if not isinstance(data_type, NESTED_TYPES):
+        return convert_type(data_type)
+    old_types = [field.type for field in _list_fields(data_type)]
+    types = [map_leaf_types(convert_type, each) for each in old_types]
+    return data_type if types == old_types else _build_parent_type(data_type, types)
+
+
+def iterate_leaves(array: pa.Array) -> Iterator[pa.Array]:
+    """Yield the values of each leaf, without those that are below a null."""
+    if isinstance(array, pa.MapArray):
+        array = array.view(pa.list_(array.type.field(0)))
+    if not isinstance(array.type, NESTED_TYPES):
+        yield array
+        return
+    for child in array.flatten() if isinstance(array, pa.StructArray) else [array.flatten()]:
+        yield from iterate_leaves(child)
+
+
+def map_leaves(convert_leaf: Callable[[pa.Array], pa.Array], array: pa.Array) -> pa.Array:
+    """`convert_leaf` must keep the length. It may also get values that are below a null."""
+    if not isinstance(array.type, NESTED_TYPES):
+        return convert_leaf(array)
+    # The copy has no offset, and its children have no values from outside a slice.
+    return _map_children(convert_leaf, pa.concat_arrays([array]))
+
+
+def _map_children(convert_leaf: Callable[[pa.Array], pa.Array], array: pa.Array) -> pa.Array:
+    data_type = array.type
+    if not isinstance(data_type, NESTED_TYPES):
+        return convert_leaf(array)
+    is_struct = isinstance(data_type, pa.StructType)
+    children = map(array.field, range(data_type.num_fields)) if is_struct else [array.values]
+    children = [_map_children(convert_leaf, child) for child in children]
+    parent_type = _build_parent_type(data_type, [child.type for child in children])
+    buffers = array.buffers()[: data_type.num_buffers]
+    return pa.Array.from_buffers(parent_type, len(array), buffers, children=children)
