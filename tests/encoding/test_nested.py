@@ -1,5 +1,7 @@
 """Lists, structs and maps in string blocks."""
 
+import tracemalloc
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -62,3 +64,21 @@ def test_stored_form_is_stable():
         bytes.fromhex("01 00 00") + b"\0\xff" + (255).to_bytes(8, "little") + b"z" * 255,
         None,
     ]
+
+
+@pytest.mark.parametrize("value_type", [pa.int64(), pa.string()])
+def test_packing_a_slice_allocates_nothing_for_other_rows(value_type):
+    row_count = 1_000_000
+    values = pa.array(np.arange(row_count), mask=np.arange(row_count) % 2 == 0).cast(value_type)
+    lists = pa.ListArray.from_arrays(np.arange(row_count + 1, dtype=np.int32), values)[-10:]
+    pack_nested(lists)
+
+    tracemalloc.start()
+    try:
+        packed = pack_nested(lists)
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+
+    assert unpack_nested(packed, lists.type) == lists
+    assert peak_bytes < row_count // 10

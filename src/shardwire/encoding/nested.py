@@ -111,6 +111,14 @@ def _select_ranges(starts: Words, lengths: Words, size: int) -> Words | slice:
     return expand_ranges(starts, lengths)
 
 
+def _trim_array(array: pa.Array, items: Words | slice) -> tuple[pa.Array, Words | slice]:
+    """The child of a sliced list has the elements of all rows, which must not cost time."""
+    if isinstance(items, slice):
+        return array[items], slice(0, items.stop - items.start)
+    start, stop = (int(items.min()), int(items.max()) + 1) if len(items) else (0, 0)
+    return array[start:stop], items - start
+
+
 class _Packer:
     """In each method, `items` selects from `array`. Row i has items[bounds[i]:bounds[i + 1]]."""
 
@@ -130,6 +138,7 @@ class _Packer:
         self.segments.append(_Segment(data, bounds * values.itemsize))
 
     def _add_items(self, array: pa.Array, items: Words | slice, bounds: Words) -> None:
+        array, items = _trim_array(array, items)
         if isinstance(array, pa.DictionaryArray):
             array = array.dictionary.cast(pa.large_binary()).take(array.indices)
         has_nulls, counts = np.zeros(len(bounds) - 1, np.bool_), np.diff(bounds)
@@ -153,7 +162,8 @@ class _Packer:
             for index in range(array.type.num_fields):
                 self._add_items(array.field(index), items, bounds)
         elif is_string_type(array.type):
-            array = array.cast(pa.large_binary())
+            if array.type in (pa.string_view(), pa.binary_view()):
+                array = array.cast(pa.large_binary())
             text = np.frombuffer(array.buffers()[2] or b"", np.uint8)
             items, bounds = self._add_lengths(array, len(text), items, bounds)
             self._add_segment(text[items], bounds)
