@@ -101,7 +101,9 @@ error, headers and margins.
   the fragments show that an owner has 25% more bytes than its rows suggest, the buckets are assigned and
   reserved again. So such a slice is refused only after staging, and its buckets can be large.
 - The sample is not charged to a bandwidth cap. It is about 32,000 keys, and at most 56 MiB a shard.
-- A slow node keeps its buckets, so it sets the time.
+- A slow node keeps its buckets, so it sets the time. Moving them would end a colocation until replication.
+  `--shuffle` seeds 7835 and 12321 report "no outcome" for that reason: a slow node with a large partition
+  still makes progress when the simulation's 90 s end.
 - Each partition costs a task, a manifest and a share of every transition. On two nodes, 96, 300 and 1,000
   partitions took 1.1, 1.9 and 5.3 s. Requests for several buckets and manifests would lower that.
 - If the source has lost rows of a lost node's share, all buckets that this node alone had are lost.

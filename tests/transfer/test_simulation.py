@@ -53,6 +53,11 @@ def test_lost_partitions_are_rebuilt_within_the_reservation():
     assert run_schedule(141, is_shuffle=True) == "replicated"
 
 
+@pytest.mark.parametrize("seed", [3869, 4336, 7873, 8697, 10009])
+def test_surplus_staged_rows_make_room_for_copies(seed):
+    assert run_schedule(seed, is_shuffle=True) == "replicated"
+
+
 def test_schedules_with_a_loose_bound_have_no_violation(monkeypatch):
     def count_loose_runs(snapshot):
         return [
