@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import shardwire
-from shardwire.bulk.cores import bind_to_core, move_to_core, release_core
+from shardwire.bulk.cores import bind_to_core
 from tests.transfer.support import assert_array_equal, build_noise
 
 CORES = sorted(os.sched_getaffinity(0))
@@ -26,22 +26,6 @@ def test_only_a_node_that_owns_its_cores_binds_threads():
         bound, unbound = pool.map(list_nested_affinities, [len(CORES), len(CORES) - 1])
     assert bound == [{CORES[0]}, {CORES[-1]}, set(CORES)]
     assert unbound == [set(CORES)] * 3
-
-
-@pytest.mark.skipif(len(CORES) < 2, reason="needs two cores")
-def test_thread_releases_a_core_that_it_has_inherited():
-    def list_affinities():
-        inherited_cores = os.sched_getaffinity(0)
-        release_core()
-        return [inherited_cores, os.sched_getaffinity(0)]
-
-    def start_thread():
-        move_to_core(-1, len(CORES))
-        with ThreadPoolExecutor(1) as pool:
-            return pool.submit(list_affinities).result()
-
-    with ThreadPoolExecutor(1) as pool:
-        assert pool.submit(start_thread).result() == [{CORES[-1]}, set(CORES)]
 
 
 def test_first_pull_onto_many_cores_uses_several_processes():

@@ -5,7 +5,7 @@ import os
 import platform
 import struct
 import threading
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 
 # Beside another program's busy thread, this still gets a third of the core.
@@ -39,39 +39,27 @@ def yield_to_commands() -> None:
             _libc.syscall(_SCHED_SETATTR, 0, _SCHED_ATTR.pack(*fields), 0)
 
 
-def move_to_core(core_index: int, max_process_count: int) -> None:
-    """Keep the calling thread on one core until `release_core`.
+@contextmanager
+def bind_to_core(core_index: int, max_process_count: int) -> Iterator[None]:
+    """Keep the calling thread on one core inside the block, which may be nested.
 
     When many threads wake at once, Linux puts several on one core and leaves others idle. That
     costs little if there are more cores than processes, and the node may then share them.
     """
     cores = sorted(os.sched_getaffinity(os.getpid()))
-    if 1 < len(cores) <= max_process_count:
-        _binding.core = cores[core_index % len(cores)]
-        _set_affinity({_binding.core})
-
-
-def release_core() -> None:
-    """Give the calling thread all cores, also if it has inherited one from its creator."""
-    _binding.core = None
-    _set_affinity(os.sched_getaffinity(os.getpid()))
-
-
-@contextmanager
-def bind_to_core(core_index: int, max_process_count: int) -> Iterator[None]:
-    """Like move_to_core, for the duration of the block."""
-    outer_core = _binding.core
-    move_to_core(core_index, max_process_count)
+    if not 1 < len(cores) <= max_process_count:
+        yield
+        return
+    outer_core, _binding.core = _binding.core, cores[core_index % len(cores)]
+    _set_affinity([_binding.core])
     try:
         yield
     finally:
         _binding.core = outer_core
-        _set_affinity(os.sched_getaffinity(os.getpid()) if outer_core is None else {outer_core})
+        _set_affinity(os.sched_getaffinity(os.getpid()) if outer_core is None else [outer_core])
 
 
-def _set_affinity(cores: set[int]) -> None:
+def _set_affinity(cores: Collection[int]) -> None:
     """Unlike os.sched_setaffinity, this releases the GIL while the thread moves."""
-    if os.sched_getaffinity(0) == cores:
-        return
     mask = sum(1 << core for core in cores).to_bytes(8 * (max(cores) // 64 + 1), "little")
     _libc.sched_setaffinity(0, ctypes.c_size_t(len(mask)), mask)

@@ -25,7 +25,7 @@ from dataclasses import dataclass, field
 from typing import Any, Protocol, TypeVar
 
 from shardwire.bulk.channel import Channel, ChannelClosedError
-from shardwire.bulk.cores import bind_to_core, move_to_core, release_core
+from shardwire.bulk.cores import bind_to_core
 from shardwire.bulk.fork_server import ForkServer
 from shardwire.bulk.process import ProcessSettings
 from shardwire.errors import OverloadedError
@@ -43,7 +43,9 @@ _PING_SECONDS = 0.25
 _MAX_MISSED_PING_COUNT = 3
 _IDLE_SECONDS = 60.0
 _MAX_ATTEMPT_COUNT = 4
-# With fewer cores, sharing one gains nothing. See journal/streams.md.
+# Waiting threads only pass messages, under the GIL. On one core its handoffs need no wakeup of
+# another, which may be busy until its next tick. journal/streams.md has the gain by core count.
+_WORKER_CORE_INDEX = -1
 _MIN_BOUND_CORE_COUNT = 6
 
 
@@ -97,14 +99,13 @@ class BulkPool:
             BulkProcessError: The function may have run in part.
         """
         if (process := self._acquire_process(is_link_bound)) is None:
-            release_core()
             return function(*arguments)
         channel = None
         try:
             if (channel := self._acquire_channel(process)) is None:
-                release_core()
                 return function(*arguments)
-            result: Result = channel.call_function(function, *arguments)
+            with bind_to_core(_WORKER_CORE_INDEX, self._bound_core_count):
+                result: Result = channel.call_function(function, *arguments)
             return result
         except ChannelClosedError as error:
             self._kill_process(process)
@@ -121,14 +122,6 @@ class BulkPool:
             except BulkProcessError as error:
                 cause = error
         raise OverloadedError(f"a task has failed {_MAX_ATTEMPT_COUNT} times: {cause}")
-
-    def join_shared_core(self) -> None:
-        """Keep the calling thread, which only passes messages, on one core with the others.
-
-        A handoff of the GIL then wakes no other core, which may be busy until its next tick. A
-        thread that goes on to other work calls `release_core` first.
-        """
-        move_to_core(-1, self._bound_core_count)
 
     def start_processes(self, count: int) -> None:
         """Have this many soon. A long call keeps its process, so they should not start late."""

@@ -14,7 +14,6 @@ from typing import Any, cast
 import uvloop
 
 from shardwire import limits
-from shardwire.bulk.cores import release_core
 from shardwire.errors import InvalidRequestError, PermissionDeniedError, ShardwireError
 from shardwire.rpc.admission import CallerBudget, ConnectionTable, PayloadBudget
 from shardwire.rpc.buffers import Buffer
@@ -186,8 +185,6 @@ class DataServer:
             if frame.name in self._stream_names:
                 self._stream_connections.add(connection)
                 resources.callback(self._stream_connections.remove, connection)
-            else:
-                release_core()
             if frame.name in self._async_names:
                 self._start_handler(connection, frame.name, call, run_handler)
             else:

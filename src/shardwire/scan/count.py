@@ -1,7 +1,6 @@
 """Counts the selected rows of a shard, and lists them as pieces."""
 
 import asyncio
-import operator
 import time
 from functools import partial
 from itertools import starmap
@@ -62,9 +61,7 @@ async def count_extents(
     first_rows = np.array(batch.first_rows)
 
     def measure_extents(extents: ExtentBatch) -> None:
-        if (run_function := scan.select_runner(extents)) is not operator.call:
-            engine.context.bulk.join_shared_core()
-        measured = selection.measure_extents(extents, run_function)
+        measured = selection.measure_extents(extents, scan.select_runner(extents))
         sizes[first_rows.searchsorted(extents.first_rows)] = measured
 
     scan = _get_scan(engine, selection, await selection.wait_for_filter())

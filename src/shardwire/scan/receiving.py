@@ -133,8 +133,6 @@ def fetch_chunks(
             (consume_chunks or chunks.extend)(report.chunks)
         return landing.allocate_region(*report.demand) if landing and report.demand else None
 
-    if bulk is not None:
-        bulk.join_shared_core()
     with client.open_call(address, endpoint, request, timeout=timeout, handle=handle) as call:
         record_header(header := call.response)
         if header.retry_seconds is not None:

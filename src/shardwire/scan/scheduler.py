@@ -24,7 +24,6 @@ from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
 
-from shardwire.bulk.cores import release_core
 from shardwire.errors import OverloadedError, ShardwireError
 from shardwire.locks import create_short_lock
 from shardwire.threads import get_thread_cpu_seconds
@@ -304,7 +303,6 @@ class Scheduler:
             self._advance_virtual_times(job, charged_seconds)
             if self._waiting_tenants and (not self._has_watcher or self._find_job()):
                 self._wake_thread()
-        release_core()
         start_time = get_thread_cpu_seconds()
         _execute_task(job, task)
         self._record_task(job, get_thread_cpu_seconds() - start_time, charged_seconds)

@@ -125,7 +125,6 @@ class Sender:
         if (bulk := context.bulk.select_for(read_bytes)) is None:
             result = send(stream)
         else:
-            bulk.join_shared_core()
             result = bulk.run(send, stream, is_link_bound=request.options.is_link_bound)
         self._gate.record_payload(slot, result.wire_bytes)
         context.traffic.record_sent(self._get_peer(call.caller), result.wire_bytes)
