@@ -19,7 +19,7 @@ from benchmarks.oracle import Oracle
 from benchmarks.peers.fleet import PEERS, Fleet, PeerSystem
 from benchmarks.peers.flight_fleet import start_flight_fleet
 from benchmarks.peers.mpi_fleet import start_mpi_fleet
-from benchmarks.processes import pin_nodes, read_cpu_seconds, read_peak_memory, reset_peak_memory
+from benchmarks.processes import CpuMeter, pin_nodes, read_peak_memory, reset_peak_memory
 from benchmarks.results import CaseResult, Run, Stage, list_fastest_systems
 from benchmarks.shardwire_system import DESTINATION_CLUSTER, SOURCE_CLUSTER, ShardwireSystem
 from benchmarks.slices import Predicate, build_predicate
@@ -193,15 +193,14 @@ def measure_run(
     reset_peak_memory(source_pids + destination_pids)
 
     before = network.get_byte_counters()
-    source_cpu_start = read_cpu_seconds(source_pids)
-    destination_cpu_start = read_cpu_seconds(destination_pids)
+    source_meter, destination_meter = CpuMeter(source_pids), CpuMeter(destination_pids)
     seconds = time_call(partial(system.transfer_slice, predicate))
-    destination_cpu_seconds = read_cpu_seconds(destination_pids) - destination_cpu_start
-    source_cpu_seconds = read_cpu_seconds(source_pids) - source_cpu_start
+    destination_cpu_seconds = destination_meter.read_seconds()
+    source_cpu_seconds = source_meter.read_seconds()
     after = network.get_byte_counters()
     scan_seconds = time_call(system.scan_result) if has_scan else None
     details = system.collect_details()
-    cpu_stop = read_cpu_seconds(source_pids + destination_pids)
+    total_cpu_seconds = source_meter.read_seconds() + destination_meter.read_seconds()
     source_memory, destination_memory = map(read_peak_memory, (source_pids, destination_pids))
     shard_bytes = system.verify_result(oracle)
 
@@ -226,7 +225,7 @@ def measure_run(
         receiver_imbalance=max(shard_bytes) * len(received) / sum(shard_bytes) - 1,
         source_cpu_seconds=source_cpu_seconds,
         destination_cpu_seconds=destination_cpu_seconds,
-        total_cpu_seconds=cpu_stop - source_cpu_start - destination_cpu_start,
+        total_cpu_seconds=total_cpu_seconds,
         source_peak_memory_bytes=source_memory,
         destination_peak_memory_bytes=destination_memory,
         scan_seconds=scan_seconds,

@@ -77,30 +77,62 @@ lock changed nothing.
 With both, the wait to seal fell from 752 to 38 ms. A whole worker cannot stay on one core, because it
 also runs short scans and zeroes pages. Binding a thread only during its call to a bulk process kept
 the destination's gain and lost the source's: its CPU time was 0.094 s, against 0.058 s, probably because
-each call moved the thread. So the threads of streams and counts stay on the shared core until they get other work.
+each call moved the thread. That form is kept:
 
-FINAL
-
-## The link
-
-The tuner had a probe chunk in every pull, a slow start, five moving averages and a simulated model.
-What remains is one measured rate and a pure function of it.
-
-| Attempt | Result |
-|---|---|
-| No probe at all, and abort the streams if the link turns out slow | Not enough. Eight streams put about 700 KB into a switch queue before the first sample, which is over 2 s at 2.5 Mbit/s (calculated). The abort remains for a change during a pull |
-| **256 KiB of padding after an idle period, if the link was fast** | About 1 ms. The probe chunk took 20 ms, because it verifies a whole extent at the highest effort |
-| One more stream for each small chunk while the link is unknown, as the tuner had | The count outlived a 100-row pull, so the next pull began with five streams. Commands took 3.5 s at 2.5 Mbit/s, against 0.8 s. A small request now counts as a fraction of a stream, which needs no state |
-| The sender's backlog alone chooses the effort | With 16 + 16 cores and no shaping it compressed 66 of 89 parts. A reader that waits for its worker delays acknowledgements, which looks like a busy link. The reader must now also see itself waiting inside payloads |
-
-4 + 4 cores of the Xeon, 30% of 4 GB, seconds, medians of three:
-
-| Link | Unshaped | 10 Gbit/s | 5 Gbit/s | 2 Gbit/s |
+| Whole pull, a busy host, medians of seven | 16 + 16, 30% | 7.5% | 8 + 8, 30% | 7.5% |
 |---|---|---|---|---|
-| Effort 0 | 0.362 | 0.386 | 0.673 | 1.508 |
-| Effort 1 | 0.513 | 0.418 | 0.528 | 1.037 |
-| Effort 2 | 0.566 | 0.475 | 0.564 | 1.046 |
-| The rule, 4 streams | **0.341** | 0.381 | 0.559 | 1.048 |
-| The rule, 5 streams | 0.358 | **0.369** | **0.549** | **1.001** |
+| No binding | 0.414 | 0.216 | 0.322 | 0.206 |
+| **Bound during each call** | 0.377 | 0.200 | 0.301 | 0.203 |
+| Both whole workers bound | 0.317 | 0.172 | 0.302 | 0.187 |
 
-So a sender gets a quarter more streams than cores only while the link is the limit.
+[Leaving the threads of streams and counts bound](experiments/streams/persistent-shared-core.patch) between
+calls did not lower the source's CPU time (0.103 s at 7.5% on 16 + 16), and needs a release before any other work.
+Its one comparison was flawed, because threads stayed bound in the control runs. It deserves another.
+
+## Against Flight
+
+The idle EPYC, TLS, 6 GB, a new filter in each run, medians of seven alternating runs with their ranges. The
+[harness](experiments/bulk-processes/harness) has these [variants](experiments/streams). Hosts differed by a third
+between invocations, so compare ratios. A † marks the build with the patch above, on a slower host.
+
+| Table, slice | Cores | Shardwire, s | Flight, s | Ratio |
+|---|---|---|---|---|
+| Events, 30% | 8 + 8 | 0.301 (0.279 to 0.349) | 0.495 | 1.64; † 1.64 |
+| | 16 + 16 | 0.377 (0.317 to 0.578) | 0.526 | 1.40; † 1.17 |
+| Events, 7.5% | 8 + 8 | 0.203 (0.180 to 0.210) | 0.234 | 1.16; † 1.26 |
+| | 16 + 16 | 0.200 (0.190 to 0.223) | 0.188 | 0.94; † 0.83 |
+| Meters, 30% | 8 + 8 | 0.276 (0.241 to 0.371), five runs | 0.459 | 1.66; † 1.79 |
+| | 16 + 16 | † 0.281 (0.252 to 0.335) | 0.397 | † 1.41 |
+| Meters, 7.5% | 8 + 8 | 0.177 (0.151 to 0.189), five runs | 0.200 | 1.13; † 1.12 |
+| | 16 + 16 | † 0.174 (0.171 to 0.187) | 0.168 | † 0.96 |
+| 202 columns, 4 GB, 30% | 8 + 8 | † 0.225 (0.198 to 0.235), five runs | 0.495 | † 2.20 |
+| High entropy, 4 GB, 30% | 8 + 8 | † 0.513 (0.485 to 0.557), five runs | 0.476 | † 0.93 |
+
+**The target of 2.0 is missed for events and meters, and 16 cores gain little over 8.** Before, events had
+0.91 to 1.09 and 0.68 to 0.74 at 30%, and 0.68 to 0.73 and 0.52 to 0.58 at 7.5%. The prototype has 2.2 at 30% and 1.6
+to 1.9 at 7.5%, so the target leaves no time for a catalog.
+
+Of the 0.301 s, the senders' 1.75 CPU seconds need 0.22 s on 8 cores. About 8 ms pass before the first request, 1 ms
+between the starts of senders, 12 ms after the last seal, and 40 ms outside the count and the stream. At 7.5% those
+fixed parts are a third of the pull. The senders use 15% more CPU time than the prototype's, for spans, selections
+and other Python around each chunk. The workers use 0.04 s and 0.10 s.
+
+Events, 30%, on 8 + 8 cores, with the patch, medians of three:
+
+| Case | Seconds | Target |
+|---|---|---|
+| Idle; a busy process on each core of the source, the destination, both | 0.345; 0.599, 0.438, 0.487 | Three times idle |
+| 25 Gbit/s: the rule; effort 0; effort 1 | 0.315; 0.318; 0.426 | Within 5% of the best |
+| 10 Gbit/s: the same | **0.508**; 0.519; 0.460 | The same; missed by 10% |
+
+On the Xeon, 2 → 2 nodes were replicated after 0.629 s and visible after 0.393 s, against 0.845 and 0.511 s.
+
+
+
+## Limits
+
+- The fetch pool remains. It bounds a receiver's threads over hundreds of pulls, and runs the hedging timers.
+- Repair and reads use the protocol with one chunk for each request.
+- A first pull on 16 + 16 cores took 0.40 s against 0.23 s for the second, with handshakes, forks and fresh pages.
+- Not measured: real network cards, 64 → 24 nodes, twelve pulls, the cost of a slow or lost receiver, repair, and
+  each process's memory.
