@@ -133,6 +133,38 @@ async def test_reader_that_missed_expired_stamps_lists_its_arrays_again(catalog,
     assert list_arrays(await reader.read_snapshot()) == ["added"]
 
 
+@pytest.mark.parametrize("groups", [[NODE, WIDE], [NODE, WIDE, *range(2, 10)]])
+async def test_snapshot_ends_although_many_arrays_change_before_each_read(harness, catalog, groups):
+    await build_index(catalog, build_membership())
+    reader, writer = SnapshotReader(catalog, groups), await harness.open(node=1)
+    await reader.read_snapshot()
+    await publish_version(writer, "own", build_shard(NODE))
+    await publish_arrays(writer, "other", 50, node=1)
+    busy_records = {e.key: e.value for e in await writer.list_prefix(VERSION_PREFIX + "other")}
+    read, read_count = catalog.read, 0
+
+    async def read_after_changes(ranges):
+        nonlocal read_count
+        read_count += 1
+        assert read_count < 100
+        await writer.transact({}, busy_records)
+        return await read(ranges)
+
+    catalog.read = read_after_changes
+
+    assert list_arrays(await reader.read_snapshot()) == ["own"]
+
+
+async def test_drop_is_a_change_for_the_holders(catalog, reader):
+    await publish_version(catalog, "events", build_shard(NODE))
+    await reader.read_snapshot()
+
+    await catalog.commit(records.build_drop(await records.load_array(catalog, "events")))
+    await reader.poll_changes()
+
+    assert reader.versions.has_changes()
+
+
 async def test_records_without_entries_are_found_before_and_after_indexing(catalog):
     version = build_version("old", build_shard(NODE))
     puts = records.build_publish(records.ArrayState("old"), version).puts
@@ -282,9 +314,11 @@ def select_held(versions):
 
 
 @pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("attempt_count", [0, 3])
 async def test_snapshot_is_exact_although_arrays_change_between_its_reads(
-    harness, catalog, reader, monkeypatch, seed
+    harness, catalog, reader, monkeypatch, seed, attempt_count
 ):
+    monkeypatch.setattr("shardwire.arrays.version_cache._MAX_BATCHED_ATTEMPT_COUNT", attempt_count)
     monkeypatch.setattr("shardwire.arrays.index_maintenance._MAX_RETAINED_STAMP_COUNT", 0)
     monkeypatch.setattr("shardwire.arrays.version_cache._MAX_RANGE_COUNT", 6)
     writer, generator = RandomWriter(await harness.open(node=1), seed), random.Random(seed)

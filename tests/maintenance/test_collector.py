@@ -100,6 +100,15 @@ def harness(tmp_path, monkeypatch):
         yield CollectorHarness(store)
 
 
+def test_object_that_its_writer_has_freed_is_no_candidate(harness):
+    harness.put_objects("batch", intent_id="open")
+    assert harness.collect_garbage(open_intents=["open"]).has_candidates
+
+    harness.store.free(["batch"], "open")
+
+    assert not harness.collect_garbage().has_candidates
+
+
 def test_only_referenced_objects_and_open_intents_survive(harness):
     harness.put_objects("referenced", "unreferenced", "relocated")
     harness.put_objects("staged", intent_id="open")

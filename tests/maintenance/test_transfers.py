@@ -1,5 +1,7 @@
 """Collection and repair while a transfer runs."""
 
+import time
+
 import pyarrow.compute as pc
 
 
@@ -46,6 +48,23 @@ def test_pin_on_a_dropped_array_keeps_the_keys_and_their_column(cluster, events)
     cluster.client.limit_destination("lab")
     transfer.wait(60)
     assert lab.read("events").read_all().equals(events.select(["value"])[::7])
+    cluster.assert_no_leak_after_drop()
+
+
+def test_idle_nodes_keep_only_the_slice_of_a_dropped_array(cluster, events):
+    cluster.client.write("events", events)
+    full_bytes = sum(cluster.list_used_bytes())
+    cluster.client.limit_destination("lab", max_transfers=0)
+    lab = cluster.platform.connect("lab")
+    transfer = lab.pull("mother", "events", columns=["value"])
+    # The passes that the write has caused end, and leave every node idle.
+    time.sleep(12)
+    cluster.client.drop("events")
+    cluster.wait_until(lambda: sum(cluster.list_used_bytes()) < full_bytes / 4, timeout=30)
+
+    cluster.client.limit_destination("lab")
+    transfer.wait(60)
+    assert lab.read("events").read_all().equals(events.select(["value"]))
     cluster.assert_no_leak_after_drop()
 
 

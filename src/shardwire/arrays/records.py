@@ -22,13 +22,13 @@ from shardwire.arrays.version_records import PartKeys, decode_version, encode_ve
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record, version_index
 from shardwire.catalog.backend import ABSENT, KeyRange, build_prefix_range, get_prefix_stop
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
+from shardwire.catalog.version_index import ARRAY_PREFIX as ARRAY_PREFIX
 from shardwire.catalog.version_index import VERSION_PREFIX as VERSION_PREFIX
 from shardwire.cluster.placement import lacks_manifest_copies
 from shardwire.errors import CorruptDataError
 from shardwire.limits import MAX_NAME_LENGTH
 from shardwire.model import Shard, Version, list_holders
 
-ARRAY_PREFIX = "arrays/"
 RETIRED_PREFIX = "retired/"
 INTENT_PREFIX = "intents/"
 GARBAGE_KEY = "garbage-announced"

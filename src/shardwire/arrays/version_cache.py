@@ -6,10 +6,12 @@ arrays, and perhaps arrays that have left the groups.
 
 An array is *stale* from the read that returns its stamp until the cache has listed it. A listing
 from a later request counts for the result only if no stamp of the array has appeared in between.
+Many busy arrays prevent that, so after a few attempts one request lists all version keys.
 catalog/version_index.py has the invariants on which this rests.
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from itertools import chain, islice
 from typing import Generic, TypeVar
@@ -37,6 +39,7 @@ _MAX_RANGE_COUNT = MAX_OPERATION_COUNT - 12
 # Bounds how long decoding occupies the event loop, and the size of a response.
 _LOAD_BATCH_SIZE = 32
 _STAMP_POLL_ENTRY_COUNT = 5000
+_MAX_BATCHED_ATTEMPT_COUNT = 3
 
 
 class VersionCache(Generic[Value]):
@@ -116,14 +119,21 @@ class VersionCache(Generic[Value]):
         select_omitted: Callable[[ReadResult], Awaitable[Collection[str]]] | None = None,
     ) -> ReadResult:
         """Return the entries of `ranges`. `select_omitted` returns version keys not to load."""
+        failure_count = 0
         while True:
-            if (result := await self._list_changes(ranges)) is None:
+            is_batched = failure_count < _MAX_BATCHED_ATTEMPT_COUNT
+            result = await (self._list_in_batches if is_batched else self._list_at_once)(ranges)
+            if self._needs_reset:
+                await self._reset_listing()
+                continue
+            if result is None:
+                failure_count += 1
                 continue
             omitted_keys = await select_omitted(result) if select_omitted else ()
             if await self._load_records(self._unloaded.keys() - omitted_keys):
                 return result
 
-    async def _list_changes(self, ranges: Sequence[KeyRange]) -> ReadResult | None:
+    async def _list_in_batches(self, ranges: Sequence[KeyRange]) -> ReadResult | None:
         """Return None if the listing is not that of one revision."""
         names = self._take_batch(chain(self._busy_arrays, self._stale))
         result, stamped = await self._read_arrays(names, ranges)
@@ -136,10 +146,23 @@ class VersionCache(Generic[Value]):
                 self._busy_arrays[:0], is_exact = changed, False
             for name in names:
                 del pending[name]
-        if self._needs_reset:
-            await self._reset_listing()
-            return None
         return result if is_exact else None
+
+    async def _list_at_once(self, ranges: Sequence[KeyRange]) -> ReadResult | None:
+        """List the stale arrays in one request, whose cost grows with the catalog."""
+        groups = list(self._groups or ()) if self.is_indexed else []
+        prefixes = [VERSION_PREFIX, *(get_entry_key(group, "") for group in groups)]
+        listings = [build_prefix_range(prefix, keys_only=True) for prefix in prefixes]
+        result, self._busy_arrays = await self._read_arrays([], [*ranges, *listings])
+        if self._needs_reset:
+            return None
+        versions, *group_entries = result.ranges[len(ranges) :]
+        entry_keys = {entry.key for entry in chain(*group_entries)}
+        listed = _group_by_array(versions)
+        for name in list(self._stale):
+            present = [group for group in groups if get_entry_key(group, name) in entry_keys]
+            self._record_listing(name, listed[name] if present or not groups else [], present)
+        return ReadResult(result.revision, result.ranges[: len(ranges)])
 
     def _take_batch(self, names: Iterable[str]) -> list[str]:
         batch, range_count = dict[str, None](), 0
@@ -190,26 +213,28 @@ class VersionCache(Generic[Value]):
             is_member = bool(present) or not groups
             if lists_versions:
                 entries = next(found)
-                self._set_versions(name, entries if is_member else [])
-                self._stale.pop(name, None)
-                if present:
-                    self._listed_groups[name] = present
+                self._record_listing(name, entries if is_member else [], present)
             elif is_member:
                 self._arrays[name] = {}
             else:
                 del self._stale[name]
         return result, stamped
 
+    def _record_listing(self, array: str, entries: list[Entry], groups: Sequence[Group]) -> None:
+        self._set_versions(array, entries)
+        self._stale.pop(array, None)
+        if groups:
+            self._listed_groups[array] = groups
+
     async def _reset_listing(self) -> None:
         """The pages are separate snapshots. The stamps after `revision` reveal the differences."""
         self._needs_reset, self._stale = False, {}
         try:
             if self._groups is None or not self.is_indexed:
-                listed: dict[str, list[Entry]] = {name: [] for name in self._arrays}
-                for entry in await self._scan_prefix(VERSION_PREFIX, bool(self._arrays)):
-                    listed.setdefault(get_array_name(entry.key), []).append(entry)
-                for name, entries in listed.items():
-                    self._set_versions(name, entries)
+                entries = await self._scan_prefix(VERSION_PREFIX, bool(self._arrays))
+                listed = _group_by_array(entries)
+                for name in self._arrays | listed:
+                    self._set_versions(name, listed[name])
                 return
             found: dict[str, tuple[Group, ...]] = {}
             for group in self._groups:
@@ -266,3 +291,10 @@ class VersionCache(Generic[Value]):
                 del self._unloaded[key]
             await asyncio.sleep(0)
         return is_exact
+
+
+def _group_by_array(versions: Iterable[Entry]) -> defaultdict[str, list[Entry]]:
+    listed = defaultdict[str, list[Entry]](list)
+    for entry in versions:
+        listed[get_array_name(entry.key)].append(entry)
+    return listed

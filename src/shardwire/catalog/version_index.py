@@ -2,7 +2,7 @@
 
 .version-index/GROUP/NAME   array NAME may have a version in GROUP
 .version-index-epoch        the epoch in which the index is complete
-.version-stamps/NAME        written whenever a version record or an index entry of NAME changes
+.version-stamps/NAME        written by a drop, and when a record or an index entry of NAME changes
 .version-stamp-floor        the highest revision of a deleted stamp
 
 Invariants:
@@ -22,6 +22,7 @@ from collections.abc import Iterable
 
 from shardwire.catalog.backend import INTERNAL_PREFIX, Transaction
 
+ARRAY_PREFIX = "arrays/"
 VERSION_PREFIX = "versions/"
 INDEX_PREFIX = INTERNAL_PREFIX + "version-index/"
 INDEX_EPOCH_KEY = INTERNAL_PREFIX + "version-index-epoch"
@@ -54,7 +55,8 @@ def build_stamps(transaction: Transaction) -> dict[str, bytes]:
     """A new entry needs no stamp: it comes with a record, or precedes a new INDEX_EPOCH_KEY."""
     keys = (*transaction.puts, *transaction.deletes)
     names = [get_array_name(key) for key in keys if key.startswith(VERSION_PREFIX)]
-    names += [key.rpartition("/")[2] for key in transaction.deletes if key.startswith(INDEX_PREFIX)]
+    prefixes = INDEX_PREFIX, ARRAY_PREFIX
+    names += [key.rpartition("/")[2] for key in transaction.deletes if key.startswith(prefixes)]
     return {STAMP_PREFIX + name: b"" for name in names}
 
 

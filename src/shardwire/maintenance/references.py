@@ -92,7 +92,9 @@ class ReferenceTracker:
             if self._resolve_extents(local):
                 del self._unresolved[manifest_id]
         del previous_shards
-        self.candidate_ids = {key for key in self.candidate_ids if key not in self._use_counts}
+        # Writers free their temporary objects themselves.
+        present_ids = self._store.filter_present(self.candidate_ids)
+        self.candidate_ids = {key for key in present_ids if key not in self._use_counts}
 
     def has_manifest(self, manifest_id: str) -> bool:
         return manifest_id in self._shards
