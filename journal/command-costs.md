@@ -144,3 +144,33 @@ start. The benchmark was not repeated after that.
 | A write in one call, without opening an intent first | Saves one link crossing of 13, and needs a new fence against requests that outlive their receipt |
 | A status from cached reports | `used_bytes` would no longer reflect the caller's last write |
 | Sending the manifest together with the blocks | Saves two crossings of 13 |
+
+## Release 0.6.0
+
+`python -m benchmarks.commands costs --nodes 64 --seconds 1`, on four cores of a busy machine, one run
+each. Cells are before → after [the shard count](shard-count.md), [the version index](version-index.md),
+[chained intents](chained-intents.md) and [relays](fan-out.md). The later commit also has a new data
+path. The idle rate is subtracted, but imperfectly: the heartbeats during a slow command add a few RPCs
+and milliseconds to both sides. A trace of the small read shows three calls.
+
+| Command | Median, ms | CPU, ms | RPCs | Round trips | etcd writes |
+|---|---|---|---|---|---|
+| `describe` | 4.0 → 3.7 | 7.5 → 5.5 | 2 → 2 | 2 → 2 | |
+| `get_status` | 24 → 28 | 70 → 78 | 78 → 72 | 4 → 4 | |
+| Aggregate, 100 rows | 81 → 10 | 243 → 14 | 82 → 4 | 4 → 4 | |
+| Aggregate, all nodes | 80 → 84 | 229 → 260 | 79 → 79 | 4 → 5 | |
+| Read, 100 rows | 193 → 9 | 616 → 15 | 196 → 5 | 23 → 4 | |
+| Append, 1 row | 30 → 16 | 63 → 35 | 18 → 10 | 11 → 4 | 2.2 → 1.1 |
+| Update, 1 row | 38 → 35 | 88 → 74 | 19 → 15 | 11 → 9 | 2.1 → 1.1 |
+| Upsert, 1 row | 74 → 58 | 170 → 120 | 37 → 28 | 26 → 15 | 2.2 → 1.0 |
+| Delete, 1 row | 51 → 47 | 185 → 157 | 46 → 31 | 12 → 11 | 2.4 → 1.3 |
+| Pull, 100 rows | 141 → 103 | 404 → 238 | 108 → 60 | 33 → 29 | 9 → 9 |
+
+An append 4 s after the last took 198 etcd reads before, and 48 and none in two runs afterwards. Its CPU
+time, 731 ms before and 906 and 385 ms after, is within the noise of the idle rate. Only the holders now
+collect. But whenever the catalog becomes quiet, each node still asks its own worker whether its store
+has changed, which made 141 local calls for each append. Omitting that for an idle node would delay the
+release of a cancelled pull's reservation until the periodic check, and was not tried.
+
+Chaos seed 3 with 30 faults had no wrong answer before or after. It missed 2 s in six classes before and
+in five after, both at a load average above the core count.
