@@ -7,3 +7,10 @@ ones, and the second also 32 concurrent ones. The node logs of the failures were
 |---|---|---|
 | `test_restore_uses_memory_of_added_nodes` | Just after all nodes logged that they were ready, a restore failed with "node 0: it is unreachable" and a full node 1. | A node that cannot yet confirm the catalog logs that it is ready, and registers later. The test now waits until all nodes are alive. |
 | `test_restore_uses_node_that_missed_backup` | No copies had moved to a returned node after 40 s, so the next write did not fit. | The node's failure was recorded after the write had committed without it. The rebalancer then concludes that nothing was written in its absence. |
+
+## The rebalancing half is fixed
+
+A test with slow polling reproduced it in every run, and had two causes. The absence began at the
+failure's report, although writers bypass a node earlier. And the leader missed the absence altogether
+if the node returned between two of its polls. The report now records a revision at which the node
+still answered, which stays in the member's record. The restore's half remains a hypothesis.

@@ -32,6 +32,8 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger(__name__)
 
+_CANCELLATION_SECONDS = 1.0
+
 Result = TypeVar("Result")
 
 
@@ -57,9 +59,13 @@ class ControlContext:
         return task
 
     async def cancel_tasks(self) -> None:
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        """Repeat it, because a task loses a cancellation that coincides with another error."""
+        while self._tasks:
+            for task in self._tasks:
+                task.cancel()
+            _, pending = await asyncio.wait(self._tasks, timeout=_CANCELLATION_SECONDS)
+            for task in pending:
+                logger.warning("background task %r outlasted its cancellation", task.get_coro())
 
     def _finish_task(self, task: asyncio.Task[Any]) -> None:
         self._tasks.discard(task)

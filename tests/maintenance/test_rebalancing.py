@@ -2,6 +2,7 @@
 
 import random
 import threading
+import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
@@ -37,6 +38,20 @@ def test_rebooted_node_of_a_full_cluster_gets_its_share_back():
         wait_until(lambda: is_even(lab))
         platform.get_node("lab", 0).kill(wipe=True)
         assert lab.read("values").read_all().equals(TABLE)
+
+
+def test_node_gets_its_share_of_a_write_that_preceded_the_report_of_its_failure():
+    # At this polling interval, the write ends long before the report.
+    with shardwire.LocalPlatform({"lab": 3}, poll_interval_scale=10) as platform:
+        lab, node = platform.connect("lab"), platform.get_node("lab", 2)
+        lab.write("first", TABLE[:10])
+        time.sleep(6)
+        node.kill()
+        lab.write("values", TABLE[:2_000_000])
+        logs = [platform.get_node("lab", index).read_log for index in (0, 1)]
+        wait_until(lambda: any("does not answer heartbeats" in read_log() for read_log in logs))
+        node.start()
+        wait_until(lambda: is_even(lab))
 
 
 def test_paused_node_frees_its_replaced_copies_and_gets_a_share_on_return():

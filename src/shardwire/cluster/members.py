@@ -33,6 +33,8 @@ class Member(Struct, frozen=True, gc=False):
     # The catalog's revision when this host first claimed the node ID. Unlike `registration`, it
     # keeps the order of the hosts even if a forced recovery has missed a replacement.
     host_revision: int = 0
+    # A catalog revision at which the node still answered, before its latest reported failure.
+    answer_revision: int = 0
 
     @property
     def node(self) -> int:

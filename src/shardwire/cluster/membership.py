@@ -327,13 +327,18 @@ class Membership(MemberView):
     async def wait_for_change(self) -> None:
         await self._changed.wait()
 
-    async def report_failure(self, suspect: Member) -> bool:
+    def get_latest_revision(self) -> int:
+        """Unlike `revision`, this is of the whole catalog."""
+        return self._catalog.latest_revision
+
+    async def report_failure(self, suspect: Member, answer_revision: int) -> bool:
         """Mark `suspect` as dead. Return False if its record changed, or this node is dead."""
         reporter = self._members.get(self._config.node)
         if reporter is None or not reporter.is_alive:
             return False
+        answer_revision = max(answer_revision, suspect.revision)
         revision = await self._catalog.commit(
-            _build_update(replace(suspect, is_alive=False))
+            _build_update(replace(suspect, is_alive=False, answer_revision=answer_revision))
             | Transaction({get_member_key(reporter.node): reporter.revision})
         )
         return revision is not None

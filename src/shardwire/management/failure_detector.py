@@ -76,6 +76,8 @@ class FailureDetector:
         self._silent_probe_count = 0
         self._successors: list[Member] = []
         self._successors_revision = -1
+        # The catalog's revision at the last probe that was answered.
+        self._answer_revision = 0
 
     async def ping_node(self, address: NodeAddress) -> Empty:
         if await self._is_outvoted(address):
@@ -156,11 +158,13 @@ class FailureDetector:
         """Return True after reporting `member` as dead."""
         first_result = await self._run_probe(member.address)
         if first_result is _ProbeResult.ALIVE:
+            if self._probe_width == 1:
+                self._answer_revision = self._membership.get_latest_revision()
             self._silent_probe_count = 0
             return False
         if first_result is _ProbeResult.OUTVOTED:
             # All nodes have voted, and a witness with the target's release would find it healthy.
-            await self._membership.report_failure(member)
+            await self._membership.report_failure(member, self._answer_revision)
             return True
         candidates = [
             other
@@ -192,7 +196,7 @@ class FailureDetector:
             extra_round_count = domain_size.bit_length() - 1 if has_remote_peer else 0
             if self._silent_probe_count <= _MAX_SILENT_PROBE_COUNT + extra_round_count:
                 return False
-        if await self._membership.report_failure(member):
+        if await self._membership.report_failure(member, self._answer_revision):
             logger.warning("node %d does not answer heartbeats", member.node)
         return True
 

@@ -48,7 +48,7 @@ from shardwire.maintenance.snapshot import SnapshotReader
 from shardwire.management import balance
 from shardwire.management.balance import NodeCapacity
 from shardwire.management.status import collect_usage
-from shardwire.model import Shard, Version
+from shardwire.model import Shard, Version, list_holders
 
 logger = logging.getLogger(__name__)
 
@@ -63,6 +63,12 @@ class _State(Struct, frozen=True):
     # The revision at which a balanced node failed or began to drain.
     absence_revisions: dict[int, int] = {}
     is_running: bool = False
+    # The Member.answer_revision of the failures that this state accounts for.
+    answer_revisions: dict[int, int] = {}
+
+
+def _map_answer_revisions(members: Sequence[Member]) -> dict[int, int]:
+    return {member.node: member.answer_revision for member in members if member.answer_revision}
 
 
 class Rebalancer:
@@ -125,7 +131,9 @@ class Rebalancer:
         absences = {
             n: value for n, value in state.absence_revisions.items() if n not in joined_nodes
         }
-        await self._save_state(_State(writable_nodes, absences))
+        await self._save_state(
+            _State(writable_nodes, absences, False, _map_answer_revisions(members))
+        )
         return True
 
     async def _list_candidates(self, state: _State, joined_nodes: frozenset[int]) -> set[int]:
@@ -134,7 +142,11 @@ class Rebalancer:
         revisions = {node: state.absence_revisions[node] for node in joined_nodes - candidates}
         if not revisions:
             return candidates
-        states = await load_changed_arrays(self._context.catalog, min(revisions.values()))
+        # Writers bypass a node before its failure is reported.
+        starts = {node: state.answer_revisions.get(node, revisions[node]) for node in revisions}
+        states = await load_changed_arrays(
+            self._context.catalog, min(*revisions.values(), *starts.values())
+        )
         if states is None:
             return set(joined_nodes)
         usage = await collect_usage(self._context) if states else {}
@@ -142,7 +154,13 @@ class Rebalancer:
             changed_bytes = sum(
                 shard.stored_bytes * each.version.replicas
                 for each in states
-                if each.version and each.version_revision > revision
+                if each.version
+                and each.version_revision
+                > (
+                    revision
+                    if node in list_holders(each.version.shards)
+                    else min(revision, starts[node])
+                )
                 for shard in each.version.shards
             )
             used_bytes = usage[node].used_bytes if node in usage else 0
@@ -153,12 +171,18 @@ class Rebalancer:
     async def _record_absences(self, members: Sequence[Member]) -> _State:
         entry = await self._context.catalog.get(_STATE_KEY)
         state = decode_record(entry.value, _State) if entry else _State()
-        present_nodes = state.balanced_nodes.intersection(m.node for m in members if is_writable(m))
+        # A node can fail and return between two polls.
+        answers = _map_answer_revisions(members)
+        present_nodes = state.balanced_nodes.intersection(
+            m.node
+            for m in members
+            if is_writable(m) and answers.get(m.node) == state.answer_revisions.get(m.node)
+        )
         if not (absent_nodes := state.balanced_nodes - present_nodes):
             return state
         revisions = {m.node: m.revision for m in members if m.node in absent_nodes}
         return await self._save_state(
-            _State(present_nodes, state.absence_revisions | revisions, state.is_running)
+            _State(present_nodes, state.absence_revisions | revisions, state.is_running, answers)
         )
 
     async def _save_state(self, state: _State) -> _State:
