@@ -23,9 +23,7 @@ The same test found these, with other causes.
 | Widening a list view raised an internal error | Arrow's cast of a list view returns an invalid array. Nested casts now go through the plain form. |
 | A stream of slices of one list column took quadratic time | Each slice unpacked the validity and the offsets of the whole child array. The packer now trims the child first: 1.6 million lists in slices of 8,192 took 6.6 s of CPU, and take 0.26 s. |
 | `create_array` with an alias in a chain of 16 or more `OR`-ed equalities | The tokenizer makes the chain one token, whose columns have no text span. The chain is now written again. |
-
-Still refused, by Arrow: `read_pandas` and Dask on a Polars `Categorical` inside a list or struct, and
-`CASE` and `coalesce` on nested values that contain a UUID.
+| `create_array` ignored `timeout` when it ran as a pull, and raised `DataUnavailableError` for a published array whose replication stalled | An explicit `timeout` is the pull's deadline. The stall raises `OutcomeUnknownError`. |
 
 Tests: `tests/arrays/test_nested_conversions.py`, `tests/encoding/test_nested.py`,
 `tests/query/test_create_array.py`.

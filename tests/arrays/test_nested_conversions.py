@@ -2,6 +2,7 @@
 
 import json
 from datetime import date, datetime
+from uuid import UUID
 
 import dask
 import dask.dataframe as dd
@@ -247,3 +248,16 @@ def test_commands_take_nested_types(client, run_command, tmp_path):
     for invalid in ("list<int8,int8>", "struct<a>", "map<null,int8>", "list<" * 999 + ">" * 999):
         assert run_command("add-columns", "t", f"z={invalid}") == 2
     assert run_command("load", "csv", tmp_path / "t.csv", "--type", "x=list<int8>") == 2
+
+
+@pytest.mark.xfail(reason="NT2: Arrow has no such cast", raises=pa.ArrowNotImplementedError)
+def test_pandas_reads_nested_polars_categories(client):
+    client.write("t", POLARS_FRAME)
+    assert list(client.read("t").read_pandas()["categories"][2]) == ["b", "a"]
+
+
+@pytest.mark.xfail(reason="NT2: Arrow has no such builder", raises=shardwire.InvalidRequestError)
+def test_case_selects_lists_of_uuids(client):
+    client.write("t", {"id": [0, 1], "x": [[UUID(int=1)], [UUID(int=2)]]})
+    result = client.query("SELECT CASE WHEN id = 0 THEN x END AS x FROM t")
+    assert result["x"].to_pylist() == [[UUID(int=1)], None]

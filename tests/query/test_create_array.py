@@ -8,7 +8,7 @@ import pytest
 
 import shardwire
 from shardwire.cli.main import main
-from shardwire.client import array_creation
+from shardwire.client import array_creation, transfers
 from shardwire.sample_data import generate_events
 
 EVENTS = pa.table(generate_events(3, 0, 300_000))
@@ -168,6 +168,25 @@ def test_query_runs_again_if_the_holder_of_its_result_fails(platform, client, mo
         assert_same_rows(client.read("result").read_all(), client.query(WRITTEN_QUERIES[0]))
     finally:
         holders[0].start()
+
+
+def test_timeout_applies_to_a_pulled_query(client):
+    with pytest.raises(shardwire.StatementTimeoutError, match="timeout=1e-06"):
+        client.create_array("result", PULLED_QUERIES[0], timeout=1e-6)
+
+    assert client.list_arrays() == ["events"]
+
+
+def test_stalled_replication_is_no_error_without_effect(client, monkeypatch):
+    def report_stall(status, replicated):
+        raise shardwire.DataUnavailableError("replication has stalled")
+
+    monkeypatch.setattr(transfers, "_require_success", report_stall)
+
+    with pytest.raises(shardwire.OutcomeUnknownError, match="is published"):
+        client.create_array("result", PULLED_QUERIES[0])
+
+    assert client.describe("result").row_count == len(EVENTS)
 
 
 def test_command_creates_an_array(platform, client):

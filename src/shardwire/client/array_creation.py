@@ -11,7 +11,9 @@ from shardwire.errors import (
     DataUnavailableError,
     EvaluationError,
     InvalidRequestError,
+    OutcomeUnknownError,
     ShardwireError,
+    StatementTimeoutError,
     TransferFailedError,
 )
 from shardwire.query import messages
@@ -50,7 +52,16 @@ class ArrayCreation:
         self._partition_by = partition_by
         self._sort_by = sort_by
 
-    def publish_result(self, client: Client, timeout: float) -> int:
+    def publish_result(self, client: Client, timeout: float, deadline: float | None) -> int:
+        """`timeout` limits a query, and `deadline` a pull."""
+        try:
+            return self._run_statement(client, timeout, deadline)
+        except TransferFailedError as error:
+            if f"deadline={deadline} s passed" not in str(error):
+                raise
+            raise StatementTimeoutError(f"the query exceeded timeout={deadline} s") from error
+
+    def _run_statement(self, client: Client, timeout: float, deadline: float | None) -> int:
         array = get_array_name(parse_select(self._sql))
         check_write(self._session, self._name, self._mode, self._replicas, None)
         # The query is resolved against the schema of the version that it reads.
@@ -74,6 +85,7 @@ class ArrayCreation:
                 sort_by=sort_by or self._sort_by,
                 replicas=self._replicas,
                 replace=self._mode == "replace",
+                deadline=deadline,
             )
         try:
             # Like a write, return only with all copies.
@@ -82,6 +94,11 @@ class ArrayCreation:
             if transfer.last_status.error_type == EvaluationError.__name__:
                 raise EvaluationError(str(error)) from None
             raise
+        except DataUnavailableError as error:
+            # Any other error would say that the call had no effect.
+            raise OutcomeUnknownError(
+                f"array {self._name!r} is published, but lacks copies: {error}"
+            ) from error
         except KeyboardInterrupt:
             with suppress(ShardwireError):
                 transfer.cancel()

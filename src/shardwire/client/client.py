@@ -96,7 +96,8 @@ class Client(
 
         sql, order = convert_argument("sql", sql, str), convert_order(partition_by, sort_by)
         creation = ArrayCreation(self._session, name, sql, mode, replicas, *order)
-        return creation.publish_result(self, self._resolve_timeout(timeout))
+        seconds = self._resolve_timeout(timeout)
+        return creation.publish_result(self, seconds, None if timeout is None else seconds)
 
     def close(self) -> None:
         """Close the pooled connections. Those that unpickled clients share close when idle."""
