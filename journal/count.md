@@ -72,6 +72,12 @@ Both clusters, etcd and the client share four cores of a busy Xeon. Cells are p5
 Nice 10 is better for commands, but leaves a pull a tenth of a core beside another program. Nice 3 is
 the lowest priority that leaves it a third.
 
+The worker's own bulk threads, such as the writers of a long update, first stayed at nice 10. In the
+chaos profile `bulk_processes` on four saturated cores, 3 of 80 updates had exceeded 2 s before these
+changes, and then 21 of 86 and 12 of 62 did. With those threads at nice 3 too, it was 5 of 80 and 14 of
+76, and the median fell from 0.9 to 0.8 s. The machine's load differed between runs and other commits lie
+between them, so a regression of that tail is neither shown nor ruled out.
+
 ## Fixed phases
 
 A read of etcd takes 2 to 3 ms, and a commit 4.5 to 6 ms. A pull has five commits before it is visible:

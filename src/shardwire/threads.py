@@ -7,7 +7,9 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-_BULK_NICENESS = 10
+# Beside another program's busy thread, this still gets a third of the core.
+# All bulk work has it, because a thread below the others would wait for a core with the GIL.
+BULK_NICENESS = 3
 
 
 class _RemoteTime(threading.local):
@@ -45,7 +47,7 @@ def start_thread(function: Callable[[], object], name: str, is_daemon: bool = Tr
 def lower_thread_priority() -> None:
     """Lower the priority of the calling thread, and of the threads that it starts."""
     thread_id = threading.get_native_id()
-    niceness = max(_BULK_NICENESS, os.getpriority(os.PRIO_PROCESS, thread_id))
+    niceness = max(BULK_NICENESS, os.getpriority(os.PRIO_PROCESS, thread_id))
     os.setpriority(os.PRIO_PROCESS, thread_id, niceness)
 
 

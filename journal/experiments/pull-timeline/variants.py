@@ -14,7 +14,7 @@ if "late-count" in VARIANT:
 if "any-core" in VARIANT:
     process.bind_to_core = lambda *arguments: nullcontext()
 if "nice-10" in VARIANT:
-    cores._NICENESS = 10
+    cores.BULK_NICENESS = 10
 if "default-slice" in VARIANT:
     cores._SCHED_SETATTR = None
 if "small-tasks" in VARIANT:

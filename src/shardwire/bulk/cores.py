@@ -8,8 +8,8 @@ import threading
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 
-# Beside another program's busy thread, this still gets a third of the core.
-_NICENESS = 3
+from shardwire.threads import BULK_NICENESS
+
 # From Linux 6.12, a waking thread preempts one whose time slice is longer. The default is 3 ms.
 _SLICE_NANOSECONDS = 4_000_000
 _SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}.get(platform.machine())
@@ -28,7 +28,7 @@ _binding = _Binding()
 def yield_to_commands() -> None:
     """Let other threads preempt the calling one, and keep it from preempting them when it wakes."""
     thread_id = threading.get_native_id()
-    niceness = os.getpriority(os.PRIO_PROCESS, thread_id) + _NICENESS
+    niceness = os.getpriority(os.PRIO_PROCESS, thread_id) + BULK_NICENESS
     with suppress(OSError):
         os.setpriority(os.PRIO_PROCESS, thread_id, niceness)
         if os.sched_getscheduler(0) != os.SCHED_OTHER:
