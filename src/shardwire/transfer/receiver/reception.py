@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 
+from shardwire.bulk.pool import BulkProcessError
 from shardwire.context import WorkerContext
 from shardwire.errors import (
     CorruptDataError,
@@ -98,6 +99,6 @@ class Reception:
         else:
             self._degraded_time = math.inf
         self.is_full |= isinstance(error, InsufficientMemoryError)
-        if not isinstance(error, ShardwireError):
+        if not isinstance(error, ShardwireError | BulkProcessError):
             extra = {"transfer_id": self.assignment.transfer_id}
             logger.error("receiving rows failed", exc_info=error, extra=extra)
