@@ -30,7 +30,7 @@ a relocation can drop a holder from a retired version that its successor still l
 1. The first request returns the stamps, intents, pins and retirements at revision R.
 2. Later requests list the stamped arrays, and each also returns the stamps since the previous one. A
    listing equals that at R unless its array has a new stamp. Otherwise the reader starts again, and
-   lists such busy arrays in the first request. So a continuous writer costs no retry.
+   lists such busy arrays in the first request. So a few continuous writers cost no retry.
 3. An array that is not stamped is unchanged since the previous snapshot, unless the floor shows that
    stamps were deleted. The reader then lists its index entries again.
 4. An entry is deleted only under a comparison that any later writer of it fails.
@@ -71,6 +71,8 @@ own word until its check has ended.
 
 ## Limits
 
+- Beside about 100 busy arrays, a reader [lists all keys in one request](bugs/RV1-busy-arrays-starve-snapshots.md).
+  With 100,000 arrays that probably exceeds the catalog's timeout. The figures above had one writer.
 - A checkpoint still copies the whole catalog to three nodes, at most every five minutes.
 - Rebalancing after a join measures every shard. A node that returns after few changes skips it.
 - A page of `list_arrays` makes etcd 3.4 visit all later keys, so a listing is quadratic.
