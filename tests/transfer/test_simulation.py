@@ -58,6 +58,11 @@ def test_surplus_staged_rows_make_room_for_copies(seed):
     assert run_schedule(seed, is_shuffle=True) == "replicated"
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="KP1: it keeps its partitions")
+def test_slow_node_does_not_delay_a_partitioned_pull():
+    assert run_schedule(7835, is_shuffle=True) == "replicated"
+
+
 def test_schedules_with_a_loose_bound_have_no_violation(monkeypatch):
     def count_loose_runs(snapshot):
         return [
