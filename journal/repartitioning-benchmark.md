@@ -42,3 +42,28 @@ Flight was still getting faster after two warm-ups, so warm-ups now end only whe
 - Half of the splits start in the last 100 ms before the final one, because a stripe is split only once
   it is complete. Staging therefore ends about 0.2 s after a plain pull's stream would.
 - Half-size buckets sort at 106 instead of 152 ns a row, but that is lost to the fetches.
+
+## Final version
+
+It has four more tasks than cores. Dask was not run again.
+
+| Seconds | Integer key | String key |
+|---|---|---|
+| Plain pull | 0.31, 0.26, 0.28 | |
+| Partitioned | 0.79, 0.84, 0.81 | |
+| Also sorted | 0.99, 0.97, 1.02 | 1.12, 1.22, 1.11 |
+| The same with 260,000 rows a bucket and eight more tasks than cores (rejected) | 1.04, 0.98, 1.07 | |
+| Flight and Polars | 1.20, 1.25, 1.25 | 2.81, 2.75, 2.79 |
+
+| Target | Integer key | String key |
+|---|---|---|
+| 2x Flight | **1.26x, missed** | 2.5x |
+| 5x Dask, first version | **4.3x, missed** | **3.1x, missed** |
+| Partitioned in at most 2.5x a plain pull | **2.9x, missed** | **2.7x in the first version, missed** |
+| Sorted in at most 4x | 3.6x | 3.6x in the first version; 4.0x over the plain pull above |
+| At most 1.3x the source's CPU time | 1.09x | 1.15x |
+
+We expected more tasks to hide the fetches. They did not: the second phase still takes 0.51 s. So the
+cause of its idle time is unknown. Tasks that share a process also share its core, and the node with
+the most rows may end late; neither was measured. For the integer key, the destination uses 10.9 CPU
+seconds, as many as Flight's receivers. Even on fully used cores that is 0.68 s, so 2x also needs less work.
