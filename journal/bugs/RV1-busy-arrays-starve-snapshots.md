@@ -20,12 +20,13 @@ shared one event loop, and made 280 to 610 commits a second. The limit for all t
 | 20 | 8 | 0.18, 1.24, limit reached | 0.31, 0.35, 0.39 |
 | 40 | 8 | none ended | 0.58, 0.65, 0.73 |
 
-The same review found two leaks.
+The same review found three leaks.
 
 | Effect | Cause and fix |
 |---|---|
 | An idle node kept all columns of a dropped array for as long as a pull pinned it | A drop changes no version record, so it wrote no stamp. It now does. |
 | A worker kept the IDs of temporary objects forever, and never became idle | Only the collector removed candidates, but shuffles and writers free their own objects. Each pass now discards the absent ones. |
+| The readers of the status kept the name of every array that they had listed | Only a reader that deletes index entries cleared that record. A later listing or a reset now does too. |
 
 Tests: `tests/catalog/test_version_index.py`, `tests/maintenance/test_transfers.py`,
 `tests/maintenance/test_collector.py`.

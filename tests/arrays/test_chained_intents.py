@@ -168,3 +168,31 @@ def test_appends_survive_the_loss_of_any_node(index):
                 platform.get_node("lab", index).kill(wipe=True)
 
         assert read_ids(client, "events") == list(range(20))
+
+
+def test_append_whose_reply_is_lost_before_a_recovery_takes_effect_once():
+    with shardwire.LocalPlatform({"lab": 3}, catalog="etcd") as platform:
+        client, etcd = platform.connect("lab", timeout=60), platform.get_catalog("lab")
+        client.write("events", {"id": [0], "value": [0]})
+        for row_id in (1, 2):
+            append_row(client, "events", row_id)
+        post, lost_replies = ControlConnection.post, []
+
+        def post_and_recover(self, path, *arguments):
+            response = post(self, path, *arguments)
+            if path.endswith("arrays.inline.write") and not lost_replies:
+                lost_replies.append(response)
+                for member in etcd.members:
+                    member.kill(wipe=True)
+                etcd.start()
+                etcd.wait_until_ready()
+                platform.connect("lab", timeout=60).recover_catalog()
+                raise ConnectionResetError("connection closed")
+            return response
+
+        with patch.object(ControlConnection, "post", post_and_recover):
+            append_row(client, "events", 3)
+        append_row(client, "events", 4)
+
+        assert lost_replies
+        assert read_ids(client, "events") == list(range(5))

@@ -233,6 +233,19 @@ async def test_entry_lasts_until_the_last_retired_version_is_deleted(catalog, re
     assert await catalog.list_prefix(INDEX_PREFIX) == []
 
 
+@pytest.mark.parametrize("is_reset", [False, True])
+async def test_reader_that_deletes_no_entries_forgets_a_deleted_array(catalog, reader, is_reset):
+    version = await publish_version(catalog, "events", build_shard(NODE))
+    await reader.read_snapshot()
+
+    keys = [records.get_version_key("events", version.id), get_entry_key(NODE, "events")]
+    puts = {INDEX_EPOCH_KEY: catalog.identity.epoch.encode()} if is_reset else {}
+    await catalog.transact({}, puts, keys)
+    await reader.read_snapshot()
+
+    assert reader.versions.list_unused_entries([NODE], needs_entry) == []
+
+
 def test_full_transaction_gets_one_entry_for_all_nodes():
     version = build_version("events", build_shard(*range(30)))
     transaction = records.build_publish(records.ArrayState("events"), version)

@@ -223,12 +223,13 @@ class VersionCache(Generic[Value]):
     def _record_listing(self, array: str, entries: list[Entry], groups: Sequence[Group]) -> None:
         self._set_versions(array, entries)
         self._stale.pop(array, None)
+        self._listed_groups.pop(array, None)
         if groups:
             self._listed_groups[array] = groups
 
     async def _reset_listing(self) -> None:
         """The pages are separate snapshots. The stamps after `revision` reveal the differences."""
-        self._needs_reset, self._stale = False, {}
+        self._needs_reset, self._stale, self._listed_groups = False, {}, {}
         try:
             if self._groups is None or not self.is_indexed:
                 entries = await self._scan_prefix(VERSION_PREFIX, bool(self._arrays))
