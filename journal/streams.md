@@ -127,7 +127,19 @@ Events, 30%, on 8 + 8 cores, with the patch, medians of three:
 
 On the Xeon, 2 → 2 nodes were replicated after 0.629 s and visible after 0.393 s, against 0.845 and 0.511 s.
 
+## Slow links
 
+`benchmarks.transfer`, 8 → 3 nodes at 50 Mbit/s on four cores of the Xeon. A scattered 30% took 2.33 to 2.64 s
+with the tuner, and takes 2.07 to 2.10 s, or 93% of the link. A range took 0.59 to 0.62 s with the tuner:
+
+| Variant | First pull of the range, s | Later pulls, s |
+|---|---|---|
+| The window of the last sample | 0.64 | 0.57 to 0.61, but 0.75 to 0.79 in a third of the runs |
+| Always at most an equal share of the link | 0.97 to 1.04, cause not found | 0.56 to 0.62 |
+| **That share only after an idle period** | 0.67, 0.69 | 0.57 to 0.61 |
+
+A pull's last stream has the link to itself. Three streams that started with its window probably filled the
+switch queue enough to make their senders pause.
 
 ## Limits
 

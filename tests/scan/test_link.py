@@ -138,3 +138,11 @@ def test_senders_compress_only_while_readers_wait_for_the_link():
         for _ in range(10):
             link.record_chunk(4 << 20, wait_seconds, 2)
         assert link.plan.compression == expected
+
+
+def test_streams_that_start_together_share_the_window_of_the_last_one():
+    link = Link(2)
+    receive_payloads(link, 6e6, 0, 1)
+    window_bytes = link.plan.window_bytes
+    link.end_idle_period()
+    assert link.plan.window_bytes == pytest.approx(window_bytes / 2, rel=0.1)

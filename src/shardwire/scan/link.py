@@ -152,6 +152,11 @@ class Link:
         """The route, its rate and its load may differ now."""
         self._min_round_trip_seconds = math.inf
         self._is_unconfirmed = self.path.rate is None or self.plan.window_bytes is None
+        with self._lock:
+            if (rate := self.path.rate) is not None:
+                # The last stream had the link to itself, but the next ones start together.
+                shared_rate = rate / (self.plan.stream_count - 1)
+                self._update_path(stream_rate=min(self.path.stream_rate, shared_rate))
 
     def needs_probe(self, byte_count: float) -> bool:
         """Return whether a probe should precede a transfer of `byte_count` bytes."""
