@@ -45,3 +45,8 @@ compiled kernels. Each rank has its own loopback address. Slurm is Debian's 22.0
 |---|---|---|---|---|
 | `srun` | 6 | 3 | 10.1, 9.8 | 10.7, 10.4 |
 | `mpirun` | 24 | 3 | 30.3 | 32.3 |
+| `srun` | 24 | 24 | 9.5, 9.5, 9.2 | 10.2, 10.1, 9.8 |
+| `mpirun` | 24 | 24 | 9.3, 9.3, 9.4 | 9.9, 9.8, 9.9 |
+
+The target was 15 s for 24 ranks. Compiling the kernels first took 47 s on eight cores. All ranks were
+on one machine, so no shared file system was involved.
