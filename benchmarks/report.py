@@ -7,12 +7,12 @@ from benchmarks.cases import DEFAULT_OPTIONS, SHARDWIRE, Case
 from benchmarks.results import CaseResult, Run, get_median_run, list_fastest_systems
 
 CASE_HEADER = (
-    "system|median s|(first) alone / alternating|wire MB|ratio|bound|busiest|imbalance|CPU s/GB|"
-    "peak GB src/dst|scan s"
+    "system|median s|(first) alone / alternating|wire MB|ratio|bound|busiest|imbalance|"
+    "CPU s/GB src/dst|peak GB src/dst|scan s"
 )
 SUMMARY_HEADER = (
     "SUMMARY (all verified). (first run) alone / alternating in s, wire MB, share of link bound, "
-    "CPU s/GB, +scan s, [replicated s], Shardwire's speedup (with scan)"
+    "CPU s/GB src/dst, +scan s, [replicated s], Shardwire's speedup (with scan)"
 )
 
 
@@ -29,8 +29,8 @@ def format_seconds(runs: Sequence[Run]) -> str:
 
 
 def format_cpu_cost(run: Run, result: CaseResult) -> str:
-    cpu_seconds = run.source_cpu_seconds + run.destination_cpu_seconds
-    return f"{cpu_seconds * 1e9 / result.logical_bytes:.2f}"
+    cpu_seconds = run.source_cpu_seconds, run.destination_cpu_seconds
+    return "/".join(f"{seconds * 1e9 / result.logical_bytes:.2f}" for seconds in cpu_seconds)
 
 
 def format_setup(case: Case) -> str:

@@ -30,6 +30,8 @@ logger = logging.getLogger(__name__)
 
 # LocalPlatform creates namespaces only when it has a rate. Each case then sets its own.
 INITIAL_LINK_MBIT = 10_000
+# Collection takes seconds, so a quick run waits only while dropped results exceed this size.
+QUICK_DROPPED_BYTES = 4 << 30
 
 
 @dataclass(frozen=True)
@@ -42,6 +44,7 @@ class Settings:
     max_warmup_count: int
     run_count: int
     has_scan: bool
+    is_quick: bool
 
 
 def group_cases(cases: Iterable[Case], get_key: Callable[[Case], Hashable]) -> list[list[Case]]:
@@ -101,6 +104,8 @@ class DeploymentRunner:
             self._shardwire = ShardwireSystem(
                 platform, settings.pool, source_count, destination_count
             )
+            if settings.is_quick:
+                self._shardwire.max_dropped_bytes = QUICK_DROPPED_BYTES
             self._systems[SHARDWIRE] = self._shardwire
             self._topology = self._shardwire.topology
             logger.info("started shardwire")
@@ -156,7 +161,10 @@ class DeploymentRunner:
     def _measure_systems(
         self, names: Sequence[str], predicate: Predicate, oracle: Oracle
     ) -> dict[str, list[Run]]:
-        """Warm and time each system alone, then alternate the fastest of each transport."""
+        """Warm and time each system alone, then alternate the fastest of each transport.
+
+        A quick benchmark warms each system, and then alternates all of them.
+        """
         settings = self._settings
         runs: dict[str, list[Run]] = {name: [] for name in names}
 
@@ -169,10 +177,11 @@ class DeploymentRunner:
             for _ in range(settings.max_warmup_count):
                 if not is_warm(runs[name], oracle.logical_bytes):
                     add_run(name, "warm-up")
-            for _ in range(settings.run_count):
+            for _ in range(0 if settings.is_quick else settings.run_count):
                 add_run(name, "alone")
-        if len(fastest_names := list_fastest_systems(runs)) > 1:
-            for name in fastest_names * settings.run_count:
+        alternating_names = list(names) if settings.is_quick else list_fastest_systems(runs)
+        if settings.is_quick or len(alternating_names) > 1:
+            for name in alternating_names * settings.run_count:
                 add_run(name, "alternating")
         return runs
 

@@ -10,7 +10,9 @@ import msgspec
 
 import shardwire
 from benchmarks.dataset import Dataset, map_shard
-from benchmarks.oracle import Oracle, RowRange, compute_stream_digests
+from benchmarks.oracle import Oracle, RowRange, check_equal, compute_stream_digests
+from benchmarks.peers.schedules import split_evenly
+from benchmarks.processes import MAX_POOL_SIZE
 from benchmarks.results import LoadResult
 from benchmarks.scan import format_scan_query
 from benchmarks.slices import Predicate, format_new_where
@@ -29,9 +31,9 @@ def get_used_bytes(client: shardwire.Client) -> int:
     return sum(node.used_bytes for node in client.get_status().nodes)
 
 
-def wait_until_empty(client: shardwire.Client) -> None:
+def wait_until_empty(client: shardwire.Client, max_used_bytes: int = 0) -> None:
     deadline = time.monotonic() + COLLECTION_TIMEOUT
-    while used_bytes := get_used_bytes(client):
+    while (used_bytes := get_used_bytes(client)) > max_used_bytes:
         if time.monotonic() > deadline:
             raise TimeoutError(f"{used_bytes=} remain {COLLECTION_TIMEOUT} s after the drop")
         time.sleep(0.1)
@@ -49,10 +51,10 @@ def stage_shard(
     return get_worker_client(profile_path).stage_shard(handle, index, table)
 
 
-def compute_shard_digests(
-    profile_path: Path, array_name: str, index: int, ranges: list[RowRange]
+def compute_range_digests(
+    profile_path: Path, array_name: str, rows: range, ranges: list[RowRange]
 ) -> list[tuple[RowRange, str]]:
-    batches = get_worker_client(profile_path).read(array_name, shard=index)
+    batches = get_worker_client(profile_path).read(array_name, rows=rows)
     return compute_stream_digests(batches, ranges)
 
 
@@ -77,6 +79,7 @@ class ShardwireSystem:
         self._destination = platform.connect(DESTINATION_CLUSTER)
         self._result_names = (f"result_{index}" for index in count())
         self.pull_options: dict[str, object] = {}
+        self.max_dropped_bytes = 0
         self._replication_pool = ThreadPoolExecutor(1)
 
     def load_dataset(self, directory: Path, dataset: Dataset, replicas: int | None) -> LoadResult:
@@ -109,7 +112,7 @@ class ShardwireSystem:
 
     def prepare_run(self) -> None:
         # Like the peers, Shardwire receives into the memory that the previous result occupied.
-        wait_until_empty(self._destination)
+        wait_until_empty(self._destination, self.max_dropped_bytes)
 
     def transfer_slice(self, predicate: Predicate) -> None:
         self._result_name = next(self._result_names)
@@ -152,10 +155,12 @@ class ShardwireSystem:
         network.set_link_rate(None)
         shards = self._destination.describe(name).shards
         profile_path = self._platform.get_profile_path(DESTINATION_CLUSTER)
+        check_equal(shards[-1].stop, oracle.row_count)
+        parts = [range(*bounds) for bounds in split_evenly(0, oracle.row_count, MAX_POOL_SIZE)]
         digests = self._pool.map(
-            partial(compute_shard_digests, profile_path, name),
-            range(len(shards)),
-            [oracle.locate_rows(shard.start, shard.stop) for shard in shards],
+            partial(compute_range_digests, profile_path, name),
+            parts,
+            [oracle.locate_rows(rows.start, rows.stop) for rows in parts],
         )
         oracle.check_digests(list(chain(*digests)))
         self._destination.drop(name)

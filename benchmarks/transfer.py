@@ -57,6 +57,9 @@ def build_parser() -> argparse.ArgumentParser:
     parser.add_argument("--warmups", type=int, default=20, help="at most; they end when stable")
     parser.add_argument("--peer-python", default=sys.executable, help="the peers' interpreter")
     parser.add_argument("--no-scan", action="store_true", help="skip the first full scan")
+    parser.add_argument(
+        "--quick", action="store_true", help="only alternate, without a scan or a wait for memory"
+    )
     parser.add_argument("--catalog", choices=["etcd", "sqlite"], default="etcd")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: random")
     parser.add_argument(
@@ -97,7 +100,8 @@ def run_benchmark(cases: list[Case], arguments: argparse.Namespace) -> None:
             peer_interpreter=arguments.peer_python,
             max_warmup_count=arguments.warmups,
             run_count=arguments.runs,
-            has_scan=not arguments.no_scan,
+            has_scan=not (arguments.no_scan or arguments.quick),
+            is_quick=arguments.quick,
         )
         with closing(run_cases(cases, settings)) as case_results:
             for result in case_results:
