@@ -13,4 +13,11 @@ ones, and the second also 32 concurrent ones. The node logs of the failures were
 A test with slow polling reproduced it in every run, and had two causes. The absence began at the
 failure's report, although writers bypass a node earlier. And the leader missed the absence altogether
 if the node returned between two of its polls. The report now records a revision at which the node
-still answered, which stays in the member's record. The restore's half remains a hypothesis.
+still answered, which stays in the member's record.
+
+## The restore's half is fixed
+
+Delaying one node's registration by 3 s reproduced it in every run (`tests/backup/test_starting_nodes.py`).
+A restore now asks every member, dead ones too, whether it is about to register, and waits for those for
+up to the repair delay. A silent member costs a restore 2 s. Retrying after the memory error was rejected:
+the first attempt's copies stay where they are, and two full nodes cannot give a third its second copies.

@@ -13,3 +13,7 @@
   `test_restore_shares_blocks_that_moved_while_the_members_stayed` in `tests/backup/test_faults.py`.
 - **Cost:** Up to four more rounds of small requests for each shard (not measured), and the new
   endpoint `backups.find_bases`.
+- **Recurrence:** That test twice found exactly two copies. The best base of a restored extent is the
+  retired one with the same blocks, which collection can free between the indexing and the load. The
+  restore then shared nothing. It now tries the next base (`tests/backup/test_base_index.py`). The race
+  was found by reading the code, and reproduced only on a store.

@@ -13,3 +13,6 @@
 - **Tests:** `tests/defects/test_fix_side_effects.py`, `tests/backup/test_balance.py`.
 - **Cost:** Such a restore can leave the small domains emptier than the mean.
 - **Limit:** A new catalog lists no other arrays, so a restore assumes that they have two replicas.
+- **Recurrence:** The other arrays' `replicas` came from the collection loop's records, which are empty
+  until a started node's first pass. A full run failed with equal utilization (44.7, 44.7 and 20.7 MB),
+  and delaying that pass reproduced it in every run. The plan now reads the catalog.

@@ -17,10 +17,10 @@ from shardwire.cluster.placement import DEFAULT_REPLICAS
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
-from shardwire.maintenance.collection import get_collection_loop
 from shardwire.maintenance.jobs import get_peer_caller, run_job
 from shardwire.maintenance.repair import MAX_CONCURRENT_SHARDS
 from shardwire.maintenance.repair_planning import MAX_EXCESS_UTILIZATION
+from shardwire.maintenance.snapshot import get_snapshot_reader, list_groups
 from shardwire.model import Extent, Shard
 from shardwire.rpc.endpoint import Empty
 
@@ -51,9 +51,10 @@ async def plan_holder_moves(
 
     await map_concurrently(measure_shard, [s for s in shards if s.row_count], MAX_CONCURRENT_SHARDS)
     await map_concurrently(fetch_load, nodes, MAX_CONCURRENT_SHARDS)
-    # The catalog still lists the arrays that a power loss has left to be restored. Every
-    # node knows the large ones.
-    records = get_collection_loop(context).records.values()
+    # The catalog still lists the arrays that a power loss has left to be restored. The large
+    # ones are on every node.
+    snapshot = await get_snapshot_reader(context.catalog, list_groups(nodes[:1])).read_snapshot()
+    records = snapshot.records.values()
     max_replicas = max([DEFAULT_REPLICAS, *(record.version.replicas for record in records)])
     # Just after a power loss, a node may not have returned yet. Its budget is unknown.
     mean_budget = sum(budget_bytes for _, budget_bytes in loads.values()) // max(1, len(loads))

@@ -6,7 +6,7 @@ needs memory only for the blocks that it changed.
 
 import threading
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 import numpy as np
@@ -61,8 +61,26 @@ class BaseIndex:
         is_shared = indexed.searchsorted(keys) < indexed.searchsorted(keys, "right")
         return bool(np.dot(sample.sizes, is_shared) >= _MIN_SHARED_FRACTION * sum(sample.sizes))
 
-    def find_base(self, checksums: list[int]) -> str | None:
-        """Return the object with the most of these blocks. A rare block counts most."""
+    def try_derive_object(
+        self,
+        intent_id: str,
+        object_id: str,
+        checksums: list[int],
+        load_blocks: Callable[[], Sequence[Block]],
+    ) -> bool:
+        """Store the object with the blocks of the best base. Return False if there is none."""
+        base_ids = self._rank_bases(checksums)
+        blocks = load_blocks() if base_ids else ()
+        for base_id in base_ids:
+            # The best base is often a retired extent, which may be freed at any time. Its
+            # successor has most of its blocks. A base may also be corrupt.
+            with suppress(DataUnavailableError):
+                self._derive_object(intent_id, object_id, base_id, blocks)
+                return True
+        return False
+
+    def _rank_bases(self, checksums: list[int]) -> list[str]:
+        """Return the objects with the most of these blocks first. A rare block counts most."""
         indexed, owners, object_ids = self._index
         keys = np.array(checksums[:_INDEXED_BLOCK_COUNT], np.int64)
         scores = Counter[int]()
@@ -72,9 +90,9 @@ class BaseIndex:
             # A constant column has the same block in thousands of extents.
             for owner in owners[start : min(stop, start + _INDEXED_BLOCK_COUNT)].tolist():
                 scores[owner] += len(indexed) // int(stop - start)
-        return object_ids[scores.most_common(1)[0][0]] if scores else None
+        return [object_ids[owner] for owner, _ in scores.most_common()]
 
-    def derive_object(
+    def _derive_object(
         self, intent_id: str, object_id: str, base_id: str, blocks: Sequence[Block]
     ) -> None:
         """Store `blocks`, sharing those that equal the base's block with the same index."""

@@ -14,6 +14,7 @@ from shardwire.backup.creation import create_backup
 from shardwire.backup.deletion import delete_backups
 from shardwire.backup.health import report_errors, verify_backup
 from shardwire.backup.inventory import load_inventory
+from shardwire.backup.member_views import get_registration_state
 from shardwire.backup.messages import Backup, OperationRequest, RestoreRequest
 from shardwire.backup.operations import get_operations, run_exclusively, run_once
 from shardwire.backup.ownership import claim_own_backups
@@ -79,3 +80,4 @@ def register_control(context: ControlContext) -> None:
     register_operation(messages.VERIFY_BACKUP, verify_backup)
     register_operation(messages.DELETE_BACKUPS, delete_backups)
     context.server.register(messages.LIST_BACKUPS, list_backups)
+    context.server.register(messages.GET_REGISTRATION, lambda *_: get_registration_state(context))

@@ -283,6 +283,11 @@ class RemoveRequest(Struct, frozen=True):
     lacks_backups: bool = False
 
 
+class RegistrationState(Struct, frozen=True):
+    # The node is not listed as alive under this process's registration, but will ask for that.
+    is_pending: bool
+
+
 _Backups = JobResponse[list[Backup]]
 _Done = JobResponse[Empty]
 _Objects = JobResponse[ObjectResults]
@@ -293,6 +298,7 @@ RESTORE_BACKUP = Endpoint("backups.restore", RestoreRequest, _Backups, Access.US
 VERIFY_BACKUP = Endpoint("backups.verify", VerifyRequest, _Backups, Access.USER)
 DELETE_BACKUPS = Endpoint("backups.delete", DeleteRequest, _Backups, Access.USER)
 
+GET_REGISTRATION = Endpoint("backups.get_registration", Empty, RegistrationState, Access.NODE)
 LIST_DIRECTORY = Endpoint(
     "backups.list_directory", DirectoryRequest, JobResponse[list[DirectoryEntry]], Access.NODE
 )

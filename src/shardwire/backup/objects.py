@@ -190,11 +190,9 @@ class ObjectFiles:
         new_id = derive_object_id(object_id, request.target.id_salt)
         with suppress(DataUnavailableError):
             blocks = fetch_first_copy(self._context, nodes, request.array, object_id)
-            if (base_id := self._bases.find_base(_compute_checksums(blocks))) is not None:
-                with suppress(DataUnavailableError):
-                    self._bases.derive_object(request.target.intent_id, new_id, base_id, blocks)
-                    return True
-            self._context.store.put(request.target.intent_id, new_id, blocks)
+            intent_id, checksums = request.target.intent_id, _compute_checksums(blocks)
+            if not self._bases.try_derive_object(intent_id, new_id, checksums, lambda: blocks):
+                self._context.store.put(intent_id, new_id, blocks)
             return True
         return False
 
@@ -207,11 +205,13 @@ class ObjectFiles:
         if store.retag(new_id, intent_id):
             return
         header = _read_header(path, object_id)
-        if (base_id := self._bases.find_base(header.checksums)) is not None:
-            blocks = list_blocks(read_object(path, object_id), 0)
-            # The base may have been freed, or be corrupt.
-            with suppress(DataUnavailableError):
-                return self._bases.derive_object(intent_id, new_id, base_id, blocks)
+        if self._bases.try_derive_object(
+            intent_id,
+            new_id,
+            header.checksums,
+            lambda: list_blocks(read_object(path, object_id), 0),
+        ):
+            return
         with store.allocate(intent_id, header.block_sizes) as allocation:
             allocation.table.entries[0, :, CHECKSUM] = header.checksums
             run = self._context.bulk.select_runner(sum(header.block_sizes))

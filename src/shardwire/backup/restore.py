@@ -22,7 +22,7 @@ from shardwire.backup import messages
 from shardwire.backup.balance import plan_holder_moves
 from shardwire.backup.health import select_backup
 from shardwire.backup.inventory import find_backups, load_inventory, read_record, run_on_nodes
-from shardwire.backup.member_views import refresh_member_views
+from shardwire.backup.member_views import refresh_member_views, wait_for_registrations
 from shardwire.backup.messages import (
     Backup,
     BackupRecord,
@@ -86,6 +86,7 @@ async def _restore_record(
     async def load_and_publish() -> None:
         if await _load_commit_base(context, request) is None:
             return
+        await wait_for_registrations(context)
         await context.membership.refresh()
         member_revision = context.membership.revision
         await refresh_member_views(context)
