@@ -63,9 +63,18 @@ def test_pull_read_and_plan_match_duckdb(clusters, where):
     assert list(description.source.columns.items()) == list(COLUMNS.items())
     assert plan.row_count == description.row_count
     assert plan.logical_bytes == pytest.approx(description.logical_bytes, rel=0.01)
-    if plan.stored_bytes < description.stored_bytes <= 1.01 * plan.stored_bytes:
-        pytest.xfail("PS1: the stored size can slightly exceed the plan's")
     assert description.stored_bytes <= plan.stored_bytes <= 1.5 * description.stored_bytes
+
+
+def test_merged_pieces_store_no_more_than_the_plan(clusters):
+    """PS1: `bucket` needs 5 bits in each source extent, and 8 in a merged one."""
+    mother, lab, columns = clusters.mother, clusters.lab, {"bucket": COLUMNS["bucket"]}
+    mother.write("events", build_events(ROW_COUNT))
+    plan = lab.plan_pull("mother", "events", columns=columns)
+
+    lab.pull("mother", "events", columns=columns).wait()
+
+    assert lab.describe("events").stored_bytes <= plan.stored_bytes
 
 
 def test_where_and_keys_read_source_columns(clusters):

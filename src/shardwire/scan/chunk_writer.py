@@ -221,7 +221,8 @@ def _encode_part(part: BlockTable, effort: int, is_stored: bool) -> list[memoryv
 def _load_rows(request: ChunkRequest, lease: ExtentLease, resources: ExitStack) -> _Blocks:
     selections = lease.select_ranges(request.ranges)
     bounds = np.array([(rows.start, rows.stop) for rows in request.ranges], np.int64)
-    blocks = _gather_rows(*lease.project_pieces(selections, bounds), request, resources)
+    pieces = lease.project_pieces(selections, bounds)
+    blocks = _gather_rows(*pieces, request, resources, lease.has_computed_columns)
     if not request.run_starts:
         return blocks
     # Lineage counts only the live rows.
@@ -236,6 +237,7 @@ def _gather_rows(
     bounds: Words2D,
     request: ChunkRequest,
     resources: ExitStack,
+    is_computed: bool,
 ) -> _Blocks:
     ranges = request.ranges
     row_counts = [rows.stop - rows.start for rows in ranges]
@@ -252,6 +254,10 @@ def _gather_rows(
     sizes = read_tags(ranges)["sizes"].copy()
     # The count added a page to each piece. A merged extent has at least two, and needs one.
     sizes[:, STORED_BYTES] -= PAGE_BYTES // 2
+    if is_computed:
+        # The count bounded computed values by their width. A merge must not use up that slack.
+        computed_bytes = table.entries[..., SIZE].sum(axis=1) + PAGE_BYTES // 2
+        sizes[:, STORED_BYTES] = np.minimum(sizes[:, STORED_BYTES], computed_bytes)
     if (is_cut := sizes[:, SELECTED_ROWS] != row_counts).any():
         measured = measure_selections(table, selections, bounds * is_cut[:, None])
         sizes[is_cut] = measured[is_cut, : sizes.shape[1]]
