@@ -59,16 +59,4 @@ upsert converts types anyway, so it follows a widening.
 - Dropping every other of 5,000 columns freed nothing (362 MB used for 181 MB stored), because no page
   was wholly dropped. Such an extent is now marked, and compaction copies it.
 
-## For a refresh that costs what changed
-
-- Equal row identity and equal `get_field_id` mean equal values. Add, drop, rename and widen keep the
-  lineage, and drop a pulled extent's provenance, apart from a rename.
-- Reuse still needs equal schema bytes. A pull that lists its columns reuses every row after a change
-  to others, unless the array has pandas metadata, which describes all columns. Compare
-  (ID, name, type) instead. Without a list, an added or dropped column could be applied to the linked
-  extents by `LayoutPlan`, and a rename needs only the schema.
-- An update or an upsert gives its rows a new identity for all columns. Tracking by column should be
-  keyed by field ID, not by index, or `remap_bounds` needs a twin. An upsert already knows which
-  columns really differ (`RewrittenBlocks.changed`).
-- `ReplacementWriter.upload_rows`, used while a holder is down and for a split, starts a new origin.
-  It receives no lineage, although one piece could keep it.
+[A refresh](refresh-edits.md) tracks changes by these IDs.

@@ -49,6 +49,8 @@ class Extent(Struct, frozen=True, array_like=True, gc=False):
     is_misplaced: bool = False
     # Set while the pages of its blocks keep much of dropped columns, until compaction copies it.
     has_gaps: bool = False
+    # The output of shardwire.manifest.history.encode_history.
+    history: bytes = b""
 
 
 # (column index, minimum, maximum) of the physical non-null values, for any subset of the columns.

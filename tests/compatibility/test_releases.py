@@ -197,6 +197,18 @@ def test_transfer_id_returns_its_recorded_result(upgraded_platform, records):
         lab.pull(**records["request"] | {"where": "id = 1"})
 
 
+def test_pulled_rows_are_reused_after_the_source_changes(upgraded_platform, records):
+    mother, lab = map(upgraded_platform.connect, CLUSTERS)
+    has_provenance = lab.describe("pulled").source is not None
+    mother.delete("appended", where="id % 16 = 0")
+    mother.update("appended", {"id": "id + 1"}, where="id = 50")
+
+    status = lab.pull(**records["request"] | {"transfer_id": None, "replace": True}).wait()
+
+    assert_array_equals(lab, "pulled", mother.read("appended", where="id >= 40").read_all())
+    assert status.reused_row_count == has_provenance * (status.row_count - 1)
+
+
 def test_user_keeps_its_token_ids_and_grants(upgraded_platform, records):
     mother = upgraded_platform.connect("mother")
     [user] = (item for item in mother.list_principals() if item.name == "analyst")

@@ -11,6 +11,7 @@ from hypothesis import strategies as st
 from shardwire.errors import VersionMismatchError
 from shardwire.manifest import lineage, storage
 from shardwire.manifest.deletions import decode_deletion_vector, encode_deletion_vector
+from shardwire.manifest.history import list_edits
 from shardwire.manifest.pages import MAX_PAGE_EXTENT_COUNT, NO_HOLDER
 from shardwire.manifest.table import build_manifest
 from shardwire.model import Extent, generate_id
@@ -98,26 +99,19 @@ def list_identities(runs):
 
 
 @given(st.lists(st.integers(1, 30), min_size=1, max_size=40), st.data())
-def test_merge_and_delete_keep_row_identities_or_start_a_new_origin(row_counts, data):
+def test_merge_and_slice_keep_row_identities_or_record_them(row_counts, data):
     extents = [Extent(str(index), count, 0, 0, ()) for index, count in enumerate(row_counts)]
-    merged = Extent("merged", sum(row_counts), 0, 0, (), b"", lineage.concatenate_lineages(extents))
+    merged = lineage.concatenate_ancestries(extents)
     expected = [(extent.id, index) for extent in extents for index in range(extent.row_count)]
     if len(extents) > lineage.MAX_RUN_COUNT:
-        expected = [("merged", index) for index in range(merged.row_count)]
-    assert list_identities(lineage.get_lineage(merged)) == expected
+        [edit] = list_edits(merged.history)
+        assert list_identities(edit.parent) == expected and not edit.runs
+        expected = [(edit.origin, index) for index in range(len(expected))]
+    assert list_identities(merged.lineage) == expected
 
-    ranks = sorted(data.draw(st.sets(st.integers(0, merged.row_count - 1), min_size=1)))
-    runs = lineage.select_lineage(merged, np.array(ranks, np.int32))
-    kept = [expected[rank] for rank in ranks]
-    run_count = sum((origin, index - 1) not in kept for origin, index in kept)
-    assert list_identities(runs) == (kept if run_count <= lineage.MAX_RUN_COUNT else [])
-
-    is_changed = np.isin(np.arange(merged.row_count), ranks)
-    if updated := list_identities(lineage.mark_changed_rows(merged, is_changed)):
-        assert [new != old for new, old in zip(updated, expected, strict=True)] == list(is_changed)
-        assert len({*updated, *expected}) == len(expected) + len(ranks)
-    else:
-        assert 2 * len(ranks) + len(lineage.get_lineage(merged)) > lineage.MAX_RUN_COUNT
+    start, stop = sorted(data.draw(st.sets(st.integers(0, len(expected)), min_size=2, max_size=2)))
+    sliced = lineage.slice_ancestry(merged, start, stop)
+    assert list_identities(sliced.lineage) == expected[start:stop]
 
 
 @pytest.mark.parametrize("share", [0.0001, 0.04, 0.5, 0.999])

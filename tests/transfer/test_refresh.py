@@ -76,14 +76,14 @@ def test_moving_window_moves_only_its_new_rows(clusters, condition):
     assert len(clusters.lab.describe("slice").shards) <= 6
 
 
-def test_updates_and_deletes_move_only_their_spans(clusters):
+def test_updated_range_moves_at_most_its_spans(clusters):
     pull_events(clusters, where="channel < 500", columns=["value", "event_id", "message"])
     clusters.mother.update("events", {"value": "-1"}, where="event_id BETWEEN 100000 AND 101000")
     clusters.mother.delete("events", where="event_id BETWEEN 400000 AND 401000")
 
     status = refresh_slice(clusters)
 
-    assert 0.85 * status.row_count < status.reused_row_count < status.row_count
+    assert 0.93 * status.row_count < status.reused_row_count < status.row_count
 
 
 def test_large_delete_rebalances_the_nodes(clusters):

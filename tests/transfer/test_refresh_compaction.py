@@ -47,14 +47,12 @@ def test_refresh_reuses_rows_that_both_sides_have_compacted(clusters):
     lab.pull("mother", "events", name="slice", where="channel < 500", partition=PARTITION).wait()
     start_rows = itertools.count(3000, 100)
     refresh_until_compacted(lab, lambda: append_events(mother, next(start_rows), 100))
-    # The rows of one append are one span, which moves again if it has lost a row.
-    span_row_count = len(lab.read("slice", where="event_id BETWEEN 3021 AND 3099").read_all())
     mother.delete("events", where="event_id BETWEEN 3000 AND 3020")
     wait_until(lambda: is_compacted(mother, "events"))
 
     status = refresh_slice(clusters)
 
-    assert status.row_count - status.reused_row_count == span_row_count
+    assert status.reused_row_count == status.row_count
 
 
 def test_replacing_pull_reuses_all_compacted_rows_after_a_local_append(clusters):

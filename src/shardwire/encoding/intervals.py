@@ -4,11 +4,15 @@ from collections.abc import Sequence
 
 import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
 from shardwire.encoding.bitmaps import compact_bitmap, count_bitmap_bits, count_bitmap_words
 from shardwire.encoding.bits import count_set_bits, make_mask, shift_right
 from shardwire.encoding.jit import Words, Words2D, kernel, short_kernel
+from shardwire.encoding.parity import PARITY_UNIT_BYTES, TABLE_COUNT, add_parity
 from shardwire.encoding.tables import ALL_ROWS, Selections, count_selected_rows
+
+HASH_BYTES = 16
 
 # The extent's index in a Selections, and rows [start, stop) of the extent.
 Interval = tuple[int, int, int]
@@ -79,8 +83,13 @@ def _copy_intervals(
         results[index, 2] = size
 
 
-def digest_intervals(selections: Selections, intervals: Sequence[Interval]) -> list[IntervalDigest]:
-    """A digest does not depend on the interval's start. It is empty if all rows are selected."""
+def digest_intervals(
+    selections: Selections, intervals: Sequence[Interval], parity_sizes: Sequence[int] = ()
+) -> list[IntervalDigest]:
+    """A digest does not depend on the interval's start. It is empty if all rows are selected.
+
+    `parity_sizes` has the argument of digest_bitmap for each interval.
+    """
     table = np.array(intervals, np.int64).reshape(-1, 3)
     extents, starts, stops = table.T
     if not ((starts >= 0) & (starts < stops) & (stops <= selections.row_counts[extents])).all():
@@ -88,9 +97,29 @@ def digest_intervals(selections: Selections, intervals: Sequence[Interval]) -> l
     word_counts = (stops - starts + 63)[selections.offsets[extents] >= 0] >> 6
     words, results = np.empty(word_counts.sum(), np.int64), np.zeros_like(table)
     _copy_intervals(selections, table, words, results)
-    digests, first = [], 0
+    digests, first, sizes = [], 0, iter(parity_sizes)
     for (_, start, stop), (rank, count, last) in zip(intervals, results.tolist(), strict=True):
-        digest = b"" if count == stop - start else xxhash.xxh3_128_digest(words[first:last].data)
+        size = next(sizes, 0)
+        digest = b"" if count == stop - start else digest_bitmap(words[first:last], size)
         digests.append((rank, count, digest))
         first = last
     return digests
+
+
+def digest_bitmap(bitmap: Words, parity_bytes: int) -> bytes:
+    """Return a hash of HASH_BYTES, and then at most `parity_bytes` of parity."""
+    digest = xxhash.xxh3_128_digest(bitmap.data)
+    if parity_bytes < PARITY_UNIT_BYTES:
+        return digest
+    parity = np.zeros(parity_bytes // PARITY_UNIT_BYTES * TABLE_COUNT, np.int64)
+    add_parity(bitmap, parity)
+    return digest + parity.tobytes()
+
+
+def unpack_interval(selections: Selections, interval: Interval) -> NDArray[np.bool_]:
+    extent, start, stop = interval
+    if (offset := selections.offsets[extent]) < 0:
+        return np.full(stop - start, offset == ALL_ROWS)
+    data = selections.words[offset:].view(np.uint8)[start >> 3 :]
+    bits = np.unpackbits(data, count=stop - (start & ~7), bitorder="little")
+    return bits[start & 7 :].view(np.bool_)

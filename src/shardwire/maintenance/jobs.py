@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable, Hashable, Iterable
 from functools import cache, partial
 from typing import TypeVar
+from weakref import WeakValueDictionary
 
 from shardwire.cluster.calls import PeerCaller
 from shardwire.cluster.fan_out import FanOut
@@ -28,6 +29,10 @@ class Lease:
     def __init__(self) -> None:
         event = threading.Event()
         self.expire, self.is_expired = event.set, event.is_set
+        self.has_progress = False
+
+    def record_progress(self) -> None:
+        self.has_progress = True
 
     def require_valid(self) -> None:
         if self.is_expired():
@@ -48,8 +53,11 @@ def register_job(
     table = JobTable[Result](JOB_POLL_SECONDS, LEASE_SECONDS)
     get_pool = cache(lambda queue: create_bulk_pool(_MAX_RUNNING_JOB_COUNT))
 
+    leases = WeakValueDictionary[Request, Lease]()
+
     async def run_on_thread(request: Request) -> Result:
         lease, pool = Lease(), get_pool(get_queue(request))
+        leases[request] = lease
         try:
             return await asyncio.wrap_future(pool.submit(run_job, request, lease))
         finally:
@@ -57,7 +65,11 @@ def register_job(
 
     async def poll_job(request: Request) -> JobResponse[Result]:
         check_available()
-        return JobResponse(await table.poll_job(request, partial(run_on_thread, request)))
+        result = await table.poll_job(request, partial(run_on_thread, request))
+        if (lease := leases.get(request)) is None:
+            return JobResponse(result)
+        has_progress, lease.has_progress = lease.has_progress, False
+        return JobResponse(result, has_progress)
 
     context.server.register_async(endpoint, lambda request, _: poll_job(request))
 
@@ -94,6 +106,7 @@ async def run_job(
     endpoint: Endpoint[Request, JobResponse[Result]],
     request: Request,
     caller: FanOut | None = None,
+    record_progress: Callable[[], None] = lambda: None,
 ) -> Result:
     """Run a job on the first of `nodes` that stays reachable. Suspects go last."""
     peers, last_error = get_peer_caller(context), NodeUnreachableError("no node is available")
@@ -103,6 +116,8 @@ async def run_job(
                 response = await (caller or peers).call_node(node, endpoint, request)
                 if response.result is not None:
                     return response.result
+                if response.has_progress:
+                    record_progress()
         except NodeUnreachableError as error:
             last_error = error
     raise last_error

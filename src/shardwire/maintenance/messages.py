@@ -24,6 +24,8 @@ Result = TypeVar("Result")
 class JobResponse(Struct, Generic[Result], frozen=True):
     # None while the job is running.
     result: Result | None
+    # Whether the job has called Lease.record_progress since the previous poll.
+    has_progress: bool = False
 
 
 class StoreState(Struct, frozen=True):

@@ -1,27 +1,55 @@
-"""Row identity: a row is (origin, index), and equal identities have equal values.
+"""Row identity: a row is (origin, index), and equal identities have equal values in each field ID.
 
-An origin is an extent, a sequence of appends or an update. Rows keep their identity through
-compaction, repair and changes to other rows. An extent that would need more than MAX_RUN_COUNT runs
-becomes a new origin.
+An origin is an extent, a sequence of appends or an edit (see history.py). Rows keep their identity
+through compaction, repair and column changes. An update or a delete gives all rows of an extent a
+new origin, and records how they derive from the earlier ones.
 """
 
 from collections.abc import Iterable, Sequence
-from itertools import accumulate, pairwise
+from itertools import accumulate
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from shardwire.encoding import Indices
+from shardwire.manifest.history import (
+    MAX_HISTORY_BYTES,
+    Edit,
+    encode_history,
+    encode_runs,
+    find_runs,
+    list_edits,
+)
 from shardwire.model import Extent, Lineage, generate_id
 from shardwire.planning import intersect_range
 
 MAX_RUN_COUNT = 32
+# A larger update is recorded as one run, so that it does not displace the other edits.
+_MAX_UPDATED_RUN_COUNT = 1024
+
+
+class Ancestry(NamedTuple):
+    """The fields of an Extent that identify its rows."""
+
+    lineage: Lineage = ()
+    history: bytes = b""
+
+
+NEW_ORIGIN = Ancestry()
 
 
 def get_lineage(extent: Extent) -> Lineage:
     """Return runs that tile the extent's live rows, in row order."""
     return extent.lineage or ((extent.id, 0, extent.row_count),)
+
+
+def get_ancestry(extent: Extent) -> Ancestry:
+    return Ancestry(get_lineage(extent), extent.history)
+
+
+def assign_ancestry(extent: Extent, ancestry: Ancestry) -> Extent:
+    return replace(extent, lineage=ancestry.lineage, history=ancestry.history)
 
 
 def assign_lineage(
@@ -36,45 +64,49 @@ def assign_lineage(
     return [*earlier, numbered[::-1]]
 
 
-def concatenate_lineages(extents: Iterable[Extent]) -> Lineage:
-    """Return `Extent.lineage` for an extent that has the live rows of `extents`."""
+def concatenate_ancestries(extents: Sequence[Extent]) -> Ancestry:
+    """Return that of an extent that has the live rows of `extents`."""
     runs: list[tuple[str, int, int]] = []
     for origin, start, stop in (run for extent in extents for run in get_lineage(extent)):
         if runs and runs[-1][0] == origin and runs[-1][2] == start:
             start = runs.pop()[1]
         runs.append((origin, start, stop))
-    return tuple(runs) if len(runs) <= MAX_RUN_COUNT else ()
+    edits = list(dict.fromkeys(edit for extent in extents for edit in list_edits(extent.history)))
+    if len(runs) <= MAX_RUN_COUNT:
+        return Ancestry(tuple(runs), encode_history(edits))
+    row_count = sum(extent.row_count for extent in extents)
+    return _add_edit(edits, Edit(generate_id(), tuple(runs), (), b""), row_count)
 
 
-def mark_changed_rows(extent: Extent, is_changed: NDArray[np.bool_]) -> Lineage:
-    """Return `Extent.lineage` for the live rows of `extent` after an update of some."""
-    cuts = np.flatnonzero(np.diff(is_changed)) + 1
-    if len(cuts) >= MAX_RUN_COUNT:
-        return ()
-    origin, runs, lineage = generate_id(), list[tuple[str, int, int]](), get_lineage(extent)
-    offsets = [0, *accumulate(stop - start for _, start, stop in lineage)]
-    for start, stop in pairwise([0, *cuts.tolist(), len(is_changed)]):
-        if is_changed[start]:
-            runs.append((origin, start, stop))
-            continue
-        for index, first, last in intersect_range(offsets, start, stop):
-            shift = lineage[index][1] - offsets[index]
-            runs.append((lineage[index][0], first + shift, last + shift))
-    return tuple(runs) if len(runs) <= MAX_RUN_COUNT else ()
+def slice_ancestry(ancestry: Ancestry, start: int, stop: int) -> Ancestry:
+    """Return that of an extent that has rows [start, stop)."""
+    if not ancestry.lineage:
+        return NEW_ORIGIN
+    lineage, runs = ancestry.lineage, []
+    offsets = [0, *accumulate(last - first for _, first, last in lineage)]
+    for index, first, last in intersect_range(offsets, start, stop):
+        shift = lineage[index][1] - offsets[index]
+        runs.append((lineage[index][0], first + shift, last + shift))
+    return Ancestry(tuple(runs), ancestry.history)
 
 
-def select_lineage(extent: Extent, ranks: Indices) -> Lineage:
-    """Return `Extent.lineage` for the live rows of `extent` that have the sorted `ranks`."""
-    lineage = get_lineage(extent)
-    offsets = np.cumsum([0, *(stop - start for _, start, stop in lineage)])
-    gaps = np.flatnonzero(np.diff(ranks) != 1) + 1
-    cuts = np.union1d(gaps[:MAX_RUN_COUNT], np.searchsorted(ranks, offsets))
-    if len(cuts) - 1 > MAX_RUN_COUNT:
-        return ()
-    runs = []
-    for rank, row_count in zip(ranks[cuts[:-1]].tolist(), np.diff(cuts).tolist(), strict=True):
-        index = int(np.searchsorted(offsets, rank, "right")) - 1
-        origin, start, _ = lineage[index]
-        start += rank - int(offsets[index])
-        runs.append((origin, start, start + row_count))
-    return tuple(runs)
+def record_update(extent: Extent, ranks: NDArray[np.integer], field_ids: Iterable[str]) -> Ancestry:
+    """`ranks` are the sorted indices among the live rows of those that changed."""
+    bounds = find_runs(ranks)
+    if len(bounds) > 2 * _MAX_UPDATED_RUN_COUNT:
+        bounds = bounds[[0, -1]]
+    edit = Edit(generate_id(), get_lineage(extent), tuple(field_ids), encode_runs(bounds))
+    return _add_edit(list_edits(extent.history), edit, extent.row_count)
+
+
+def record_delete(extent: Extent, ranks: NDArray[np.integer]) -> Ancestry:
+    """`ranks` are the sorted indices among the live rows of those that are deleted."""
+    if len(bounds := find_runs(ranks)) > 16 * MAX_HISTORY_BYTES:
+        # These would not fit, and take long to compress.
+        return NEW_ORIGIN
+    edit = Edit(generate_id(), get_lineage(extent), None, encode_runs(bounds))
+    return _add_edit(list_edits(extent.history), edit, extent.row_count - len(ranks))
+
+
+def _add_edit(edits: Sequence[Edit], edit: Edit, row_count: int) -> Ancestry:
+    return Ancestry(((edit.origin, 0, row_count),), encode_history([*edits, edit]))

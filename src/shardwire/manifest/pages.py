@@ -18,7 +18,7 @@ ROW_COUNT, LOGICAL_BYTES, STORED_BYTES, DELETED_COUNT, FLAGS = range(5)
 _IS_MISPLACED, _HAS_GAPS = 1, 2
 
 
-class _PageRecord(msgspec.Struct, frozen=True, array_like=True):
+class _PageRecord(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """Each buffer is a matrix with one row for each extent."""
 
     ids: list[str]
@@ -27,6 +27,8 @@ class _PageRecord(msgspec.Struct, frozen=True, array_like=True):
     bounds: memoryview
     lineages: msgspec.Raw
     provenances: msgspec.Raw
+    # Empty if no extent has one.
+    histories: tuple[memoryview, ...] = ()
 
 
 _record_decoder = msgspec.msgpack.Decoder(_PageRecord)
@@ -50,6 +52,7 @@ class Page:
         self.is_clean = self.bounds["flags"].any(axis=1) & ~needs_rewrite
         self._encoded_lineages = record.lineages
         self._encoded_provenances = record.provenances
+        self.histories = record.histories
         self._column_bounds: dict[int, BoundRecords] = {}
 
     def __len__(self) -> int:
@@ -98,8 +101,9 @@ class Page:
             for matrix in (self.sizes, self.holders, self.bounds)
         )
         ids = self.ids[indices].tolist()
+        histories = self.histories and tuple(self.histories[index] for index in indices.tolist())
         return msgspec.msgpack.encode(
-            _PageRecord(ids, sizes, holders, bounds, lineages, provenances)
+            _PageRecord(ids, sizes, holders, bounds, lineages, provenances, histories)
         )
 
     def list_extents(self, indices: slice = slice(None)) -> list[Extent]:
@@ -112,6 +116,7 @@ class Page:
             [data[i * size : (i + 1) * size] for i in range(len(bounds))],
             self.lineages[indices],
             _provenance_decoder.decode(self._encoded_provenances)[indices],
+            map(bytes, self.histories[indices] or [b""] * len(bounds)),
             strict=True,
         )
         return [
@@ -127,8 +132,9 @@ class Page:
                 spans,
                 bool(flags & _IS_MISPLACED),
                 bool(flags & _HAS_GAPS),
+                history,
             )
-            for key, sizes, nodes, known, runs, spans in columns
+            for key, sizes, nodes, known, runs, spans, history in columns
             for rows, logical, stored, deleted, flags in [sizes]
         ]
 
@@ -151,6 +157,7 @@ def _build_page(extents: Sequence[Extent]) -> Page:
         for flags in [_IS_MISPLACED * e.is_misplaced | _HAS_GAPS * e.has_gaps]
     ]
     holders = [e.holders + (NO_HOLDER,) * (holder_count - len(e.holders)) for e in extents]
+    histories = tuple([memoryview(extent.history) for extent in extents])
     record = _PageRecord(
         [extent.id for extent in extents],
         memoryview(np.array(sizes, "<i8").tobytes()),
@@ -158,6 +165,7 @@ def _build_page(extents: Sequence[Extent]) -> Page:
         memoryview(b"".join([extent.bounds.ljust(bounds_size, b"\0") for extent in extents])),
         msgspec.Raw(msgspec.msgpack.encode([extent.lineage for extent in extents])),
         msgspec.Raw(msgspec.msgpack.encode([extent.provenance for extent in extents])),
+        histories if any(histories) else (),
     )
     return Page(msgspec.msgpack.encode(record))
 

@@ -17,7 +17,7 @@ class Span(msgspec.Struct, frozen=True, array_like=True, gc=False):
     origin: str = ""
     start: int = 0
     stop: int = 0
-    # The digest of the selection's bitmap. Empty if it has every row.
+    # The hash of the selection's bitmap, and then any parity of it. Empty if it has every row.
     digest: bytes = b""
 
 

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from shardwire.manifest import pages
 from shardwire.manifest.bounds import BOUND_DTYPE, BoundRecords, merge_bounds
+from shardwire.manifest.history import compute_run_key, get_run_keys
 from shardwire.manifest.key_bounds import Prefixes, select_string_bounds
 from shardwire.manifest.pages import MAX_PAGE_EXTENT_COUNT, NO_HOLDER, Page, build_pages
 from shardwire.model import Extent, Lineage, Shard
@@ -101,11 +102,27 @@ class Manifest(Sequence[Extent]):
 
     def find_rows(self, origin: str, start: int, stop: int) -> tuple[int, int] | None:
         """Return the extent's index and first live row, if one run has those rows of `origin`."""
-        if position := bisect_right(self._sorted_runs, (origin, start + 1)):
-            run_origin, run_start, run_stop, index, row = self._sorted_runs[position - 1]
-            if run_origin == origin and start < stop <= run_stop:
-                return index, row + start - run_start
-        return None
+        return find_run(self._sorted_runs, origin, start, stop)
+
+    @cached_property
+    def parent_keys(self) -> tuple[NDArray[np.uint64], NDArray[np.int64]]:
+        """The sorted history.get_run_keys of all extents, and the extent's index for each."""
+        keys, indices = [np.empty(0, np.uint64)], [0]
+        for page, offset in zip(self.pages, self._page_offsets, strict=False):
+            keys += map(get_run_keys, page.histories)
+            indices += range(offset, offset + len(page.histories))
+        order = np.argsort(joined := np.concatenate(keys))
+        return joined[order], np.repeat(indices, list(map(len, keys)))[order]
+
+    def find_histories(self, rows: Sequence[tuple[str, int]]) -> list[memoryview]:
+        """Return the histories that may have an edit of any of these (origin, index) rows."""
+        (keys, indices), histories = self.parent_keys, {}
+        row_keys = np.array([compute_run_key(*row) for row in rows], np.uint64)
+        for stop in set(keys.searchsorted(row_keys, "right").tolist()) - {0}:
+            for index in indices[keys.searchsorted(keys[stop - 1]) : stop].tolist():
+                page = self._find_page(index)
+                histories[index] = self.pages[page].histories[index - self._page_offsets[page]]
+        return list(histories.values())
 
     def get_holders(self, index: int) -> tuple[int, ...]:
         return tuple(node for node in self.holders[index].tolist() if node != NO_HOLDER)
@@ -158,6 +175,17 @@ class Manifest(Sequence[Extent]):
 
     def _concatenate_sizes(self, column: int) -> NDArray[np.int64]:
         return np.concatenate([np.empty(0, np.int64), *(p.sizes[:, column] for p in self.pages)])
+
+
+def find_run(
+    runs: Sequence[tuple[str, int, int, int, int]], origin: str, start: int, stop: int
+) -> tuple[int, int] | None:
+    """Each of the sorted `runs` is a lineage run, an index and a first row. Return the last two."""
+    if position := bisect_right(runs, (origin, start + 1)):
+        run_origin, run_start, run_stop, index, row = runs[position - 1]
+        if run_origin == origin and start < stop <= run_stop:
+            return index, row + start - run_start
+    return None
 
 
 def build_manifest(*parts: Sequence[Extent]) -> Manifest:

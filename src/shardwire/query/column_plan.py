@@ -29,7 +29,7 @@ from shardwire.expressions.expression import report_evaluation_errors
 from shardwire.expressions.rows import GetBlock
 from shardwire.manifest.bounds import remap_bounds
 from shardwire.manifest.deletions import decode_deletion_vector, list_live_rows, load_live_rows
-from shardwire.manifest.lineage import get_lineage
+from shardwire.manifest.lineage import get_ancestry, get_lineage
 from shardwire.model import Extent
 from shardwire.query import messages
 from shardwire.query.extent_plan import Derivation, ExtentPlan, RewrittenBlocks, Steps
@@ -83,7 +83,7 @@ class WideningPlan(ExtentPlan):
         for index in self.assigned_indices:
             field, target = self.schema.field(index), self.next_schema.field(index).type
             changed[index] = widen_block(get_block(index), field, target, sources)
-        return RewrittenBlocks(changed, None, live_indices, get_lineage(base))
+        return RewrittenBlocks(changed, None, live_indices, get_ancestry(base))
 
 
 def widen_block(
@@ -158,4 +158,4 @@ class LayoutPlan(ExtentPlan):
             else get_block(source)
             for index, source in enumerate(self._sources)
         ]
-        return RewrittenBlocks({}, blocks, live_indices, get_lineage(base))
+        return RewrittenBlocks({}, blocks, live_indices, get_ancestry(base))

@@ -9,7 +9,8 @@ import pyarrow as pa
 from shardwire.encoding import Block, Indices
 from shardwire.expressions import Filter
 from shardwire.expressions.rows import GetBlock
-from shardwire.model import Extent, Lineage
+from shardwire.manifest.lineage import NEW_ORIGIN, Ancestry
+from shardwire.model import Extent
 
 # The plan and the matching rows for each of MutationJob.steps.
 Steps = Sequence[tuple["ExtentPlan", Indices | None]]
@@ -22,7 +23,7 @@ class RewrittenBlocks(NamedTuple):
     all_columns: list[Block] | None
     # The stored rows that are not deleted, or None for all.
     live_indices: Indices | None = None
-    lineage: Lineage = ()
+    ancestry: Ancestry = NEW_ORIGIN
     # For an upsert: the indices of the staged rows that match.
     matched_rows: Indices | None = None
 

@@ -29,12 +29,13 @@ from shardwire.expressions.rows import GetBlock
 from shardwire.expressions.subsets import build_key_test, resolve_key_columns
 from shardwire.limits import MAX_KEY_COLUMN_COUNT, check_limit
 from shardwire.manifest.deletions import decode_deletion_vector, list_live_rows
-from shardwire.manifest.lineage import mark_changed_rows
+from shardwire.manifest.lineage import record_update
 from shardwire.model import Extent
 from shardwire.query.column_plan import widen_block
 from shardwire.query.extent_plan import ExtentPlan, RewrittenBlocks, Steps
 from shardwire.query.patching import decode_values, replace_values
 from shardwire.scan.key_format import build_plain_schema
+from shardwire.schema import get_field_id
 
 
 def restrict_to_keys(
@@ -153,13 +154,13 @@ class UpsertPlan(ExtentPlan):
                 changed[index] = replaced
         if not changed:
             return RewrittenBlocks({}, None, matched_rows=matched_rows)
-        live_indices, is_match = None, np.zeros(row_count, np.bool_)
-        is_match[slice(None) if indices is None else indices] = True
+        live_indices, ranks = None, np.arange(row_count) if indices is None else indices
         if base.deleted_count:
-            is_live = ~decode_deletion_vector(get_block(len(self.schema)), row_count)
-            live_indices, is_match = list_live_rows(~is_live), is_match[is_live]
-        lineage = mark_changed_rows(base, is_match)
-        return RewrittenBlocks(changed, None, live_indices, lineage, matched_rows)
+            is_deleted = decode_deletion_vector(get_block(len(self.schema)), row_count)
+            live_indices = list_live_rows(is_deleted)
+            ranks = np.searchsorted(live_indices, ranks)
+        ancestry = record_update(base, ranks, (get_field_id(self.schema[i]) for i in changed))
+        return RewrittenBlocks(changed, None, live_indices, ancestry, matched_rows)
 
     def gather_unmatched_rows(self, matched_rows: Indices) -> list[Block] | None:
         """Return the rows to insert, with all columns of the array."""

@@ -316,7 +316,9 @@ class MutationService:
                         continue
                     assert copy.all_columns is not None
                     with Reservation(self._output_memory, scan.job):
-                        result = writer.upload_rows(copy.all_columns, copy.live_indices, index)
+                        result = writer.upload_rows(
+                            copy.all_columns, copy.live_indices, index, copy.ancestry
+                        )
                 rewrites[position] = Rewrite(base.row_count, *result)
 
         report = await scan.run_batch(request.batch, measure_extents)

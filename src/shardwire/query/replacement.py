@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Sequence
-from itertools import compress, islice
+from itertools import accumulate, compress, islice, pairwise
 
 import numpy as np
 import pyarrow as pa
@@ -32,6 +32,7 @@ from shardwire.encoding.bitmaps import build_bitmap
 from shardwire.errors import DataUnavailableError
 from shardwire.expressions.rows import GetBlock
 from shardwire.manifest.bounds import measure_block_bounds, update_bounds
+from shardwire.manifest.lineage import NEW_ORIGIN, Ancestry, assign_ancestry, slice_ancestry
 from shardwire.model import Extent, generate_id
 from shardwire.query.extent_plan import Derivation, RewrittenBlocks
 from shardwire.query.messages import (
@@ -87,7 +88,7 @@ class ReplacementWriter:
                 return derived
         columns = range(len(self._schema))
         blocks = blocks or [changed[i] if i in changed else get_block(i) for i in columns]
-        return self.upload_rows(blocks, rewritten.live_indices, extent_index)
+        return self.upload_rows(blocks, rewritten.live_indices, extent_index, rewritten.ancestry)
 
     def share_extents(self, derivations: Sequence[Derivation]) -> list[Replacement | None]:
         """Store extents without reading their blocks. None marks one that a holder cannot share."""
@@ -185,6 +186,7 @@ class ReplacementWriter:
         blocks: list[Block],
         indices: Indices | None,
         extent_index: int,
+        ancestry: Ancestry = NEW_ORIGIN,
         is_insert: bool = False,
     ) -> Replacement:
         """Store whole extents on any writable nodes, as a write does."""
@@ -210,7 +212,12 @@ class ReplacementWriter:
             context.signer.verify(proof, ExtentProof) for each in staged for proof in each.proofs
         ]
         incarnations = {(proof.extent.holders[0], proof.incarnation) for proof in proofs}
-        return [each.extent for each in staged], incarnations
+        offsets = pairwise(accumulate((each.extent.row_count for each in staged), initial=0))
+        extents = [
+            assign_ancestry(each.extent, slice_ancestry(ancestry, *rows))
+            for each, rows in zip(staged, offsets, strict=True)
+        ]
+        return extents, incarnations
 
 
 def derive_extents(
@@ -264,9 +271,10 @@ def _describe_derivation(
         base.stored_bytes,
         base.holders,
         bounds,
-        rewritten.lineage,
+        rewritten.ancestry.lineage,
         get_row_count(blocks[0]) - row_count,
         has_gaps=base.has_gaps,
+        history=rewritten.ancestry.history,
     )
     # The base of a delete may have no deletion vector yet.
     return Derivation(extent, changed, [*range(len(blocks)), 0] if rewritten.is_delete else None)

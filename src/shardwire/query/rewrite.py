@@ -33,14 +33,14 @@ from shardwire.manifest.deletions import (
     encode_deletion_vector,
     list_live_rows,
 )
-from shardwire.manifest.lineage import mark_changed_rows, select_lineage
+from shardwire.manifest.lineage import record_delete, record_update
 from shardwire.model import Extent
 from shardwire.query.column_plan import compile_column_change
 from shardwire.query.extent_plan import ExtentPlan, RewrittenBlocks, Steps
 from shardwire.query.keyed_plan import UpsertPlan
 from shardwire.query.messages import Mutation
 from shardwire.query.patching import replace_rows
-from shardwire.schema import deserialize_schema, is_nested_type, is_string_type
+from shardwire.schema import deserialize_schema, get_field_id, is_nested_type, is_string_type
 
 
 class MutationPlan(ExtentPlan):
@@ -68,6 +68,7 @@ class MutationPlan(ExtentPlan):
             is_deleted = decode_deletion_vector(get_block(column_count), len(is_deleted))
         is_match, was_live = np.zeros_like(is_deleted), ~is_deleted
         is_match[slice(None) if indices is None else indices] = True
+        ranks = np.flatnonzero(is_match[was_live] if base.deleted_count else is_match)
         changed: dict[int, Block] = {}
 
         def get_latest_block(index: int) -> Block:
@@ -76,7 +77,7 @@ class MutationPlan(ExtentPlan):
         if self._assignments is None:
             is_deleted |= is_match
             changed[column_count] = encode_deletion_vector(is_deleted)
-            lineage = select_lineage(base, list_live_rows(is_deleted[was_live]))
+            ancestry = record_delete(base, ranks)
         else:
             for plan, rows in steps or [(self, indices)]:
                 assert isinstance(plan, MutationPlan)
@@ -87,10 +88,10 @@ class MutationPlan(ExtentPlan):
                         len(is_deleted),
                         rows,
                     )
-            lineage = mark_changed_rows(base, is_match[was_live])
+            ancestry = record_update(base, ranks, (get_field_id(self.schema[i]) for i in changed))
         blocks = list(map(get_latest_block, range(column_count)))
         live_indices = list_live_rows(is_deleted) if is_deleted.any() else None
-        return RewrittenBlocks(changed, blocks, live_indices, lineage)
+        return RewrittenBlocks(changed, blocks, live_indices, ancestry)
 
     def _assign_columns(
         self,

@@ -15,9 +15,10 @@ from shardwire.scan.engine import ScanEngine
 from shardwire.scan.groups import Extents, list_groups, merge_group
 from shardwire.scan.holders import try_holders
 from shardwire.scan.messages import COUNT_POLL_SECONDS, CountResponse, Piece, RowRange
-from shardwire.scan.pieces import get_piece_row_count
+from shardwire.scan.pieces import get_piece_row_count, get_source_row_count
 from shardwire.scan.receiving import fetch_chunks
 from shardwire.scan.selection import Selection
+from shardwire.scan.spans import choose_parity_bytes
 from shardwire.store.ranges import round_up
 from shardwire.store.segment import PAGE_BYTES
 
@@ -114,5 +115,10 @@ class GroupSizer:
         entry_bytes = _MANIFEST_ENTRY_BYTES + column_count * BOUND_DTYPE.itemsize
         manifest_bytes = extent_count * entry_bytes + span_count * _SPAN_BYTES
         sizes = table.entries[..., SIZE].sum(axis=1).tolist()
+        if self._selection.load_filter() is not None:
+            manifest_bytes += sum(
+                choose_parity_bytes(get_source_row_count(each), each.stored_bytes)
+                for each in pieces
+            )
         # Replication writes a second manifest.
         return int(sum(round_up(size, PAGE_BYTES) for size in sizes) + 2 * manifest_bytes)

@@ -1,8 +1,12 @@
 """Admits a request for chunks, and lends its blocks and its connection to a bulk process."""
 
+import asyncio
+import math
 import time
+from bisect import bisect_right
 from collections.abc import Callable
 from functools import partial
+from itertools import accumulate
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -12,12 +16,14 @@ from shardwire.encoding import SELECTED_ROWS, SIZE, STORED_BYTES
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller
 from shardwire.rpc.protocol import describe_error
-from shardwire.rpc.streams import Stream
+from shardwire.rpc.streams import MAX_SILENCE_SECONDS, Stream
 from shardwire.scan import chunk_writer
 from shardwire.scan.admission import FairGate, SenderBusyError, Slot
 from shardwire.scan.bandwidth import BandwidthLimiter, ThrottledError
 from shardwire.scan.chunk_writer import SendResult
 from shardwire.scan.chunks import ChunkRequest, ObjectRequest, StreamHeader
+from shardwire.scan.locating_messages import Location
+from shardwire.scan.messages import ScanTicket
 from shardwire.scan.scheduler import REPAIR_TENANT, Job
 from shardwire.scan.selection import Selection
 from shardwire.scan.tickets import read_tags
@@ -27,6 +33,8 @@ Result = TypeVar("Result")
 
 # A stream starts no chunk after this time. Its next request is authorized and admitted again.
 _LEASE_SECONDS = 0.25
+# A slow link must deliver a reply within its timeout.
+_MAX_REPLY_PATCH_BYTES = 1 << 20
 
 
 class Sender:
@@ -80,6 +88,25 @@ class Sender:
         read_bytes = sum(int(table.entries[..., SIZE].sum()) for table, _ in objects)
         call.send_records = partial(self._send_records, slot, call, request, send, read_bytes)
         return header
+
+    async def admit_patches(
+        self, ticket: ScanTicket, locations: list[Location | None]
+    ) -> list[Location | None]:
+        """Return the first locations, as far as the ticket's cap lets their patches go now."""
+        sizes = (each.patch.byte_count if each and each.patch else 0 for each in locations)
+        totals = list(accumulate(sizes, initial=0))
+        rate = ticket.bytes_per_second or math.inf
+        max_bytes = min(rate * MAX_SILENCE_SECONDS, _MAX_REPLY_PATCH_BYTES)
+        count, now = max(1, bisect_right(totals, max_bytes) - 1), time.monotonic()
+        if ticket.bytes_per_second and totals[-1]:
+            try:
+                send_time = self._limiter.schedule_payload(ticket.holder, totals[count] / rate, now)
+            except ThrottledError as error:
+                send_time, count = now + error.retry_seconds, 0
+            await asyncio.sleep(send_time - now)
+        if totals[count]:
+            self._context.traffic.record_sent(ticket.holder, totals[count])
+        return locations[:count]
 
     def abort_streams(self, ticket_id: str) -> None:
         """Send no further byte for a revoked ticket."""

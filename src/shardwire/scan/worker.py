@@ -88,7 +88,8 @@ class ScanService:
             count = messages.CountRequest(request.ticket, request.shard, 0, 0, request.suspects)
             response = await self._poll_count(selection, count)
             if response.is_complete:
-                return LocateResponse(await locate_spans(self._engine, selection, counter, request))
+                locations = await locate_spans(self._engine, selection, counter, request)
+                return LocateResponse(await self.sender.admit_patches(selection.ticket, locations))
             return LocateResponse([], response.is_progressing)
 
         return locate_after_count()

@@ -62,7 +62,7 @@ def _count_least_extents(logical_bytes: int, row_count: int, target_bytes: int) 
 
 
 def _select_loaded(manifest: Manifest, target_bytes: int) -> NDArray[np.bool_]:
-    """Select the unchanged extents of a bulk load, unless they are far too small."""
+    """Select the extents of a bulk load, unless they are far too small."""
     # A change of the columns leaves each extent one whole origin. Appends share theirs.
     run_counts = Counter(origin for runs in manifest.lineages for origin, _, _ in runs)
     is_loaded = np.array(
@@ -72,6 +72,9 @@ def _select_loaded(manifest: Manifest, target_bytes: int) -> NDArray[np.bool_]:
         ],
         np.bool_,
     )
+    # So does an update or a delete, whose parent then shows whether the rows were appended.
+    keys, indices = manifest.parent_keys
+    is_loaded[indices[keys.astype(np.uint32) > 0]] = False
     is_loaded &= manifest.logical_bytes >= layout.MIN_EXTENT_BYTES / LOADED_EXTENT_RATIO
     logical_bytes, row_counts = manifest.logical_bytes[is_loaded], manifest.row_counts[is_loaded]
     least_count = _count_least_extents(

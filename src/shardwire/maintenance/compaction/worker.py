@@ -40,7 +40,7 @@ from shardwire.maintenance.jobs import Lease, register_job
 from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
 from shardwire.manifest.bounds import measure_block_bounds
 from shardwire.manifest.deletions import decode_deletion_vector, list_live_rows
-from shardwire.manifest.lineage import concatenate_lineages
+from shardwire.manifest.lineage import assign_ancestry, concatenate_ancestries
 from shardwire.manifest.provenance import concatenate_provenance
 from shardwire.manifest.storage import load_manifest, save_manifest
 from shardwire.model import Extent, Shard
@@ -130,7 +130,8 @@ class _Rewriter:
         for proof in (context.signer.verify(each, ExtentProof) for each in staged.proofs):
             self._result.incarnations.add((proof.extent.holders[0], proof.incarnation))
         provenance = concatenate_provenance(staged.extent.id, run)
-        return replace(staged.extent, lineage=concatenate_lineages(run), provenance=provenance)
+        extent = replace(staged.extent, provenance=provenance)
+        return assign_ancestry(extent, concatenate_ancestries(run))
 
     def _merge_run(self, run: Run) -> list[Block]:
         with suppress(CorruptDataError):

@@ -19,6 +19,7 @@ from shardwire.store import BlockStore
 from shardwire.store.objects import Allocation
 from shardwire.store.ranges import Range, RangeSet
 from shardwire.transfer.receiver.messages import Stripe, StripeStatus
+from shardwire.transfer.reuse.messages import AdoptedExtent
 
 
 class LedgerEntry(msgspec.Struct, frozen=True, array_like=True, order=True):
@@ -75,6 +76,7 @@ class _Item:
     extent: Extent
     wire_bytes: int = 0
     is_link: bool = False
+    reused_row_count: int = 0
 
 
 @dataclass
@@ -107,10 +109,8 @@ class _StripeRows:
         # A manifest lists a link with the holders that the ledger names, so they count too.
         extent, holders = item.extent, sorted(item.extent.holders) if item.is_link else ""
         digest = compute_checksum(f"{extent.id}{holders}".encode())
-        stored_bytes, reused_count = (
-            (0, extent.row_count) if item.is_link else (extent.stored_bytes, 0)
-        )
-        values = (extent.row_count, digest, stored_bytes, item.wire_bytes, reused_count)
+        stored_bytes = 0 if item.is_link else extent.stored_bytes
+        values = (extent.row_count, digest, stored_bytes, item.wire_bytes, item.reused_row_count)
         self.totals = tuple(a + sign * b for a, b in zip(self.totals, values, strict=True))
 
 
@@ -193,11 +193,16 @@ class Ledger:
             self._store.seal_allocations(items)
             self._add_items(map(self._build_item, chain.from_iterable(entry_lists)))
 
-    def add_links(self, links: Iterable[tuple[int, Extent]], incarnations: dict[int, str]) -> None:
+    def add_links(self, links: Iterable[AdoptedExtent], incarnations: dict[int, str]) -> None:
         """Take the linked extents whose rows are all missing."""
         with self.lock:
             self.link_incarnations = incarnations | self.link_incarnations
-            self._add_items(_Item(start, extent, is_link=True) for start, extent in links)
+            self._add_items(
+                _Item(
+                    e.start, e.extent, e.wire_bytes, True, e.extent.row_count - e.inserted_row_count
+                )
+                for e in links
+            )
 
     def remove_links(self) -> None:
         with self.lock:

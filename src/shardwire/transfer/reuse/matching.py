@@ -5,10 +5,12 @@ from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
+from shardwire.arrays.layout import MAX_EXTENT_ROWS
 from shardwire.arrays.placement import SCATTER_WIDTH
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError
@@ -22,19 +24,32 @@ from shardwire.scan.locating_messages import (
     LOCATE_TIMEOUT_SECONDS,
     MAX_LOCATED_SPAN_COUNT,
     LocateRequest,
+    Location,
+    Patch,
 )
 from shardwire.transfer.reuse import messages
-from shardwire.transfer.reuse.links import build_link, get_linker
-from shardwire.transfer.reuse.messages import Link, LinkedRun, Match, MatchRequest, Route
+from shardwire.transfer.reuse.links import LinkPlan, build_link, get_linker
+from shardwire.transfer.reuse.messages import LinkedRun, Match, MatchRequest, Route
+from shardwire.transfer.reuse.patches import SpanPatch
 
 # A Match is cut at this many of its largest gaps, and at as many even intervals.
 _CUT_COUNT = 16
+# The patches of a shard wait in memory until all are known. Further changed spans move whole.
+_MAX_SHARD_PATCH_BYTES = 256 << 20
 
 
 class _BaseSpan(NamedTuple):
     extent_index: int
     first_row: int
     span: Span
+
+
+class _LocatedSpan(NamedTuple):
+    # Slice rows.
+    start: int
+    stop: int
+    span: Span
+    patch: Patch | None
 
 
 def register_reuse(context: WorkerContext) -> None:
@@ -65,75 +80,105 @@ def _list_probes(
 
 
 def _match_shard(context: WorkerContext, request: MatchRequest, lease: Lease) -> Match:
-    manifest = load_manifest(context, request.shard)
+    manifest, intent_id, links = load_manifest(context, request.shard), request.link_intent_id, {}
     extents = list(manifest)
     if request.start_row is None:
-        ranges = _locate_ranges(context, request, _list_known_spans(extents), lease)
+        located = _locate_spans(context, request, _list_known_spans(extents), lease)
+        for index in sorted(located):
+            links[extents[index].id] = _plan_link(intent_id, extents[index], located[index])
     else:
         offsets = (manifest.row_offsets + request.start_row).tolist()
-        ranges = {index: [(offsets[index], offsets[index + 1], 0)] for index in range(len(extents))}
-    links = {
-        extents[index].id: build_link(request.link_intent_id, extents[index], each)
-        for index, each in ranges.items()
-    }
-    holders = get_linker(context).link_on_holders(request.link_intent_id, links)
+        for extent, (start, stop) in zip(extents, pairwise(offsets), strict=True):
+            links[extent.id] = build_link(intent_id, extent, [(start, stop, 0)], list_spans(extent))
+    holders = get_linker(context).link_on_holders(intent_id, links)
     return _summarize_links(request, links, holders)
 
 
-def _locate_ranges(
+def _locate_spans(
     context: WorkerContext, request: MatchRequest, spans: Sequence[_BaseSpan], lease: Lease
-) -> dict[int, list[tuple[int, int, int]]]:
-    """Return Link.ranges by extent index."""
+) -> dict[int, dict[int, _LocatedSpan]]:
+    """Return the spans that the slice has, by extent index and first row."""
     addresses, suspects = {each.node: each for each in request.addresses}, set(request.suspects)
-    located: dict[int, tuple[int, int]] = {}
+    located: dict[int, dict[int, _LocatedSpan]] = {}
+    patch_bytes = 0
 
-    def locate_on_holder(message: LocateRequest, node: int) -> list[int | None]:
+    def locate_on_holder(message: LocateRequest, node: int) -> list[Location | None]:
         while True:
             lease.require_valid()
             arguments = (addresses[node], LOCATE_SPANS, message)
             response, _ = context.rpc.call(*arguments, timeout=LOCATE_TIMEOUT_SECONDS)
-            if response.positions:
-                return response.positions
+            if response.is_progressing:
+                lease.record_progress()
+            if response.locations:
+                return response.locations
+
+    def add_location(route: Route, base: _BaseSpan, location: Location) -> None:
+        nonlocal patch_bytes
+        if location.patch:
+            patch_bytes += location.patch.byte_count
+            context.traffic.record_received(request.addresses[0].cluster, location.patch.byte_count)
+        span, start = location.span or base.span, route.start + location.position
+        # A limit can end the slice within the shard's selection.
+        if start < route.stop and not (location.patch and patch_bytes > _MAX_SHARD_PATCH_BYTES):
+            item = _LocatedSpan(
+                start, min(start + span.row_count, route.stop), span, location.patch
+            )
+            located.setdefault(base.extent_index, {})[base.first_row] = item
 
     def follow_route(route: Route) -> None:
         holders = [node for node in route.shard.shard.manifest_holders if node in addresses]
-        indices = range(route.first_span, route.last_span + 1)
+        index, stop, count = route.first_span, route.last_span + 1, MAX_LOCATED_SPAN_COUNT
         with suppress(DataUnavailableError):
-            for offset in range(0, len(indices), MAX_LOCATED_SPAN_COUNT):
-                batch = {i: spans[i].span for i in indices[offset:][:MAX_LOCATED_SPAN_COUNT]}
+            while batch := spans[index : min(stop, index + count)]:
                 message = LocateRequest(
-                    request.ticket, route.shard, list(batch.values()), request.suspects
+                    request.ticket, route.shard, [each.span for each in batch], request.suspects
                 )
-                positions = try_holders(holders, suspects, partial(locate_on_holder, message))
-                for (index, span), position in zip(batch.items(), positions, strict=True):
-                    # A limit can end the slice within the shard's selection.
-                    if position is not None and (start := route.start + position) < route.stop:
-                        located[index] = start, min(start + span.row_count, route.stop)
+                locations = try_holders(holders, suspects, partial(locate_on_holder, message))
+                # The source discards the patches that its reply has no room for.
+                index, count = (
+                    index + len(locations),
+                    min(2 * len(locations), MAX_LOCATED_SPAN_COUNT),
+                )
+                for base, location in zip(batch, locations, strict=False):
+                    if location is not None:
+                        add_location(route, base, location)
 
     with ThreadPoolExecutor(SCATTER_WIDTH, "locate") as pool:
         list(pool.map(follow_route, request.routes))
-    ranges: dict[int, list[tuple[int, int, int]]] = {}
-    for index, (start, stop) in sorted(located.items()):
-        extent_index, first_row, _ = spans[index]
-        merged = ranges.setdefault(extent_index, [])
-        if merged and index - 1 in located and merged[-1][1] == start:
-            previous_start, _, previous_row = merged[-1]
-            if start - previous_start == first_row - previous_row:
-                start, _, first_row = merged.pop()
-        merged.append((start, stop, first_row))
-    return ranges
+    return located
+
+
+def _plan_link(link_intent_id: str, base: Extent, located: Mapping[int, _LocatedSpan]) -> LinkPlan:
+    ranges, spans, patches = list[tuple[int, int, int]](), [], []
+    old_row = new_row = 0
+    for old_span in list_spans(base):
+        item = located.get(old_row)
+        spans.append(item.span if item else old_span)
+        old_rows = old_row, old_row + old_span.row_count
+        new_rows = new_row, new_row + spans[-1].row_count
+        if item and item.patch:
+            patches.append(SpanPatch(old_rows, new_rows, item.patch))
+        if item:
+            start, first_row = item.start, new_row
+            if ranges and item.stop - ranges[-1][0] <= MAX_EXTENT_ROWS:
+                last_start, last_stop, last_row = ranges[-1]
+                if (start, first_row) == (last_stop, last_row + last_stop - last_start):
+                    start, _, first_row = ranges.pop()
+            ranges.append((start, item.stop, first_row))
+        old_row, new_row = old_rows[1], new_rows[1]
+    return build_link(link_intent_id, base, ranges, spans, patches)
 
 
 def _summarize_links(
-    request: MatchRequest, links: Mapping[str, Link], holders: Mapping[str, list[int]]
+    request: MatchRequest, links: Mapping[str, LinkPlan], holders: Mapping[str, list[int]]
 ) -> Match:
     rows, holder_bytes = [], Counter[int]()
-    for base_id, link in links.items():
+    for base_id, (link, _) in links.items():
         extent, nodes = link.extent, holders[base_id]
         if nodes:
             for start, stop, _ in link.ranges:
                 size = extent.stored_bytes * (stop - start) // extent.row_count
-                trimmed_bytes = size * (stop - start < extent.row_count)
+                trimmed_bytes = size * bool(link.patch_id or stop - start < extent.row_count)
                 unreplicated_bytes = size * (len(nodes) < request.replicas)
                 rows.append((start, stop, stop - start, size, trimmed_bytes, unreplicated_bytes))
                 holder_bytes.update(dict.fromkeys(nodes, size))

@@ -91,13 +91,18 @@ class Link(Struct, frozen=True, array_like=True):
 
     # Each is slice rows [start, stop), and the extent's row at which they begin.
     ranges: list[tuple[int, int, int]]
+    # With a patch, its row count and provenance, and the rows of `ranges`, are those after it.
     extent: Extent
+    # The object that has the encoded list of patches.SpanPatch, if any rows have changed.
+    patch_id: str = ""
 
 
 class LinkRequest(Struct, frozen=True):
     link_intent_id: str
     # By the ID of the base extent.
     links: dict[str, Link]
+    # By Link.patch_id.
+    patches: dict[str, bytes] = {}
 
 
 class LinkResponse(Struct, frozen=True):
@@ -117,11 +122,19 @@ class AdoptRequest(Struct, frozen=True, kw_only=True):
     omits_shared: bool = False
 
 
+class AdoptedExtent(Struct, frozen=True, array_like=True):
+    # Its first slice row.
+    start: int
+    extent: Extent
+    # What its patches brought from the source.
+    inserted_row_count: int = 0
+    wire_bytes: int = 0
+
+
 class AdoptResponse(Struct, frozen=True):
     incarnation: str
     extent_ids: list[str]
-    # Extents with their first slice rows.
-    extents: list[tuple[int, Extent]]
+    extents: list[AdoptedExtent]
     next_start: int | None
 
 

@@ -6,6 +6,7 @@ shards may have the spans between them. A step that fails leaves its rows to the
 
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from itertools import accumulate
 
 from msgspec.structs import replace
@@ -25,8 +26,10 @@ from shardwire.scan.locating_messages import (
     LOCATE_TIMEOUT_SECONDS,
     MAX_LOCATED_SPAN_COUNT,
     LocateRequest,
+    Location,
 )
 from shardwire.scan.messages import Size
+from shardwire.schema import deserialize_schema, get_field_id
 from shardwire.statement_time import bind_time
 from shardwire.transfer.assignment import count_shard_rows
 from shardwire.transfer.messages import SliceSpec, Snapshot
@@ -111,6 +114,17 @@ def copy_pull(version: Version, copy_id: str) -> bytes:
     return encode_record(replace(pull, version_id=copy_id, start_revision=0))
 
 
+def _has_same_columns(base: Version, pull: PullRecord, snapshot: Snapshot) -> bool:
+    """Names and metadata do not affect the blocks, and pandas metadata lists other columns too."""
+
+    def list_columns(schema: bytes) -> list[tuple[str, object]]:
+        return [(get_field_id(field), field.type) for field in deserialize_schema(schema)]
+
+    return pull.column_digest == snapshot.column_digest and (
+        base.schema == snapshot.schema or list_columns(base.schema) == list_columns(snapshot.schema)
+    )
+
+
 def route_spans(
     probes: Sequence[tuple[int, int]], locations: Sequence[int | None], source_count: int
 ) -> dict[int, dict[int, tuple[int, int]]]:
@@ -157,8 +171,7 @@ class ReuseSearch:
         pull = decode_pull(base)
         source = pull and (pull.spec.source_cluster, pull.spec.source_array)
         has_same_source = source == (spec.source_cluster, spec.source_array)
-        columns = base and pull and (base.schema, pull.column_digest)
-        has_same_columns = columns == (snapshot.schema, snapshot.column_digest)
+        has_same_columns = base and pull and _has_same_columns(base, pull, snapshot)
         if not (base and pull and has_same_source and has_same_columns) or pull.spec.is_reordered:
             return await self._counter.count_shards(snapshot), Reuse()
         nodes = frozenset[int]()
@@ -249,25 +262,27 @@ class ReuseSearch:
     async def _locate_probes(self, shard_index: int, spans: list[Span]) -> list[int]:
         """Return the indices of the spans that the source shard has."""
         snapshot, suspects = self._snapshot, self._list_suspects()
-        shard, positions = snapshot.shards[shard_index], list[int | None]()
+        shard, positions = snapshot.shards[shard_index], list[Location | None]()
         addresses = {address.node: address for address in snapshot.addresses}
         holders = [node for node in shard.shard.manifest_holders if node in addresses]
         for node in sorted(holders, key=suspects.__contains__):
             with suppress(DataUnavailableError):
                 while batch := spans[len(positions) :][:MAX_LOCATED_SPAN_COUNT]:
-                    request = LocateRequest(snapshot.ticket, shard, batch, suspects)
+                    request = LocateRequest(snapshot.ticket, shard, batch, suspects, is_probe=True)
                     response = await self._context.rpc.call_data(
                         addresses[node], LOCATE_SPANS, request, timeout=LOCATE_TIMEOUT_SECONDS
                     )
-                    positions += response.positions
+                    positions += response.locations
                     if response.is_progressing:
                         self._record_progress(0.0)
         return [index for index, position in enumerate(positions) if position is not None]
 
     async def _match_shard(self, request: MatchRequest) -> Match:
-        nodes = request.shard.manifest_holders
+        nodes, record_progress = request.shard.manifest_holders, partial(self._record_progress, 0.0)
         with suppress(DataUnavailableError):
-            match = await run_job(self._context, nodes, messages.MATCH_SHARD, request)
-            self._record_progress(0.0)
+            match = await run_job(
+                self._context, nodes, messages.MATCH_SHARD, request, None, record_progress
+            )
+            record_progress()
             return match
         return Match()

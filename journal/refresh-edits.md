@@ -1,0 +1,64 @@
+# A refresh that costs what changed
+
+## Problem
+
+A span matched only if its interval of identities still existed in one run, with the same selection. A
+scattered delete of 0.2% cut every extent into more than 32 runs and so moved the whole slice, an
+update gave a row a new identity for all columns, and one changed row moved a span of 64 to 750 KiB.
+Three things were missing: identity through edits, the old selection of changed rows, and a way to
+change a few rows of a reused extent. Options without numbers were rejected on paper.
+
+## Identity through edits
+
+| Option | Verdict |
+|---|---|
+| Compare values, as rsync does | It needs no history and survives a replaced source. But the source reads and hashes every projected byte, which costs more than a pull on a fast link |
+| Permanent identities, with a set of holes and a stamp for each change | Every pull must skip the holes. They can never be forgotten, so a daily delete fills any bound in weeks, and then all extents move on the same day. Merged stamps are ambiguous after a restore |
+| **Each edit makes a new origin, and records its parent, rows and field IDs** | Chosen. A pull reads no history, lineage shrinks to one run, and any edit may be forgotten. A refresh renames the spans that it keeps, so only edits since the last refresh matter |
+
+A history has at most 4 KiB, because a change of one row rewrites a manifest page of 256 extents. An
+uncompressed 8-byte key for each parent run finds the histories of a request: an index of decoded
+edits would take about 400 MB on a node with 13,000 extents and full histories.
+
+Extents that are copied while a holder is down now keep their identity, and so do merges of over 32 runs.
+
+## The old selection of changed rows
+
+The source knows which rows were deleted, but not whether the slice had them: their values are gone.
+The destination knows only a hash of the bitmap.
+
+| Option | Verdict |
+|---|---|
+| Store the bitmap | 1.7% of a 30% slice of events, and 40% of a slice of single bytes, in every pull |
+| Align the rows by hashes of the neighbors' values | A second round, a hash for each type, and ambiguous for repeated values |
+| **Parity of the bitmap, as an erasure code** | Chosen. The positions are known, so about 1.4 bits restore each. The existing hash confirms the guess, so a decoding failure costs only bytes |
+
+A span has a parity bit for 128 source rows, and at most 0.2% of its stored size. A sparse selection
+has too few bits for its unknown rows, but almost all of those were unselected, so a vote finishes what
+peeling leaves. Spans of earlier releases have no parity. They match while no selected row is deleted.
+
+## Changing a reused extent
+
+| Option | Verdict |
+|---|---|
+| Trim around each changed row, and pull the gaps | No new code, but two extents and a request for each row, and compaction then sends the slice between the destination's nodes |
+| A deletion vector on the link | The same compaction |
+| Patch while linking | Memory before the reservation, and no progress reports |
+| **The reply to a locate carries the rows, and each holder gathers them into its copy on adoption** | Chosen. Trimming is the case without a patch |
+
+The cost is memory: scattered changes copy every extent, as the full move did. Patches are charged to the
+destination's bandwidth cap, so the matching job now reports progress. Otherwise a cap could stall it.
+
+## Result
+
+`python -m benchmarks.refresh_changes`, 20 million events on 4 + 3 nodes and 3 cores. Bytes on all links
+until replication ends, as a share of a full pull's 244 MB and 27 MB. The figures before are the issue's.
+
+| Change | Before | Slice of 30% | Slice of 3% | Which part gains it |
+|---|---|---|---|---|
+| Scattered delete of 0.2% | 100% | 0.73% | 1.17% | History, parity and patches together |
+| Update of another column | 100% | 0.36% | 1.05% | Field IDs in the history |
+| Update of 1,000 rows | 56% | 0.72% | 1.43% | History and patches |
+| The same in the filter's column | | 0.71% | 1.36% | Parity too |
+
+One span of about 580 failed to decode in each delete of the 30% slice, as the size of its parity predicts.
