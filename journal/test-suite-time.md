@@ -30,3 +30,19 @@ No call hung; the longest took 18 s. Overload both lengthens a seed and cuts its
 can miss a defect. With the busy loops, the three seeds and their interpreters took 299 s in sequence.
 That is the probable cause, but no timeout was reproduced: the first seed always found every defect.
 `scripts/test` runs the test alone, where it needs one seed, so it is unchanged.
+
+# The test suite on 32 cores
+
+A run took 24 minutes: 737 s for the main stage in 16 processes, 183 s for free-threaded Python, and the
+rest for the installation, the `exclusive` tests and the tests of time limits, all in sequence.
+
+| Change | Reason |
+|---|---|
+| The `exclusive`, free-threaded and browser tests run at once | Each stage uses at most a quarter of the cores. |
+| 24 processes in the main stage | `tests/defects` passed with six processes on five cores that other tests shared. |
+| Each process starts with an equal share of the 366 long tests | They were adjacent, so two processes had them all. Work stealing takes half of a queue by count, so they started last. |
+| The browser tests have their own network namespace | Chromium fails requests with `ERR_NETWORK_CHANGED` when another test adds an address. |
+
+`test_replication_progress_is_shown_after_the_commit` needed the page to load within the second after
+which a stall replaces the progress. It failed 3 or more of 8 runs on busy cores. Its nodes now report
+stalls later.

@@ -3,6 +3,7 @@
 import gc
 import os
 import uuid
+from itertools import filterfalse, islice
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -44,7 +45,35 @@ def pytest_configure(config):
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[start : start + IDLE_CORE_COUNT])
 
 
-def pytest_collection_modifyitems(items):
+def is_long_and_independent(item):
+    """Most such tests start a cluster of their own, and wait for its timeouts."""
+    shared_names = {
+        name
+        for name, definitions in item._fixtureinfo.name2fixturedefs.items()
+        if definitions[-1].scope != "function"
+    }
+    return item.path.parent.name in ("cluster", "defects") and shared_names <= {
+        "fork_from_template",
+        "spread_small_arrays",
+        "tmp_path_factory",
+    }
+
+
+def order_for_workers(items, worker_count):
+    """Each worker gets an equal run of `items`. Start each with its share of the long tests."""
+    long_items = list(filter(is_long_and_independent, items))
+    other_items, ordered = filterfalse(is_long_and_independent, items), []
+    for index in range(worker_count):
+        stop = len(ordered) + (len(items) - len(ordered)) // (worker_count - index)
+        ordered += long_items[index::worker_count]
+        ordered += islice(other_items, max(0, stop - len(ordered)))
+    return [*ordered, *other_items]
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    if hasattr(config, "workerinput"):
+        items[:] = order_for_workers(items, config.workerinput["workercount"])
     if os.geteuid() == 0:
         return
     for item in items:

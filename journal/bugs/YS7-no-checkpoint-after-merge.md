@@ -9,6 +9,6 @@ and the merge is deleted. `tests/cluster/test_single_history.py` replaces the te
   records can leave no live holder.
 - **Fix:** If no member is marked as alive, all members are candidates.
 - **Failed attempts:** None.
-- **Test:** `test_second_loss_needs_no_force_after_merged_histories` in
-  `tests/defects/test_store_variants.py`.
+- **Test:** `test_second_loss_needs_no_force_right_after_a_forced_recovery` in
+  `tests/cluster/test_single_history.py`.
 - **Cost:** Such a recovery can wait up to 5 s for a member that is down.

@@ -22,7 +22,7 @@ def test_forced_recovery_admits_survivor_with_newer_tzdata(
     if has_trigger:
         (metadata := tmp_path / "packages" / "tzdata-2099.1.dist-info").mkdir(parents=True)
         (metadata / "METADATA").write_text("Name: tzdata\nVersion: 2099.1\n")
-        monkeypatch.setenv("PYTHONPATH", str(metadata.parent))
+        monkeypatch.setenv("PYTHONPATH", str(metadata.parent), prepend=":")
     cluster.start_etcd()
     cluster.start_nodes(0)
 

@@ -144,6 +144,11 @@ def test_inexact_list_among_vectors_is_refused(client, name, vector):
         client.write(name, pd.DataFrame({"x": [np.ones(2, np.int8), vector]}))
 
 
+def test_shorter_list_among_vectors_keeps_its_length(client, name):
+    client.write(name, pd.DataFrame({"x": [np.ones(2, np.int8), [1]]}))
+    assert read_column(client, name, "x") == [[1, 1], [1]]
+
+
 @list_cases("default", control=np.zeros(2), plain_list=[0.0, 0.0])
 def test_pandas_vectors_accept_a_list_among_arrays(client, name, default):
     """FV10."""

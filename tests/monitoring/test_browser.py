@@ -18,8 +18,9 @@ MARKUP = "<img src=x>"
 
 
 @pytest.fixture
-def platform():
-    options = {"core_count": 1, "preload": ["tests.transfer.fault_points"]}
+def platform(request):
+    preload = getattr(request, "param", "tests.transfer.fault_points")
+    options = {"core_count": 1, "preload": [preload]}
     with shardwire.LocalPlatform({"mother": 2, "lab": 3}, **options) as platform:
         yield platform
 
@@ -70,7 +71,11 @@ def pause_processes(processes):
 
 def wait_for_text(page, selector, pattern, timeout=30):
     locator = page.locator(selector, has_text=re.compile(pattern))
-    locator.wait_for(timeout=1000 * timeout)
+    try:
+        locator.wait_for(timeout=1000 * timeout)
+    except Exception as error:
+        error.add_note(f"The page shows: {page.inner_text('body')}")
+        raise
     return locator.inner_text()
 
 
@@ -211,6 +216,7 @@ def test_rejected_pulls_do_not_affect_the_page(open_page, mother, lab):
         future.result()
 
 
+@pytest.mark.parametrize("platform", ["tests.monitoring.late_stalls"], indirect=True)
 def test_replication_progress_is_shown_after_the_commit(open_page, platform, mother, lab):
     for node in platform.list_nodes("lab")[1:]:
         node.kill()

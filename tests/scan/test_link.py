@@ -100,6 +100,15 @@ def test_long_path_gets_more_streams_only_if_it_is_fast():
     assert slow.stream_count <= 3 < 24 <= min(fast.stream_count, fast.sender_stream_count)
 
 
+def test_longer_route_is_detected_after_an_idle_period():
+    link = Link(2)
+    link.record_sender(2, 0.0001)
+    link.end_idle_period()
+    link.record_sender(2, 0.04)
+    receive_payloads(link, 25e6, 0, 1)
+    assert link.plan.window_bytes >= 25e6 * 0.04
+
+
 def test_congested_sender_is_not_mistaken_for_a_distant_one():
     link = Link(2)
     for seconds in (0.0001, 0.04):
