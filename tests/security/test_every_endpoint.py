@@ -33,6 +33,7 @@ NODE_ONLY = [
     "backups.check_group",
     "backups.check_objects",
     "backups.find_bases",
+    "backups.get_registration",
     "backups.list_directory",
     "backups.load_objects",
     "backups.load_shard",
