@@ -1,10 +1,10 @@
-"""Print the table of command costs, or the effect of many arrays. Both need etcd."""
+"""Print the costs of commands, or their latencies beside many arrays or pulls. All need etcd."""
 
 import argparse
 import tempfile
 from pathlib import Path
 
-from benchmarks.commands import array_count, costs, tracing
+from benchmarks.commands import array_count, beside_pulls, costs, tracing
 
 
 def main():
@@ -20,7 +20,19 @@ def main():
     add("--arrays", type=int, nargs="+", default=[10, 100_000], help="ascending array counts")
     add("--seconds", type=float, default=60, help="the duration of each latency measurement")
     add("--settle-seconds", type=float, default=10, help="the pause after each restart")
+    add = subparsers.add_parser("pulls", description=beside_pulls.__doc__).add_argument
+    add("--nodes", type=int, nargs="+", default=[2], help="the nodes of each side")
+    add("--rows", type=int, default=16_000_000)
+    add("--node-gigabytes", type=float, default=4)
+    add("--pulls", type=int, default=4, help="the number of concurrent pulls")
+    add("--rate", type=float, default=12, help="commands a second, on both sides together")
+    add("--seconds", type=float, default=12, help="the duration of each phase with both loads")
+    add("--rounds", type=int, default=3)
     options = parser.parse_args()
+    if options.name == "pulls":
+        for node_count in options.nodes:
+            beside_pulls.print_latencies(node_count, options)
+        return
     with tempfile.TemporaryDirectory() as directory:
         is_delayed = tracing.start_tracing(Path(directory))
         for node_count in options.nodes:

@@ -15,5 +15,5 @@
 - **Tests:** `test_few_pulls_of_smaller_arrays_bypass_the_shared_slots` and
   `test_small_pulls_and_many_long_ones_do_not_delay_each_other` in `tests/transfer/test_pacing.py`.
 - **Cost:** A node can start four more pulls. A burst of one class is unaffected.
-- **Still open:** The class is that of the source array. A small slice of an array like those of the
-  other users still waits for its turn, as does a fifth small pull, and `deadline` applies to that wait.
+- **Later:** The pacers and their bypass are gone. In the [node's queue](../command-queue.md), each user's
+  pull starts at once: `test_long_pulls_delay_no_other_user_or_filter`.

@@ -45,5 +45,6 @@ def test_raised_limit_admits_pulls_of_many_users(user_count):
             mother.limit_destination("lab", max_transfers=PULL_COUNT)
             wait_until(lambda: len(lab.list_arrays()) > PULL_COUNT, 75)
         states = Counter(each.last_status.state for each in lab.list_transfers())
+        print(f"{states=}, {max(latencies)=}")
         assert states == {"committed": PULL_COUNT}
         assert max(latencies) < MAX_BURST_LATENCY_SECONDS

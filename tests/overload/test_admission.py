@@ -1,4 +1,4 @@
-"""Gates, deadlines and a client's connections, against a server with no services."""
+"""Admission, deadlines and a client's connections, against a server with no services."""
 
 import asyncio
 import threading
@@ -9,11 +9,10 @@ from contextlib import closing
 import pytest
 
 from shardwire.errors import NodeUnreachableError, OverloadedError
-from shardwire.rpc import control_pool, shedding
+from shardwire.rpc import command_queue, control_pool, shedding
 from shardwire.rpc.backlog import LATE_SECONDS, STALE_SECONDS, Backlog
 from shardwire.rpc.control_client import ControlClient
 from shardwire.rpc.control_connection import ControlConnection
-from shardwire.rpc.gates import get_statement_shape
 from shardwire.rpc.protocol import TIMEOUT_HEADER, get_endpoint_path
 from shardwire.security.credentials import ClusterAuthority
 from tests.rpc.servers import ECHO, TIMEOUT, Servers, Text, declare_endpoint, wait_until
@@ -23,7 +22,7 @@ LIMIT = 2
 
 
 class GatedServers(Servers):
-    """A request's text is its class. Those of the class "slow" run until `may_finish` is set."""
+    """A request's text is its shape. Those of the shape "slow" run until `may_finish` is set."""
 
     def __init__(self, authority):
         super().__init__(authority)
@@ -34,7 +33,7 @@ class GatedServers(Servers):
 
     async def run_command(self, request, caller):
         self.arrival_count += 1
-        async with self.control.admit_command(caller, request.text, LIMIT):
+        async with self.control.admit_command(caller, (request.text,)):
             if request.text == "slow":
                 self.running_count += 1
                 self.max_running_count = max(self.max_running_count, self.running_count)
@@ -48,7 +47,8 @@ class GatedServers(Servers):
 
 
 @pytest.fixture
-def servers(tmp_path):
+def servers(tmp_path, monkeypatch):
+    monkeypatch.setattr(command_queue, "MAX_WEIGHT", 1 / LIMIT)
     with closing(GatedServers(ClusterAuthority.create("lab", tmp_path))) as servers:
         yield servers
 
@@ -73,7 +73,7 @@ def start_slow_calls(servers, client):
         servers.may_finish.set()
 
 
-def test_excess_commands_wait_and_delay_no_other_class(servers, client, start_slow_calls):
+def test_excess_commands_wait_and_delay_no_other_shape(servers, client, start_slow_calls):
     calls = start_slow_calls(8)
     assert client.call(GATED, Text("fast")) == Text("fast")
 
@@ -225,9 +225,3 @@ def test_backlog_order(now, expected):
     for item in "bdac":
         backlog.add(item, start_time="abcd".index(item) / 1000, deadline=10)
     assert "".join(backlog.pop_next(now) for _ in expected) == expected
-
-
-def test_statement_shape_omits_only_literals():
-    shape = get_statement_shape("SELECT a FROM t1 WHERE b IN (1, 2.5) AND c = 'x'")
-    assert shape == get_statement_shape("SELECT a FROM t1 WHERE b IN (-7) AND c = 'y z'")
-    assert shape != get_statement_shape("SELECT a FROM t2 WHERE b IN (1, 2.5) AND c = 'x'")

@@ -1,6 +1,7 @@
-"""Preloaded into nodes: each coordinates one pull of a user at a time, however long it takes."""
+"""Preloaded into nodes: each runs one pull of a user and shape at a time, however long it takes."""
 
-from shardwire.transfer.coordinator import pacing
+from shardwire.rpc import command_queue
+from shardwire.transfer.coordinator import driver
 
-pacing.MAX_SLOT_COUNT = 1
-pacing.IDLE_SECONDS = pacing.MAX_SLOT_SECONDS = 3600
+command_queue.MAX_WEIGHT = 1
+driver._is_receiver_report = lambda event: False

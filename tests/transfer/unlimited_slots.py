@@ -1,5 +1,5 @@
 """Preloaded into nodes, so that all pulls start at once."""
 
-from shardwire.transfer.coordinator import pacing
+from shardwire.rpc import command_queue
 
-pacing.SLOT_COUNT = pacing.MAX_SLOT_COUNT = 1000
+command_queue.MIN_WEIGHT = command_queue.MAX_WEIGHT = 1 / 1024

@@ -1,19 +1,13 @@
 """Registers the control endpoints of arrays."""
 
 from shardwire.arrays import messages
-from shardwire.arrays.commit_queue import MAX_GROUP_SIZE
 from shardwire.arrays.intents import ReceiptExpiry
-from shardwire.arrays.mutations import Admission, register_mutation
+from shardwire.arrays.mutations import register_mutation
 from shardwire.arrays.read_service import ReadService
 from shardwire.arrays.write_service import MatchColumns, WriteService
 from shardwire.cluster.call_fence import CallExpiry
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
-
-
-async def _classify_append(request: messages.AppendRowsRequest, is_concurrent: bool) -> Admission:
-    # A lower limit would shrink the commit groups, and so lower the throughput.
-    return Admission("", MAX_GROUP_SIZE)
 
 
 def register_control(context: ControlContext, match_columns: MatchColumns) -> None:
@@ -34,7 +28,7 @@ def register_control(context: ControlContext, match_columns: MatchColumns) -> No
     server.register(messages.ABORT_INTENT, writes.abort_intent)
     server.register(messages.SUMMARIZE_PINS, writes.summarize_pins)
     register_mutation(context, messages.COMMIT_WRITE, writes.commit_write)
-    register_mutation(context, messages.APPEND_ROWS, writes.append_rows, _classify_append)
+    register_mutation(context, messages.APPEND_ROWS, writes.append_rows, lambda request: "")
     register_mutation(context, messages.DROP_ARRAY, writes.drop_array)
 
     expiry = ReceiptExpiry(context.catalog)

@@ -90,6 +90,8 @@ class Receipt(Struct, frozen=True):
     next_intent_id: str | None = None
     # The node to which the array's changes are forwarded. It is not stored.
     commit_node: NodeAddress | None = None
+    # The cost of its own scans, as in Turn.core_seconds. Only other nodes get it.
+    core_seconds: float = 0.0
 
 
 class AbortResponse(Struct, frozen=True):

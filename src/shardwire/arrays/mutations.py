@@ -1,11 +1,9 @@
 """Authorizes, admits and audits mutations, and runs them on their array's commit node."""
 
 import asyncio
-from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from functools import partial
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -43,13 +41,6 @@ ChangedArrays = Mapping[str, Mapping[str, object]]
 
 # The event loop holds only weak references to tasks.
 _shielded_tasks: set[asyncio.Future[Receipt]] = set()
-
-
-class Admission(NamedTuple):
-    """The class of a request among those of its endpoint and array, and that class's limit."""
-
-    shape: str
-    min_limit: int
 
 
 class _CommitAuditor:
@@ -107,16 +98,15 @@ def register_mutation(
     context: ControlContext,
     endpoint: Endpoint[Mutation, Receipt],
     handler: Callable[[Mutation], Awaitable[Receipt]],
-    classify_request: Callable[[Mutation, bool], Awaitable[Admission]] | None = None,
+    get_shape: Callable[[Mutation], str] | None = None,
     list_changed_arrays: Callable[[Mutation], ChangedArrays] = lambda request: {request.array: {}},
 ) -> None:
-    """With `classify_request`, requests wait for admission, and `handler` can be cancelled.
+    """With `get_shape`, requests wait for admission, and `handler` can be cancelled.
 
-    Its second argument tells whether the array has other requests to `endpoint` on this node.
+    It tells requests of different costs apart, among those to one `endpoint` and array.
     The caller needs a write grant on each name that `list_changed_arrays` returns.
     """
-    request_counts = Counter[str]()
-    if classify_request is None:
+    if get_shape is None:
         handler = partial(_shield_handler, handler)
     run_locally = partial(_run_mutation, context, handler)
     auditor = _CommitAuditor(context, endpoint.name.rpartition(".")[2])
@@ -125,18 +115,13 @@ def register_mutation(
         call, router = current_call.get(), get_commit_router(context)
         commit = partial(router.route_mutation, endpoint, request, run_locally, call.deadline)
         route = partial(auditor.audit_commit, commit, request, caller, list_changed_arrays(request))
-        if classify_request is None:
+        if get_shape is None:
             return await route()
-        request_counts[request.array] += 1
-        try:
-            shape, min_limit = await classify_request(request, request_counts[request.array] > 1)
-            command_class = endpoint.name, request.array, shape, min_limit
-            async with context.server.admit_command(caller, command_class, min_limit):
-                return await route()
-        finally:
-            request_counts[request.array] -= 1
-            if not request_counts[request.array]:
-                del request_counts[request.array]
+        shape = endpoint.name, request.array, get_shape(request)
+        async with context.server.admit_command(caller, shape) as turn:
+            receipt = await route()
+            turn.core_seconds = receipt.core_seconds
+            return replace(receipt, core_seconds=0.0)
 
     async def handle_mutation(request: Mutation, caller: Caller) -> Receipt:
         validate_name("array", request.array)
@@ -161,7 +146,7 @@ def register_mutation(
                 raise
             raise await build_not_found_error(context, caller, request.array) from None
 
-    context.server.register(endpoint, handle_mutation, is_cancellable=classify_request is not None)
+    context.server.register(endpoint, handle_mutation, is_cancellable=get_shape is not None)
 
 
 async def _shield_handler(

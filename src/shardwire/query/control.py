@@ -6,9 +6,9 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from shardwire.arrays.commit_queue import MAX_GROUP_SIZE, get_commit_queue
+from shardwire.arrays.commit_queue import get_commit_queue
 from shardwire.arrays.messages import MutationRequest, Receipt
-from shardwire.arrays.mutations import Admission, register_mutation
+from shardwire.arrays.mutations import register_mutation
 from shardwire.arrays.named_versions import load_whole_version
 from shardwire.cluster.link_monitor import count_copies, get_link_monitor
 from shardwire.context import ControlContext
@@ -24,16 +24,13 @@ from shardwire.query import messages
 from shardwire.query.authorization import authorize_query
 from shardwire.query.dispatch import scan_version
 from shardwire.query.keyed_service import build_keyed_mutation, open_rows
-from shardwire.query.mutation_batch import predict_batching
 from shardwire.query.mutation_change import MutationChange
 from shardwire.rpc.backlog import STALE_SECONDS
+from shardwire.rpc.command_queue import get_statement_shape
 from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Caller
-from shardwire.rpc.gates import get_statement_shape
 from shardwire.statement_time import bind_time, split_time
 
-# The statements of one shape that a node runs at a time, however slow they are.
-_MIN_QUERY_LIMIT, _MIN_MUTATION_LIMIT = 8, 4
 # A shorter wait for admission does not explain a timeout.
 _MIN_WAIT_FRACTION = 0.05
 _ERROR_MARGIN_SECONDS = 0.9
@@ -48,21 +45,22 @@ async def _admit_query(
     # The call may have waited in the client's pool, or in attempts that were refused.
     age = time.monotonic() - call.start_time
     is_late = age >= max(_MIN_WAIT_FRACTION * request.timeout, STALE_SECONDS)
-    command_class = messages.QUERY.name, get_statement_shape(request.sql)
-    async with context.server.admit_command(
-        caller, command_class, _MIN_QUERY_LIMIT, timeout, is_cpu_bound=True
-    ) as wait_seconds:
-        if not is_late and wait_seconds < _MIN_WAIT_FRACTION * timeout:
-            return await _run_query(context, request, caller)
-        try:
-            return await _run_query(
-                context, replace(request, timeout=max(timeout - wait_seconds, 1e-3)), caller
-            )
-        except StatementTimeoutError:
-            raise OverloadedError(
-                f"the statement exceeded its time limit, timeout={request.timeout:.3g} s, "
-                f"after waiting {age + wait_seconds:.3g} s for admission"
-            ) from None
+    shape, wait_seconds = (messages.QUERY.name, get_statement_shape(request.sql)), 0.0
+    try:
+        async with context.server.admit_command(caller, shape, timeout) as turn:
+            wait_seconds, admitted = turn.wait_seconds, request
+            if is_late := is_late or wait_seconds >= _MIN_WAIT_FRACTION * timeout:
+                admitted = replace(request, timeout=max(timeout - wait_seconds, 1e-3))
+            result = await _run_query(context, admitted, caller)
+            turn.core_seconds = result.core_seconds
+            return result
+    except StatementTimeoutError:
+        if not is_late:
+            raise
+        raise OverloadedError(
+            f"the statement exceeded its time limit, timeout={request.timeout:.3g} s, "
+            f"after waiting {age + wait_seconds:.3g} s for admission"
+        ) from None
 
 
 async def _run_query(
@@ -123,8 +121,12 @@ async def _mutate_rows(
     return await _commit_mutation(context, request, mutation)
 
 
-async def _classify_change(request: MutationRequest, is_concurrent: bool) -> Admission:
-    return Admission("", _MIN_MUTATION_LIMIT)
+def _get_empty_shape(request: MutationRequest) -> str:
+    return ""
+
+
+def _get_filter_shape(request: messages.MutateRequest) -> str:
+    return get_statement_shape(request.mutation.where or "")
 
 
 async def _commit_mutation(
@@ -136,17 +138,10 @@ async def _commit_mutation(
         source.array, source.intent_id, mutation, source.timeout, if_version=source.if_version
     )
     with closing(MutationChange(context, request)) as change:
-        return await get_commit_queue(context).commit_change(
+        receipt = await get_commit_queue(context).commit_change(
             request, change.build_change, change.prepare_change, change.get_batch_builder
         )
-
-
-async def _classify_mutation(
-    context: ControlContext, request: messages.MutateRequest, is_concurrent: bool
-) -> Admission:
-    is_batched = is_concurrent and await predict_batching(context, request)
-    min_limit = MAX_GROUP_SIZE if is_batched else _MIN_MUTATION_LIMIT
-    return Admission(get_statement_shape(request.mutation.where or ""), min_limit)
+        return replace(receipt, core_seconds=change.core_seconds)
 
 
 def _bind_mutation(mutation: messages.Mutation, unix_seconds: float) -> messages.Mutation:
@@ -163,14 +158,14 @@ def _bind_mutation(mutation: messages.Mutation, unix_seconds: float) -> messages
 def register_control(context: ControlContext) -> None:
     context.server.register(messages.QUERY, partial(_admit_query, context), may_speculate=True)
     context.server.isolation_exemptions.add(messages.QUERY.name)
-    classify = partial(_classify_mutation, context)
-    register_mutation(context, messages.UPDATE, partial(_run_mutation, context, False), classify)
-    register_mutation(context, messages.DELETE, partial(_run_mutation, context, True), classify)
+    for endpoint, is_delete in ((messages.UPDATE, False), (messages.DELETE, True)):
+        run_mutation = partial(_run_mutation, context, is_delete)
+        register_mutation(context, endpoint, run_mutation, _get_filter_shape)
     change_columns = partial(_change_columns, context)
-    register_mutation(context, messages.ADD_COLUMNS, change_columns, _classify_change)
-    register_mutation(context, messages.DROP_COLUMNS, change_columns, _classify_change)
-    register_mutation(context, messages.ALTER_COLUMN, change_columns, _classify_change)
+    register_mutation(context, messages.ADD_COLUMNS, change_columns, _get_empty_shape)
+    register_mutation(context, messages.DROP_COLUMNS, change_columns, _get_empty_shape)
+    register_mutation(context, messages.ALTER_COLUMN, change_columns, _get_empty_shape)
     context.server.register(messages.OPEN_ROWS, partial(open_rows, context))
     for keyed_endpoint, is_delete in ((messages.UPSERT, False), (messages.DELETE_KEYS, True)):
         mutate_rows = partial(_mutate_rows, context, is_delete)
-        register_mutation(context, keyed_endpoint, mutate_rows, _classify_change)
+        register_mutation(context, keyed_endpoint, mutate_rows, _get_empty_shape)

@@ -60,6 +60,8 @@ class ResultReference(Struct, frozen=True):
     result_id: str = ""
     # Of a held result, which travels as a payload: with tls=False nothing else protects it.
     checksum: int = 0
+    # Of a final result: the CPU time for each core of the query's busiest node.
+    core_seconds: float = 0.0
 
 
 class AddColumns(Struct, frozen=True, tag=True):
@@ -196,6 +198,8 @@ class RunMutationResponse(Struct, frozen=True):
     step_row_counts: tuple[int, ...] = ()
     # The rows of an upsert that match none.
     inserted: StagedShard | None = None
+    # The CPU time for each core of the busiest leader.
+    core_seconds: float = 0.0
 
 
 class ShardAssignment(Struct, frozen=True):
@@ -248,6 +252,7 @@ class QueryShardResponse(Struct, frozen=True):
     state: ResultReference | None
     # All rows of a NodeShare, whether they match or not.
     share_row_count: int = 0
+    core_seconds: float = 0.0
 
 
 class QueryExtentsRequest(Struct, frozen=True):
@@ -274,6 +279,7 @@ class MutateShardResponse(Struct, frozen=True):
     # For each of MutationJob.steps.
     step_row_counts: tuple[int, ...] = ()
     matched_rows: bytes = b""
+    core_seconds: float = 0.0
 
 
 class MutateExtentsRequest(MutateShardRequest, frozen=True):

@@ -10,14 +10,13 @@ from collections.abc import Hashable, Sequence
 from dataclasses import dataclass, field
 from functools import cache
 
-from shardwire.arrays import records
 from shardwire.arrays.commit_queue import Change, CommitConflictError, get_commit_queue
 from shardwire.context import ControlContext
-from shardwire.errors import InvalidRequestError, ShardwireError
+from shardwire.errors import ShardwireError
 from shardwire.model import Version
 from shardwire.query.extent_plan import ExtentPlan
 from shardwire.query.messages import MutateRequest, Mutation
-from shardwire.query.mutation_scan import compile_plan, scan_for_change
+from shardwire.query.mutation_scan import scan_for_change
 from shardwire.statement_time import split_time
 
 # A batch is scanned inside the commit queue, so these bound the delay of the array's other writers.
@@ -47,23 +46,6 @@ def can_batch_mutation(mutation: Mutation, plan: ExtentPlan, version: Version) -
         # The union of the filters could have only one value of now().
         and split_time(mutation.where or "")[1] is None
     )
-
-
-async def predict_batching(context: ControlContext, request: MutateRequest) -> bool:
-    """Tell admission whether the commit node can batch `request`. That node reports any error."""
-    if request.mutation.text_length > _MAX_TEXT_LENGTH:
-        return False
-    try:
-        # A large array seldom becomes small, so a backlog of its changes costs no catalog reads.
-        version = records.get_known_state(context.catalog, request.array).version
-        if version is None or is_small_version(version):
-            version = (await records.load_array(context.catalog, request.array)).version
-        if version is None or not is_small_version(version):
-            return False
-        plan = await compile_plan(request.mutation, version)
-    except InvalidRequestError:
-        return False
-    return can_batch_mutation(request.mutation, plan, version)
 
 
 @dataclass(eq=False)

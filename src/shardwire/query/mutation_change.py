@@ -23,7 +23,7 @@ from shardwire.query.mutation_batch import (
 from shardwire.query.mutation_queue import QueuedMutation, get_mutation_queue
 from shardwire.query.mutation_scan import ScanResult, compile_plan, scan_mutation
 from shardwire.query.rebase import rebase_shards
-from shardwire.rpc.gates import get_statement_shape
+from shardwire.rpc.command_queue import get_statement_shape
 
 # How long the array's other writers wait for the scan of the extents that they have changed. The
 # limit doubles after each failure, so that a loaded cluster does not starve the mutation.
@@ -37,6 +37,8 @@ class MutationChange:
     def __init__(self, context: ControlContext, request: messages.MutateRequest) -> None:
         self._context = context
         self._request = request
+        # Of its own scans. Each further member of a batch costs little, so a shared scan is free.
+        self.core_seconds = 0.0
         self._latest_scan: tuple[Version, ScanResult] | None = None
         self._rescan: asyncio.Task[ScanResult] | None = None
         self._queue_seconds = _FIRST_QUEUE_SECONDS
@@ -134,7 +136,7 @@ class MutationChange:
     async def _finish_upsert(
         self, version: Version, rows: messages.StagedRows, result: ScanResult
     ) -> Change:
-        change, inserted = result
+        change, inserted = result.change, result.inserted
         change = change._replace(schema=extend_schema(version, [rows.schema]).schema)
         if inserted is None:
             return change
@@ -152,4 +154,5 @@ class MutationChange:
 
     async def _scan_version(self, version: Version) -> ScanResult:
         self._latest_scan = version, await scan_mutation(self._context, version, [self._request])
+        self.core_seconds += self._latest_scan[1].core_seconds
         return self._latest_scan[1]

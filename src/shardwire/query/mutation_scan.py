@@ -28,6 +28,7 @@ class ScanResult(NamedTuple):
     change: Change
     # The rows that an upsert is to append.
     inserted: Shard | None = None
+    core_seconds: float = 0.0
 
 
 async def compile_plan(mutation: messages.Mutation, version: Version) -> ExtentPlan:
@@ -105,7 +106,7 @@ async def scan_mutation(
     # A change of columns keeps their values.
     assigned = frozenset[int]() if mutation.columns else plan.assigned_indices
     change = change._replace(assigned_indices=assigned)
-    return ScanResult(change, verified[-1] if response.inserted else None)
+    return ScanResult(change, verified[-1] if response.inserted else None, response.core_seconds)
 
 
 def _serialize_next_schema(plan: ExtentPlan) -> bytes | None:

@@ -143,6 +143,7 @@ class MutationService:
             max(0.0, start_time - insert_time, *(each.reused_age_seconds for each in responses)),
             _sum_step_counts(response.step_row_counts for response in responses),
             inserted,
+            max((response.core_seconds for response in responses), default=0.0),
         )
 
     async def _stage_inserted_rows(
@@ -201,7 +202,7 @@ class MutationService:
         pairs = zip(indices.tolist(), map(outcomes.__getitem__, extent_ids), strict=True)
         changes = {index: outcome for index, outcome in pairs if outcome}
         if not changes:
-            return messages.MutateShardResponse(None, 0, 0.0)
+            return messages.MutateShardResponse(None, 0, 0.0, core_seconds=scan.core_seconds)
         rewrites = {index: rewrite for index, (rewrite, _) in changes.items()}
         return messages.MutateShardResponse(
             await self._run_writer(
@@ -211,6 +212,7 @@ class MutationService:
             max(start_time - rewrite_time for _, rewrite_time in changes.values()),
             _sum_step_counts(rewrite.step_row_counts for rewrite in rewrites.values()),
             _unite_rows(rewrite.matched_rows for rewrite in rewrites.values()),
+            scan.core_seconds,
         )
 
     async def _rewrite_batch(

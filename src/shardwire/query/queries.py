@@ -12,6 +12,7 @@ from typing import TypeVar
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
 from shardwire.cluster.tasks import discard_task, run_all
@@ -133,17 +134,19 @@ class _Query:
         reader: Caller,
     ) -> ResultReference:
         # Large states are fetched one at a time, which bounds this node's memory.
-        merge_lock = asyncio.Lock()
+        merge_lock, core_seconds = asyncio.Lock(), list[float]()
 
         async def accept_response(response: messages.QueryShardResponse) -> None:
+            core_seconds.append(response.core_seconds)
             async with merge_lock:
                 await self._add_reference(states, response.state)
 
         with self._open_states() as states:
             await collect_states(scatter, accept_response)
-            return await self._publish_table(
+            result = await self._publish_table(
                 states, states.compute_result, reader, _RESULT_TTL_SECONDS, None
             )
+        return replace(result, core_seconds=max([self._get_scan().core_seconds, *core_seconds]))
 
     async def _call_nodes(self, scatter: Scatter, accept_response: _AcceptResponse) -> None:
         def call_node(
@@ -191,7 +194,9 @@ class _Query:
                 await shard.run(self._job.array, has_idle_holders)
                 indices, size = indices[size:], size * _LIMIT_GROWTH
             state = await self._publish_state(states, reader, self._job.timeout)
-            return messages.QueryShardResponse(states.row_count, state, share_row_count)
+            return messages.QueryShardResponse(
+                states.row_count, state, share_row_count, scan.core_seconds
+            )
 
     async def serve_batch(
         self, batch: ExtentBatch, reader: Caller

@@ -1,4 +1,4 @@
-"""The order in which waiting commands are served, at a node's gates and in a client's pool."""
+"""The order in which waiting commands are served, in a node's queue and in a client's pool."""
 
 from bisect import bisect_left, insort
 from collections.abc import Iterator
@@ -45,8 +45,11 @@ class Backlog(Generic[Item]):
         cutoff = now - STALE_SECONDS, 0, 0.0
         return self._items[: bisect_left(self._items, cutoff, key=self._keys.__getitem__)]
 
-    def pop_oldest(self) -> Item:
-        return self.remove(self._items[0])
+    def get_oldest(self) -> Item:
+        return self._items[0]
+
+    def get_newest(self) -> Item:
+        return self._items[-1]
 
     def pop_next(self, now: float) -> Item:
         start_time, _, starvation_time = self._keys[self._items[0]]

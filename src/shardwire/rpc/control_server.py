@@ -6,7 +6,7 @@ import math
 import re
 import socket
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -30,9 +30,9 @@ from shardwire.limits import (
 )
 from shardwire.rpc import protocol
 from shardwire.rpc.admission import CallerBudget, ConnectionTable, RateLimiter
+from shardwire.rpc.command_queue import CommandQueue, Shape, Turn
 from shardwire.rpc.control_listener import ControlListener, HttpConnection
 from shardwire.rpc.endpoint import Access, Caller, Endpoint, Request, Response
-from shardwire.rpc.gates import CommandGates
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.rpc.sockets import create_listener
 
@@ -118,7 +118,7 @@ class ControlServer:
         self.isolation_message: str | None = None
         # The names of the endpoints that it admits nevertheless.
         self.isolation_exemptions = {protocol.LIST_ADDRESSES.name}
-        self._gates = CommandGates()
+        self.queue = CommandQueue()
         self._credentials = credentials
         self._authenticate_token = authenticate_token
         self._check_catalog = check_catalog
@@ -174,29 +174,17 @@ class ControlServer:
 
     @asynccontextmanager
     async def admit_command(
-        self,
-        caller: Caller,
-        command_class: Hashable,
-        min_limit: int,
-        timeout: float = math.inf,
-        *,
-        is_cpu_bound: bool = False,
-    ) -> AsyncIterator[float]:
-        """For handlers: wait for a slot of the caller's `command_class`, and yield the seconds."""
+        self, caller: Caller, shape: Shape, timeout: float = math.inf
+    ) -> AsyncIterator[Turn]:
+        """For handlers: wait in the node's queue."""
         call = current_call.get()
         timeout = min(timeout, call.get_remaining_seconds())
         call.is_queued = True
-        async with self._gates.admit_command(
-            caller.name,
-            command_class,
-            min_limit,
-            call.start_time,
-            timeout,
-            call.process_id,
-            is_cpu_bound,
-        ) as seconds:
+        async with self.queue.admit_command(
+            caller.name, shape, call.start_time, timeout, call.process_id
+        ) as turn:
             call.is_queued = False
-            yield seconds
+            yield turn
 
     def listen(self, host: str, port: int) -> ControlListener:
         """Bind the port. The caller runs serve_forever on the result."""
@@ -295,7 +283,7 @@ class ControlServer:
         if protocol.SHED_HEADER in request.headers and (
             process_id := current_call.get().process_id
         ):
-            self._gates.shed_stale_commands(caller.name, process_id)
+            self.queue.shed_stale_commands(caller.name, process_id)
         if route is None:
             version = request.path.removeprefix("/v").partition("/")[0]
             if version.isdecimal():

@@ -101,6 +101,10 @@ class Scan:
         self._thread_count = job.scheduler.thread_count
         self._has_sample = False
 
+    @property
+    def core_seconds(self) -> float:
+        return self.job.cpu_seconds / self._thread_count
+
     def record_sample(self, seconds_per_row: float) -> None:
         """Concurrent tasks may overwrite each other's sample, which is harmless."""
         measured = max(seconds_per_row, _MIN_SECONDS_PER_ROW)

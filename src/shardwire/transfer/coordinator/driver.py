@@ -12,11 +12,11 @@ from shardwire.cluster.members import Member
 from shardwire.cluster.placement import subdivide_domains
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
+from shardwire.rpc.command_queue import Turn, get_statement_shape
 from shardwire.transfer.coordinator import events, pinning, reporting
 from shardwire.transfer.coordinator.attempt import get_queued_write_seconds
 from shardwire.transfer.coordinator.call_budget import get_call_budget
 from shardwire.transfer.coordinator.executor import Executor
-from shardwire.transfer.coordinator.pacing import PacerPool, StartPacer
 from shardwire.transfer.coordinator.state import apply_events, create_state
 from shardwire.transfer.messages import Milestone, Snapshot, TransferStatus
 from shardwire.transfer.records import Checkpoint, TransferRecord
@@ -29,8 +29,13 @@ _MAX_UNBATCHED_SECONDS = 0.01
 # A queued pull takes a longer pin and renews it later, so that the renewal rate grows with the
 # logarithm of the queue's length.
 _PIN_SECONDS_PER_POSITION = 0.05
-_BITS_PER_SIZE_CLASS = 4
 _SOURCE_COMMANDS = (events.PinSnapshot, events.ReleasePin, events.CountSlice, events.SizeStripes)
+
+
+def _is_receiver_report(event: events.Event) -> bool:
+    return isinstance(event, events.Succeeded | events.Failed) and isinstance(
+        event.command, events.PollReceiver
+    )
 
 
 class Coordinator:
@@ -40,7 +45,6 @@ class Coordinator:
         self,
         context: ControlContext,
         source: SourceClient,
-        pacer_pool: PacerPool,
         record: TransferRecord,
         checkpoint: Checkpoint,
     ) -> None:
@@ -57,11 +61,10 @@ class Coordinator:
         self._record_changed = asyncio.Event()
         self._has_ended = False
         self._source = source
-        self._pacer_pool = pacer_pool
+        self._queue = context.server.queue
         self._budget = get_call_budget(source)
-        # Set together with the slot.
-        self._pacer: StartPacer
-        self._slot: asyncio.Future[None] | None = None
+        self._turn: Turn | None = None
+        self._start_time = time.monotonic()
         # What the latest renewal added to the pin's time to live, if the source confirmed it.
         self._pin_extension_seconds = 0.0
         # Until this time, a pin in the source's queue needs no renewal.
@@ -78,8 +81,8 @@ class Coordinator:
 
     def get_status(self) -> TransferStatus:
         attempt = self._state.start_transition(time.monotonic())
-        if self._slot is not None and not self._slot.done():
-            # Commands that wait for the slot have sent no request. Other pulls detect an outage.
+        if self._turn is not None and not self._turn.done():
+            # Commands that wait for the turn have sent no request. Other pulls detect an outage.
             outage_seconds = self._source.get_outage_seconds()
             attempt.pending = {events.PIN_KEY: attempt.now - outage_seconds}
             if pinning.is_source_usable(attempt):
@@ -102,7 +105,7 @@ class Coordinator:
         try:
             self._apply_events([events.TimerExpired()])
             while not self._state.has_ended:
-                was_queued = self._slot is not None and not self._slot.done()
+                was_queued = self._turn is not None and not self._turn.done()
                 batch = [await self._events.get()]
                 batch += [self._events.get_nowait() for _ in range(self._events.qsize())]
                 was_queued |= self._is_renewal_waiting
@@ -126,13 +129,13 @@ class Coordinator:
             self._set_timer(math.inf)
             for task in self._tasks:
                 task.cancel()
-            if self._slot is not None:
-                self._pacer.release_slot(self._slot)
+            if self._turn is not None:
+                self._queue.release_turn(self._turn)
 
     def _apply_events(self, batch: list[events.Event]) -> None:
         previous = self._state
         self._state, commands = apply_events(previous, batch, time.monotonic())
-        self._update_slot()
+        self._update_turn(batch)
         if self.record.status.state == "streaming":
             self._budget.streaming_pulls.add(self)
         else:
@@ -147,47 +150,44 @@ class Coordinator:
             self._log_change(previous.record.status, self.record.status)
             self._notify_waiters()
 
-    def _update_slot(self) -> None:
-        """Request a slot for the first count, and release it before the clean-up."""
-        record = self.record
-        if self._slot is None and not record.parts and events.COUNT_KEY in self._state.pending:
-            owner, size_class = record.status.owner, self._get_size_class()
-            self._pacer, self._slot = self._pacer_pool.request_slot(owner, size_class)
-            self._slot.add_done_callback(lambda _: self._events.put_nowait(events.TimerExpired()))
-        elif self._slot is not None and not record.is_running:
-            self._pacer.release_slot(self._slot)
+    def _update_turn(self, batch: list[events.Event]) -> None:
+        """A pull counts in the node's queue from its first count until a receiver reports.
 
-    def _get_size_class(self) -> int:
-        """Pulls of small arrays take turns with those of large ones, instead of following them."""
-        snapshot = self._state.pin.snapshot
-        row_count = sum(each.shard.row_count for each in snapshot.shards) if snapshot else 0
-        return row_count.bit_length() // _BITS_PER_SIZE_CLASS
+        A small pull has its rows by then. A long one runs in the bulk processes from there on.
+        """
+        record, start_time = self.record, self._start_time
+        if self._turn is None and not record.parts and events.COUNT_KEY in self._state.pending:
+            request = record.status.request
+            kind, filter_shape = ("pull", self._source), get_statement_shape(request.where or "")
+            shape = kind, request.source_array, filter_shape
+            self._turn = self._queue.request_turn(
+                record.status.owner, shape, start_time, start_time
+            )
+            self._turn.add_done_callback(lambda _: self._events.put_nowait(events.TimerExpired()))
+        elif self._turn is not None and (
+            record.status.state in ("committed", "failed", "cancelled")
+            or any(map(_is_receiver_report, batch))
+        ):
+            self._queue.release_turn(self._turn)
 
-    async def _execute_in_slot(self, command: events.Command) -> object:
-        """While the slot is queued, only execute commands on the record and the pin."""
+    async def _execute_in_turn(self, command: events.Command) -> object:
+        """Until the pull's turn, only execute commands on the record and the pin."""
         if isinstance(command, events.PinSnapshot) and command.request.phase == "queued":
             return await self._request_admission(command)
-        slot = self._slot
-        if slot is None or slot.done() or command.key == events.RECORD_KEY:
-            return await self._execute_timed_command(command)
+        turn = self._turn
+        if turn is None or turn.done() or command.key == events.RECORD_KEY:
+            return await self._executor.execute_command(command)
         if not isinstance(command, events.PinSnapshot):
-            await asyncio.wait([slot])
-            return await self._execute_timed_command(command)
-        await asyncio.wait([slot], timeout=self._pin_extension_seconds)
+            await asyncio.wait([turn])
+            return await self._executor.execute_command(command)
+        await asyncio.wait([turn], timeout=self._pin_extension_seconds)
         self._pin_extension_seconds = 0.0
-        position = 0 if slot.done() else self._pacer.get_position(slot)
+        position = 0 if turn.done() else len(turn.flow.waiters)
         seconds = min(position * _PIN_SECONDS_PER_POSITION, self.record.stall_timeout / 2)
         request = replace(command.request, ttl=command.request.ttl + seconds)
         snapshot = await self._executor.execute_command(replace(command, request=request))
         self._pin_extension_seconds = self._source.limit_renewal_interval(seconds)
         return snapshot
-
-    async def _execute_timed_command(self, command: events.Command) -> object:
-        start_time = time.monotonic()
-        result = await self._executor.execute_command(command)
-        if isinstance(command, events.ReserveMemory) and self._slot is not None:
-            self._pacer.record_worker_latency(time.monotonic() - start_time)
-        return result
 
     async def _request_admission(self, command: events.PinSnapshot) -> object:
         """Only read the position of a queued pin, until its turn or its renewal is due."""
@@ -225,7 +225,7 @@ class Coordinator:
                     return
             if command.key == events.PIN_KEY and self.record.status.state in ("queued", "counting"):
                 await self._executor.check_revocation()
-            result = await self._execute_in_slot(command)
+            result = await self._execute_in_turn(command)
         except Exception as error:
             if not isinstance(error, ShardwireError):
                 extra = {"transfer_id": self.record.status.id}

@@ -6,7 +6,7 @@ import math
 import time
 from collections.abc import Iterable
 from contextlib import suppress
-from functools import cache, lru_cache, partial
+from functools import lru_cache, partial
 from itertools import compress, islice
 
 from msgspec.structs import replace
@@ -19,7 +19,6 @@ from shardwire.rpc.endpoint import Empty
 from shardwire.transfer import records
 from shardwire.transfer.coordinator.attempt import get_queued_write_seconds
 from shardwire.transfer.coordinator.driver import Coordinator
-from shardwire.transfer.coordinator.pacing import PacerPool
 from shardwire.transfer.coordinator.state import (
     TRANSIENT_ERRORS,
     continue_checkpoint,
@@ -56,7 +55,6 @@ class Supervisor:
         self.get_source = partial(get_source_client, context)
         self._context = context
         self._retention_clock = RetentionClock(context.catalog)
-        self._get_pacer_pool = cache(lambda source: PacerPool(lambda: source.min_call_seconds))
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._confirmed_states: dict[str, tuple[Fence, int | None]] = {}
         self._suspected: set[Entry] = set()
@@ -75,8 +73,7 @@ class Supervisor:
                 return current
             self._tasks[transfer_id].cancel()
         source = self.get_source(record.status.request.source_cluster)
-        pacer_pool = self._get_pacer_pool(source)
-        coordinator = Coordinator(self._context, source, pacer_pool, record, checkpoint)
+        coordinator = Coordinator(self._context, source, record, checkpoint)
         self.coordinators[transfer_id] = coordinator
         self._tasks[transfer_id] = self._context.start_task(coordinator.run())
         self._tasks[transfer_id].add_done_callback(partial(self._remove_coordinator, transfer_id))
