@@ -217,8 +217,8 @@ ANY_USER = [
     "list_transfers",
     "source.list",
 ]
-# A cluster can release its own pins after it has lost its grant. start_count then does nothing.
-ANY_PEER = ["arrays.list", "authenticate", "list_queue", "start_count", "unpin_snapshot"]
+# A cluster can release its own pins after it has lost its grant. prepare_pull then does nothing.
+ANY_PEER = ["arrays.list", "authenticate", "list_queue", "prepare_pull", "unpin_snapshot"]
 ALL_NAMES = list(dict.fromkeys(NODE_ONLY + AUTHORIZED + ANY_USER + ANY_PEER))
 
 

@@ -9,9 +9,10 @@ tombstone for the version, which may lack blocks until its record is deleted.
 
 import asyncio
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Callable, MutableMapping, Sequence
 from typing import Literal, NamedTuple
 
+from cachetools import TTLCache
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -144,6 +145,18 @@ class SavedPin(NamedTuple):
     is_new: bool
 
 
+class _WrittenPin(NamedTuple):
+    pin: Pin
+    revision: int
+    version: Version
+    version_revision: int
+
+
+# The transfers' pins as this process last wrote them, by catalog epoch and ID. The next write needs
+# no read, because it compares both revisions.
+_written_pins: MutableMapping[tuple[str, str], _WrittenPin] = TTLCache(1024, ttl=5.0)
+
+
 async def acquire_pin(
     catalog: Catalog,
     pin_id: str,
@@ -180,8 +193,8 @@ async def save_pin(catalog: Catalog, pin: Pin, state: ArrayState | None) -> Save
             revision = max(pin.arrival_revision, state.version_revision)
             new_pin = replace(pin, version_id=version.id, arrival_revision=revision)
             fence = _build_deletion_fence(new_pin, is_retired=False)
-            write = _build_write(new_pin, ABSENT, state.version_revision)
-            if await commit_in_group(catalog, write | fence):
+            written = _WrittenPin(new_pin, ABSENT, version, state.version_revision)
+            if await _write_pin(catalog, written, fence):
                 return SavedPin(new_pin, version, True)
         (existing, tombstone), latest = await asyncio.gather(
             catalog.get_many([PIN_PREFIX + pin.id, TOMBSTONE_PREFIX + pin.id]),
@@ -195,7 +208,23 @@ async def save_pin(catalog: Catalog, pin: Pin, state: ArrayState | None) -> Save
         if latest.version is None:
             raise ArrayNotFoundError(f"array {pin.array!r} does not exist")
         state = latest
+    known = _written_pins.pop((catalog.identity.epoch, pin.id), None)
+    if known is not None and known.pin.version_id == pin.version_id:
+        written = known._replace(pin=renew_record(known.pin, pin))
+        if await _write_pin(catalog, written, Transaction()):
+            return SavedPin(written.pin, written.version, False)
     return await _pin_version(catalog, pin)
+
+
+async def _write_pin(catalog: Catalog, written: _WrittenPin, extra: Transaction) -> bool:
+    """Store `written.pin`, if the pin and its version still have the revisions in `written`."""
+    pin, epoch = written.pin, catalog.identity.epoch
+    write = _build_write(pin, written.revision, written.version_revision)
+    revision = await commit_in_group(catalog, write | extra)
+    # A long slice needs its own record once the version is retired, which only a read shows.
+    if revision and pin.transfer_id is not None and not _get_stored_pin(pin).slice_digest:
+        _written_pins[epoch, pin.id] = written._replace(revision=revision)
+    return revision is not None
 
 
 async def _pin_version(catalog: Catalog, pin: Pin) -> SavedPin:
@@ -235,12 +264,12 @@ async def _pin_version(catalog: Catalog, pin: Pin) -> SavedPin:
             )
             transaction = Transaction(puts={PIN_SLICE_PREFIX + pin.id: value})
             record = replace(record, has_slice_record=True)
-        transaction |= _build_write(record, revision, version_entry.revision)
         if existing is None:
             transaction |= _build_deletion_fence(pin, is_retired=retirement is not None)
             if retirement is not None:
                 transaction |= await _load_pruning_fence(catalog, pin)
-        if await commit_in_group(catalog, transaction):
+        written = _WrittenPin(record, revision, version, version_entry.revision)
+        if await _write_pin(catalog, written, transaction):
             return SavedPin(record, version, existing is None)
 
 
@@ -400,6 +429,20 @@ def build_release_pin(pin_id: str, stored: Pin | None = None) -> Transaction:
 async def release_pin(catalog: Catalog, pin_id: str) -> None:
     """Release the pin, or prevent its creation if the request for it is still in transit."""
     await catalog.commit(build_release_pin(pin_id))
+
+
+async def release_transfer_pin(
+    catalog: Catalog, pin_id: str, build_event: Callable[[Pin], Transaction]
+) -> None:
+    """Like release_pin. If the pin exists, the transaction includes `build_event` of it."""
+    if written := _written_pins.pop((catalog.identity.epoch, pin_id), None):
+        unchanged = Transaction({PIN_PREFIX + pin_id: written.revision})
+        release = build_release_pin(pin_id, written.pin) | build_event(written.pin)
+        if await commit_in_group(catalog, release | unchanged):
+            return
+    pin = await load_pin(catalog, pin_id)
+    event = build_event(pin) if pin else Transaction()
+    await commit_in_group(catalog, build_release_pin(pin_id, pin) | event)
 
 
 async def load_pin(catalog: Catalog, pin_id: str) -> Pin | None:

@@ -256,7 +256,7 @@ class PinRequest(Struct, frozen=True, kw_only=True):
     sort_by: SortBy | None = None
 
 
-class StartCountRequest(Struct, frozen=True):
+class PrepareRequest(Struct, frozen=True):
     """Announces a PinRequest. The reply has no result, so it needs neither a pin nor an audit."""
 
     pin: PinRequest
@@ -357,7 +357,7 @@ class DestinationLimits(Struct, frozen=True):
 
 _DESTINATIONS = Access.PEER | Access.NODE
 PIN_SNAPSHOT = Endpoint("pin_snapshot", PinRequest, Snapshot, _DESTINATIONS)
-START_COUNT = Endpoint("start_count", StartCountRequest, Empty, _DESTINATIONS)
+PREPARE_PULL = Endpoint("prepare_pull", PrepareRequest, Empty, _DESTINATIONS)
 UNPIN_SNAPSHOT = Endpoint("unpin_snapshot", UnpinRequest, Empty, _DESTINATIONS)
 RELEASE_JOB = Endpoint("release_job", Empty, Empty, Access.PEER)
 LIST_QUEUE = Endpoint("list_queue", Empty, QueuePositions, _DESTINATIONS)

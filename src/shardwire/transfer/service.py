@@ -315,7 +315,7 @@ class TransferService:
         partitioning = await resolve_partitioning(context, spec, caller, bool(record.base_hashes))
         record = replace(record, partitioning=partitioning)
         if previous is None:
-            self._start_count(record)
+            self._prepare_source(record)
         # A retry that keeps the first attempt's snapshot or time also keeps its order.
         if previous is not None and (previous.snapshot_id is not None or spec.reads_clock):
             record = replace(
@@ -337,16 +337,15 @@ class TransferService:
             context.start_task(self._request_budget.evict_requests())
         return record
 
-    def _start_count(self, record: TransferRecord) -> None:
-        """Overlap the count with the acceptance, unless other pulls on this node have to start."""
+    def _prepare_source(self, record: TransferRecord) -> None:
+        """Overlap the source's reads and count with the record, unless other pulls are starting."""
         spec, coordinators = record.status.request, self._supervisor.coordinators.values()
-        has_filter = spec.where is not None or spec.subset.sample is not None
-        if not has_filter or spec.version is not None:
+        if spec.version is not None:
             return
         if not any(each.record.is_running and not each.record.parts for each in coordinators):
             fields = {"pin_key": record.pin_keys[-1], "transfer_id": record.status.id}
             pin = build_pin_request(spec, record.statement_time, version_id=None, ttl=1, **fields)
-            self._supervisor.get_source(spec.source_cluster).start_count(pin)
+            self._supervisor.get_source(spec.source_cluster).prepare_pull(pin)
 
     def _build_record(
         self, request: PullRequest, caller: Caller, previous: TransferRecord | None

@@ -3,9 +3,11 @@
 import asyncio
 import math
 import time
+from collections.abc import MutableMapping
 from contextlib import suppress
 from functools import cache, partial
 
+from cachetools import TTLCache
 from msgspec import to_builtins
 from msgspec.structs import replace
 
@@ -18,13 +20,13 @@ from shardwire.arrays.pins import (
     build_release_pin,
     list_pins,
     load_pin,
+    release_transfer_pin,
     save_pin,
 )
 from shardwire.arrays.range_index import release_range_indexes, select_range_indexes
 from shardwire.arrays.records import ArrayState, load_array
 from shardwire.arrays.tags import get_tag_name
 from shardwire.catalog import Transaction, decode_record, encode_record
-from shardwire.catalog.group_commit import commit_in_group
 from shardwire.checksum import compute_checksum
 from shardwire.cluster.call_fence import fence_earlier_attempts
 from shardwire.cluster.release import OWN_RELEASE
@@ -83,6 +85,8 @@ _MAX_INLINE_FILTER_LENGTH = 256
 # Below the shortest timeout of a destination's call.
 _MAX_COMPILATION_WAIT_SECONDS = 0.4
 _COMPILATION_TTL_SECONDS = 5.0
+# Exceeds the destination's write between prepare_pull and pin_snapshot.
+_PREPARATION_TTL_SECONDS = 0.5
 # The early count of a smaller shard, or of more shards, would cost more time than it saves.
 _MIN_EARLY_ROW_COUNT, _MAX_EARLY_SHARD_COUNT = 1 << 20, 32
 
@@ -155,6 +159,9 @@ class SourceService:
         self._get_queue = cache(lambda cluster: SharedCall(partial(self._load_queue, cluster), 0.0))
         # By the arguments of _resolve_slice.
         self._compilations: dict[object, asyncio.Task[object]] = {}
+        # What prepare_pull has read, by pin ID and array.
+        self._preparations: MutableMapping[tuple[str, str], tuple[DestinationLimits, ArrayState]]
+        self._preparations = TTLCache(256, _PREPARATION_TTL_SECONDS)
 
     async def list_queue(self, request: Empty, caller: Caller) -> messages.QueuePositions:
         positions = await self._get_queue(caller.name).fetch_result()
@@ -225,20 +232,23 @@ class SourceService:
             damaged_shards=damaged_shards,
         )
 
-    async def start_count(self, request: messages.StartCountRequest, caller: Caller) -> Empty:
-        """Count the current version while the pull is recorded and pinned, and keep the results.
+    async def prepare_pull(self, request: messages.PrepareRequest, caller: Caller) -> Empty:
+        """Read the array and count it while the pull is recorded, and keep the results.
 
         The destination's own requests find them. Those also report every error.
         """
         context, pin = self._context, _build_pin(request.pin, caller)
-        if not _compiles_inline(pin) or pin.subset.keys is not None:
-            return Empty()
         is_allowed, limits, state = await asyncio.gather(
             context.authorizer.is_allowed(caller, "read", pin.array),
             self._load_limits(pin.holder),
             load_array(context.catalog, pin.array),
         )
-        if not is_allowed or limits.max_transfers is not None or state.version is None:
+        if not is_allowed or state.version is None:
+            return Empty()
+        self._preparations[pin.id, pin.array] = limits, state
+        has_filter = pin.where is not None or pin.subset.sample is not None
+        is_simple = _compiles_inline(pin) and pin.subset.keys is None
+        if not (has_filter and is_simple) or limits.max_transfers is not None:
             return Empty()
         with suppress(ShardwireError):
             snapshot = await self._build_snapshot(pin, state.version, limits, 0)
@@ -260,10 +270,11 @@ class SourceService:
 
     async def unpin_snapshot(self, request: messages.UnpinRequest, caller: Caller) -> Empty:
         context, pin_id = self._context, _get_pin_id(caller, request.pin_key)
-        pin = await load_pin(context.catalog, pin_id)
-        release = build_release_pin(pin_id, pin)
-        if pin is not None and pin.phase != "planning":
-            release |= context.audit.build_event(
+
+        def build_event(pin: Pin) -> Transaction:
+            if pin.phase == "planning":
+                return Transaction()
+            return context.audit.build_event(
                 caller,
                 "finish_send",
                 pin.array,
@@ -272,7 +283,8 @@ class SourceService:
                 wire_bytes=request.wire_bytes,
                 bytes_per_second=request.bytes_per_second,
             )
-        await commit_in_group(context.catalog, release)
+
+        await release_transfer_pin(context.catalog, pin_id, build_event)
         return Empty()
 
     async def release_job(self, request: Empty, caller: Caller) -> Empty:
@@ -371,9 +383,16 @@ class SourceService:
                     await save_pin(catalog, pin, None)
                 raise
             return await asyncio.gather(save_pin(catalog, pin, None), self._load_limits(pin.holder))
-        _, limits, state = await asyncio.gather(
-            require_grant(), self._load_limits(pin.holder), load_state()
-        )
+        state: ArrayState | None
+        prepared = self._preparations.pop((pin.id, pin.array), None)
+        if prepared is not None and not (pin.version_id or version_name):
+            # The pin's transaction fails unless that version is still the current one.
+            limits, state = prepared
+            await require_grant()
+        else:
+            _, limits, state = await asyncio.gather(
+                require_grant(), self._load_limits(pin.holder), load_state()
+            )
         if pin.phase == "queued" and state is not None and state.version is not None:
             await self._compile_long_filter(pin, state.version)
         if pin.phase == "queued" and limits.max_transfers is None:
@@ -476,7 +495,7 @@ class SourceService:
 def register_source(context: ControlContext) -> None:
     service = SourceService(context)
     context.server.register(messages.PIN_SNAPSHOT, service.pin_snapshot)
-    context.server.register(messages.START_COUNT, service.start_count)
+    context.server.register(messages.PREPARE_PULL, service.prepare_pull)
     context.server.register(messages.UNPIN_SNAPSHOT, service.unpin_snapshot)
     context.server.register(messages.RELEASE_JOB, service.release_job)
     context.server.register(messages.LIST_QUEUE, service.list_queue)

@@ -27,11 +27,11 @@ from shardwire.transfer.messages import (
     LIST_QUEUE,
     MAX_JOB_PIN_TTL_SECONDS,
     PIN_SNAPSHOT,
-    START_COUNT,
+    PREPARE_PULL,
     UNPIN_SNAPSHOT,
     PinRequest,
+    PrepareRequest,
     Snapshot,
-    StartCountRequest,
     UnpinRequest,
 )
 from shardwire.transfer.relay import call_source
@@ -58,7 +58,7 @@ class SourceClient:
         self._queue = SharedCall(
             lambda: self._call_control(LIST_QUEUE, Empty()), _MAX_QUEUE_PAUSE_SECONDS
         )
-        self._count_call: asyncio.Task[Empty] | None = None
+        self._preparation: asyncio.Task[Empty] | None = None
         self.suspects = Suspects()
         # The position at which the latest new pull entered the source's queue.
         self.queue_length = 0
@@ -82,16 +82,16 @@ class SourceClient:
             self.queue_length = snapshot.queue_position
         return snapshot
 
-    def start_count(self, request: PinRequest) -> None:
-        """Let the source count ahead of `request`, for one pull at a time. A failure is ignored."""
+    def prepare_pull(self, request: PinRequest) -> None:
+        """Let the source work ahead of `request`, for one pull at a time. A failure is ignored."""
         context = self._context
-        if self._failure_count or not (self._count_call is None or self._count_call.done()):
+        if self._failure_count or not (self._preparation is None or self._preparation.done()):
             return
         self._address = self._choose_address()
-        message = StartCountRequest(request, len(context.membership.list_members()))
-        call = context.rpc.call_control(self._address, START_COUNT, message, timeout=1.0)
-        self._count_call = asyncio.create_task(call)
-        ignore_exception(self._count_call)
+        message = PrepareRequest(request, len(context.membership.list_members()))
+        call = context.rpc.call_control(self._address, PREPARE_PULL, message, timeout=1.0)
+        self._preparation = asyncio.create_task(call)
+        ignore_exception(self._preparation)
 
     def _choose_address(self) -> NodeAddress:
         return self._address or random.choice(
