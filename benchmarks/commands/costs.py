@@ -31,9 +31,9 @@ def _build_commands(main, peer, row_count):
     def choose_filter():
         return f"event_id = {next(indices) * 7919 % row_count}"
 
-    def pull_rows():
+    def pull_rows(replicated):
         name, where = f"pulled_{next(indices)}", "event_id >= 500 AND event_id < 600"
-        peer.pull("main", "events", name=name, where=where).wait(replicated=True)
+        peer.pull("main", "events", name=name, where=where).wait(replicated=replicated)
 
     return {
         "list_arrays": main.list_arrays,
@@ -52,7 +52,8 @@ def _build_commands(main, peer, row_count):
             "small", generate_events(next(indices), 7, 1), on="event_id"
         ),
         "delete, 1 row": lambda: main.delete("events", where=choose_filter()),
-        "pull, 100 rows": pull_rows,
+        "pull, 100 rows, visible": partial(pull_rows, False),
+        "pull, 100 rows, replicated": partial(pull_rows, True),
     }
 
 

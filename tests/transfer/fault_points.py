@@ -6,7 +6,8 @@ cross-cluster call that it makes for this transfer. Each ID fires once per platf
 An ID that starts with "barrier." creates a file of that name once every receiver has reported its
 part, and the coordinator waits for as long as the file exists. One that starts with "suspended."
 makes only some of its copies until that file exists. The count of "older_peer" gets the
-reply of an incompatible release.
+reply of an incompatible release. With "unrecorded.", the control process is killed instead of
+recording its early plan, once every part has arrived.
 """
 
 import asyncio
@@ -70,22 +71,30 @@ async def execute_with_faults(executor, command):
     marker = get_marker_path(executor._context.catalog, transfer_id)
     if transfer_id == "older_peer" and isinstance(command, events.CountSlice):
         check_version("0")
+    if isinstance(command, events.SaveRecord) and command.record.status.state == "streaming":
+        incomplete_parts[marker] = {i for i, p in enumerate(command.record.parts) if p.stripes}
+        if transfer_id.startswith("unrecorded.") and command.record.is_plan_early:
+            await wait_for_parts(marker)
+            marker.write_text(os.environ["SHARDWIRE_NODE"])
+            os.kill(os.getpid(), signal.SIGKILL)
     result = await execute_command(executor, command)
     if transfer_id.startswith("suspended.") and is_final_assembly(command):
         return result if marker.exists() else await asyncio.sleep(0.1)
+    if isinstance(command, events.AssembleShard) and result:
+        incomplete_parts.get(marker, set()).discard(command.part_index)
     if transfer_id.startswith("barrier."):
-        await wait_at_barrier(marker, command, result)
+        await wait_at_barrier(marker, command)
     return result
 
 
-async def wait_at_barrier(marker, command, result):
-    if isinstance(command, events.SaveRecord) and command.record.status.state == "streaming":
-        incomplete_parts[marker] = {i for i, part in enumerate(result.parts) if part.stripes}
-    elif isinstance(command, events.AssembleShard) and result:
-        incomplete_parts.get(marker, set()).discard(command.part_index)
-    elif isinstance(command, events.AuthorizeOwner) and marker in incomplete_parts:
-        while incomplete_parts[marker]:
-            await asyncio.sleep(0.01)
+async def wait_for_parts(marker):
+    while incomplete_parts[marker]:
+        await asyncio.sleep(0.01)
+
+
+async def wait_at_barrier(marker, command):
+    if isinstance(command, events.AuthorizeOwner) and marker in incomplete_parts:
+        await wait_for_parts(marker)
         del incomplete_parts[marker]
         marker.touch()
         while marker.exists():

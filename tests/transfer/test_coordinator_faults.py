@@ -47,6 +47,20 @@ def test_transfer_commits_exactly_once(clusters, signal_name, position, step):
     assert_array_equal(clusters.lab, "events", TABLE)
 
 
+def test_rows_of_an_unrecorded_plan_are_replaced(clusters):
+    clusters.mother.write("events", TABLE)
+    marker = clusters.platform.directory / "unrecorded.plan"
+    with ThreadPoolExecutor(1) as executor:
+        pull = executor.submit(clusters.lab.pull, "mother", "events", transfer_id=marker.name)
+        wait_until(lambda: marker.exists() and marker.read_text())
+        # With the node down, the successor's stripes have other bounds.
+        clusters.get_node("lab", int(marker.read_text())).kill()
+        status = pull.result().wait(60, replicated=True)
+
+    assert status.attempt == 1
+    assert_array_equal(clusters.lab, "events", TABLE)
+
+
 def test_cancel_wins_against_a_paused_commit(clusters):
     with stop_coordinator(clusters, "SIGSTOP", "before", "commit", "_cancel") as (_, pull, node):
         # With its worker paused too, no successor can commit first.

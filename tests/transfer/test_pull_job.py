@@ -13,7 +13,7 @@ from shardwire.scan.chunks import StreamHeader
 from shardwire.scan.fetch_pool import FetchPool
 from shardwire.scan.messages import Piece, RowRange
 from shardwire.transfer.receiver import pull_job
-from shardwire.transfer.receiver.messages import SliceSource, Stripe
+from shardwire.transfer.receiver.messages import Fence, SliceSource, Stripe
 from shardwire.transfer.receiver.reception import Reception
 from tests.polling import wait_until
 
@@ -37,7 +37,7 @@ def receiver(monkeypatch):
         sources=[SliceSource(None, 0, 10, (piece,))], addresses=[Mock(node=0)], suspects=()
     )
     context = Mock(store=Mock(list_objects=lambda intent_id: []))
-    reception = Reception(context, FetchPool(1), Mock(), lambda: None)
+    reception = Reception(context, FetchPool(1), Mock(fence=Fence("intent", 1)), lambda: None)
     reception.ledger.load_stripes(stripes)
     job = pull_job.PullJob(reception, source, stripes)
     request = requests.get(timeout=60)

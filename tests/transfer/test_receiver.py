@@ -126,6 +126,30 @@ def test_stripe_that_a_copy_will_replace_is_not_reported_as_complete(receiver, j
     receiver.reserve_memory(messages.ReserveRequest(FENCE, 0, has_ended=True), None)
 
 
+def test_recorded_plan_frees_the_early_plans_rows_but_never_the_reverse(receiver, jobs, store):
+    def seal_stripe(extent_id):
+        with store.allocate("intent", [8]) as allocation:
+            entry = LedgerEntry("", 0, 6, extent_id, 8, 8, 8)
+            jobs[-1].reception.ledger.seal_chunks([allocation], [[entry]])
+
+    def restart_worker():
+        return worker.Receiver(receiver._context)
+
+    assign_stripes(receiver, is_plan_early=True)
+    seal_stripe("early")
+    assert assign_stripes(restart_worker(), is_plan_early=True).stripes[0].digest
+
+    assert not assign_stripes(receiver, sequence=2).stripes
+    assert not jobs[0].is_running and not store.contains("early")
+    seal_stripe("recorded")
+
+    # A restarted worker does not know that this assignment is stale.
+    receiver = restart_worker()
+    status = assign_stripes(receiver, is_plan_early=True)
+    assert status.is_plan_early and not status.stripes
+    assert assign_stripes(receiver, sequence=3).stripes[0].digest and store.contains("recorded")
+
+
 def test_digest_changes_with_the_holders_of_a_link(store):
     def get_digest(holders):
         ledger = Ledger(store, "intent", 0)

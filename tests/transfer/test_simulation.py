@@ -92,6 +92,11 @@ def test_schedule_that_once_left_replication_stuck(seed):
     assert run_schedule(seed) == "replicated"
 
 
+@pytest.mark.parametrize("seed", [1196, 3600, 4078, 4264, 7371])
+def test_tiny_pull_that_receives_nothing_leaves_no_long_pin(seed):
+    assert run_schedule(seed) in ("failed", "cancelled")
+
+
 def test_seed_replays_exactly():
     def record_trace(seed):
         schedule = Schedule(seed)

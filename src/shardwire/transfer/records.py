@@ -95,6 +95,8 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
     source_layout: int = 0
     source_row_counts: tuple[int, ...] = ()
     parts: tuple[Part, ...] = field(default=(), name="plan")
+    # Whether rows moved under this plan before it was recorded. See coordinator/planning.py.
+    is_plan_early: bool = False
     # Snapshot.column_digest at the time of the plan.
     column_digest: int = 0
     # Set for a pull that partitions or sorts: the first at acceptance, the second with `parts`.

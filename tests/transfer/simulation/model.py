@@ -74,6 +74,7 @@ class Catalog:
         is_commit = new.state == "committed" != old.state
         assert is_commit == (schema is not None), "the commit and the publication are separate"
         assert not is_commit or self.is_owner_allowed, "a dropped user's pull committed"
+        assert not is_commit or previous.parts == record.parts, "an unrecorded plan committed"
         if shards is not None:
             assert sum(shard.row_count for shard in shards) == new.row_count, "rows are missing"
             holders = {node for shard in shards for node in shard.extent_holders}

@@ -54,6 +54,9 @@ class Worker:
     # By stripe start: its first extents, and whether the node has a copy of its reused ones.
     extents: dict = field(default_factory=dict)
     reused_copies: set = field(default_factory=set)
+    # Whether `extents` are those of an early plan, and the extents of the other plan.
+    is_plan_early: bool = False
+    hidden_extents: dict = field(default_factory=dict)
     # A restart changes `process` and resets the fields after it.
     process: int = 0
     epoch: float = 0
@@ -76,6 +79,7 @@ class Worker:
     def wipe_memory(self, now):
         self.incarnation, self.wipe_time, self.wire_bytes = self.incarnation + 1, now, 0
         self.held_bytes, self.extents, self.reused_copies = 0, {}, set()
+        self.hidden_extents = {}
 
     def get_free_bytes(self):
         return self.budget_bytes - self.foreign_bytes - self.held_bytes - self.reserved_bytes
@@ -97,7 +101,7 @@ class Worker:
         if request.has_ended:
             self.epoch, self.assignment = math.inf, None
         if request.is_aborted:
-            self.held_bytes, self.extents = 0, {}
+            self.held_bytes, self.extents, self.hidden_extents = 0, {}, {}
         byte_count, refusal = max(0, request.byte_count - self.held_bytes), None
         if byte_count - self.reserved_bytes > max(0, self.get_free_bytes()):
             refusal = "memory budget exceeded"
@@ -105,6 +109,9 @@ class Worker:
             self.reserved_bytes = byte_count
         sizes = self.held_bytes, self.reserved_bytes
         return Capacity(max(0, self.get_free_bytes()), str(self.incarnation), *sizes, refusal)
+
+    def list_stored(self, start):
+        return self.hidden_extents.get(start) or self.extents.get(start, [])
 
     def list_extents(self, start):
         return [*self.extents.get(start, ()), *self.links.get(start, ())]
@@ -123,7 +130,7 @@ class Receivers:
         self._ids = itertools.count(1)
         self.tick_seconds = 0.1
         self.manifests = {}
-        self.discarded_row_count = 0
+        self.discarded_row_count = self.replanned_row_count = 0
         self.peak_part_fraction = 0.0
         self._peak_row_counts = Counter()
 
@@ -201,7 +208,7 @@ class Receivers:
             else:
                 stored = [extent for extent in extents if extent.holders is None]
                 counts += [count_holders(extent.holders) for extent in extents if extent.holders]
-                held = [w.extents.get(stripe.start, [])[: len(stored)] == stored for w in holders]
+                held = [w.list_stored(stripe.start)[: len(stored)] == stored for w in holders]
             counts.append(
                 sum(a or w.wipe_time > wipe_time for a, w in zip(held, holders, strict=True))
             )
@@ -218,11 +225,25 @@ class Receivers:
                 sources = request.source.sources
                 overlaps = (min(s.stop, stripe.stop) - max(s.start, stripe.start) for s in sources)
                 assert sum(max(0, count) for count in overlaps) == stripe.row_count
+        if request.is_plan_early != worker.is_plan_early:
+            self._change_plan(worker, request.is_plan_early)
         worker.assignment = request
         for start in request.shuffle.surplus_starts if request.shuffle else ():
             worker.held_bytes -= count_rows(worker.extents.pop(start, ())) * ROW_BYTES
         if not request.lost_holders.isdisjoint(self._list_link_holders(worker)):
             worker.links = {}
+
+    def _change_plan(self, worker, is_plan_early):
+        previous, worker.extents = worker.extents, worker.hidden_extents
+        worker.is_plan_early, worker.links, worker.hidden_extents = is_plan_early, {}, {}
+        if is_plan_early:
+            worker.hidden_extents = previous
+        else:
+            record = self._platform.catalog.record
+            assert not (record and record.is_plan_early), "rows of the recorded plan were freed"
+            row_count = sum(map(count_rows, previous.values()))
+            worker.held_bytes -= row_count * ROW_BYTES
+            self.replanned_row_count += row_count
 
     def _check_build(self, stripe, tasks):
         stripes = list_stripes(self._platform.catalog.record.parts)
@@ -407,4 +428,5 @@ class Receivers:
             is_full=isinstance(worker.fault, errors.InsufficientMemoryError),
             link_incarnations=self._list_link_holders(worker),
             serving_nodes=serving_nodes,
+            is_plan_early=worker.is_plan_early,
         )

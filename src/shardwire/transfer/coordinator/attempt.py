@@ -143,6 +143,10 @@ class Planning(Struct):
     bucket_sizes: BucketSizes | None = None
     # The record that will be saved once its reservations are granted.
     proposal: TransferRecord | None = None
+    # True until this coordinator tries to save a plan, unless a predecessor may have tried.
+    is_first: bool = False
+    # The catalog's record, while Attempt.record has an early plan that is not saved yet.
+    stored_record: TransferRecord | None = None
     next_time: float = -math.inf
     # Why no plan, or no further holder, can be found.
     fault: Exception | None = None
@@ -207,7 +211,7 @@ class Attempt(Struct, kw_only=True):
     wake_time: float = math.inf
     has_ended: bool = False
 
-    # The latest record that this coordinator has read or written.
+    # The latest record that this coordinator has read or written, or an early plan.
     record: TransferRecord
     # Set if the catalog may hold a later one.
     needs_reload: bool = False
@@ -234,6 +238,10 @@ class Attempt(Struct, kw_only=True):
     plan: Planning = field(default_factory=Planning)
     delivery: Delivery = field(default_factory=Delivery)
     publication: Publication = field(default_factory=Publication)
+
+    @property
+    def stored_record(self) -> TransferRecord:
+        return self.plan.stored_record or self.record
 
     def start_transition(self, now: float) -> "Attempt":
         draft = copy.copy(self)

@@ -26,8 +26,6 @@ from shardwire.transfer.records import TransferRecord
 
 # The pin's extension overlaps this much streaming. A cut after it leaves a long-lived pin.
 _NEARLY_DELIVERED_SECONDS = 0.3
-# A slice of this size arrives within that time on any link, so it needs no report of its rate.
-_MAX_INSTANT_BYTES = 64 << 10
 
 
 def stream_and_commit(attempt: Attempt) -> None:
@@ -85,8 +83,6 @@ def _is_nearly_delivered(attempt: Attempt) -> bool:
     is_idle = attempt.now - timers.progress_time > 2 * attempt.get_poll_seconds()
     if is_idle or attempt.record.is_staging:
         return False
-    if attempt.record.status.logical_bytes <= _MAX_INSTANT_BYTES:
-        return True
     # In a short transfer most nodes have not reported yet, but are as far as the first to finish.
     reporting_nodes = {node for node, each in delivery.receivers.items() if each.status.stripes}
     missing = [(s, delivery.pullers.get(s.start, s.holders[0])) for s in delivery.holdings.missing]

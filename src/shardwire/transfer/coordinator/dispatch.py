@@ -47,6 +47,8 @@ _RATE_DECAY_SECONDS = 5.0
 _MAX_POLL_PAUSE_SECONDS = 4.0
 # Less than one deferral adds to limit_seconds, and more than admitted requests add.
 _MIN_WAIT_SECONDS = 0.05
+# The copies of a slice of this size delay no call on any link.
+_MAX_SMALL_SLICE_BYTES = 64 << 10
 
 
 def dispatch_stripes(attempt: Attempt, holdings: Holdings) -> None:
@@ -101,7 +103,9 @@ def _list_copies(attempt: Attempt, holdings: Holdings, node: int) -> tuple[Verif
     # Copies delay the calls that a commit needs, and a node that may yet take a silent one's rows.
     # Before the commit they therefore use only nodes that have waited long for the slowest one.
     idle_times = delivery.idle_times
-    if node not in idle_times or not attempt.has_passed(idle_times[node] + RENEWAL_SECONDS):
+    is_small = record.status.logical_bytes <= _MAX_SMALL_SLICE_BYTES
+    wait_seconds = 0.0 if is_small and attempt.publication.is_delivered else RENEWAL_SECONDS
+    if node not in idle_times or not attempt.has_passed(idle_times[node] + wait_seconds):
         return ()
     return tuple(c for c in copies if c.stripe.start not in digests and c.nodes[0] in idle_times)
 
@@ -143,6 +147,7 @@ def _assign_stripes(
         copies=copies,
         lost_holders=lost_holders,
         shuffle=tasks,
+        is_plan_early=record.is_plan_early,
     )
     replaced_starts = {each.stripe.start for each in copies}
     digests = {start: digest for start, digest in digests.items() if start not in replaced_starts}
@@ -205,6 +210,9 @@ def record_report(
 ) -> None:
     node, receivers = command.node, attempt.delivery.receivers
     previous = receivers.get(node) or Receiver()
+    if status is not None and status.is_plan_early != attempt.record.is_plan_early:
+        # These rows belong to a plan that was never recorded.
+        status = None
     if status is None or status.incarnation != attempt.nodes.incarnations.get(node):
         # The worker has restarted. The reply to its next reservation shows what it has kept.
         attempt.nodes.reports.pop(node, None)

@@ -73,7 +73,7 @@ class Coordinator:
 
     @property
     def record(self) -> TransferRecord:
-        return self._state.record
+        return self._state.stored_record
 
     @property
     def rejection(self) -> Exception | None:
@@ -147,7 +147,7 @@ class Coordinator:
         if self._state.wake_time != previous.wake_time or events.TimerExpired() in batch:
             self._set_timer(self._state.wake_time)
         if self.record.revision != previous.record.revision:
-            self._log_change(previous.record.status, self.record.status)
+            self._log_change(previous.stored_record.status, self.record.status)
             self._notify_waiters()
 
     def _update_turn(self, batch: list[events.Event]) -> None:

@@ -1,4 +1,12 @@
-"""Makes the first plan from the source's count, and adds holders when nodes are lost or full."""
+"""Makes the first plan from the source's count, and adds holders when nodes are lost or full.
+
+An attempt's first plan is early: its rows move while the catalog records it.
+
+- No other change of the record is sent until that write has succeeded, or a read has shown its
+  outcome. So only the rows of a recorded plan are published.
+- An attempt has at most one early plan. Any other plan moves rows only once it is recorded, and
+  neither it nor its receivers use the early plan's rows or reports.
+"""
 
 import math
 import zlib
@@ -29,6 +37,7 @@ from shardwire.transfer.coordinator.attempt import (
     RETRY_SECONDS,
     Attempt,
     Holdings,
+    Receiver,
 )
 from shardwire.transfer.coordinator.events import COUNT_KEY, RECORD_KEY, SliceCount
 from shardwire.transfer.coordinator.holdings import list_usable_holders
@@ -71,19 +80,21 @@ def record_sizes(attempt: Attempt, command: events.SizeStripes, sizes: GroupedSi
 
 
 def plan_transfer(attempt: Attempt) -> None:
-    """Count the slice, divide it and reserve its memory, all or nothing."""
+    """Count the slice, divide it and reserve its memory, all or nothing.
+
+    All of that may overlap the write that accepts the pull.
+    """
     if attempt.pin.snapshot is None or attempt.pin.queue_position:
         return
-    if attempt.plan.count is None or attempt.record.status.state != "counting":
-        if attempt.plan.count is None:
-            count_slice(attempt, attempt.pin.snapshot)
+    if attempt.plan.count is None:
+        count_slice(attempt, attempt.pin.snapshot)
         # A long count leaves time for the TLS handshakes that the reservations need.
         if attempt.has_passed(attempt.timers.phase_start_time + RETRY_SECONDS):
             reservations.reserve_memory(attempt, RENEWAL_SECONDS)
         return
     if attempt.plan.proposal is not None:
         _review_proposal(attempt, attempt.plan.proposal)
-    if attempt.failure is not None:
+    if attempt.failure is not None or attempt.record.status.state == "streaming":
         return
     is_sizing = COUNT_KEY in attempt.pending
     if (
@@ -173,6 +184,7 @@ def _propose_plan(attempt: Attempt, snapshot: Snapshot, count: SliceCount) -> No
         source_row_counts=count_shard_rows(count.shard_runs),
         parts=parts,
         shuffle=shuffle,
+        is_plan_early=plan.is_first and shuffle is None,
     )
     reservations.apply_plan(attempt)
     _review_proposal(attempt, attempt.plan.proposal)
@@ -219,12 +231,35 @@ def _review_proposal(attempt: Attempt, proposal: TransferRecord) -> None:
     if refusing_nodes := reservations.list_refusing_nodes(attempt):
         _record_refusal(attempt, refusing_nodes[0])
     elif nodes.issubset(_list_usable_nodes(attempt)):
-        if attempt.can_issue(RECORD_KEY):
+        if attempt.record.status.state == "counting" and attempt.can_issue(RECORD_KEY):
             attempt.finish_phase("reserve")
-            _save_plan(attempt, proposal)
+            _save_proposal(attempt, proposal)
         return
     attempt.plan.proposal, attempt.plan.asks_all_nodes = None, True
     reservations.apply_plan(attempt)
+
+
+def _save_proposal(attempt: Attempt, proposal: TransferRecord) -> None:
+    # The proposal may predate the acceptance.
+    record = attempt.record
+    proposal = replace(
+        proposal.update_status(source_version=record.status.source_version),
+        snapshot_id=record.snapshot_id,
+        source_revision=record.source_revision,
+        revision=record.revision,
+    )
+    _save_plan(attempt, proposal)
+    attempt.plan.is_first = False
+    if proposal.is_plan_early:
+        attempt.plan.stored_record, attempt.record = record, proposal
+        start_delivery(attempt)
+
+
+def start_delivery(attempt: Attempt) -> None:
+    attempt.finish_phase("plan")
+    attempt.plan.proposal = attempt.plan.fault = None
+    # No node has rows of this plan yet.
+    attempt.delivery.receivers = dict.fromkeys(attempt.members, Receiver())
 
 
 def _record_refusal(attempt: Attempt, node: int) -> None:

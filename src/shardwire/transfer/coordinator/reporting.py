@@ -43,7 +43,7 @@ _PENDING_REQUESTS = {
 
 
 def get_status(attempt: Attempt) -> TransferStatus:
-    record = attempt.record
+    record = attempt.stored_record
     if not record.is_running:
         return record.status
     receivers = {} if record.is_replicating else attempt.delivery.receivers

@@ -30,8 +30,8 @@ def apply_plan(attempt: Attempt) -> None:
             node_stripes[node].append(stripe)
     attempt.plan.node_stripes = {node: tuple(each) for node, each in node_stripes.items()}
     sizes = compute_reservations(record.parts)
-    # A node leaves the plan of a shuffle if its only buckets turn out to be empty.
-    asks_all_nodes = attempt.plan.asks_all_nodes or record.shuffle or not record.parts
+    # A node may have rows from a replaced early plan, or have left the plan of a shuffle.
+    asks_all_nodes = attempt.plan.asks_all_nodes or not record.is_plan_early
     members = attempt.members if asks_all_nodes else {}
     live_nodes = [node for node, member in members.items() if member.is_alive]
     attempt.plan.reservations = {

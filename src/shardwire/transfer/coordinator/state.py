@@ -40,8 +40,9 @@ from shardwire.transfer.coordinator.attempt import (
     RETRY_SECONDS,
     Attempt,
     Backoff,
+    Delivery,
     Nodes,
-    Receiver,
+    Publication,
     Timers,
 )
 from shardwire.transfer.coordinator.events import RECORD_KEY, Command, Event
@@ -126,6 +127,7 @@ def create_state(
     )
     if record.status.state == "queued":
         attempt.pin.queue_position = get_queue_position(checkpoint)
+    attempt.plan.is_first = record.status.state in ("accepting", "queued")
     reservations.apply_plan(attempt)
     return attempt
 
@@ -216,8 +218,9 @@ def _record_save(attempt: Attempt, command: events.SaveRecord, record: TransferR
 
 
 def _set_record(attempt: Attempt, record: TransferRecord) -> None:
-    previous, attempt.record = attempt.record, record
-    attempt.needs_reload, attempt.load_time = False, attempt.now
+    previous, had_plan = attempt.stored_record, bool(attempt.record.parts)
+    attempt.record = record
+    attempt.needs_reload, attempt.load_time, attempt.plan.stored_record = False, attempt.now, None
     attempt.has_ended = not record.is_active
     if (record.status.state, record.is_replicating) != (
         previous.status.state,
@@ -225,11 +228,17 @@ def _set_record(attempt: Attempt, record: TransferRecord) -> None:
     ):
         attempt.record_progress()
         attempt.plan.fault = attempt.publication.ready_time = None
-    if record.parts and not previous.parts:
-        attempt.finish_phase("plan")
-        # No node has rows yet.
-        attempt.delivery.receivers = dict.fromkeys(attempt.members, Receiver())
-    if record.revision != previous.revision:
+    is_counting = record.status.state == "counting"
+    if record.parts and not had_plan:
+        planning.start_delivery(attempt)
+    elif had_plan and is_counting:
+        # The early plan was not saved. Later assignments must still supersede its own.
+        wire_bytes = reporting.get_statistics(attempt).wire_bytes
+        count = attempt.delivery.assignment_count
+        attempt.delivery = Delivery(assignment_count=count, lost_wire_bytes=wire_bytes)
+        attempt.publication = Publication()
+        reservations.apply_plan(attempt)
+    if record.revision != previous.revision and not is_counting:
         attempt.plan.proposal = None
         reservations.apply_plan(attempt)
 
@@ -278,11 +287,11 @@ def _issue_commands(attempt: Attempt) -> None:
 
 def _advance_to_commit(attempt: Attempt) -> None:
     attempt.failure = attempt.failure or _check_timeouts(attempt)
-    if attempt.failure is None and attempt.record.status.state == "streaming":
-        delivery.stream_and_commit(attempt)
-    elif attempt.failure is None:
+    if attempt.failure is None and attempt.record.status.state != "streaming":
         pinning.accept_transfer(attempt)
         planning.plan_transfer(attempt)
+    if attempt.failure is None and attempt.record.status.state == "streaming":
+        delivery.stream_and_commit(attempt)
     if attempt.failure is not None:
         _abort_attempt(attempt, attempt.failure)
 

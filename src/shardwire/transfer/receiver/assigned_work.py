@@ -133,4 +133,5 @@ class AssignedWork:
                 serving_nodes=frozenset(serving_nodes),
                 missing_rows=missing_rows,
                 lost_rows=tuple(chain.from_iterable(reception.lost_rows.values())),
+                is_plan_early=reception.assignment.is_plan_early,
             )

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from itertools import chain
 
 import msgspec
+from msgspec.structs import replace
 
 from shardwire.checksum import compute_checksum
 from shardwire.encoding.tables import SIZE
@@ -21,12 +22,14 @@ from shardwire.store.ranges import Range, RangeSet
 from shardwire.transfer.receiver.messages import Stripe, StripeStatus
 from shardwire.transfer.reuse.messages import AdoptedExtent
 
+_TAG_LENGTH = 16
+
 
 class LedgerEntry(msgspec.Struct, frozen=True, array_like=True, order=True):
     """Stored as the metadata of a received or copied extent."""
 
-    # Release 0.3.0 stored the ID of a part here.
-    unused: str
+    # The start of the intent's ID, under an early plan. Release 0.3.0 stored a part's ID here.
+    early_tag: str
     start: int
     stop: int
     extent_id: str
@@ -115,9 +118,15 @@ class _StripeRows:
 
 
 class Ledger:
-    """An attempt's extents on this node, by stripe."""
+    """An attempt's extents on this node, by stripe.
 
-    def __init__(self, store: BlockStore, intent_id: str, node: int) -> None:
+    The extents of an early plan never mix with those of its replacement. Only the replacement frees
+    the other's, because only it is certain to be the recorded plan.
+    """
+
+    def __init__(
+        self, store: BlockStore, intent_id: str, node: int, is_plan_early: bool = False
+    ) -> None:
         # Taken before the fetch pool's lock, because a seal makes system calls.
         self.lock = create_short_lock(is_reentrant=True)
         # These are replaced, not changed, so a reader needs no lock.
@@ -129,6 +138,8 @@ class Ledger:
         self._store = store
         self._intent_id = intent_id
         self._node = node
+        self._is_plan_early = is_plan_early
+        self._early_tag = intent_id[:_TAG_LENGTH]
         self._stripes: dict[int, _StripeRows] = {}
         self._starts: list[int] = []
 
@@ -146,7 +157,12 @@ class Ledger:
                 # Manifests have no metadata, and reused extents have none or that of their link.
                 with suppress(msgspec.DecodeError):
                     entries.append(msgspec.msgpack.decode(stored.metadata, type=LedgerEntry))
-            entries.sort()
+            early_ids = {e.extent_id for e in entries if e.early_tag == self._early_tag}
+            if early_ids and not self._is_plan_early:
+                self._store.free(early_ids, self._intent_id)
+            entries = sorted(
+                e for e in entries if (e.extent_id in early_ids) == self._is_plan_early
+            )
             self._add_items(
                 self._build_item(e) for e in entries if self.find_stripe(e.start) in added
             )
@@ -180,6 +196,10 @@ class Ledger:
         self, allocations: Sequence[Allocation], entry_lists: Sequence[Sequence[LedgerEntry]]
     ) -> None:
         """Seal all of these chunks or none. Each has consecutive missing rows of one stripe."""
+        if self._is_plan_early:
+            entry_lists = [
+                [replace(e, early_tag=self._early_tag) for e in es] for es in entry_lists
+            ]
         items = [
             (allocation, {entry.extent_id: msgspec.msgpack.encode(entry) for entry in entries})
             for allocation, entries in zip(allocations, entry_lists, strict=True)

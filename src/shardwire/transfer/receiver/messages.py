@@ -145,6 +145,8 @@ class Assignment(Struct, frozen=True, kw_only=True):
     # Destination nodes whose links the stripes must not depend on.
     lost_holders: frozenset[int] = frozenset()
     shuffle: ShuffleTasks | None = None
+    # TransferRecord.is_plan_early. If set, the catalog may never have these stripes.
+    is_plan_early: bool = False
 
 
 class StripeStatus(Struct, frozen=True, array_like=True, gc=False):
@@ -183,6 +185,8 @@ class ReceiverStatus(Struct, frozen=True, array_like=True):
     missing_rows: dict[int, list[tuple[int, int]]] = {}
     # The slice rows that the listings of damaged source shards have omitted.
     lost_rows: tuple[tuple[int, int], ...] = ()
+    # That of the Assignment.
+    is_plan_early: bool = False
 
     def get_row_count(self, stripe: Stripe) -> int:
         status = self.stripes.get(stripe.start)

@@ -39,7 +39,9 @@ class Reception:
         self.assignment = assignment
         self.report_job_end = report_job_end
         self.intent_id = assignment.fence.intent_id
-        self.ledger = Ledger(context.store, self.intent_id, context.config.node)
+        self.ledger = Ledger(
+            context.store, self.intent_id, context.config.node, assignment.is_plan_early
+        )
         self.resent_bytes = self.peak_stream_count = 0
         self.sender_bytes: Counter[int] = Counter()
         self.times = StreamTimes(time.monotonic())

@@ -79,7 +79,14 @@ class Receiver:
     def assign_stripes(self, request: Assignment, call: DataCall) -> Awaitable[PollResponse]:
         with self._lock:
             self._check_fence(request.fence)
-            if (work := self._work.get(request.fence.intent_id)) is None:
+            work = self._work.get(request.fence.intent_id)
+            current = work.reception.assignment if work else request
+            if request.fence == current.fence and request.sequence < current.sequence:
+                raise StaleEpochError(f"assignment {request.sequence} has been replaced")
+            if work is not None and request.is_plan_early != current.is_plan_early:
+                work.stop()
+                work = None
+            if work is None:
                 arguments = (self._context, self._pool, request)
                 work = (
                     ShuffleWork(*arguments, self._shuffle_pool)
@@ -87,9 +94,6 @@ class Receiver:
                     else AssignedWork(*arguments)
                 )
                 self._work[request.fence.intent_id] = work
-            current = work.reception.assignment
-            if request.fence == current.fence and request.sequence < current.sequence:
-                raise StaleEpochError(f"assignment {request.sequence} has been replaced")
             work.update_jobs(request)
             if not self._is_expiry_running:
                 self._is_expiry_running = True
