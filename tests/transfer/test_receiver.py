@@ -15,6 +15,7 @@ from shardwire.model import Extent, NodeAddress
 from shardwire.store import BlockStore
 from shardwire.transfer.receiver import assigned_work, messages, worker
 from shardwire.transfer.receiver.ledger import Ledger, LedgerEntry
+from shardwire.transfer.reuse.messages import AdoptedExtent
 
 FENCE = messages.Fence("intent", 1)
 POLL = messages.PollRequest(FENCE, 0)
@@ -154,7 +155,7 @@ def test_digest_changes_with_the_holders_of_a_link(store):
     def get_digest(holders):
         ledger = Ledger(store, "intent", 0)
         ledger.load_stripes(STRIPES)
-        ledger.add_links([(0, Extent("link", 6, 8, 8, holders))], {})
+        ledger.add_links([AdoptedExtent(0, Extent("link", 6, 8, 8, holders))], {})
         return ledger.get_digest(0)
 
     assert get_digest((1, 2)) == get_digest((2, 1)) != get_digest((1,))
