@@ -15,6 +15,7 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
 from itertools import cycle
+from pathlib import Path
 
 import shardwire
 from benchmarks.concurrency.commands import select_rows
@@ -33,10 +34,11 @@ from benchmarks.peak.workload import select_newest
 from benchmarks.shardwire_system import TRANSFER_TIMEOUT
 from benchmarks.slices import Interval, Predicate
 from benchmarks.tables import CHANNEL_COUNT, EVENT_TABLES
+from benchmarks.timeline.recording import Recording, save_recording
 from shardwire.cli.command import parse_byte_count
 from shardwire.encoding import encode_batch
 
-SCENARIOS = ("idle", "slices", "sustained")
+SCENARIOS = ("sorted", "idle", "large", "slices", "sustained")
 COMPARED_SHARE = 0.06
 # Of a destination's memory, with two copies, before scattering widens the ascending columns.
 LARGE_PULL_FILL, SMALL_PULL_FILL = 0.7, 0.3
@@ -53,7 +55,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--layout", choices=["bulk", "appended"], default="bulk")
     add("--fill", type=float, default=0.8, help="the share of the source's memory to load")
     add("--seconds", type=int, default=600, help="how long new pulls start in `sustained`")
-    add("--runs", type=int, default=3, help="rounds of `slices`")
+    add("--runs", type=int, default=3, help="rounds of `large`, `sorted` and `slices`")
+    add("--timelines", type=Path, help="a directory for the input of benchmarks.timeline")
     add("--seed", type=int, default=0)
     add(
         "--destroy-command",
@@ -131,9 +134,27 @@ class RealSizeRunner:
         self._clients = Clients(stack, deployment, self._source)
         self._loss_time: float | None = None
         self._loss_thread: threading.Thread | None = None
+        if arguments.timelines:
+            for cluster in (deployment.source, deployment.destinations[0]):
+                deployment.read_samples(cluster, time.time())
 
     def run_idle(self) -> None:
         print_report({"scenario": "idle", **summarize_commands(self._clients.run_idle())})
+
+    def run_large(self) -> None:
+        """Alternate the large pull with its wire bytes over plain sockets."""
+        cluster = self._deployment.destinations[0]
+        for _ in range(self._arguments.runs):
+            pull = self._run_pull("large", cluster, "large")
+            self._clients.check_pull(pull)
+            seconds = self._deployment.time_sockets({cluster: pull.visible_wire_bytes})
+            print_report({"scenario": "sockets", "seconds": sorted(round(s, 2) for s in seconds)})
+
+    def run_sorted(self) -> None:
+        """Commands update the sort key, so this must precede them."""
+        for _ in range(self._arguments.runs):
+            pull = self._run_pull("sorted", self._deployment.destinations[0], "scattered")
+            self._clients.check_pull(pull)
 
     def run_slices(self) -> None:
         for kind in ["scattered", "range"] * self._arguments.runs:
@@ -187,6 +208,16 @@ class RealSizeRunner:
             }
         )
 
+    def _save_timeline(self, name: str, pull: Pull) -> None:
+        start_time = pull.status.start_time
+        clusters = {"source": self._deployment.source, "destination": pull.cluster}
+        samples = {
+            side: self._deployment.read_samples(cluster, start_time - 1)
+            for side, cluster in clusters.items()
+        }
+        recording = Recording(start_time, pull.status.phase_seconds, samples)
+        save_recording(self._arguments.timelines / f"{start_time:.0f}-{name}", recording)
+
     def _destroy_source(self) -> None:
         """Destroy the owner of the newest rows, which the commands and the ranges need most."""
         source, command = self._deployment.source, self._arguments.destroy_command
@@ -207,7 +238,8 @@ class RealSizeRunner:
         kind: str,
         on_progress: Callable[[float], None] = lambda progress: None,
     ) -> Pull:
-        pull, milestone_times = Pull(cluster, list(self._slices).index((cluster.name, kind))), []
+        pull = Pull(cluster, list(self._slices).index((cluster.name, kind)), scenario == "sorted")
+        milestone_times: list[float] = []
 
         def record_progress(progress: float) -> None:
             if progress >= MILESTONE:
@@ -230,11 +262,13 @@ class RealSizeRunner:
                 "cluster": cluster.name,
                 "pull": kind,
                 "gigabytes": round(pull.status.logical_bytes / 1e9, 1),
-                "wire_gigabytes": round(pull.status.wire_bytes / 1e9, 1),
+                "wire_gigabytes": round(pull.visible_wire_bytes / 1e9, 1),
                 **{name: round_seconds(value - pull.start_time) for name, value in times.items()},
                 "phases": {k: round_seconds(v) for k, v in pull.status.phase_seconds.items()},
             }
         )
+        if self._arguments.timelines and cluster is self._deployment.destinations[0]:
+            self._save_timeline(f"{scenario}-{kind}", pull)
         pull.summarize_rows(self._deployment, self._clients.watched_ids)
         drop_results(cluster)
         return pull

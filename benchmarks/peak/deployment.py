@@ -7,6 +7,8 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
+from functools import cached_property
+from itertools import cycle, islice
 from operator import itemgetter, methodcaller
 from pathlib import Path
 from statistics import mean
@@ -16,10 +18,13 @@ import shardwire
 from benchmarks.dataset import create_data_directory
 from benchmarks.deployed.worker import DEFAULT_PORT, get_authentication_key
 from benchmarks.deployed.worker_pool import WorkerLostError, WorkerPool, accept_workers
-from benchmarks.peak.tasks import PeakTask, ReadCpuTicks
+from benchmarks.peak.tasks import FetchBytes, PeakTask, ReadCpuTicks, ReadSamples, ServeBytes
 from benchmarks.peers.flight_fleet import PORT, create_key_pair
 from benchmarks.processes import create_process_pool, run_processes
 from benchmarks.shardwire_system import SOURCE_CLUSTER, get_worker_client
+from benchmarks.timeline.sampling import Sample
+
+SOCKET_STREAM_COUNT = 8
 
 
 def map_concurrently(function: Callable[..., Any], items: Sequence[Any]) -> list[Any]:
@@ -60,6 +65,33 @@ class Deployment:
     flight_tls_directory: Path | None
     # None for deployed clusters.
     platform: "shardwire.LocalPlatform | None" = None
+
+    @cached_property
+    def socket_addresses(self) -> list[tuple[str, int]]:
+        hosts = self.source.hosts
+        ports = self.workers.run_on_hosts([(host, ServeBytes(host)) for host in hosts], int)
+        return list(zip(hosts, ports, strict=True))
+
+    def time_sockets(self, byte_counts: dict[Cluster, int]) -> list[float]:
+        """Return the seconds in which each host gets its equal share over unencrypted streams."""
+        addresses, fetches = cycle(self.socket_addresses), []
+        for cluster, byte_count in byte_counts.items():
+            for host in cluster.hosts:
+                senders = list(islice(addresses, SOCKET_STREAM_COUNT))
+                fetches.append((host, FetchBytes(senders, byte_count // len(cluster.hosts))))
+        return self.workers.run_on_hosts(fetches, float)
+
+    def read_samples(self, cluster: Cluster, start_time: float) -> dict[str, list[Sample]]:
+        """Return the samples of each host that answers. The first call starts the sampling."""
+        samples = {}
+
+        def read_host(host: str) -> None:
+            with suppress(WorkerLostError):
+                tasks = [(host, ReadSamples(host, start_time))]
+                [samples[host]] = self.workers.run_on_hosts(tasks, list[Sample])
+
+        map_concurrently(read_host, cluster.hosts)
+        return samples
 
     @contextmanager
     def measure_cpu(self) -> Iterator[dict[str, Any]]:

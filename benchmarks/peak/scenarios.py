@@ -3,7 +3,7 @@
 import time
 from collections.abc import Sequence
 from contextlib import ExitStack
-from itertools import cycle, islice
+from itertools import islice
 from operator import methodcaller
 from statistics import mean, median
 from typing import Any
@@ -16,12 +16,10 @@ from benchmarks.peak.deployment import Deployment, map_concurrently
 from benchmarks.peak.flight import STRIPED_PREFIX, FlightPull
 from benchmarks.peak.loading import load_array
 from benchmarks.peak.pulls import Pull, drop_results
-from benchmarks.peak.tasks import FetchBytes, RemoveFiles, ServeBytes, WriteFile
+from benchmarks.peak.tasks import RemoveFiles, WriteFile
 from benchmarks.peak.workload import BURST_PERIOD_SECONDS, build_pull_predicates
 from benchmarks.processes import create_process_pool
 from benchmarks.shardwire_system import TRANSFER_TIMEOUT
-
-SOCKET_STREAM_COUNT = 8
 
 
 def summarize_seconds(seconds: Sequence[float]) -> Report:
@@ -37,7 +35,6 @@ class ScenarioRunner:
         self._source = load_array(deployment, deployment.source, dataset, self._predicates)
         self._clients = Clients(stack, deployment, self._source)
         self._flight_pulls: list[FlightPull] = []
-        self._socket_addresses: list[tuple[str, int]] = []
         # Those of the last round of pulls.
         self._wire_bytes: list[int] = []
         self.row_counts = [summary.row_count for summary in self._source.expectation.pulls]
@@ -78,20 +75,12 @@ class ScenarioRunner:
 
     def run_sockets(self) -> Report:
         """Send the wire bytes of the last pulls over unencrypted streams from all sources."""
-        deployment, source_hosts = self._deployment, self._deployment.source.hosts
+        deployment = self._deployment
         if not self._wire_bytes:
             self.run_together()
-        if not self._socket_addresses:
-            tasks = [(host, ServeBytes(host)) for host in source_hosts]
-            ports = deployment.workers.run_on_hosts(tasks, int)
-            self._socket_addresses = list(zip(source_hosts, ports, strict=True))
-        addresses, fetches = cycle(self._socket_addresses), []
-        for cluster, byte_count in zip(deployment.destinations, self._wire_bytes, strict=True):
-            for host in cluster.hosts:
-                senders = list(islice(addresses, SOCKET_STREAM_COUNT))
-                fetches.append((host, FetchBytes(senders, byte_count // len(cluster.hosts))))
+        byte_counts = dict(zip(deployment.destinations, self._wire_bytes, strict=True))
         with deployment.measure_cpu() as report:
-            seconds = deployment.workers.run_on_hosts(fetches, float)
+            seconds = deployment.time_sockets(byte_counts)
         remaining = iter(seconds)
         pull_seconds = [max(islice(remaining, len(c.hosts))) for c in deployment.destinations]
         report["median_receiver"] = round(median(seconds), 2)
@@ -157,7 +146,7 @@ class ScenarioRunner:
 
         map_concurrently(check_and_drop, pulls)
         phases = [pull.status.phase_seconds for pull in pulls]
-        self._wire_bytes = [pull.status.wire_bytes for pull in pulls]
+        self._wire_bytes = [pull.visible_wire_bytes for pull in pulls]
         return summarize_seconds([pull.visible_time - pull.start_time for pull in pulls]) | {
             "logical_gigabytes": round(sum(pull.status.logical_bytes for pull in pulls) / 1e9, 1),
             "wire_gigabytes": round(sum(self._wire_bytes) / 1e9, 1),

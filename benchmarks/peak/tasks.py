@@ -1,5 +1,6 @@
 """The work that the hosts do for the driver: loading, checking and plain TCP streams."""
 
+import socket
 import threading
 import time
 from collections import Counter
@@ -18,10 +19,21 @@ from benchmarks.deployed.sockets import create_server, fetch_bytes, serve_stream
 from benchmarks.oracle import compute_mask, filter_rows
 from benchmarks.peak.workload import build_query_predicates
 from benchmarks.processes import read_cpu_ticks
-from benchmarks.row_summary import RowSummary, combine_summaries, summarize_batch, summarize_masks
+from benchmarks.row_summary import (
+    RowSummary,
+    combine_summaries,
+    combine_unordered_summaries,
+    hash_rows,
+    summarize_batch,
+    summarize_masks,
+)
 from benchmarks.shardwire_system import get_worker_client
 from benchmarks.slices import Predicate
+from benchmarks.timeline.sampling import Sample, start_sampling
 from shardwire.client.staged_write import ShardResult, WriteHandle
+
+SORT_KEYS = ("sensor_id", "event_id")
+EVENT_ID_BITS = 40
 
 # The key, count(*), sum(channel) and max(value).
 Group = tuple[str | bool, int, int, float | None]
@@ -117,6 +129,26 @@ class SummarizeRows(Struct, tag=True):
         return combine_summaries(summaries), dict(update_counts)
 
 
+class SummarizeSortedRows(Struct, tag=True):
+    """Read rows [start, stop), and count those that precede their predecessor in SORT_KEYS."""
+
+    profile: str
+    array: str
+    start: int
+    stop: int
+
+    def run(self) -> tuple[RowSummary, int]:
+        summaries, descent_count, last_key = [], 0, np.zeros(1, np.int64)
+        rows = range(self.start, self.stop)
+        for batch in filter(len, get_worker_client(self.profile).read(self.array, rows=rows)):
+            sensor_ids, ids = (batch[name].to_numpy().astype(np.int64) for name in SORT_KEYS)
+            keys = sensor_ids << EVENT_ID_BITS | ids
+            descent_count += int((np.diff(keys, prepend=last_key) < 0).sum())
+            last_key, hash_sum = keys[-1:], int(hash_rows(batch).sum())
+            summaries.append(RowSummary(len(ids), hash_sum, int(ids.min()), int(ids.max())))
+        return combine_unordered_summaries(summaries), descent_count
+
+
 class RemoveFiles(Struct, tag=True):
     directory: str
 
@@ -167,6 +199,25 @@ class ReadCpuTicks(Struct, tag=True):
         return read_cpu_ticks()
 
 
+class ReadSamples(Struct, tag=True):
+    """Return the samples since start_time. The worker starts sampling at its first such task."""
+
+    host: str
+    start_time: float
+
+    def run(self) -> list[Sample]:
+        samples = start_sampling(socket.gethostbyname(self.host)).copy()
+        return [sample for sample in samples if sample.unix_time >= self.start_time]
+
+
 PeakTask = (
-    StageRows | SummarizeRows | RemoveFiles | WriteFile | ServeBytes | FetchBytes | ReadCpuTicks
+    StageRows
+    | SummarizeRows
+    | SummarizeSortedRows
+    | ReadSamples
+    | RemoveFiles
+    | WriteFile
+    | ServeBytes
+    | FetchBytes
+    | ReadCpuTicks
 )

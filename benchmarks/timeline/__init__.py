@@ -1,0 +1,1 @@
+"""Where a pull's time goes on each host."""
