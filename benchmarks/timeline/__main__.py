@@ -50,7 +50,9 @@ class HostSeries:
         self._times = self._columns["unix_time"] - start_time
         queued_bytes = self._columns["unacknowledged_bytes"] + self._columns["unread_bytes"]
         idle_seconds = np.diff(self._columns["idle_seconds"], prepend=samples[0].idle_seconds)
-        self._columns["queued_seconds"] = np.cumsum(idle_seconds * (queued_bytes > MIN_QUEUED_BYTES))
+        self._columns["queued_seconds"] = np.cumsum(
+            idle_seconds * (queued_bytes > MIN_QUEUED_BYTES)
+        )
 
     def measure_increase(self, field: str, start: float, stop: float) -> float:
         return np.ptp(np.interp([start, stop], self._times, self._columns[field]))
@@ -94,7 +96,12 @@ def list_rows(recording: Recording) -> Iterator[list[str]]:
             yield [phase, "", f"{seconds:.2f}", *[""] * (len(HEADINGS) - 3)]
         for side, field in PROGRESS_FIELDS.get(phase, {}).items():
             hosts = [HostSeries(s, recording.start_time) for s in recording.samples[side].values()]
-            yield [phase, side, f"{seconds:.2f}", *describe_side(hosts, field, start, start + seconds)]
+            yield [
+                phase,
+                side,
+                f"{seconds:.2f}",
+                *describe_side(hosts, field, start, start + seconds),
+            ]
 
 
 def main() -> None:
