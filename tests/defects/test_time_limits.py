@@ -7,6 +7,7 @@ import itertools
 import multiprocessing
 import os
 import random
+import signal
 import subprocess
 import sys
 import time
@@ -563,7 +564,8 @@ def test_writes_are_prompt_beside_a_paused_node_with_sqlite(has_trigger):
         with collect_samples(load, 0), collect_samples(load, 0), ThreadPoolExecutor(1) as pool:
             for _ in range(200):
                 time.sleep(random.uniform(0.01, 0.03))
-                node.pause()
+                # Unlike `node.pause()`, this can interrupt a commit.
+                os.killpg(node.pids[0], signal.SIGSTOP)
                 future = pool.submit(write_record)
                 is_prompt = wait_until(future.done, 2 * MAX_LATENCY_SECONDS)
                 node.resume()

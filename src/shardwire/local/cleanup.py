@@ -82,7 +82,16 @@ def is_process_alive(pid: int) -> bool:
     return state not in b"ZX" or thread_count > 1
 
 
-def _read_stat_fields(pid: int) -> list[bytes]:
+def has_running_thread(pid: int) -> bool:
+    """Return False once a stopped process can execute no further instruction."""
+    for path in Path(f"/proc/{pid}/task").glob("*"):
+        with contextlib.suppress(OSError):
+            if _read_stat_fields(f"{pid}/task/{path.name}")[0] in b"RS":
+                return True
+    return False
+
+
+def _read_stat_fields(pid: int | str) -> list[bytes]:
     """Return the fields of /proc/PID/stat that follow the command name."""
     return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
 

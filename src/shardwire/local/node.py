@@ -1,20 +1,33 @@
 """Life cycle and fault injection for one node of a local platform."""
 
 import os
+import re
 import shutil
 import signal
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from shardwire.config import NodeConfig, save_config
 from shardwire.errors import InvalidRequestError, ShardwireError
-from shardwire.local.cleanup import is_process_alive, list_processes
+from shardwire.local.cleanup import has_running_thread, is_process_alive, list_processes
 from shardwire.local.fork_server import ForkServer, StartNode, read_log_tail
 from shardwire.local.network import Host, ShapedNetwork
 from shardwire.processes import BULK_PROCESS_NAME, FORK_SERVER_NAME, read_process_name
 
 _START_TIMEOUT_SECONDS = 180.0
+_PAUSE_TIMEOUT_SECONDS = 5.0
+_POLL_SECONDS = 0.001
+# The byte of the -shm file that a writer locks: https://www.sqlite.org/walformat.html
+_WRITE_LOCK_OFFSET = 120
+
+
+def _holds_write_lock(pid: int) -> bool:
+    with suppress(OSError):
+        texts = map(Path.read_text, Path(f"/proc/{pid}/fdinfo").iterdir())
+        return any(re.search(rf"WRITE {pid} \S+ {_WRITE_LOCK_OFFSET} ", text) for text in texts)
+    return False
 
 
 class LocalNode:
@@ -107,7 +120,19 @@ class LocalNode:
                 shutil.rmtree(self.config.store_directory)
 
     def pause(self) -> None:
-        self._send_signal(signal.SIGSTOP)
+        """Stop the node between two commits, because SQLite's write lock would stop the others."""
+        deadline = time.monotonic() + _PAUSE_TIMEOUT_SECONDS
+        with self._lock:
+            self._send_signal(signal.SIGSTOP)
+            while (pid := self._process_group) is not None and time.monotonic() < deadline:
+                if has_running_thread(pid):
+                    time.sleep(_POLL_SECONDS)
+                elif self.config.catalog.sqlite_path and _holds_write_lock(pid):
+                    os.kill(pid, signal.SIGCONT)
+                    time.sleep(_POLL_SECONDS)
+                    self._send_signal(signal.SIGSTOP)
+                else:
+                    return
 
     def resume(self) -> None:
         self._send_signal(signal.SIGCONT)
