@@ -31,3 +31,16 @@ measured separately.
 |---|---|---|---|
 | Query | 12.8 | 13.1 | 1.02 |
 | Update | 31.3 | 38.3 | 1.22 |
+
+## Metadata at 40 TB
+
+`python -m benchmarks.metadata` runs 64 + 24 nodes on etcd with the real manifests and index
+records of a 40 TB array, but without its blocks. These figures come from a 32-vCPU KVM guest that
+other jobs kept fully busy.
+
+| Measure | Result |
+|---|---|
+| Version record with its shard list | 6 kB |
+| Manifest of one shard of 49,670 extents, with the bounds of 11 columns | 12.7 MB |
+| 100,000 transfer records | 190 MB in total |
+| Re-attach 625 GB (198,682 objects) | 4.0 to 4.8 s of CPU time; 1 or 2 mappings, 3 descriptors |
