@@ -32,9 +32,4 @@ now stops at a suspect. But each backup's check also asked all holders of every 
 suffices. It now asks its own node first. With the listing's node at the cut, the listing still took
 23 s, because the check fetched the manifest from the silent owner before it tried its own directory.
 
-## Not solved
-
-XC3 to XC5 remain. A node that has lost all peers has no witness until it is reported as failed. A prompt
-etcd could be that witness, but the present timers would still add up to about 1.9 s before the retry
-starts. It was not tried. Uploads, reads, commit routing and the commit mirror still keep their own
-lists of suspects.
+XC3 to XC5 were solved later, with [one policy for silence](silence.md).

@@ -71,8 +71,8 @@ own word until its check has ended.
 
 ## Limits
 
-- Beside about 100 busy arrays, a reader [lists all keys in one request](bugs/RV1-busy-arrays-starve-snapshots.md).
-  With 100,000 arrays that probably exceeds the catalog's timeout. The figures above had one writer.
+- Beside about 100 busy arrays, a reader [reads at a fixed revision](bugs/RV1-busy-arrays-starve-snapshots.md),
+  or on SQLite lists all keys. The figures above had one writer.
 - A checkpoint still copies the whole catalog to three nodes, at most every five minutes.
 - Rebalancing after a join measures every shard. A node that returns after few changes skips it.
 - A page of `list_arrays` makes etcd 3.4 visit all later keys, so a listing is quadratic.

@@ -9,7 +9,12 @@ Found by a review of the version index, before its first release.
 - **Rejected:** Reading at a fixed revision, which SQLite lacks. Accepting listings of different
   revisions, which can miss both names of a renamed array and free its blocks.
 
-Seconds for three snapshots on etcd, with one writer for each array. The writers and the reader
+**Second fix.** That listing grows with the catalog, so with 100,000 arrays it would exceed the catalog's
+timeout. The rejected option now comes first: etcd returns the stale arrays at the revision of the
+stamps. The full listing remains for a revision that is gone. That is the rule on SQLite, which has no
+timeout for a read, and on a small etcd database, which is compacted every 2 s and is cheap to list.
+
+Seconds for three snapshots on etcd, with the first fix and with one writer for each array. The writers and the reader
 shared one event loop, and made 280 to 610 commits a second. The limit for all three was 6 s.
 
 | Busy arrays | Nodes down | Before | After |

@@ -28,6 +28,5 @@ Traces of six concurrent updaters on four nodes showed three more causes.
   conflict costs one more read. The claim of a crashed node delays the array's next change by 1 s.
   In `python -m chaos local --fault-count 30` on five saturated cores, the median update took 1.7 and
   2.3 s with these fixes and that of ZC1, and 1.0 and 1.2 s without. The cause was not isolated.
-- **Open:** Updates that run at the start of the cut can still miss the 2 s limit. In 13 consecutive
-  two-peer cuts on five busy cores, the slowest took 1.4 to 3.4 s. The node needs 1.2 to 1.6 s to
-  find its lost links, and the next commit node can need 0.6 s to bypass a holder.
+- **Later:** Updates at the start of the cut still took up to 3.4 s. [One policy for silence](../silence.md)
+  brought them to 1.2 to 1.8 s.

@@ -10,5 +10,5 @@
 - **Failed attempts:** None.
 - **Test:** `test_update_fails_over_at_start_of_cut`.
 - **Cost:** As for XC3. These commands still wait for the failure report: 2.8 to 3.8 s on three cores.
-- **Open:** A node without any peer has no witness, so before the report it cannot tell lost links from
-  saturated ones. No earlier failover was tried, because it would cancel commands on slow links.
+- **Later:** A node without any peer had no witness. etcd is now [that witness](../silence.md), and these
+  commands take 1.0 to 1.6 s.

@@ -11,6 +11,6 @@
 - **Tests:** `tests/defects/test_cut_key_holder.py`, `tests/scan/test_key_upload.py`.
 - **Cost:** A forwarding call can last for two slow holders. Pulls that started within 2 s of the cut
   were accepted after at most 9.2 s (0.4.0: 9.5 s).
-- **Open:** The holder waits 0.6 s for its first peer and 3 s for each further attempt, and checks for
-  its failure report only between attempts. In three cuts with eight pulls each, the 5 pulls that it
-  delayed were accepted after 3.9 to 7.4 s, and none failed. An earlier end needs the evidence that XC4 lacks.
+- **Later:** The holder still waited 0.6 s for its first peer and 3 s for each further one, so pulls were
+  accepted after 3.9 to 7.4 s. It now [checks its links](../silence.md) beside those calls, which replaces
+  both parts of this fix. The slowest of 48 pulls was accepted after 1.7 s.

@@ -11,8 +11,10 @@
 - **Failed attempts:** ZC2's fix does not cover it.
 - **Tests:** `tests/defects/test_link_refusals.py`,
   `test_unavailable_rows_return_client_to_refusing_node`.
-- **Cost:** A query first waits 7.4 s on the side without its rows, if another command has moved its
-  client there. For such a client, a query of rows that neither side has fails after two such waits.
+- **Cost:** A query first waits on the side without its rows, if another command has moved its client
+  there. That took 7.4 s, and since DC2's fix 0.6 to 0.7 s. Before the failure report it took 1.9 and 3.9 s.
 - **Not changed:** An update or delete runs on the side that is not reported as failed. If its rows
   are on the other side, it raises `DataUnavailableError` and has no effect. Release 0.4.0 ran it.
   `test_update_of_reachable_rows_succeeds_during_split` is expected to fail.
+  A fix would need commits by nodes that are reported as failed, which the
+  [single catalog history](../single-history.md) forbids, or a client that carries the change across.

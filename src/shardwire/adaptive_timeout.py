@@ -24,6 +24,11 @@ class AdaptiveTimeout:
         decay: float = 0.5 ** ((self._get_time() - self._peak_time) / _HALF_LIFE_SECONDS)
         return max(self._minimum, self._peak * decay)
 
+    @property
+    def latency_seconds(self) -> float:
+        """The latency that would cause the present timeout."""
+        return self.seconds / _LATENCY_FACTOR
+
     def record_latency(self, seconds: float) -> None:
         self._peak = min(max(self.seconds, _LATENCY_FACTOR * seconds), self._maximum)
         self._peak_time = self._get_time()

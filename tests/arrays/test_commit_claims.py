@@ -14,11 +14,10 @@ from shardwire.arrays.commit_routing import CommitRouter, choose_commit_node
 from shardwire.arrays.messages import MutationRequest
 from shardwire.catalog import Catalog
 from shardwire.catalog.sqlite import SqliteBackend
-from shardwire.cluster.link_monitor import LOST_LINKS_TEXT
 from shardwire.cluster.members import Member
 from shardwire.errors import NodeUnreachableError
 from shardwire.model import NodeAddress
-from shardwire.rpc.protocol import TIMEOUT_TEXT
+from shardwire.rpc.protocol import LOST_LINKS_TEXT, TIMEOUT_TEXT
 
 
 @pytest.mark.parametrize("outcome", ["commit", "late_commit", "crash", "expiry"])

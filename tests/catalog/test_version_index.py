@@ -12,6 +12,7 @@ from shardwire.arrays.version_records import decode_version
 from shardwire.catalog import Transaction
 from shardwire.catalog.backend import ABSENT, build_prefix_range
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
+from shardwire.catalog.etcd import EtcdBackend
 from shardwire.catalog.version_index import (
     DEFICIENT,
     INDEX_EPOCH_KEY,
@@ -20,6 +21,7 @@ from shardwire.catalog.version_index import (
     VERSION_PREFIX,
     WIDE,
     count_writes,
+    get_array_name,
     get_entry_key,
 )
 from shardwire.cluster.members import Member
@@ -153,6 +155,34 @@ async def test_snapshot_ends_although_many_arrays_change_before_each_read(harnes
     catalog.read = read_after_changes
 
     assert list_arrays(await reader.read_snapshot()) == ["own"]
+
+
+@pytest.mark.parametrize("is_compacted", [False, True], ids=["retained", "compacted"])
+async def test_busy_arrays_make_no_listing_of_all_while_history_lasts(
+    harness, catalog, reader, monkeypatch, is_compacted
+):
+    """RV1."""
+    monkeypatch.setattr("shardwire.catalog.etcd_space._MIN_COMPACTION_BYTES", 0)
+    writer = await harness.open(node=1)
+    await publish_arrays(writer, "idle", 25, node=1)
+    await reader.read_snapshot()
+    await publish_arrays(writer, "busy", 100, node=NODE)
+    busy_records = {e.key: e.value for e in await writer.list_prefix(VERSION_PREFIX + "busy")}
+    stamps = {STAMP_PREFIX + get_array_name(key): b"" for key in busy_records}
+    responses = record_reads(catalog)
+    read = catalog.read
+
+    async def read_after_changes(ranges):
+        await writer.transact({}, stamps)
+        if is_compacted:
+            await writer.backend.reclaim_space()
+        return await read(ranges)
+
+    catalog.read = read_after_changes
+
+    assert (await reader.read_snapshot()).records.keys() == busy_records.keys()
+    has_history = isinstance(catalog.backend, EtcdBackend) and not is_compacted
+    assert len(list_read_keys(responses, VERSION_PREFIX + "idle")) == (0 if has_history else 25)
 
 
 async def test_drop_is_a_change_for_the_holders(catalog, reader):

@@ -6,7 +6,7 @@ from collections import Counter
 
 import pytest
 
-from shardwire.cluster import calls
+from shardwire.cluster import calls, silence
 from shardwire.cluster.calls import PROBE_WORKER, PeerCaller, call_any_holder
 from shardwire.cluster.members import Member, MemberView
 from shardwire.errors import DataUnavailableError, NodeUnreachableError, OverloadedError
@@ -21,11 +21,15 @@ FOREVER = 1e6
 class ModelledWorker(MemberView):
     """Node 0, and the client that calls it. A request is the seconds that its reply takes."""
 
-    def __init__(self, probe_seconds=0.0):
+    def __init__(self, probe_seconds=0.0, reported_node=None):
+        self._reported_node = reported_node
         self.suspects, self.probe_count, self._probe_seconds = Suspects(), 0, probe_seconds
 
     def _get_members(self):
-        return {0: Member(NodeAddress("lab", 0, "host", 1, 2), "host")}
+        return {
+            node: Member(NodeAddress("lab", node, str(node), 1, 2), "", node != self._reported_node)
+            for node in range(2)
+        }
 
     async def call_data(self, address, endpoint, request, timeout):
         self.probe_count += endpoint is PROBE_WORKER
@@ -35,7 +39,8 @@ class ModelledWorker(MemberView):
 
 @pytest.fixture(autouse=True)
 def shorten_ticks(monkeypatch):
-    monkeypatch.setattr(calls, "TICK_SECONDS", 0.005)
+    for module in (calls, silence):
+        monkeypatch.setattr(module, "TICK_SECONDS", 0.005)
 
 
 def test_slow_calls_share_probes_and_have_no_timeout():
@@ -72,6 +77,49 @@ def test_silent_worker_becomes_a_suspect_and_fails_its_calls():
         asyncio.run(peers.call_node(0, None, FOREVER))
 
     assert peers.list_suspects() == {0}
+
+
+@pytest.mark.parametrize("reported_node", [0, 1], ids=["callee", "caller"])
+@pytest.mark.parametrize("is_host_silent", [True, False], ids=["cut", "pause"])
+def test_reported_suspect_fails_at_once_if_its_host_is_silent(
+    monkeypatch, reported_node, is_host_silent
+):
+    worker = ModelledWorker(probe_seconds=FOREVER, reported_node=reported_node)
+    monkeypatch.setattr(
+        silence, "is_host_reachable", lambda _: asyncio.sleep(FOREVER * is_host_silent, True)
+    )
+
+    with pytest.raises(NodeUnreachableError, match="answered no probe") as raised:
+        asyncio.run(PeerCaller(worker, worker, own_node=1).call_node(0, None, FOREVER))
+
+    # The message counts ticks, so it does not depend on this machine's load.
+    seconds = float(str(raised.value).split()[-2])
+    assert seconds < 0.1 if is_host_silent else seconds == 0.38
+
+
+def test_node_that_answers_probes_is_awaited_despite_a_failure_report(monkeypatch):
+    monkeypatch.setattr(silence, "is_host_reachable", lambda _: asyncio.sleep(FOREVER))
+    worker = ModelledWorker(reported_node=0)
+
+    assert asyncio.run(PeerCaller(worker, worker, own_node=1).call_node(0, None, 0.2)) == 0.2
+
+
+@pytest.mark.parametrize(("probe_seconds", "expected"), [(0, set()), (FOREVER, {0})])
+def test_reported_suspect_is_adopted_only_if_it_misses_a_probe(
+    monkeypatch, probe_seconds, expected
+):
+    monkeypatch.setattr(silence, "TICK_SECONDS", 0.1)
+    worker = ModelledWorker(probe_seconds)
+    peers = PeerCaller(worker, worker, own_node=1)
+
+    async def verify_suspects():
+        await peers.verify_suspects({0, 1})
+        # A probe that a busy machine has delayed ends the suspicion later.
+        await asyncio.sleep(0.01)
+
+    asyncio.run(verify_suspects())
+
+    assert (peers.list_live_suspects(), worker.probe_count) == (expected, 1)
 
 
 def test_stall_of_the_caller_makes_no_suspect():

@@ -10,7 +10,6 @@ from tests.defects.support import capture_error, requires_etcd, requires_root, s
 
 @requires_etcd
 @requires_root
-@pytest.mark.xfail(reason="XC5: a slow failure report can use up stall_timeout", strict=False)
 @pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 def test_key_upload_skips_holder_without_peers(has_trigger):
     """XC5, P4.b, T2. The control isolates the same source node from the destination too."""

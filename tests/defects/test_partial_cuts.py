@@ -28,10 +28,6 @@ pytestmark = [
 # The node that ranks first for the array "s".
 COMMIT_NODE = 1
 FAILURE_DETECTION_SECONDS = 4
-LATENCY_MARKS = [
-    pytest.mark.idle_cores,
-    pytest.mark.xfail(reason="XC4: failover waits for the failure report", strict=False),
-]
 
 
 def write_counters(platform, entry_node):
@@ -68,7 +64,7 @@ def test_query_succeeds_if_entry_node_loses_two_peers(has_trigger):
 
 @pytest.mark.parametrize(
     "checks_latency",
-    [False, pytest.param(True, marks=LATENCY_MARKS)],
+    [False, pytest.param(True, marks=pytest.mark.idle_cores)],
     ids=["outcome", "latency"],
 )
 def test_update_fails_over_at_start_of_cut(has_trigger, checks_latency):
@@ -85,11 +81,7 @@ def test_update_fails_over_at_start_of_cut(has_trigger, checks_latency):
             assert errors == [None]
 
 
-@pytest.mark.xfail(
-    reason="XC3, XC4: a command at the start of a cut exceeds 2 s",
-    raises=AssertionError,
-    strict=False,
-)
+@pytest.mark.idle_cores
 @pytest.mark.parametrize("peers", [[2, 3], [0, 2, 3]], ids=["two_peers", "all_peers"])
 def test_update_is_prompt_at_start_of_cut(has_trigger, peers):
     with start_shaped_platform({"lab": 4}) as platform:

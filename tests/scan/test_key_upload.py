@@ -1,6 +1,5 @@
 """A silent node costs the hops of a key upload one timeout in all."""
 
-from contextlib import nullcontext
 from types import SimpleNamespace
 
 import numpy as np
@@ -8,8 +7,8 @@ import pytest
 
 from shardwire.errors import NodeUnreachableError
 from shardwire.model import NodeAddress
+from shardwire.rpc.protocol import LOST_LINKS_TEXT
 from shardwire.rpc.suspects import Suspects
-from shardwire.scan import keys
 from shardwire.scan.key_messages import KeyRoute
 from shardwire.scan.key_upload import send_keys
 
@@ -47,24 +46,23 @@ def test_suspect_is_tried_last():
     assert send_to_route({1, 2}, frozenset({("host0", 1)})).called_nodes == [1, 2, 0]
 
 
-@pytest.mark.parametrize(
-    ("causes", "expected_nodes", "is_stored"),
-    [([None], [0, 1], True), ([TimeoutError()], [0], False), ([None, None], [0, 1], False)],
-    ids=["returned_error", "timeout", "two_returned_errors"],
-)
-def test_forwarder_skips_one_holder_that_returns_a_late_error(
-    monkeypatch, causes, expected_nodes, is_stored
-):
-    """XC5. Each call takes 4 s. An error that the holder returned has no __cause__."""
-    called_nodes = []
-    monkeypatch.setattr(keys, "time", SimpleNamespace(monotonic=lambda: 4 * len(called_nodes)))
+def test_holder_without_links_is_a_suspect_for_the_next_holder():
+    """XC5. That holder answers, so no timeout makes it a suspect."""
+    requests = {}
 
     def call_holder(address, endpoint, request, **options):
-        called_nodes.append(address.node)
-        if address.node < len(causes):
-            raise NodeUnreachableError("timed out") from causes[address.node]
+        requests[address.node] = request
+        if address.node == 0:
+            raise NodeUnreachableError(f"node 0 {LOST_LINKS_TEXT} [1, 2]")
 
-    client, limit = SimpleNamespace(suspects=Suspects(), call=call_holder), keys._ForwardingLimit()
-    with nullcontext() if is_stored else pytest.raises(NodeUnreachableError):
-        send_keys(client, KeyRoute(b"", ADDRESSES), np.empty(0, np.uint8), is_final=limit.is_final)
-    assert called_nodes == expected_nodes
+    client = SimpleNamespace(suspects=Suspects(), call=call_holder)
+    send_keys(client, KeyRoute(b"", ADDRESSES), np.empty(0, np.uint8))
+    assert list(requests) == [0, 1]
+    assert requests[1].suspects == {("host0", 1)}
+
+
+def test_upload_tries_no_further_node_after_end_time():
+    client = RecordingClient({0})
+    with pytest.raises(NodeUnreachableError):
+        send_keys(client, KeyRoute(b"", ADDRESSES), np.empty(0, np.uint8), end_time=0)
+    assert client.called_nodes == [0]

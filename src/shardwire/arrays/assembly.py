@@ -16,7 +16,7 @@ from shardwire.arrays.messages import (
     WriteTicket,
 )
 from shardwire.arrays.placement import choose_holders
-from shardwire.cluster.calls import call_any_holder
+from shardwire.cluster.calls import call_any_holder, get_peer_caller
 from shardwire.cluster.holder_fence import list_drained_holders, loses_domains
 from shardwire.cluster.placement import lacks_manifest_copies
 from shardwire.cluster.tasks import run_all, run_until_first
@@ -27,7 +27,6 @@ from shardwire.errors import (
     InvalidRequestError,
     PermissionDeniedError,
 )
-from shardwire.maintenance.jobs import get_peer_caller
 from shardwire.maintenance.repair import repair_all_shards
 from shardwire.model import Shard, Version, generate_id
 

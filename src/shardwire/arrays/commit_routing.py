@@ -4,7 +4,6 @@ The choice is only a hint. Nodes rank the candidates alike, so they agree on the
 silent commit node too. A slow one keeps its role.
 """
 
-import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from functools import cache, lru_cache
@@ -14,10 +13,10 @@ from msgspec.structs import replace
 
 from shardwire.arrays.messages import MutationRequest, Receipt
 from shardwire.checksum import compute_checksum
-from shardwire.cluster.link_monitor import LOST_LINKS_TEXT
-from shardwire.cluster.messages import PING
+from shardwire.cluster.calls import get_control_monitor
 from shardwire.cluster.release import OWN_RELEASE
-from shardwire.cluster.tasks import discard_task
+from shardwire.cluster.silence import TICK_SECONDS
+from shardwire.cluster.tasks import run_until_first
 from shardwire.context import ControlContext
 from shardwire.errors import (
     RETRYABLE_ERRORS,
@@ -26,14 +25,12 @@ from shardwire.errors import (
     OutcomeUnknownError,
 )
 from shardwire.model import NodeAddress
-from shardwire.rpc.endpoint import Empty, Endpoint
+from shardwire.rpc.endpoint import Endpoint
+from shardwire.rpc.protocol import LOST_LINKS_TEXT
 from shardwire.rpc.suspects import Suspects
 
 Mutation = TypeVar("Mutation", bound=MutationRequest)
 
-# Silence is counted in ticks of this node's event loop, so its own stall accuses nobody.
-_TICK_SECONDS = 0.15
-_PROBE_TICK_COUNT = 4
 _MAX_FORWARD_COUNT = 2
 
 
@@ -55,9 +52,9 @@ def choose_commit_node(context: ControlContext, array: str) -> NodeAddress:
 class CommitRouter:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
-        self._suspects = Suspects()
-        self._probes: dict[NodeAddress, asyncio.Task[bool]] = {}
-        self._answer_times: dict[NodeAddress, float] = {}
+        self._monitor = get_control_monitor(context)
+        # The nodes that answer, but lack the catalog or their links.
+        self._refusing_nodes = Suspects()
 
     async def route_mutation(
         self,
@@ -72,18 +69,20 @@ class CommitRouter:
                 if address.node == context.config.node or forward_count == _MAX_FORWARD_COUNT:
                     break
                 key = address.host, address.control_port
-                is_reported = key in request.suspects and not self._has_answered(address)
-                if not is_reported and address not in self._suspects:
+                is_reported = key in request.suspects and not self._monitor.has_answered(
+                    address.node, time.monotonic() - TICK_SECONDS
+                )
+                if not (is_reported or self._is_avoided(address)):
                     forward_count += 1
                     try:
                         return await self._forward_mutation(address, endpoint, request, deadline)
                     except CatalogUnavailableError:
-                        self._suspects.add(address)
+                        self._refusing_nodes.add(address)
                     except NodeUnreachableError as error:
                         silent_node = address.node
                         if LOST_LINKS_TEXT in str(error):
-                            self._suspects.add(address)
-                if address in self._suspects:
+                            self._refusing_nodes.add(address)
+                if self._is_avoided(address):
                     request = replace(request, suspects=request.suspects | {key})
             return await run_locally(request)
         except RETRYABLE_ERRORS as error:
@@ -98,50 +97,16 @@ class CommitRouter:
         request: Mutation,
         deadline: float,
     ) -> Receipt:
-        """Wait for the result while the node answers any call. All waiters share one probe."""
-        call = asyncio.create_task(
-            self._context.rpc.call_control(
-                address, endpoint, request, timeout=deadline - time.monotonic(), is_mutation=True
-            )
+        call = self._context.rpc.call_control(
+            address, endpoint, request, timeout=deadline - time.monotonic(), is_mutation=True
         )
-        try:
-            while not (await asyncio.wait([call], timeout=_TICK_SECONDS))[0]:
-                probe = self._probes.get(address)
-                if probe is None or probe.done():
-                    if self._has_answered(address):
-                        continue
-                    probe = self._context.start_task(self._probe_node(address))
-                    self._probes[address] = probe
-                await asyncio.wait([call, probe], return_when=asyncio.FIRST_COMPLETED)
-                if not call.done() and not probe.result():
-                    raise NodeUnreachableError(f"commit node {address.node} is silent")
-            receipt = call.result()
-        finally:
-            discard_task(call)
-        self._answer_times[address] = time.monotonic()
-        return receipt
+        return await run_until_first(
+            self._monitor.watch_call(address, call),
+            self._monitor.raise_on_suspicion([address.node]),
+        )
 
-    def _has_answered(self, address: NodeAddress) -> bool:
-        return time.monotonic() - self._answer_times.get(address, 0.0) < _TICK_SECONDS
-
-    async def _probe_node(self, address: NodeAddress) -> bool:
-        start_time = time.monotonic()
-
-        ping = asyncio.create_task(self._ping_node(address))
-        try:
-            for _ in range(_PROBE_TICK_COUNT):
-                await asyncio.wait([ping], timeout=_TICK_SECONDS)
-                if self._answer_times.get(address, 0.0) > start_time:
-                    return True
-        finally:
-            discard_task(ping)
-        self._suspects.add(address)
-        return False
-
-    async def _ping_node(self, address: NodeAddress) -> None:
-        timeout = 2 * _PROBE_TICK_COUNT * _TICK_SECONDS
-        await self._context.rpc.call_control(address, PING, Empty(), timeout=timeout)
-        self._answer_times[address] = time.monotonic()
+    def _is_avoided(self, address: NodeAddress) -> bool:
+        return address in self._refusing_nodes or address in self._monitor.suspects
 
 
 @cache

@@ -19,11 +19,9 @@ from shardwire.model import generate_id
 from shardwire.rpc.buffers import Buffer
 from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.endpoint import Endpoint, Request, Response
-from shardwire.rpc.suspects import Suspects
+from shardwire.rpc.suspects import FIRST_TIMEOUT_SECONDS
 
-# The first attempt is short, to bypass a silent node. Each round doubles it for a busy one.
-_BASE_TIMEOUT_SECONDS = 0.6
-# The base grows to this if the nodes that do answer are slow too.
+# The first timeout grows to this if the nodes that do answer are slow too. Each round doubles it.
 _MAX_BASE_TIMEOUT_SECONDS = 3.0
 # Bulk writes fill links and CPUs, and a needless bypass leaves the placement uneven.
 _BULK_EXTENT_BYTES = 2 << 20
@@ -65,8 +63,7 @@ class Uploader:
         self._ticket = ticket
         self._replicas = replicas
         self._timeout = timeout
-        self._failed_nodes = Suspects()
-        self._base_timeout = AdaptiveTimeout(_BASE_TIMEOUT_SECONDS, _MAX_BASE_TIMEOUT_SECONDS)
+        self._base_timeout = AdaptiveTimeout(FIRST_TIMEOUT_SECONDS, _MAX_BASE_TIMEOUT_SECONDS)
         self._loads, self._loads_lock = MemoryLoads(), threading.Lock()
         self.set_members(members)
 
@@ -144,7 +141,7 @@ class Uploader:
         self,
         nodes: Sequence[int],
         endpoint: Endpoint[Request, Response],
-        request: Request,
+        build_request: Callable[[], Request],
         work_bytes: int,
         payload: Sequence[Buffer] = (),
     ) -> Response:
@@ -158,7 +155,7 @@ class Uploader:
             for node in sorted(nodes, key=self._is_suspect) + self.list_responsive(others):
                 try:
                     # The callee needs time to bypass a silent node of its own.
-                    return self.call_node(node, endpoint, request, 2 * timeout, payload)
+                    return self.call_node(node, endpoint, build_request(), 2 * timeout, payload)
                 except DataUnavailableError as error:
                     if node in nodes:
                         errors[node] = str(error)
@@ -169,7 +166,7 @@ class Uploader:
         node: int,
         endpoint: Endpoint[Request, Response],
         request: Request,
-        timeout: float = _BASE_TIMEOUT_SECONDS,
+        timeout: float = FIRST_TIMEOUT_SECONDS,
         payload: Sequence[Buffer] = (),
     ) -> Response:
         if (member := self._members.get(node)) is None:
@@ -180,9 +177,8 @@ class Uploader:
                 member.address, endpoint, request, timeout=timeout, payload=payload
             )
         except NodeUnreachableError:
-            self._failed_nodes.add(member.address)
+            self._client.suspects.add(member.address)
             raise
-        self._failed_nodes.discard(member.address)
         self._base_timeout.record_latency(time.monotonic() - start_time)
         return response
 
@@ -191,9 +187,7 @@ class Uploader:
 
     def _is_suspect(self, node: int) -> bool:
         member = self._members.get(node)
-        if member is None or not member.is_alive:
-            return True
-        return member.address in self._client.suspects or member.address in self._failed_nodes
+        return member is None or not member.is_alive or member.address in self._client.suspects
 
     def _list_members(self, avoided: set[int]) -> list[Member]:
         """Return the members, with exactly those in `avoided` marked as dead."""

@@ -6,13 +6,15 @@ arrays, and perhaps arrays that have left the groups.
 
 An array is *stale* from the read that returns its stamp until the cache has listed it. A listing
 from a later request counts for the result only if no stamp of the array has appeared in between.
-Many busy arrays prevent that, so after a few attempts one request lists all version keys.
+Many busy arrays prevent that, so after a few attempts the later requests read at the revision of
+the first. Only if the backend has discarded it, as SQLite and a small etcd database soon do, one
+request lists all version keys.
 catalog/version_index.py has the invariants on which this rests.
 """
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Sequence
 from itertools import chain, islice
 from typing import Generic, TypeVar
 
@@ -20,7 +22,7 @@ from msgspec.structs import replace
 
 from shardwire.arrays.records import get_version_key
 from shardwire.catalog import Catalog, Entry, decode_record
-from shardwire.catalog.backend import KeyRange, ReadResult, build_prefix_range
+from shardwire.catalog.backend import CompactedError, KeyRange, ReadResult, build_prefix_range
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
 from shardwire.catalog.version_index import (
     INDEX_EPOCH_KEY,
@@ -122,7 +124,7 @@ class VersionCache(Generic[Value]):
         failure_count = 0
         while True:
             is_batched = failure_count < _MAX_BATCHED_ATTEMPT_COUNT
-            result = await (self._list_in_batches if is_batched else self._list_at_once)(ranges)
+            result = await (self._list_in_batches if is_batched else self._list_at_revision)(ranges)
             if self._needs_reset:
                 await self._reset_listing()
                 continue
@@ -147,6 +149,23 @@ class VersionCache(Generic[Value]):
             for name in names:
                 del pending[name]
         return result if is_exact else None
+
+    async def _list_at_revision(self, ranges: Sequence[KeyRange]) -> ReadResult | None:
+        result, self._busy_arrays = await self._read_arrays([], ranges)
+        epoch = self._catalog.identity.epoch
+        while self._stale and not self._needs_reset:
+            names = self._take_batch(self._stale)
+            checked_groups = [self._list_checked_groups(name) for name in names]
+            requested = self._build_ranges(names, checked_groups, lists_versions=True)
+            try:
+                response = await self._catalog.read(
+                    [replace(keys, revision=result.revision) for keys in requested]
+                )
+            except CompactedError:
+                return await self._list_at_once(ranges)
+            self._needs_reset = epoch != self._catalog.identity.epoch
+            self._record_ranges(names, checked_groups, iter(response.ranges), lists_versions=True)
+        return result
 
     async def _list_at_once(self, ranges: Sequence[KeyRange]) -> ReadResult | None:
         """List the stale arrays in one request, whose cost grows with the catalog."""
@@ -185,12 +204,7 @@ class VersionCache(Generic[Value]):
         requested = [KeyRange(INDEX_EPOCH_KEY), KeyRange(STAMP_FLOOR_KEY), *ranges]
         requested += [] if self._needs_reset else [stamps]
         checked_groups = [self._list_checked_groups(name) for name in names]
-        for name, groups in zip(names, checked_groups, strict=True):
-            requested += [KeyRange(get_entry_key(group, name)) for group in groups]
-            if lists_versions:
-                # An array that has not changed lately has one record, which saves a request.
-                is_new = bool(self._stale.get(name)) and not self._arrays.get(name)
-                requested.append(build_prefix_range(get_version_key(name, ""), not is_new))
+        requested += self._build_ranges(names, checked_groups, lists_versions)
         epoch = self._catalog.identity.epoch
         response = await self._catalog.read(requested)
         found = iter(response.ranges)
@@ -208,6 +222,31 @@ class VersionCache(Generic[Value]):
             return result, []
         stamped = [stamp.key.removeprefix(STAMP_PREFIX) for stamp in next(found)]
         self._stale.update(dict.fromkeys(stamped, ()))
+        self._record_ranges(names, checked_groups, found, lists_versions)
+        return result, stamped
+
+    def _build_ranges(
+        self,
+        names: Sequence[str],
+        checked_groups: Sequence[Collection[Group]],
+        lists_versions: bool,
+    ) -> list[KeyRange]:
+        requested = []
+        for name, groups in zip(names, checked_groups, strict=True):
+            requested += [KeyRange(get_entry_key(group, name)) for group in groups]
+            if lists_versions:
+                # An array that has not changed lately has one record, which saves a request.
+                is_new = bool(self._stale.get(name)) and not self._arrays.get(name)
+                requested.append(build_prefix_range(get_version_key(name, ""), not is_new))
+        return requested
+
+    def _record_ranges(
+        self,
+        names: Sequence[str],
+        checked_groups: Sequence[Collection[Group]],
+        found: Iterator[list[Entry]],
+        lists_versions: bool,
+    ) -> None:
         for name, groups in zip(names, checked_groups, strict=True):
             present = [group for group in groups if next(found)] or self._stale.get(name, ())
             is_member = bool(present) or not groups
@@ -218,7 +257,6 @@ class VersionCache(Generic[Value]):
                 self._arrays[name] = {}
             else:
                 del self._stale[name]
-        return result, stamped
 
     def _record_listing(self, array: str, entries: list[Entry], groups: Sequence[Group]) -> None:
         self._set_versions(array, entries)

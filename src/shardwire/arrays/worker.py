@@ -19,6 +19,7 @@ from shardwire.arrays.received_blocks import (
 from shardwire.arrays.upload import Uploader, build_put_request
 from shardwire.bulk.channel import Callback
 from shardwire.checksum import compute_checksum
+from shardwire.cluster.link_guard import guard_calls
 from shardwire.context import WorkerContext
 from shardwire.encoding import (
     Block,
@@ -40,6 +41,7 @@ from shardwire.manifest.lineage import assign_lineage
 from shardwire.manifest.storage import load_manifest, save_manifest
 from shardwire.manifest.table import build_manifest
 from shardwire.model import Extent, Shard
+from shardwire.rpc.data_client import CallHandle
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.rpc.request_payloads import PayloadSource
@@ -126,7 +128,8 @@ class ExtentWriter:
             request.owner if context.directory.get_member(request.owner) else context.config.node
         )
         proofs = [[context.signer.verify(p, ExtentProof) for p in ps] for ps in signed_proofs]
-        return save_staged_shard(context, ticket, owner, proofs)
+        with guard_calls(context, ticket.replicas) as handle:
+            return save_staged_shard(context, ticket, owner, proofs, handle)
 
     def check_store(self, request: messages.CheckStoreRequest, call: DataCall) -> Empty:
         store = self._context.store
@@ -206,13 +209,17 @@ def verify_ticket(context: WorkerContext, signed_ticket: bytes, caller: Caller) 
 
 
 def save_staged_shard(
-    context: WorkerContext, ticket: WriteTicket, owner: int, proofs: Sequence[Sequence[ExtentProof]]
+    context: WorkerContext,
+    ticket: WriteTicket,
+    owner: int,
+    proofs: Sequence[Sequence[ExtentProof]],
+    handle: CallHandle | None = None,
 ) -> StagedShard:
     """`proofs` has the copies of each extent."""
     extents = [_combine_proofs(ticket, copies) for copies in proofs]
     if len({extent.id for extent in extents}) < len(extents):
         raise InvalidRequestError("a shard lists the same extent more than once")
-    shard = save_manifest(context, ticket.intent_id, owner, extents, ticket.replicas)
+    shard = save_manifest(context, ticket.intent_id, owner, extents, ticket.replicas, handle=handle)
     incarnations = {(p.extent.holders[0], p.incarnation) for copies in proofs for p in copies}
     proof = messages.ShardProof(ticket.intent_id, shard, sorted(incarnations))
     return StagedShard(owner, context.signer.sign(proof))

@@ -11,13 +11,14 @@ from contextlib import suppress
 
 from shardwire.backup import messages
 from shardwire.backup.messages import HolderMoves
+from shardwire.cluster.calls import get_peer_caller
 from shardwire.cluster.domains import Domains, map_domains
 from shardwire.cluster.messages import GET_WORKER_USAGE
 from shardwire.cluster.placement import DEFAULT_REPLICAS
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
-from shardwire.maintenance.jobs import get_peer_caller, run_job
+from shardwire.maintenance.jobs import run_job
 from shardwire.maintenance.repair import MAX_CONCURRENT_SHARDS
 from shardwire.maintenance.repair_planning import MAX_EXCESS_UTILIZATION
 from shardwire.maintenance.snapshot import get_snapshot_reader, list_groups

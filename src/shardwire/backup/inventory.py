@@ -18,6 +18,7 @@ from shardwire.backup.ownership import (
 )
 from shardwire.backup.tombstones import load_tombstones
 from shardwire.catalog import Transaction
+from shardwire.cluster.calls import get_peer_caller
 from shardwire.cluster.fan_out import collect_answers
 from shardwire.cluster.tasks import run_all
 from shardwire.context import ControlContext
@@ -29,7 +30,7 @@ from shardwire.errors import (
     NodeUnreachableError,
     ShardwireError,
 )
-from shardwire.maintenance.jobs import Request, Result, get_fan_out, get_peer_caller, run_job
+from shardwire.maintenance.jobs import Request, Result, get_fan_out, run_job
 from shardwire.maintenance.messages import JobResponse
 from shardwire.model import generate_id
 from shardwire.rpc.endpoint import Endpoint

@@ -77,6 +77,12 @@ class KeyRange(Struct, frozen=True):
     newest_first: bool = False
     # The result is one entry, whose value is the number of keys in decimal.
     counts_keys: bool = False
+    # If not 0, the keys as they were at this revision. The read may raise CompactedError.
+    revision: int = 0
+
+
+class CompactedError(Exception):
+    """The backend no longer has the revision that a read asks for."""
 
 
 def get_prefix_stop(prefix: str) -> str:
@@ -125,6 +131,9 @@ class Backend(Protocol):
 
     async def reclaim_space(self) -> None:
         """Discard overwritten and deleted values."""
+
+    async def replace_slow_leader(self) -> None:
+        """If recent requests were slow, let a faster member of the backend lead."""
 
     async def close(self) -> None: ...
 

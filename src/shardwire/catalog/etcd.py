@@ -16,18 +16,19 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from shardwire.catalog import etcd_space
+from shardwire.catalog import etcd_leader, etcd_space
 from shardwire.catalog.backend import (
     ABSENT,
     INTERNAL_PREFIX,
     REQUEST_TIMEOUT_SECONDS,
+    CompactedError,
     Entry,
     KeyRange,
     ReadResult,
     Transaction,
 )
 from shardwire.catalog.etcd_client import EtcdClient, EtcdRequest
-from shardwire.catalog.etcd_gateway import EtcdGateway, NoSpaceError
+from shardwire.catalog.etcd_gateway import COMPACTED_TEXT, EtcdGateway, NoSpaceError
 from shardwire.catalog.etcd_messages import decode_response, encode_read, encode_transaction
 from shardwire.catalog.etcd_version import check_member_versions
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
@@ -79,7 +80,12 @@ class EtcdBackend:
 
     async def read(self, ranges: Sequence[KeyRange]) -> ReadResult:
         request = EtcdRequest(encode_read(ranges), _compute_deadline())
-        return decode_response(await self._client.send(request)).build_snapshot(ranges)
+        try:
+            return decode_response(await self._client.send(request)).build_snapshot(ranges)
+        except CatalogUnavailableError:
+            if COMPACTED_TEXT in str(request.final_error):
+                raise CompactedError(str(request.final_error)) from None
+            raise
 
     async def commit(self, transaction: Transaction) -> int | None:
         """History may fill the quota between two reclamations, and must not fail a write."""
@@ -206,6 +212,10 @@ class EtcdBackend:
         if await etcd_space.reclaim_space(self._gateway, self._endpoints, self._compaction_policy):
             # If live records fill the quota, this write raises the alarm again.
             await self._commit_without_slot(Transaction(puts={_SPACE_PROBE_KEY: b""}))
+
+    async def replace_slow_leader(self) -> None:
+        if self._client.get_recent_latency() >= etcd_leader.SLOW_REQUEST_SECONDS:
+            await etcd_leader.replace_slow_leader(self._gateway, self._endpoints)
 
     async def close(self) -> None:
         if self._reclamation is not None:

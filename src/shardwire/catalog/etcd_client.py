@@ -75,6 +75,11 @@ class EtcdClient:
                 f"has succeeded for {seconds:.1f} s ({self._latest_failure})"
             )
 
+    def get_recent_latency(self) -> float:
+        """Return the current silence, or the longest recent latency, which decays with its age."""
+        now = asyncio.get_running_loop().time()
+        return max(self._hedge_delay.latency_seconds, now - (self._silence_start_time or now))
+
     async def send(self, request: EtcdRequest) -> bytes:
         """Return the first response from any member, or raise CatalogUnavailableError."""
         loop = asyncio.get_running_loop()

@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from shardwire.catalog.backend import REQUEST_TIMEOUT_SECONDS
 from shardwire.catalog.etcd_session import EtcdSession
 from shardwire.rpc import http
 from shardwire.rpc.stream_pool import Stream, StreamPool
@@ -27,6 +28,7 @@ _SOCKET_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1),
     (socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 5000),
 )
+COMPACTED_TEXT = "required revision has been compacted"
 _TRANSIENT_REFUSALS = ("no leader", "too many requests")
 _PERMANENT_REFUSALS = ("permission denied", "user name is empty", "CommonName", "too large")
 
@@ -72,6 +74,23 @@ class EtcdGateway:
         """Return the response body, or raise EtcdError. Nothing is sent before `on_send`."""
         headers = _HEADERS | {"Host": urlsplit(endpoint).netloc}
         request = http.encode_request(f"/v3/{path}", body, headers)
+        return await self._send_request(endpoint, path, request, timeout_seconds, on_send)
+
+    async def fetch_metrics(self, endpoint: str) -> bytes:
+        """Return the member's metrics in Prometheus's text format."""
+        request = http.encode_request("/metrics", b"", {"Host": urlsplit(endpoint).netloc}, "GET")
+        return await self._send_request(
+            endpoint, "metrics", request, REQUEST_TIMEOUT_SECONDS, lambda: None
+        )
+
+    async def _send_request(
+        self,
+        endpoint: str,
+        path: str,
+        request: bytes,
+        timeout_seconds: float,
+        on_send: Callable[[], None],
+    ) -> bytes:
         try:
             async with asyncio.timeout(timeout_seconds):
                 status, content = await self._pool.send_request(
@@ -118,7 +137,7 @@ def _classify_failure(status: int, content: bytes) -> EtcdError:
         message = content.decode(errors="replace").strip()
     if "database space exceeded" in message:
         return NoSpaceError(message)
-    if any(text in message for text in _PERMANENT_REFUSALS):
+    if any(text in message for text in (*_PERMANENT_REFUSALS, COMPACTED_TEXT)):
         return RejectedError(message)
     if any(text in message for text in _TRANSIENT_REFUSALS):
         return NotAppliedError(message)

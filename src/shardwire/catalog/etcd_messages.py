@@ -11,6 +11,7 @@ TRANSACTION_PATH = "kv/txn"
 
 class Header(Struct):
     revision: int
+    member_id: int = 0
 
 
 class _KeyValue(Struct, gc=False):
@@ -78,6 +79,7 @@ def _build_read(key_range: KeyRange) -> object:
         "sort_target": key_range.newest_first and "MOD",
         "keys_only": key_range.keys_only,
         "count_only": key_range.counts_keys,
+        "revision": key_range.revision,
         "min_mod_revision": key_range.min_revision,
     }
     return {"request_range": {name: value for name, value in fields.items() if value}}

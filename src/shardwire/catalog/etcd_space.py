@@ -41,6 +41,8 @@ class MemberStatus(Struct, rename="camel"):
     db_size_in_use: int
     errors: tuple[str, ...] = ()
     version: str = ""
+    # The member ID, or 0 during an election.
+    leader: int = 0
 
     def list_alarms(self) -> list[str]:
         return sorted(set(re.findall(r"alarm:\s*(\w+)", " ".join(self.errors))))
@@ -71,7 +73,7 @@ async def reclaim_space(
     async def call_member(endpoint: str, path: str, **fields: object) -> bytes:
         return await gateway.post(endpoint, path, json.encode(fields), _MAINTENANCE_TIMEOUT_SECONDS)
 
-    statuses = await _fetch_statuses(gateway, endpoints)
+    statuses = await fetch_statuses(gateway, endpoints)
     if not statuses:
         return False
     endpoint, status = next(iter(statuses.items()))
@@ -83,7 +85,7 @@ async def reclaim_space(
             await call_member(endpoint, "kv/compaction", revision=revision, physical=is_full)
     try:
         if is_full:
-            statuses = await _fetch_statuses(gateway, endpoints)
+            statuses = await fetch_statuses(gateway, endpoints)
         # With a member down, pausing another would pause the catalog.
         if is_full or len(statuses) == len(endpoints):
             for member, status in statuses.items():
@@ -114,9 +116,7 @@ async def fetch_status(gateway: EtcdGateway, endpoint: str) -> MemberStatus | No
     return None
 
 
-async def _fetch_statuses(
-    gateway: EtcdGateway, endpoints: Sequence[str]
-) -> dict[str, MemberStatus]:
+async def fetch_statuses(gateway: EtcdGateway, endpoints: Sequence[str]) -> dict[str, MemberStatus]:
     """Return the status of each member that answers, in the order of `endpoints`."""
     statuses = await asyncio.gather(*(fetch_status(gateway, url) for url in endpoints))
     return {url: status for url, status in zip(endpoints, statuses, strict=True) if status}

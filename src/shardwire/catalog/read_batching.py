@@ -44,6 +44,9 @@ class ReadBatcher:
         self._batch: _Batch | None = None
 
     async def read(self, ranges: Sequence[KeyRange]) -> ReadResult:
+        if any(key_range.revision for key_range in ranges):
+            # CompactedError would fail the other reads of its batch.
+            return await self._backend.read(ranges)
         batch = self._batch
         if batch is None or batch.is_sent or len(batch.ranges) + len(ranges) > _MAX_RANGE_COUNT:
             batch = self._batch = _Batch(self._backend, batch.result if batch else None)

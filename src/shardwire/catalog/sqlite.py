@@ -11,6 +11,7 @@ from typing import TypeVar
 
 from shardwire.catalog.backend import (
     REQUEST_TIMEOUT_SECONDS,
+    CompactedError,
     Entry,
     KeyRange,
     ReadResult,
@@ -63,6 +64,9 @@ class SqliteBackend:
 
     async def list_alarms(self) -> list[str]:
         return []
+
+    async def replace_slow_leader(self) -> None:
+        """A file has no leader."""
 
     async def reclaim_space(self) -> None:
         """SQLite keeps no history, and reuses free pages."""
@@ -144,6 +148,8 @@ def _read_snapshot(connection: sqlite3.Connection, ranges: Sequence[KeyRange]) -
     connection.execute("BEGIN")
     with connection:
         (revision,) = connection.execute(f"SELECT {_REVISION_OF_KEY}", [""]).fetchone()
+        if any(key_range.revision not in (0, revision) for key_range in ranges):
+            raise CompactedError(f"SQLite has only {revision=}")
         return ReadResult(revision, [_read_range(connection, key_range) for key_range in ranges])
 
 

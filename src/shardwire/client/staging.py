@@ -10,6 +10,7 @@ from typing import TypeVar
 
 import pyarrow as pa
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from shardwire.arrays import layout, messages
 from shardwire.arrays.messages import StagedExtent, StagedShard, WritePlan
@@ -198,7 +199,7 @@ class Stager:
         extent, uploader = staged.extent, self._uploader
         moved = self._wait_for_memory(
             lambda: uploader.call_any_node(
-                extent.holders, messages.MOVE_EXTENT, request, extent.stored_bytes
+                extent.holders, messages.MOVE_EXTENT, lambda: request, extent.stored_bytes
             )
         )
         discard = messages.DiscardExtentRequest(self._plan.ticket, extent.id)
@@ -219,15 +220,14 @@ class Stager:
             return StagedShard(owner)
         nodes = list(dict.fromkeys(node for staged in extents for node in staged.extent.holders))
         proofs = msgpack.encode([staged.proofs for staged in extents])
-        request = messages.SaveShardRequest(
-            self._plan.ticket,
-            owner,
-            compute_checksum(proofs),
-            suspects=self._session.data.suspects.list_keys(),
-        )
+        request = messages.SaveShardRequest(self._plan.ticket, owner, compute_checksum(proofs))
+
+        def add_suspects() -> messages.SaveShardRequest:
+            return replace(request, suspects=self._session.data.suspects.list_keys())
+
         return self._wait_for_memory(
             lambda: self._uploader.call_any_node(
-                nodes, messages.SAVE_SHARD, request, len(proofs), [proofs]
+                nodes, messages.SAVE_SHARD, add_suspects, len(proofs), [proofs]
             )
         )
 

@@ -1,29 +1,25 @@
-"""The policy for calls to workers: a call may take any time while its worker answers.
-
-Only silence makes a worker suspect, and any reply ends the silence. A busy worker is therefore not
-probed, and a slow call is neither repeated nor sent to another holder.
-"""
+"""Calls to the other nodes of a cluster, under the policy of cluster/silence.py."""
 
 import asyncio
-import time
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
-from contextlib import suppress
-from dataclasses import dataclass, field
-from typing import Any, NoReturn, TypeVar
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from functools import cache, partial
+from typing import Any, TypeVar
 
 from msgspec import Struct
 
 from shardwire.cluster.members import MemberView
+from shardwire.cluster.messages import PING
+from shardwire.cluster.silence import PROBE_TIMEOUT_SECONDS, TICK_SECONDS, SilenceMonitor
 from shardwire.cluster.tasks import discard_task
+from shardwire.context import ControlContext
 from shardwire.errors import (
     DataUnavailableError,
-    NodeUnreachableError,
     OverloadedError,
-    ShardwireError,
 )
 from shardwire.model import NodeAddress
 from shardwire.rpc.async_client import AsyncClient
 from shardwire.rpc.endpoint import Access, Empty, Endpoint, Request, Response
+from shardwire.rpc.suspects import Suspects
 
 Result = TypeVar("Result")
 
@@ -34,46 +30,15 @@ class SuspectList(Struct, frozen=True):
 
 PROBE_WORKER = Endpoint("probe_worker", Empty, SuspectList, Access.NODE)
 
-# Silence is counted in ticks of the caller's event loop, so its own stall accuses nobody.
-TICK_SECONDS = 0.1
-_FIRST_PROBE_TICKS = 2
-_MAX_PROBE_TICKS = 8
-# These two count from the first probe that has no answer.
-_SUSPICION_TICKS = 4
-_FAILURE_TICKS = 74
-# A new connection replaces one that TCP's backoff would delay after a partition heals.
-_PROBE_TIMEOUT_SECONDS = 2.5
 _UNLIMITED_SECONDS = 1e6
 
 
-@dataclass(eq=False)
-class _Peer:
-    """A worker with unfinished calls."""
-
-    timeouts: set[asyncio.Timeout] = field(default_factory=set)
-    silent_ticks: int = 0
-    probe_ticks: int = _FIRST_PROBE_TICKS
-    probe: asyncio.Task[None] | None = None
-
-
-class PeerCaller:
-    """Belongs to one event loop, of a worker or a control process."""
+class PeerCaller(SilenceMonitor):
+    """Calls workers from one event loop, of a worker or a control process."""
 
     def __init__(self, rpc: AsyncClient, members: MemberView, own_node: int = 0) -> None:
-        self.own_node = own_node
+        super().__init__(members, own_node, rpc.suspects, self._probe_worker)
         self._rpc = rpc
-        self._members = members
-        self._peers: dict[NodeAddress, _Peer] = {}
-        self._answer_times: dict[NodeAddress, float] = {}
-        self._timer: asyncio.TimerHandle | None = None
-
-    def is_suspect(self, node: int) -> bool:
-        """Suspicion only changes the order in which holders are asked."""
-        return not self._members.is_responsive(node, self._rpc.suspects)
-
-    def add_suspect(self, node: int) -> None:
-        if member := self._members.get_member(node):
-            self._rpc.suspects.add(member.address)
 
     def list_nodes(self) -> list[int]:
         return [member.node for member in self._members.list_members()]
@@ -81,89 +46,31 @@ class PeerCaller:
     def is_dead(self, node: int) -> bool:
         return not self._members.is_alive(node)
 
-    def list_suspects(self) -> set[int]:
-        return self._members.list_unresponsive_nodes(self._rpc.suspects)
-
-    def has_answered_probe(self, node: int, start_time: float) -> bool:
-        """Any reply since `start_time` counts."""
-        if self.is_suspect(node):
-            return False
-        return self._answer_times.get(self._members.get_address(node), 0.0) > start_time
-
-    async def raise_on_suspicion(self, nodes: Collection[int]) -> NoReturn:
-        """Run this beside calls to `nodes` that have an alternative."""
-        while True:
-            await asyncio.sleep(2 * TICK_SECONDS)
-            if silent_nodes := sorted(filter(self.is_suspect, nodes)):
-                raise NodeUnreachableError(f"nodes {silent_nodes} answer no probe")
-
     async def call_node(
         self, node: int, endpoint: Endpoint[Request, Response], request: Request
     ) -> Response:
-        """Raise NodeUnreachableError after a long silence."""
         address = self._members.get_address(node)
-        peer = self._peers.setdefault(address, _Peer())
-        self._schedule_tick()
-        try:
-            async with asyncio.timeout(None) as timeout:
-                peer.timeouts.add(timeout)
-                response = await self._call_worker(address, endpoint, request, _UNLIMITED_SECONDS)
-        except TimeoutError:
-            raise NodeUnreachableError(
-                f"node {address.node} answered no probe within {_FAILURE_TICKS * TICK_SECONDS:g} s"
-            ) from None
-        finally:
-            peer.timeouts.discard(timeout)
-        peer.probe_ticks = _FIRST_PROBE_TICKS
-        return response
+        call = self._rpc.call_data(address, endpoint, request, timeout=_UNLIMITED_SECONDS)
+        return await self.watch_call(address, call)
 
-    async def _call_worker(
-        self,
-        address: NodeAddress,
-        endpoint: Endpoint[Request, Response],
-        request: Request,
-        timeout: float,
-    ) -> Response:
-        try:
-            response = await self._rpc.call_data(address, endpoint, request, timeout=timeout)
-        except ShardwireError as error:
-            if not isinstance(error, NodeUnreachableError):
-                self._record_answer(address)
-            raise
-        self._record_answer(address)
-        return response
+    def _probe_worker(self, address: NodeAddress) -> Awaitable[SuspectList]:
+        return self._rpc.call_data(address, PROBE_WORKER, Empty(), timeout=PROBE_TIMEOUT_SECONDS)
 
-    def _record_answer(self, address: NodeAddress) -> None:
-        self._answer_times[address] = time.monotonic()
-        if peer := self._peers.get(address):
-            peer.silent_ticks = 0
 
-    def _schedule_tick(self) -> None:
-        if self._peers and self._timer is None:
-            self._timer = asyncio.get_running_loop().call_later(TICK_SECONDS, self._check_peers)
+@cache
+def get_peer_caller(context: ControlContext) -> PeerCaller:
+    return PeerCaller(context.rpc, context.membership, context.config.node)
 
-    def _check_peers(self) -> None:
-        self._timer = None
-        for address, peer in list(self._peers.items()):
-            if not peer.timeouts:
-                del self._peers[address]
-                if peer.probe is not None:
-                    discard_task(peer.probe)
-                continue
-            peer.silent_ticks += 1
-            unanswered_ticks = peer.silent_ticks - peer.probe_ticks
-            if unanswered_ticks >= 0 and (peer.probe is None or peer.probe.done()):
-                peer.probe = asyncio.create_task(self._probe_worker(address, peer))
-            if unanswered_ticks >= _SUSPICION_TICKS:
-                self._rpc.suspects.add(address)
-            while unanswered_ticks >= _FAILURE_TICKS and peer.timeouts:
-                peer.timeouts.pop().reschedule(0)
-        self._schedule_tick()
 
-    async def _probe_worker(self, address: NodeAddress, peer: _Peer) -> None:
-        with suppress(ShardwireError):
-            await self._call_worker(address, PROBE_WORKER, Empty(), _PROBE_TIMEOUT_SECONDS)
-            peer.probe_ticks = min(2 * peer.probe_ticks, _MAX_PROBE_TICKS)
+@cache
+def get_control_monitor(context: ControlContext) -> SilenceMonitor:
+    """Return the monitor of the calls to other nodes' control ports."""
+    send_probe = partial(ping_node, context)
+    return SilenceMonitor(context.membership, context.config.node, Suspects(), send_probe)
+
+
+def ping_node(context: ControlContext, address: NodeAddress) -> Awaitable[object]:
+    return context.rpc.call_control(address, PING, Empty(), timeout=PROBE_TIMEOUT_SECONDS)
 
 
 async def call_any_holder(

@@ -5,7 +5,7 @@ about the square root of their number, or connects to all others. Node IDs fall 
 and a caller always uses the same relay of each.
 
 Relays change no outcome. A request that gets no reply through its relay is sent again directly, so
-it must be safe to repeat. Silence is judged as in cluster/calls.py, at both levels.
+it must be safe to repeat. Silence is judged as in cluster/silence.py, at both levels.
 """
 
 import asyncio
@@ -19,7 +19,8 @@ from typing import Any, TypeVar
 
 from msgspec import Raw, Struct, msgpack
 
-from shardwire.cluster.calls import TICK_SECONDS, PeerCaller
+from shardwire.cluster.calls import PeerCaller
+from shardwire.cluster.silence import TICK_SECONDS
 from shardwire.cluster.tasks import discard_task, run_until_first
 from shardwire.errors import NodeUnreachableError, ShardwireError
 from shardwire.rpc.endpoint import Access, Endpoint, Request, Response

@@ -1,7 +1,7 @@
 """Member records, and the lookups that a node's control and worker processes share."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 from msgspec import Struct
@@ -46,6 +46,14 @@ class Member(Struct, frozen=True, gc=False):
         if (self.host_id, self.address) == (claim.host_id, claim.address):
             return False
         return (self.host_revision, self.registration) > (claim.host_revision, claim.registration)
+
+
+def select_successors(members: Sequence[Member], node: int, count: int) -> list[Member]:
+    """Return up to `count` live members that follow `node` on the ring of node IDs."""
+    live_members = [member for member in members if member.is_alive]
+    after = [member for member in live_members if member.address.node > node]
+    before = [member for member in live_members if member.address.node < node]
+    return (after + before)[:count]
 
 
 def get_view_path(state_directory: str) -> Path:

@@ -54,6 +54,11 @@ class NodeProbeRequest(Struct, frozen=True):
     address: NodeAddress
 
 
+class LinksRequest(Struct, frozen=True):
+    # The caller tolerates fewer unreachable peers than this.
+    copy_count: int
+
+
 class UsageRequest(Struct, frozen=True):
     # A node refreshes its view of the members if that is older.
     view_revision: int
@@ -122,6 +127,7 @@ PING = Endpoint("cluster.ping", Empty, Release, Access.NODE)
 GET_RELEASE = Endpoint("cluster.get_release", Empty, Release, Access.NODE)
 PING_WORKER = Endpoint("cluster.ping_worker", Empty, Empty, Access.NODE)
 PROBE_NODE = Endpoint("cluster.probe_node", NodeProbeRequest, Empty, Access.NODE)
+REQUIRE_LINKS = Endpoint("cluster.require_links", LinksRequest, Empty, Access.NODE)
 # Like GET_WORKER_USAGE, but the node first brings its view and its check of the store up to date.
 COLLECT_USAGE = Endpoint("cluster.collect_usage", UsageRequest, WorkerReport, Access.NODE)
 GET_WORKER_USAGE = Endpoint("cluster.get_worker_usage", Empty, WorkerReport, Access.NODE)

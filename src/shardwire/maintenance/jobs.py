@@ -7,7 +7,7 @@ from functools import cache, partial
 from typing import TypeVar
 from weakref import WeakValueDictionary
 
-from shardwire.cluster.calls import PeerCaller
+from shardwire.cluster.calls import get_peer_caller
 from shardwire.cluster.fan_out import FanOut
 from shardwire.cluster.jobs import JobTable
 from shardwire.context import ControlContext, WorkerContext
@@ -88,11 +88,6 @@ def run_nested_job(
         response, _ = context.rpc.call(address, endpoint, request, timeout=JOB_POLL_TIMEOUT_SECONDS)
         if response.result is not None:
             return response.result
-
-
-@cache
-def get_peer_caller(context: ControlContext) -> PeerCaller:
-    return PeerCaller(context.rpc, context.membership, context.config.node)
 
 
 @cache

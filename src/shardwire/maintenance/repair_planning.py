@@ -13,6 +13,7 @@ from contextlib import asynccontextmanager, suppress
 from shardwire.arrays.layout import MIN_EXTENT_BYTES
 from shardwire.arrays.records import get_namespace
 from shardwire.checksum import compute_checksum
+from shardwire.cluster.calls import get_peer_caller
 from shardwire.cluster.domains import (
     Domains,
     count_writable_domains,
@@ -29,7 +30,7 @@ from shardwire.errors import DataUnavailableError
 from shardwire.maintenance import messages
 from shardwire.maintenance.copying import DESCRIBE_SHARING
 from shardwire.maintenance.health import get_holders, needs_manifest_copy, needs_repair
-from shardwire.maintenance.jobs import get_peer_caller, run_job
+from shardwire.maintenance.jobs import run_job
 from shardwire.maintenance.messages import (
     JOB_POLL_SECONDS,
     OBJECTS_PER_JOB,

@@ -13,12 +13,12 @@ from shardwire.arrays.records import ARRAY_PREFIX, VERSION_PREFIX
 from shardwire.arrays.tags import TAG_PREFIX
 from shardwire.catalog.commit_log import Proposal
 from shardwire.catalog.record_kinds import is_durable_key
+from shardwire.cluster.calls import get_control_monitor
+from shardwire.cluster.members import select_successors
 from shardwire.context import ControlContext
 from shardwire.errors import CatalogUnavailableError, ShardwireError
-from shardwire.management.failure_detector import select_successors
 from shardwire.model import NodeAddress
 from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
-from shardwire.rpc.suspects import Suspects
 
 
 class CommitCopy(Struct, frozen=True):
@@ -37,7 +37,7 @@ _CALL_TIMEOUT_SECONDS = 5.0
 class CommitMirror:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
-        self._suspects = Suspects()
+        self._monitor = get_control_monitor(context)
         self._candidates: list[NodeAddress] = []
         self._view_revision = -1
 
@@ -64,25 +64,22 @@ class CommitMirror:
             self._context.start_task(self._send_copy(address, request)): address
             for address in self._choose_holders()
         }
-        awaited = [call for call, address in calls.items() if address not in self._suspects]
         if not changes_array:
             return
+        awaited = [call for call, address in calls.items() if address not in self._monitor.suspects]
         with suppress(TimeoutError):
             for result in asyncio.as_completed(awaited, timeout=_WAIT_SECONDS):
                 if await result:
                     return
-        for call in awaited:
-            self._suspects.add(calls[call])
 
     async def _send_copy(self, address: NodeAddress, request: CommitCopy) -> bool:
+        call = self._context.rpc.call_control(
+            address, STORE_COMMIT, request, timeout=_CALL_TIMEOUT_SECONDS
+        )
         try:
-            await self._context.rpc.call_control(
-                address, STORE_COMMIT, request, timeout=_CALL_TIMEOUT_SECONDS
-            )
+            await self._monitor.watch_call(address, call)
         except ShardwireError:
-            self._suspects.add(address)
             return False
-        self._suspects.discard(address)
         return True
 
     def _choose_holders(self) -> list[NodeAddress]:
@@ -93,4 +90,4 @@ class CommitMirror:
             successors = select_successors(members, config.node, len(members))
             successors.sort(key=lambda member: member.failure_domain == config.failure_domain)
             self._candidates = [member.address for member in successors[:_CANDIDATE_COUNT]]
-        return sorted(self._candidates, key=self._suspects.__contains__)[:_COPY_COUNT]
+        return sorted(self._candidates, key=self._monitor.suspects.__contains__)[:_COPY_COUNT]

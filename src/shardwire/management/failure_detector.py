@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from enum import Enum, auto
 
 from shardwire.adaptive_timeout import AdaptiveTimeout
-from shardwire.cluster.members import Member
+from shardwire.cluster.members import Member, select_successors
 from shardwire.cluster.membership import describe_silent_nodes
 from shardwire.cluster.messages import PING, PROBE_NODE, NodeProbeRequest
 from shardwire.cluster.quorum import sample_members
@@ -45,14 +45,6 @@ class _ProbeResult(Enum):
     SILENT = auto()
     # The target answered this node, with another release than most running nodes.
     OUTVOTED = auto()
-
-
-def select_successors(members: Sequence[Member], node: int, count: int) -> list[Member]:
-    """Return up to `count` live members that follow `node` on the ring of node IDs."""
-    live_members = [member for member in members if member.is_alive]
-    after = [member for member in live_members if member.address.node > node]
-    before = [member for member in live_members if member.address.node < node]
-    return (after + before)[:count]
 
 
 def may_be_isolated(

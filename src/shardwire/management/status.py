@@ -6,6 +6,7 @@ from contextlib import suppress
 from msgspec.structs import asdict
 
 from shardwire.arrays.tags import get_tag_name
+from shardwire.cluster.calls import get_peer_caller
 from shardwire.cluster.domains import map_domains
 from shardwire.cluster.fan_out import collect_answers
 from shardwire.cluster.messages import (
@@ -21,7 +22,7 @@ from shardwire.cluster.messages import (
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.collection import get_collection_loop
-from shardwire.maintenance.jobs import get_fan_out, get_peer_caller
+from shardwire.maintenance.jobs import get_fan_out
 from shardwire.maintenance.key_copies import list_deficient_keys
 from shardwire.maintenance.losses.control import find_current_losses
 from shardwire.maintenance.losses.messages import Losses, count_rows

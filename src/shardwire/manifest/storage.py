@@ -37,13 +37,15 @@ from shardwire.errors import (
 from shardwire.manifest.pages import Page, build_pages
 from shardwire.manifest.table import Manifest, build_manifest
 from shardwire.model import Extent, Shard, generate_id, get_original_id
+from shardwire.rpc.data_client import CallHandle
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
+from shardwire.rpc.suspects import FIRST_TIMEOUT_SECONDS
 
 FORMAT_VERSION = 2
 
 # Every node gets a short first attempt, so a paused one delays the caller only briefly.
-_ATTEMPT_TIMEOUTS = (0.5, 5.0)
+_ATTEMPT_TIMEOUTS = (FIRST_TIMEOUT_SECONDS, 5.0)
 # At most about 1 kB each. The versions of a manifest share most of that.
 _MAX_CACHED_EXTENTS = 1 << 20
 _MAX_CACHED_MANIFESTS = 1024
@@ -155,6 +157,7 @@ def save_manifest(
     *,
     replaced_id: str | None = None,
     planned_holders: tuple[int, ...] = (),
+    handle: CallHandle | None = None,
 ) -> Shard:
     """Store the manifest of a shard that `node` owns, here and on holders of its extents.
 
@@ -180,7 +183,9 @@ def save_manifest(
     }
 
     def write_copy(holder: int, timeout: float) -> None:
-        write_blocks = partial(_write_blocks, context, holder, timeout, intent_id, manifest_id)
+        write_blocks = partial(
+            _write_blocks, context, handle, holder, timeout, intent_id, manifest_id
+        )
         if len(changed_blocks) < len(blocks):
             try:
                 return write_blocks(manifest.base_id, changed_blocks)
@@ -290,6 +295,7 @@ def _write_local(
 
 def _write_blocks(
     context: WorkerContext,
+    handle: CallHandle | None,
     node: int,
     timeout: float,
     intent_id: str,
@@ -302,7 +308,9 @@ def _write_blocks(
         return
     request = WriteManifestRequest(intent_id, manifest_id, base_id, _describe_blocks(blocks))
     address, payload = context.directory.get_address(node), list(blocks.values())
-    context.rpc.call(address, WRITE_MANIFEST, request, timeout=timeout, payload=payload)
+    context.rpc.call(
+        address, WRITE_MANIFEST, request, timeout=timeout, payload=payload, handle=handle
+    )
 
 
 def _fetch_manifest(context: WorkerContext, shard: Shard, manifest_id: str) -> Manifest:

@@ -187,6 +187,8 @@ class RunMutationRequest(Struct, frozen=True):
     job: MutationJob
     timeout: float
     version: Version
+    # The caller's, so that a silent node costs the statement one wait in all.
+    suspects: frozenset[int] = frozenset()
 
 
 class RunMutationResponse(Struct, frozen=True):
@@ -268,6 +270,7 @@ class QueryExtentsResponse(Struct, frozen=True):
 class MutateShardRequest(Struct, frozen=True):
     job: MutationJob
     assignment: ShardAssignment
+    suspects: frozenset[int]
 
 
 class MutateShardResponse(Struct, frozen=True):

@@ -11,6 +11,7 @@ from shardwire.arrays.appends import StagedAppend
 from shardwire.arrays.assembly import verify_staged_shards
 from shardwire.arrays.commit_queue import Change
 from shardwire.arrays.mutations import build_node_ticket
+from shardwire.cluster.calls import get_peer_caller
 from shardwire.context import ControlContext
 from shardwire.limits import MAX_QUERY_LENGTH
 from shardwire.model import Ordering, Shard, Version
@@ -79,7 +80,8 @@ async def scan_mutation(
     scan_revision = context.membership.revision
     ticket = build_node_ticket(context, version, request.intent_id)
     job = messages.MutationJob(ticket, mutation, steps)
-    message = messages.RunMutationRequest(job, request.timeout, version)
+    suspects = get_peer_caller(context).list_live_suspects()
+    message = messages.RunMutationRequest(job, request.timeout, version, suspects)
     response = await scan_version(
         context, version, messages.RUN_MUTATION, message, request.timeout, ticket.holder
     )

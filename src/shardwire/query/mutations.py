@@ -125,11 +125,14 @@ class MutationService:
     async def _mutate_shards(
         self, request: messages.RunMutationRequest, plan: ExtentPlan
     ) -> messages.RunMutationResponse:
-        job, scatter = request.job, Scatter(self._engine.peers, request.version, plan.filter)
+        peers = self._engine.peers
+        await peers.verify_suspects(request.suspects)
+        job, scatter = request.job, Scatter(peers, request.version, plan.filter)
+        build_request = partial(MutateShardRequest, job, suspects=peers.list_live_suspects())
         async with scatter.limit_time(request.timeout):
             start_time = time.monotonic()
             responses = await run_all(
-                scatter.call_leader(each, messages.MUTATE_SHARD, MutateShardRequest(job, each))
+                scatter.call_leader(each, messages.MUTATE_SHARD, build_request(each))
                 for each in scatter.assignments.values()
             )
             inserted, insert_time = None, start_time
@@ -171,12 +174,14 @@ class MutationService:
     async def _lead_shard(
         self, request: MutateShardRequest, manifest: Manifest, plan: ExtentPlan
     ) -> messages.MutateShardResponse:
+        await self._engine.peers.verify_suspects(request.suspects)
         indices = select_extents(manifest, plan.filter)
         job, assignment, start_time = request.job, request.assignment, time.monotonic()
         outcomes = self._outcomes.setdefault(job, {})
 
         async def run_batch(node: int, batch: ExtentBatch, batch_indices: Indices) -> BatchResult:
-            message = MutateExtentsRequest(job, assignment, batch, batch_indices.tolist())
+            suspects = self._engine.peers.list_live_suspects()
+            message = MutateExtentsRequest(job, assignment, suspects, batch, batch_indices.tolist())
             if node == self._context.config.node:
                 response = await self._rewrite_batch(message, plan)
             else:
@@ -218,6 +223,7 @@ class MutationService:
     async def _rewrite_batch(
         self, request: MutateExtentsRequest, plan: ExtentPlan
     ) -> messages.MutateExtentsResponse:
+        await self._engine.peers.verify_suspects(request.suspects)
         if isinstance(plan, LayoutPlan):
             return await self._share_batch(request, plan)
         context, scan = self._context, self._get_scan(request, plan)

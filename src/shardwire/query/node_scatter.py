@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardwire.cluster.calls import TICK_SECONDS
+from shardwire.cluster.silence import TICK_SECONDS
 from shardwire.cluster.tasks import discard_task, run_all
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError, NodeUnreachableError

@@ -154,6 +154,18 @@ class AsyncClient:
         return Stream(reader, writer)
 
 
+async def is_host_reachable(address: NodeAddress) -> bool:
+    """Return whether the node's kernel accepts or refuses a connection. This has no timeout."""
+    try:
+        host = await resolve_host_async(address.host)
+        loop = asyncio.get_running_loop()
+        transport, _ = await loop.create_connection(asyncio.Protocol, host, address.control_port)
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError)
+    transport.abort()
+    return True
+
+
 def is_trust_rejection(error: Exception) -> bool:
     """Whether `error` is one node's rejection of this node's CA, as opposed to a missing grant."""
     return isinstance(error, PermissionDeniedError) and " rejects certificates from " in str(error)

@@ -172,10 +172,11 @@ class ControlClient:
         )
         call.max_inactivity_timeout = max_inactivity_timeout
         call.start_time = start_time or call.start_time
-        if preferred_address is not None and preferred_address not in self._suspects:
-            failure_time = self._preference_failures.get(preferred_address, -math.inf)
-            if time.monotonic() > failure_time + _PREFERENCE_RETRY_SECONDS:
-                call.preferred_address = preferred_address
+        if preferred_address is not None and self._may_prefer(preferred_address):
+            call.preferred_address = preferred_address
+        elif rebuild_request is not None and self._address in self._suspects:
+            # An earlier step of this change has already waited for the current node.
+            call.preferred_address = next(filter(self._may_prefer, self._addresses), None)
         if rebuild_request is not None:
             call.rebuild_body = lambda: protocol.encode_json(rebuild_request())
         if endpoint.name in self._sheddable_names or start_time is not None:
@@ -195,6 +196,11 @@ class ControlClient:
         if time.monotonic() >= self._discovery_time:
             self._discover_members()
         return protocol.decode_json(content, endpoint.response_type)
+
+    def _may_prefer(self, address: NodeAddress) -> bool:
+        failure_time = self._preference_failures.get(address, -math.inf)
+        is_retry_due = time.monotonic() > failure_time + _PREFERENCE_RETRY_SECONDS
+        return is_retry_due and address not in self._suspects
 
     def _discover_members(self) -> None:
         """Make one short attempt on the node that has just answered."""
@@ -256,7 +262,7 @@ class ControlClient:
                 is_refusal = isinstance(error, OverloadedError | NodeUnreachableError)
                 refusal = error if is_refusal and error.__cause__ is None else None
                 if isinstance(refusal, NodeUnreachableError):
-                    self._record_refusal(address, call)
+                    self._record_refusal(address, call, refusal)
                 failed.add(address)
                 call.has_tried_all_nodes |= failed.issuperset(self._addresses)
                 if failed.issuperset(self._addresses) or isinstance(error, OverloadedError):
@@ -290,7 +296,10 @@ class ControlClient:
             self._suspects.add(address)
             raise
 
-    def _record_refusal(self, address: NodeAddress, call: _Call) -> None:
+    def _record_refusal(self, address: NodeAddress, call: _Call, error: ShardwireError) -> None:
+        if protocol.LOST_LINKS_TEXT in str(error):
+            # The next node would otherwise wait for this one.
+            self._suspects.add(address)
         if not call.was_refused:
             call.was_refused, self._refusing_address = True, address
         if time.monotonic() >= self._discovery_time:

@@ -4,8 +4,8 @@ import asyncio
 import math
 import socket
 import threading
-from collections.abc import Awaitable, Callable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Awaitable, Callable, Coroutine
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from functools import partial
@@ -137,6 +137,11 @@ class DataServer:
             self._loop.set_default_executor(ThreadPoolExecutor(_LOOP_THREAD_COUNT, "blocking"))
             threading.Thread(target=self._loop.run_forever, name="loop", daemon=True).start()
 
+    def start_task(self, coroutine: Coroutine[Any, Any, Response]) -> Future[Response]:
+        """Run `coroutine` on the event loop of the asynchronous handlers, from another thread."""
+        assert self._loop is not None
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+
     def listen(self, host: str, port: int) -> DataListener:
         """Serve on background threads until the returned listener is closed."""
         return DataListener(
@@ -252,8 +257,7 @@ class DataServer:
             connection.send_frame(FAILURE, describe_error(name, error))
             return
         call.resources = call.resources.pop_all()
-        assert self._loop is not None
-        result = asyncio.run_coroutine_threadsafe(_wait_for_response(response, call), self._loop)
+        result = self.start_task(_wait_for_response(response, call))
 
         def send_reply() -> None:
             with call.resources:

@@ -10,10 +10,12 @@ _CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: (\d{1,10})\r\n", re.I)
 _CHUNK_SIZE = re.compile(rb"[0-9a-f]{1,8}", re.I)
 
 
-def encode_request(path: str, body: bytes, headers: Mapping[str, str]) -> bytes:
+def encode_request(
+    path: str, body: bytes, headers: Mapping[str, str], method: str = "POST"
+) -> bytes:
     headers = {"Host": "node", "Content-Length": str(len(body)), **headers}
     header_lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
-    return f"POST {path} HTTP/1.1\r\n{header_lines}\r\n".encode() + body
+    return f"{method} {path} HTTP/1.1\r\n{header_lines}\r\n".encode() + body
 
 
 def parse_head(head: bytes | bytearray) -> tuple[int, int | None]:

@@ -39,6 +39,8 @@ QUEUED_INTERVAL_SECONDS = 4.0
 TIMEOUT_HEADER = "Shardwire-Timeout"
 # The error of a node that cancels a request at that timeout.
 TIMEOUT_TEXT = "the request timed out, or its caller disconnected"
+# The error of a node that ends a command because other nodes reach more of its peers.
+LOST_LINKS_TEXT = "cannot reach live nodes"
 # The seconds for which the call has already waited, in the client or at other nodes.
 AGE_HEADER = "Shardwire-Age"
 # Identifies the client process of a command that the process may give up.

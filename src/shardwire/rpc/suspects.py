@@ -5,6 +5,9 @@ from collections.abc import Collection, Iterable
 
 from shardwire.model import NodeAddress
 
+# A blocking call cannot probe its node as cluster/silence.py does. Where it has an alternative, its
+# first attempt has this inactivity timeout, after which the node is a suspect.
+FIRST_TIMEOUT_SECONDS = 0.6
 _SUSPICION_SECONDS = 5.0
 
 

@@ -160,7 +160,7 @@ class ShardCounter:
 
     def _is_progressing(self) -> bool:
         calls, peers = self._call_times.items(), self._engine.peers
-        if self._selection.job.is_busy or any(starmap(peers.has_answered_probe, calls)):
+        if self._selection.job.is_busy or any(starmap(peers.has_answered, calls)):
             return True
         return not (calls or self._manifest_load_count)
 

@@ -2,7 +2,6 @@
 
 import math
 import time
-from collections.abc import Callable
 
 from shardwire.encoding.jit import Bytes
 from shardwire.errors import (
@@ -11,12 +10,12 @@ from shardwire.errors import (
     NodeUnreachableError,
     ShardwireError,
 )
-from shardwire.rpc.data_client import DataClient
+from shardwire.rpc.data_client import CallHandle, DataClient
+from shardwire.rpc.protocol import LOST_LINKS_TEXT
+from shardwire.rpc.suspects import FIRST_TIMEOUT_SECONDS
 from shardwire.scan.key_messages import PUT_KEYS, KeyRoute, PutKeysRequest
 
 KEY_TIMEOUT_SECONDS = 3.0
-# A preferred holder that is silent for this long is tried again only after all other nodes.
-_FIRST_TIMEOUT_SECONDS = 0.6
 
 
 def send_keys(
@@ -25,12 +24,11 @@ def send_keys(
     content: Bytes,
     node_count: int = 1,
     end_time: float = math.inf,
-    is_final: Callable[[DataUnavailableError], bool] = lambda error: False,
+    handle: CallHandle | None = None,
 ) -> None:
     """Send `content` to the first `node_count` workers of the route that accept it.
 
-    After the monotonic `end_time`, only a full node is passed over. `is_final` is called once for
-    each other failure, and ends the upload if it returns True.
+    After the monotonic `end_time`, only a full node is passed over.
     """
     failure: ShardwireError = DataUnavailableError("too few nodes can store the keys")
     route_keys = {(address.host, address.control_port) for address in route.addresses}
@@ -41,7 +39,7 @@ def send_keys(
     suspects = list_suspects()
     addresses = sorted(route.addresses, key=lambda each: (each.host, each.control_port) in suspects)
     attempts = [
-        (address, _FIRST_TIMEOUT_SECONDS if index < node_count else KEY_TIMEOUT_SECONDS)
+        (address, FIRST_TIMEOUT_SECONDS if index < node_count else KEY_TIMEOUT_SECONDS)
         for index, address in enumerate(addresses)
     ]
     for address, timeout in attempts:
@@ -49,12 +47,14 @@ def send_keys(
             return
         request = PutKeysRequest(route.ticket, list_suspects())
         try:
-            client.call(address, PUT_KEYS, request, payload=[content], timeout=timeout)
+            client.call(
+                address, PUT_KEYS, request, payload=[content], timeout=timeout, handle=handle
+            )
             node_count -= 1
         except (DataUnavailableError, InsufficientMemoryError) as error:
-            if isinstance(error, DataUnavailableError) and (
-                time.monotonic() > end_time or is_final(error)
-            ):
+            if LOST_LINKS_TEXT in str(error):
+                client.suspects.add(address)
+            if isinstance(error, DataUnavailableError) and time.monotonic() > end_time:
                 raise
             failure = error
             if isinstance(error, NodeUnreachableError) and timeout < KEY_TIMEOUT_SECONDS:

@@ -16,6 +16,7 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
+from shardwire.cluster.link_guard import guard_calls
 from shardwire.cluster.members import Member, MemberView
 from shardwire.cluster.placement import get_metadata_copy_count, is_writable, place_copies
 from shardwire.context import WorkerContext
@@ -32,6 +33,7 @@ from shardwire.limits import MAX_KEY_BYTES, check_limit
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.rpc.protocol import HEARTBEAT_INTERVAL_SECONDS
+from shardwire.rpc.suspects import FIRST_TIMEOUT_SECONDS
 from shardwire.scan.key_filters import KeyFilterCache, ReserveBytes
 from shardwire.scan.key_format import decode_keys, verify_keys
 from shardwire.scan.key_messages import (
@@ -123,30 +125,32 @@ def rank_key_holders(view: MemberView, digest: str) -> list[Member]:
     return sorted(members, key=lambda m: (m.node not in first_nodes, not m.is_alive, m.is_draining))
 
 
-def _is_reported_dead(context: WorkerContext) -> bool:
-    """Such a node may be cut from all its peers, and must not wait for each of them in turn."""
-    return not context.directory.is_alive(context.config.node)
-
-
 def _fetch_keys(context: WorkerContext, digest: str) -> Bytes:
     with suppress(DataUnavailableError), context.store.open(get_key_object_id(digest)) as stored:
         return stored.get_block(0)
-    error_type = DataUnavailableError
-    for member in rank_key_holders(context.directory, digest):
-        try:
-            _, payload = context.rpc.call(
-                member.address, GET_KEYS, GetKeysRequest(digest), timeout=KEY_TIMEOUT_SECONDS
-            )
+    members = rank_key_holders(context.directory, digest)
+    members.sort(key=lambda member: member.address in context.rpc.suspects)
+    attempts = [(member, FIRST_TIMEOUT_SECONDS) for member in members]
+    error_type, request = DataUnavailableError, GetKeysRequest(digest)
+    with guard_calls(context, MIN_KEY_COPY_COUNT) as handle:
+        for member, timeout in attempts:
+            try:
+                _, payload = context.rpc.call(
+                    member.address, GET_KEYS, request, timeout=timeout, handle=handle
+                )
+            except DataUnavailableError as error:
+                if member.is_alive and isinstance(error, NodeUnreachableError):
+                    error_type = NodeUnreachableError
+                if isinstance(error.__cause__, TimeoutError) and timeout < KEY_TIMEOUT_SECONDS:
+                    attempts.append((member, KEY_TIMEOUT_SECONDS))
+                continue
             content = np.frombuffer(payload, np.uint8)
             with suppress(InsufficientMemoryError):
                 _store_keys(context, digest, content)
             return content
-        except DataUnavailableError as error:
-            if member.is_alive and isinstance(error, NodeUnreachableError):
-                error_type = NodeUnreachableError
-                if _is_reported_dead(context):
-                    break
-    raise error_type("no reachable node has the selection's keys; pull or read again with keys=")
+        raise error_type(
+            "no reachable node has the selection's keys; pull or read again with keys="
+        )
 
 
 def _store_keys(context: WorkerContext, digest: str, content: Bytes) -> None:
@@ -161,36 +165,9 @@ def _get_keys(context: WorkerContext, request: GetKeysRequest, call: DataCall) -
     return Empty()
 
 
-class _ForwardingLimit:
-    """The forwarding node may be the one without a link, so the client must soon try another."""
-
-    def __init__(self) -> None:
-        self._end_time = time.monotonic() + KEY_TIMEOUT_SECONDS
-        self._is_extended = False
-
-    def is_final(self, error: DataUnavailableError) -> bool:
-        if time.monotonic() <= self._end_time:
-            return False
-        if error.__cause__ is not None or self._is_extended:
-            return True
-        # The holder returned this error, so it would fail every other forwarding node too. There
-        # is only one extension, because the client checks its deadline between calls.
-        self._end_time, self._is_extended = time.monotonic() + KEY_TIMEOUT_SECONDS, True
-        return False
-
-
-def _forward_keys(
-    context: WorkerContext,
-    call: DataCall,
-    route: KeyRoute,
-    content: Bytes,
-    node_count: int,
-    is_final: Callable[[DataUnavailableError], bool],
-) -> None:
+def _forward_keys(call: DataCall, send: Callable[[], None]) -> None:
     with ThreadPoolExecutor(1) as executor:
-        future = executor.submit(
-            send_keys, context.rpc, route, content, node_count, is_final=is_final
-        )
+        future = executor.submit(send)
         while not wait([future], HEARTBEAT_INTERVAL_SECONDS).done:
             call.send_heartbeat()
         future.result()
@@ -222,7 +199,9 @@ def _put_keys(context: WorkerContext, request: PutKeysRequest, call: DataCall) -
     if ticket.next_route is not None:
         first, *rest = ticket.next_route.addresses
         route = replace(ticket.next_route, addresses=(first, *random.sample(rest, len(rest))))
-        _forward_keys(context, call, route, content, 1, _ForwardingLimit().is_final)
+        # This node may be the one without a link, so the client must soon try another.
+        end_time = time.monotonic() + KEY_TIMEOUT_SECONDS
+        _forward_keys(call, partial(send_keys, context.rpc, route, content, end_time=end_time))
         return Empty()
     _store_keys(context, ticket.digest, content)
     members = rank_key_holders(context.directory, ticket.digest)
@@ -230,9 +209,10 @@ def _put_keys(context: WorkerContext, request: PutKeysRequest, call: DataCall) -
     others.sort(key=lambda m: (not m.is_alive, m.failure_domain == context.config.failure_domain))
     copy_ticket = context.signer.sign(replace(ticket, copy_count=1))
     route = KeyRoute(copy_ticket, tuple(member.address for member in others), request.suspects)
-    _forward_keys(
-        context, call, route, content, ticket.copy_count - 1, lambda _: _is_reported_dead(context)
-    )
+    if node_count := ticket.copy_count - 1:
+        with guard_calls(context, MIN_KEY_COPY_COUNT) as handle:
+            send = partial(send_keys, context.rpc, route, content, node_count, handle=handle)
+            _forward_keys(call, send)
     if ticket.array is None and ticket.copy_count > 1:
         holders = members[: get_metadata_copy_count(ticket.copy_count)]
         threading.Thread(

@@ -227,7 +227,5 @@ def register_worker(context: WorkerContext) -> None:
     context.server.register(messages.REVOKE_TICKET, service.revoke_ticket)
     context.server.register(
         PROBE_WORKER,
-        lambda *_: SuspectList(
-            frozenset(context.directory.list_unresponsive_nodes(context.rpc.suspects))
-        ),
+        lambda *_: SuspectList(frozenset(get_engine(context).peers.list_quiet_nodes())),
     )

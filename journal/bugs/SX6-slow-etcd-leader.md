@@ -1,0 +1,16 @@
+# SX6: A slow disk on etcd's leader delayed small commands
+
+- **Symptom:** With syncs of 400 ms on the leader, 28 of 67 small commands exceeded 2 s. The same
+  fault on a follower delayed none.
+- **Cause:** The leader handles heartbeats, reads and writes in one loop that waits for each sync. 400 ms
+  is below the election timeout, so it kept its role.
+- **Fix:** `catalog/etcd_leader.py`. While its own requests are slow, the maintenance leader samples each
+  member's `etcd_disk_wal_fsync_duration_seconds`. If a majority syncs four times as fast as the leader,
+  it calls `/v3/maintenance/transfer-leadership` there. One of 346 commands then exceeded 2 s (2.2 s).
+  In five trials the role moved after 1.4 to 1.8 s. With five such platforms on four cores, up to 3 of 153
+  commands were late.
+- **Not built:** Trying another leader whenever requests are slow. That also covers a leader's slow link
+  or busy cores, but would hold elections throughout an overload. Letting every node compare the
+  members would send 6,000 requests for metrics from 1,000 nodes.
+- **Test:** `tests/defects/test_slow_etcd_disk.py`.
+- **Cost:** Six requests for metrics in about 0.7 s, while catalog requests take over 0.2 s.
