@@ -55,6 +55,7 @@ NODE_ONLY = [
     "cluster.ping",
     "cluster.ping_worker",
     "cluster.probe_node",
+    "cluster.require_links",
     "cluster.refresh_node",
     "cluster.register_member",
     "cluster.restore_catalog",
