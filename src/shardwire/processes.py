@@ -3,6 +3,7 @@
 import ctypes
 import os
 import signal
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -52,6 +53,15 @@ def list_thread_states(pid: int) -> list[tuple[bytes, int]]:
                 fields = path.read_bytes().rpartition(b") ")[2].split()
                 states.append((fields[_STATE_INDEX], int(fields[_NICENESS_INDEX])))
     return states
+
+
+def read_cpu_seconds(pid: int) -> float:
+    """Return the CPU time of all threads of the process, or 0 if it has been reaped."""
+    clock_id = ctypes.c_int()
+    with suppress(OSError):
+        if not _libc.clock_getcpuclockid(pid, ctypes.byref(clock_id)):
+            return time.clock_gettime(clock_id.value)
+    return 0.0
 
 
 def is_runnable(pid: int) -> bool:

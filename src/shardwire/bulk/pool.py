@@ -27,6 +27,7 @@ from typing import Any, Protocol, TypeVar
 from shardwire.bulk.channel import Channel, ChannelClosedError
 from shardwire.bulk.cores import bind_to_core
 from shardwire.bulk.fork_server import ForkServer
+from shardwire.bulk.priority import ProcessPriority, can_leave_idle_class
 from shardwire.bulk.process import ProcessSettings
 from shardwire.errors import OverloadedError
 from shardwire.locks import create_short_lock
@@ -65,6 +66,7 @@ class _Process:
     index: int
     # Set by its first message.
     pid: int | None = None
+    priority: ProcessPriority | None = None
     is_killed: bool = False
     exited: threading.Event = field(default_factory=threading.Event)
     call_count: int = 0
@@ -281,6 +283,9 @@ class BulkPool:
         """Counting pings, unlike a timeout, omits a pause of the whole node."""
         if process.pid is None:
             return
+        if can_leave_idle_class():
+            process.priority = process.priority or ProcessPriority(process.pid)
+            process.priority.update_class(now, is_pool_active and not process.is_killed)
         if (count := process.missed_ping_count) is not None:
             process.missed_ping_count = 0 if is_runnable(process.pid) else count + 1
             if process.missed_ping_count == _MAX_MISSED_PING_COUNT:
